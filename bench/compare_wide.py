@@ -11,7 +11,7 @@ from pathlib import Path
 
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
-from rig import report, wide_scorecard
+from rig import report, short_jobs, wide_scorecard
 from rig.dataset import Dataset
 from rig.ingest import WriteLog
 from rig.processes import cluster_cpu_seconds
@@ -24,7 +24,8 @@ from run import positive
 from wide import catalog
 from wide.job import MIXES
 
-PARTS = ["alone", *MIXES, "small_state"]
+ALL_MIXES = [*MIXES, "small_state"]
+PARTS = ["alone", *ALL_MIXES, "short_jobs"]
 
 
 def parse_options() -> argparse.Namespace:
@@ -94,28 +95,36 @@ class Comparison:
                 break
         return timing
 
-    def time_mix(self, name: str) -> None:
+    def _mix(self, name: str) -> Mix:
         """`small_state` is the everyday mix without its jobs that have large state."""
         options = self.options
         jobs = [job for job in self.jobs if catalog.job_named(job).sql]
         if name == "small_state":
             jobs = [job for job in jobs if not catalog.job_named(job).large_state]
         shares = catalog.shares(jobs, "everyday" if name == "small_state" else name)
+        return Mix(
+            self.target,
+            self.dataset,
+            shares,
+            options.clients,
+            options.seconds,
+            timeout=options.timeout,
+        )
+
+    def time_short_jobs(self) -> None:
+        short_jobs.measure_beside(self.table, self._mix("month_end").run)
+
+    def time_mix(self, name: str) -> None:
+        options, mix = self.options, self._mix(name)
         results = defaultdict(list)
         for _ in range(options.rounds):
-            mix = Mix(
-                self.target,
-                self.dataset,
-                shares,
-                options.clients,
-                options.seconds,
-                timeout=options.timeout,
-            )
             runs, start = mix.run()
             self.runs += runs
             results[US].append(MixResult.of(runs, start, options.seconds))
             if self.duck:
-                results["DuckDB"].append(self.duck.mix(shares, options.clients, options.seconds))
+                results["DuckDB"].append(
+                    self.duck.mix(dict(mix.shares), options.clients, options.seconds)
+                )
         wide_scorecard.print_mix(name, results)
 
     def check(self) -> bool:
@@ -148,9 +157,11 @@ def main() -> int:
         comparison = Comparison(options, dataset, db, duck)
         if "alone" in options.parts:
             comparison.time_alone()
-        for mix in PARTS[1:]:
+        for mix in ALL_MIXES:
             if mix in options.parts:
                 comparison.time_mix(mix)
+        if "short_jobs" in options.parts:
+            comparison.time_short_jobs()
     return 0 if comparison.check() else 1
 
 

@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Writes that could not be delivered](undeliverable-writes.md)
 - [Stalls of the event loop, and slow clients](stalls-and-slow-clients.md)
 - [A disk from when the log had other voters](earlier-voters.md)
+- [A founder that nobody vouches for](lone-founder.md)
 - [Getting writes from intake chunks to replicas](delivery.md)
 - [The write path at 1,000 one-core nodes](writes-at-scale.md)
 - [Keeping 1,000 nodes away from the commit log](gates.md)
@@ -21,7 +22,9 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Reading only what a cold scan needs](cold-reads.md)
 - [Scanning while writes stream in](scanning-under-ingest.md)
 - [What fresh writes cost a scan](cost-of-fresh-writes.md)
+- [One append-only delta for each replica](deltas.md)
 - [Retention without writing deletes](retention.md)
+- [Values that a file spells in two ways](ambiguous-values.md)
 - [Entries that a build cannot read](mixed-builds.md)
 - [What a written record costs](ingest-cost.md)
 - [Balancing without shuffling](balancing.md)
@@ -38,6 +41,9 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The fixed costs of a job](fixed-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
 - [Rebuild and compare](rebuild-and-compare.md)
+- [The order of sent sets](order-of-sent-sets.md)
+- [Comparing with a fresh library](a-fresh-library.md)
+- [Views and aliases](views-and-aliases.md)
 - [Scratch tables: moving rows, losing nodes and bounding memory](scratch-tables.md)
 - [What an exchange costs each node, and how it grows](exchange-cost.md)
 - [State far beyond the memory limit](small-memory.md)
@@ -58,8 +64,12 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Finding folds: evaluate the code, do not match it](finding-folds.md)
 - [Regrouping: a log's replay is one more loop](regrouping.md)
 - [Groups that open and close, in place of lists and boxes](closing-groups.md)
+- [Splitting a hot key whose state grows](hot-keys.md)
+- [A few large groups, ranks, and loops that need no order](few-large-groups.md)
 - [What a row of large state costs](cost-per-row.md)
 - [Rows without boxes](typed-rows.md)
+- [Shuffles, broadcasts and lost nodes on many machines](shuffles-and-broadcasts.md)
+- [Fewer rows, and cheaper ones](fewer-rows.md)
 - [Views: not building the adjacency dict](views.md)
 - [Graph work that the driver was still doing](graph-work.md)
 - [Hubs in joins, lengths, and stacks that a pass made](hubs-and-lengths.md)
@@ -72,6 +82,10 @@ One file for each key decision: the problem, the options and their numbers, what
 - [What a record costs](cost-per-record.md)
 - [Fewer instructions for each record](vector-scans.md)
 - [Float sums with one scan](kept-addends.md)
+- [Reading less, and computing on fewer rows](late-columns.md)
+- [Several loops, one scan](shared-scans.md)
+- [Floored balances and best segments](bounded-sums.md)
+- [What each optimisation gains by itself](each-switch.md)
 - [Specialising on structure, and which optimisations earn their place](specialising.md)
 
 ## The service
@@ -99,7 +113,11 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Simulating the whole store](simulating-the-store.md)
 - [First scores on unseen jobs](unseen-jobs.md)
 - [The first runs on separate machines](separate-machines.md)
+- [Fewer messages on a busy cell](busy-cells.md)
 - [A new user's trial](new-user-trial.md)
 - [An analyst's trial](analysts-trial.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
+- [Newer clients: accept what has been shown to agree](newer-clients.md)
+- [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
+- [Cliffs: everyday spellings that fell out of parallel, native code](cliffs.md)

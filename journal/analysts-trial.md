@@ -42,4 +42,5 @@ The trial changed nothing in the product.
 ## Afterwards
 
 The generated code of a second table was a module of its own, and a collection that may cross to another module is brought to the driver. It is now in the job's module, and `explain` leaves it out.
-`to_pandas` spends its time making a str for each field, which pandas then converts again; that and the models' names in `explain` remain.
+`to_pandas` spent its time making a str for each field, which pandas then converted again. It now makes one for each distinct text, or hands pandas 3 its Arrow arrays.
+`explain` marks the notes on variables that are not in the analyst's source.

@@ -56,7 +56,7 @@ thousands is rare, and loading corrections under the same key is a use of the ta
 
 | finding | why |
 |---|---|
-| Running out of memory, and which node lost a job's state, are read from an error's text (`jobs/out_of_memory.h`, `exchange/courier.h`) | Each should be a code or a field. Each is parsed in one function, and a wrong reading costs a restart and no answer. It is the first thing to change |
+| Running out of memory, and which node lost a job's state, are read from an error's text (`jobs/out_of_memory.h`, `exchange/router.h`) | Each should be a code or a field. Each is parsed in one function, and a wrong reading costs a restart and no answer. It is the first thing to change |
 | `driver/piece_worker.h` runs in the worker, and is all that ties `driver` to `codegen` | the differential tests need it without the sandbox |
 | *view*, *cell* and *shelf* each mean two or three things | they are in different halves of the system; the [glossary](../docs/glossary.md) tells the first two apart |
 | `--found` left in a service's command line can start a second history | it is no default, the config file refuses it, and it also takes a lost disk, a reboot and no seed in reach |

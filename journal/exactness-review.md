@@ -235,3 +235,21 @@ Each was model-written from the user docs alone, with new jobs, and ran on a rea
 | 6 | 300 | none; two were refused by name |
 
 Four hunts in a row each found a kind that a million generated programs had not. A clean hunt is weak evidence.
+
+## Three more hunts
+
+All were model-run, on real clusters of three nodes.
+
+| hunt | jobs | found |
+|---|---|---|
+| before the work on speed: changed state, versions and tangled loops, on 3.11 to 3.14 | 344 | 12 wrong from views and contexts that lost their link ([views and aliases](views-and-aliases.md)), and 51 from newer clients. None of the 98 loops |
+| from 14 templates aimed at the new features, with a hot account, fresh writes and `hold_above` of 4 to 64 | 730 | nothing |
+| by hand, at the edges of the same features | 569 | two kinds |
+
+- **A shared scan did a later loop's work although a `break` skipped that loop,** and so overwrote its total. It also missed a source that a helper rebound. Such loops no longer share.
+- **The least or greatest of the job's own lists came back as a copy.** The fold's score was bound to the piece's copy, while any other stored value is worked out again by the driver. This was older than the new features.
+
+The templates had shared scans too, with statements between them, but no outer loop. Generated jobs find what their author thought of; each hunt by a fresh reader has found more.
+The authors of the speed work also found four older wrong answers in ordinary jobs that six hunts had passed ([cliffs](cliffs.md)). So more probably remain.
+
+The next hunt, of 324 jobs, found only that a newer client's `sum` named the wrong type in a `TypeError`. The one after, of 340, found nothing.

@@ -64,3 +64,39 @@ the profile, which is within the noise of the runs that were made.
 
 **Left.** The client takes 1.8 ms between large jobs and 0.7 when its caches are warm; packing the function is only 0.03 of that. A view
 still carries and encodes its own copy of the schema. Each wait for a worker costs three `epoll_ctl` calls.
+
+## Over the wide set
+
+Jobs used less processor time than DuckDB's and were still slower alone. To rank the causes I sampled the client and the cluster together at 2 kHz, and charged each half millisecond's idle cores
+to whatever was running in it. Over 200 jobs, each counted alike, on 20 million records and 16 cores that other work also used:
+
+| cores in use | a few workers alone | the driver | nodes' loops | nodes' other threads | the client | nothing |
+|--:|--:|--:|--:|--:|--:|--:|
+| 33% | 20% | 19% | 13% | 8% | 4% | 4% |
+
+No function had over 2%, apart from compiled loops. The pictures showed kinds that the flat profile hid:
+
+| kind | change | effect |
+|---|---|---|
+| A client took three nodes in turn, so three of a job's first four runs found no compiled source or plan, and on a small table no machine code | it keeps its jobs on one node | on 2,000 records, the second and third runs fell from 37 ms to 9 |
+| A driver that had imported `zoneinfo`, `calendar`, `difflib` or `io` was thrown away, and a fresh one compiled the client's support module, about 8 ms | those are preloaded, and the zygote compiles that module | three jobs with time zones or calendars fell from 25-40 ms to 14-18 there |
+| Two times in a job's parameters shared `timezone.utc`, so the client packed it twice | it is written by name | half of the sampled jobs packed twice, and none does |
+| LLVM took over half of a first run on a small table | no optimising under 100,000 records (`quick_code`) | first runs of 135 jobs, by geometric mean: 65 and 58 ms without, 37 and 39 with. Later runs are the same |
+| [Sorted lists of which a page is returned](large-results.md#heads-of-sorted-lists) | | |
+
+Quick code is the same program with a mark in front, so no cache needed a notion of tiers. Running the Python engine while LLVM works was only reasoned about: receipts
+would then say "python" for a loop that is native on any real table. A driver drops the mark once a round has taken 10 ms, as a loop with heavy inner loops can on few records.
+
+**Smaller pieces lost again.** Scans end in a slope of idle cores, which I took for pieces that are too long. To compare under the same noise, the job's random id chose the rule. Geometric means of 20 jobs, twice:
+
+| a piece's length, and most pieces a worker | wait, ms | processor time, ms |
+|---|--:|--:|
+| **3 ms, 4** | 69, 66 | 187, 171 |
+| 1.2 ms, 8 | 78, 72 | 216, 198 |
+| 0.6 ms, 12 | 84, 78 | 244, 222 |
+
+A piece costs about half a millisecond, and more with a carry or a top-k, which start afresh in each. The cores were shared with other work, which favours the cheaper rule. Ten or sixteen
+workers a node in place of six changed the best waits of 30 jobs by 0 and +8%.
+
+**Left.** A compiled job on a small table takes 7 to 10 ms on that machine, against a target of 5: 1.3 to pack, 1.3 for HTTP in the client, 1 to rebuild and check the job, 1.2 to lower and replay, and
+2 in nodes and wake-ups. About one job in thirty compiles again for fresh parameters, as when a list of keywords that is unrolled has another length.

@@ -97,7 +97,7 @@ Three new promises had no check.
 | a second table is read at the job's snapshot | the job joins the changing table with itself | a different table, which would need a second model |
 | no job takes a node down | a job that allocates without end, which must never be answered | floods, and memory taken in pieces |
 
-Commit `cde4c65` ran once on 32 machines for 8 minutes, and had no violation ([the figures](../docs/checking.md#results)). Clocks were left alone,
+Commit `cde4c65` ran once on 32 machines for 8 minutes, and had no violation in 18,555 acknowledged batches and 3,346 jobs. Clocks were left alone,
 so the `retention` rule was on. What no rule judges:
 
 - **An error gives dangerous advice.** During three partitions, 21 errors said that a node "has a log that ends at epoch 11210, and knows that 26638 was
@@ -106,6 +106,28 @@ so the `retention` rule was on. What no rule judges:
 - The closing scan is still slow: it gave up twice at 9 s, and then took 6.8 s.
 - Nine of the 17 hoarders that ended in `LimitExceeded` reached their timeout of 9 s before their memory limit.
 - Jobs dropped a duplicate result for 1.0% of their pieces, against 3.1% before.
+
+## With backups, hidden tables and retention
+
+The nodes' counters showed that the workload already reached deltas, compaction, shuffles and rounds on few holders. Three things had no check.
+
+| what | check | what it leaves out |
+|---|---|---|
+| a job goes on from a backup | an iteration whose driver computes for seconds. The checker repeats it without the idle work | a job's own node being lost, which starts it again |
+| a saved table is hidden until it is whole | another node is asked for it while the job runs | the table of a save that failed |
+| an expiry spares what it did not check | a second table, whose records are old, fresh or no time. The expired ones must be all the old ones up to some snapshot, so the model needs no time of day | jobs on that table, and an expiry that never comes |
+
+My first long job made no backup at all: 20,000 entries lie on the driver's own node. With eight entries for each record and `job_memory_bytes=96M`,
+a local minute made 150 backups and replaced 6 owners. No counter showed that the job written for local keys took that path, and no range is large enough
+for a compaction of several sections.
+
+Commit `73470ffc` ran once on 32 machines for 8 minutes, with 26 faults, and had no violation ([the figures](../docs/checking.md#results)). Three local runs of
+earlier commits, 4½ minutes in all, had none either, nor had 1,500 simulator seeds at `cbb3c49e`. What no rule judges:
+
+- Of the long jobs, 76 were answered and 71 reached their timeout of 9 s, so nearly half were not compared. Only 3 owners are known to have been replaced.
+  The next run should give that job less to do, or a longer timeout.
+- The closing scan is still slow: it gave up twice at 9 s, and then took 6.2 s for 12,121 records.
+- The errors about a log that ends early no longer offer `trust-disks --accept-loss`. One read was still told that a holder "does not know the table or its columns".
 
 ## Reviewing changed tests
 
@@ -138,6 +160,21 @@ I read the changes to existing tests up to `cde4c65`, looking for weaker limits,
 | `test_large_state.py`, `jobs/regrouping.h` | `{}` may be saved; jobs get less memory | the first is a feature, tested in `test_saving.py`. The second keeps small tables spread over nodes |
 | `vector_loop_test.cpp` | a price is capped at 99 before it is used as a float | one term is narrower, and the grammar has many new ones |
 | `test_cover.py`, `test_sandbox.py`, `test_cli.py`, `test_past_a_break.py`, the simulator's rollbacks | follow the product's changes | as strict or stricter. A raised `stall_limit` was taken back |
+
+### Since 4de5d71
+
+The same reading, up to `20fc50ea`. No fault test's seed or timing was eased.
+
+| test | change | verdict |
+|---|---|---|
+| `rounds_test.cpp` | a scan beside 30 iterations may wait 1 s more than a plain one, from 1.75 times as long | **looser, and it stays so**: the wait is now 0.91 s against 0.30, or 3.0 times, by [the queue's new order](piece-queue.md#nearly-first-come-first-served) |
+| the same | it timed 10 scans, from 30 | looser. It is 30 again |
+| the simulator's expiries | the model took the checked snapshot from the cluster | looser: a cluster that ignored it would have passed. It must now be one that the client sent |
+| `rewrite_test.cpp` | 24 window loops went with the rewrite that they tested | they also compared native code with CPython. Restored for that |
+| `test_large_state.py` | two more remedies count as a sign that the kill was met | the answer is compared as before, and a new test demands a backup |
+| `exchange_test.cpp` | two hops are tested on 28 nodes, from 16, and with smaller pieces or less memory | needed to reach that path. One test gained a bound on messages |
+| `test_load.py`, `state.txt`, `versions.txt` | guesses became refusals, and some refusals became compared answers. A note about `1.234` is no longer expected | follow the product |
+| `log/fault_test.cpp` | reckless runs use founding disks again | stricter |
 
 ## What it would miss
 

@@ -106,7 +106,7 @@ hold 4-byte entry numbers, and a miss reads only those. Keys that share a slot c
 
 The splitter's list of pure functions had a letter for each result, and native code had its own map of result types and three lists of names. They are now
 `program/operations.cpp`. Moving them showed a fault: native code took `stdev` to be a float, so with Decimals it gave up every record.
-Operations on containers are still modelled in each inference, and inline code is still chosen by name in the emitter.
+[Cliffs](cliffs.md) tells how it came to cover containers.
 
 ## Costs in the receipt
 

@@ -88,3 +88,46 @@ often. Older long jobs therefore pass a short one for its first 0.3 s. Strict sh
 end up waiting in the one class that wants more than its share.
 
 Once the mix's slowest jobs had been made quick, the same run gave 38 jobs a second with a p99 of 2.1 s. The one-account job's worst wait in 93 runs was 194 ms, and the scans' 1.4 s.
+
+## Nearly first come, first served
+
+The wide mixes' p99 with 40 clients was about DuckDB's, at five times the mean wait. Short jobs are over half of the jobs and a fifth of the work. Passing
+after 0.3 s, they came straight back, so about 35 of the 40 clients were always waiting in the long line. With a fixed number of clients, whatever one
+class does not wait, another does.
+
+The machine was too busy to compare policies, so I first simulated one pool of 16 workers, with each job's measured work, rounds and serial time. The month-end mix, in seconds:
+
+| a job yields by | short jobs pass after | p99 | short jobs' p50 / p99 | p99 if jobs cost half as much |
+|---|--:|--:|--:|--:|
+| 4 times its work (before) | 0.3 | 6.8 | 0.4 / 0.5 | 4.1 |
+| nothing | never | 3.8 | 1.5 / 3.5 | 1.9 |
+| nothing | 0.3 | 6.4 | 0.4 / 0.5 | 3.9 |
+| **its work** | **1** | 5.2 | 1.1 / 1.2 | 2.1 |
+| 4 times its work | 1.2 | 5.2 | 1.3 / 1.4 | 2.1 |
+
+The patience decides nearly all, and the yield little. A second is what a simple scan's limit of 2 s leaves. Short jobs pay: their median wait under load is two to three times what it was.
+
+Logging each piece on a real cluster showed what the model lacks:
+
+- Calling jobs short up to 40 ms a worker put half of all work in the short line, and scans waited 2.3 s in it. It is 25 ms again.
+- A job of 90 small rounds waited for a worker in each, and on a busy node a round of 45 ms was one piece. Brief pieces now start beside a running one that is due later
+  (`overtaking`), and from the third round on a busy node shares a round among its workers. Stopping the younger worker with a signal was only reasoned about: it would
+  keep its memory, and the simulator could not show it.
+
+The benchmark's rate counted every job that ended in time. A system that leaves 35 heavy jobs unfinished gained up to a sixth by that in 30 s, so the first third of a run is no longer counted, for either system.
+
+Long jobs' floor fell from a third to a fifth. They now pass by age, so the floor matters only while short jobs are overdue, and those come in bursts when a heavy job ends.
+
+On the real cluster: the month-end mix on 20 million records, 3 nodes, 40 clients, 30 s, on 16 cores of which other work took two to four. Waits in ms:
+
+| | cores that we had | jobs a second | p50 / p99 | p99 over the mean | one account, p99 | two simple scans, p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| before, with the slower jobs of that build | 14.1 | 19.6 | 993 / 8,369 | 4.1 | 116 | 1,179; 3,325 |
+| without `patient_short_jobs` and `overtaking` | 12.1 | 20.2 | 932 / 5,024 | 2.5 | 114 | 1,405; 3,962 |
+| with both | 14.0 | 24.0 | 1,310 / 3,884 | 2.3 | 112 | 1,498; 2,879 |
+
+So most of the gain since the first row came from jobs of many rounds being rewritten, and from the smaller yield. The two switches gave less than the model had, in one run each. The second scan
+is near the line between short and long, and sometimes waits with the long jobs. In turn with DuckDB, twice, the p99 was 5.1 and 7.3 s against its 13.3 and 14.4, at the same rate. A third of that needs more throughput:
+with 40 clients the mean wait alone was 2.2 s. The cores were idle for 2% of the time, and a job took 0.61 s of processor time against 0.51 alone.
+
+The fixed mix, with and without both switches at once on the same cores, twice: interactive p99 998 and 964 ms against 947 and 1,066, at 108 and 132 jobs a second against 121 and 115.

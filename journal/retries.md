@@ -64,3 +64,11 @@ The lost node had made the table, so the client's next attempt was told that it 
 
 A later attempt drops the earlier one's table, even a complete one, and makes its own. Every command names a table by id, so the
 earlier attempt can then do no harm. If the client is lost together with the node, an empty table stays.
+
+## A head that never gave up
+
+With a chunk's three holders dead, a job on its table should end as `Unavailable`, naming them. In 7 of 32 such jobs it ended as `LimitExceeded`, advising a longer timeout.
+The first guess was that the refusals had not lasted long enough to be blamed. Counting them from the round's start changed nothing (6 of 32).
+
+A trace showed that the driver's node had had no refusal at all. A head asks lagging holders again while any request is open, and once it had two under way each
+kept the other going. Requests to holders that have lagged no longer count: 0 of 20.

@@ -90,7 +90,7 @@ addition failed to start, as did most replacements. That is why the sizes run fr
 ## The wide set on 128 machines
 
 The first run of the wide set on separate machines, with the build of `17a289e`: 128 one-core nodes, default settings, 160 million payments, 32,000 records
-written a second, and the `tuning` batch only. [Scale](../docs/scale.md#the-wide-set-on-128-machines) has the table. The everyday mix did 5.3 jobs a second against a target of 50.
+written a second, and the `tuning` batch only. [Scale](../docs/scale.md#the-wide-set-on-128-machines) has today's table. The everyday mix did 5.3 jobs a second against a target of 50.
 
 The order was: six jobs for checking, each job alone (200 s), 40 s of 10 arrivals a second, five idle minutes, then 30 s of the everyday mix and straight on 30 s of
 month-end, both with 40 in flight. Writes grew the table by about 6%. Thirty seconds is short for jobs this slow, and month-end began with everyday jobs still running, so both rates are rough.
@@ -118,7 +118,7 @@ presumably in exchanges, repeated rounds or the driver. I did not profile them.
 So job code gets under a third of each core, and about as much goes to tunnels and the kernel. A real network would give some of that back, but not a factor of ten.
 The first thing to find is which jobs send those bytes. No node's own memory was above 450 MB at the ends of those phases.
 
-**Failures.** All 53 came at the job's timeout. `new_device_big_transfer` (10) and `rolling_limit_impact` (5) led at 10 arrivals a second. Two messages mislead, and are not mended:
+**Failures.** All 53 came at the job's timeout. `new_device_big_transfer` (10) and `rolling_limit_impact` (5) led at 10 arrivals a second. Two messages misled; the next section has why:
 
 - In 15 of them the message names a shorter timeout than the job was given, such as "its timeout of 3.84 s" after 10 s, or 1.99 s after 60. Twelve were in runs with no fault.
   It looks like the time that was left for a second attempt; I did not find why those jobs began again.
@@ -136,3 +136,34 @@ The first thing to find is which jobs send those bytes. No node's own memory was
 
 That does not isolate the change. The earlier run was on other machines, with a table a fifth larger and minutes of writes behind it, and this one did not last until ranges were rewritten.
 With all 11 jobs it is worse: the interactive p99 went from 2.2 s to 2.8, and the writes' from 138 ms to 440.
+
+## Why jobs began again with no fault
+
+A second run on 128 such machines kept every failed attempt of the client, each job's timeline, all nodes' counters around each job, and each machine's ticks four times a second. Each figure is one run.
+
+I expected nodes to be giving up on each other's scratch tables. No node did. **All 12 second attempts were the client's**, after 0.85 s without a heartbeat. In the ten that I looked up, the
+core of the driver's node was full, mostly with the tunnel and the kernel. Its event loop was not stalled (55 ms at most, on the one node checked), so the heartbeats were queued behind the job's own
+traffic. The usual traffic was an annex: some 35 nodes each ask one node for 15 MB or more. Every new attempt sent it all again, and `cards_exposed_in_breach` took four attempts.
+
+| change | why |
+|---|---|
+| a client waits through silence for as long as the node has been answering, up to 5 s | that is the work that leaving would lose, and nodes use the same rule for scratch tables. A young job still leaves after 0.85 s. The cost: a job of 5 s or more whose node really stops now notices after 5 s |
+| annex slices of 128 KiB, from 1 MiB | 35 replies at once were 35 MB in one queue. Patience alone looked too little: one silence began a second into its job and outlasted 2.6 s |
+| a retry says how long earlier attempts took (`Chunkwise-Waited`) | the node knew only the time left, and named that as the timeout. I first had the client put a sentence in front, which left the wrong number in the message |
+| a range is blamed for a timeout only if its keys are still missing, and have been refused for 2 s or a quarter of the timeout | any one refusal in the last 2 s made it `Unavailable`, even after another holder had read those keys. This is from the source and the simulator; the machines did not repeat it |
+
+With the first two, the three jobs with large annexes made no second attempt (six before), nor did 161 jobs of the everyday mix (4 of 146 before). They were measured together, and with the balancer off,
+so I do not know each one's share. Pings still go unanswered while an annex goes out. The cure for that is not to send every copy from one node.
+
+### Where the slow jobs spend their time
+
+| jobs | seconds alone | cause |
+|---|--:|---|
+| `spend_jump_against_own_median`, `likely_subscriptions` | over 20 | the scan takes 0.3 s. Then a relay carries growing lists through the hot account's 3 million records, at up to 2.4 s a piece |
+| `refunds_without_purchase`, `rolling_limit_impact`, `new_device_big_transfer` | over 20, 7.5, 5.6 | three to six repair rounds on that account, with up to 3 s in the driver between them. The first also ran out of memory and began again |
+| `common_point_of_purchase`, `cards_exposed_in_breach`, `merchant_target_encoding` | 16, 15, 12 | 4 to 5 s for each round that sends an annex, and for two of them 1 to 2.6 GB of regrouping |
+| `three_party_cycles` | over 20 | its rounds end at 0.9 s. Then one worker is busy, copying memory and ordering a set |
+| `account_pagerank` | 11 | 56 rounds, which move 5.3 GB |
+| `labelling_sample` | 4.2 | 17 rounds in 1.3 s, and then the driver's loop |
+
+In the everyday mix a job takes about 27 core-seconds, where 50 jobs a second allow 2.5. Regrouping was 55% of the bytes, led by `card_testing`, `common_point_of_purchase` and `top_merchants`. The balancer's copies were 28%.

@@ -94,4 +94,4 @@ The counters were read for the loops of all 126 jobs that `native_bench` can rea
 | `scout` | the same job: 5.4, 5.2 | `velocity` 7.3, 2.6 | serves the benchmark |
 | `late_empty_containers` | not used | not measured | unproved |
 
-None has been removed. The scout should go first; that would cost `velocity` 4.7 ns a record.
+The scout, lazy windows and preimages were [removed later](each-switch.md).

@@ -107,3 +107,28 @@ Only the 14 worst jobs of each round were kept. A cell has times slower, then ms
 | cross_border_markup | 2.28; 36 : 16; 14.2 : 8.9 | 2.29; 32 : 14; 11.8 : 7.1 | 3.29; 52 : 16; 11.7 : 7.8 |
 | account_statement | 2.18; 241 : 111; 82.2 : 28.6 |  |  |
 | devices_touching_fraud |  | 2.38; 168 : 71; 33.2 : 50.0 | 2.35; 169 : 72; 38.6 : 51.2 |
+
+## The second score
+
+`batch2` and a new `batch3` were tuned to, and `batch4` was kept out of the tree until d96a6e2d, which was scored. The rate now leaves out a mix's first third, for both systems, since
+counting it favoured whichever put heavy jobs off. So these rates cannot be set beside the first score's. Jobs a second / p99 in seconds:
+
+| mix | system | seed 81 | seed 82 | seed 83 |
+|---|---|--:|--:|--:|
+| everyday | d96a6e2d | 17.1 / 8.7 | 12.7 / 11.5 | 17.0 / 12.6 |
+| | DuckDB | 19.2 / 19.4 | 27.0 / 10.0 | 22.4 / 12.9 |
+| | 348de94, with timeouts | 1.8 | 1.9 | 5.6 |
+| incident | d96a6e2d | 13.0 / 7.1 | 11.6 / 12.7 | 15.6 / 6.4 |
+| | DuckDB | 17.6 / 14.3 | 21.7 / 13.6 | 22.0 / 13.1 |
+| month end | d96a6e2d | 11.9 / 8.5 | 12.6 / 8.7 | 20.9 / 11.6 |
+| | DuckDB | 29.7 / 7.2 | 31.1 / 7.7 | 33.9 / 5.8 |
+| small state | d96a6e2d | 20.4 / 10.7 | 22.3 / 14.5 | 28.6 / 8.5 |
+| | DuckDB | 28.4 / 11.7 | 31.2 / 11.9 | 38.6 / 7.0 |
+| fixed | d96a6e2d | 129 / 0.84 | 163 / 0.62 | 142 / 0.79 |
+| | 348de94 | 134 / 0.95 | 167 / 0.72 | 133 / 0.97 |
+
+**The ratio to DuckDB is worse than the first score's, after more tuning.** The builds between were not run on `batch4`, so how much of that is the batch is not known.
+The batch differs at least: 348de94 did 8.3 jobs a second on `batch2`'s everyday mix, by the old count, and 1.9 on this one.
+
+Each batch at first sight has had one job over 35 times slower than DuckDB: `shoppers_also_visit`, `weight_of_evidence` (150 times, in one run of `batch3` before any tuning) and now
+`fit_standard_scaler`, at 1,320 ns a record. Removing such cases one kind at a time has not made them rarer. Making the slow path itself cheaper has not been tried.

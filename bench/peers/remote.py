@@ -26,14 +26,17 @@ def install(environment: Path) -> None:
 
 @dataclass
 class MixResult:
-    jobs_per_second: float  # Of those that ended in time.
+    # Of those that ended in time, but not in the first third of it. Heavy jobs gather while clients
+    # start, and a system would otherwise gain by each one that it has yet to run at the end.
+    jobs_per_second: float
     waits: list[tuple[str, float]]  # Of all that started in time, each after its job's name.
 
     @staticmethod
     def of(runs: list[Run], start: float, seconds: float) -> "MixResult":
-        answered = sum(run.error is None and run.finished <= start + seconds for run in runs)
+        steady, end = start + seconds / 3, start + seconds
+        answered = sum(run.error is None and steady < run.finished <= end for run in runs)
         waits = [(run.job, math.inf if run.error else run.seconds) for run in runs]
-        return MixResult(answered / seconds, waits)
+        return MixResult(answered / (end - steady), waits)
 
     def p99(self, without: str = "") -> float:
         kept = sorted(seconds for job, seconds in self.waits if job != without)

@@ -13,7 +13,7 @@ from . import loading
 from .errors import Denied, Error, InvalidInput
 from .inference import infer_columns
 from .job import Function, Job, job_path
-from .packing import Source
+from .packing import Source, fresh
 from .records import Record
 from .table import Table, table_path
 from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Attempt, Request, Transport
@@ -45,6 +45,7 @@ class Database:
         self._transport = transport
         self._writers = Writers(transport)
         self._on_close: list[Callable[[], None]] = [transport.close]
+        fresh.prepare()
 
     def create_table(
         self,
@@ -96,18 +97,39 @@ class Database:
                 raise InvalidInput(f"the table '{name}' exists with the key {list(table.key)}")
             table.load(source, **reading)
             return table
-        table = self.create_table(name, infer_columns(source, key, types or {}), key)
+        columns = infer_columns(source, key, types or {})
         try:
-            ack = table.load(source, **reading)
-        except BaseException:
-            with contextlib.suppress(Error):
-                if next(table.scan(table.key), None) is None:  # Others may have written to it.
-                    self.drop_table(name)
-            raise
+            table, ack = self._load_new(name, columns, key, source, reading)
+        except InvalidInput:
+            if all(table.name != name for table in self.tables()):
+                raise
+            return self.load(name, source, key, **reading)  # Another load has made it meanwhile.
         shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
         print(f"created {name} ({shown})", file=sys.stderr)
         _note_repeated_keys(table, ack)
         return table
+
+    def _load_new(
+        self,
+        name: str,
+        columns: Mapping[str, str],
+        key: list[str],
+        source: Any,
+        reading: Mapping[str, Any],
+    ) -> tuple[Table, Ack]:
+        """The table appears together with its records, or not at all."""
+        table_path(name)
+        body = json.dumps({"name": name, "columns": columns, "key": key, "pending": True})
+        request = Request("POST", "/v1/tables", body.encode())
+        described = json.loads(self._transport.call(request, first_share=CHANGE_SHARE)[0])
+        pending = self._open(described)
+        try:
+            return self._open({**described, "name": name}), pending.load(source, **reading)
+        except BaseException:
+            # If this fails too, the cluster drops it by itself after a while.
+            with contextlib.suppress(Error):
+                self.drop_table(pending.name, timeout=loading.ABANDON_TIMEOUT)
+            raise
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:
         return self._open(self._transport.get_json(table_path(name), timeout))

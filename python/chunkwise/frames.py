@@ -1,8 +1,10 @@
 """Scans and results as pandas frames and Arrow tables, a column at a time."""
 
+import contextlib
 import dataclasses
 import importlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from operator import attrgetter, itemgetter
 from types import SimpleNamespace
 from typing import Any
 
@@ -71,13 +73,20 @@ def _numpy_array(column: PackedColumn) -> Any:
     numpy = _library("numpy")
     if column.type in _NUMPY_TYPES:
         return numpy.frombuffer(column.values, _NUMPY_TYPES[column.type])
+    if column.type == "str" and column.values and 1 not in column.nulls:
+        entries = dataclasses.replace(column, values=b"")
+        return _numpy_array(entries)[numpy.frombuffer(column.values, "uint32")]
     fields = column.to_list()
     return numpy.fromiter(fields, object, len(fields))
 
 
 def _series(parts: Sequence[PackedColumn]) -> Any:
     pandas, numpy = _library("pandas"), _library("numpy")
-    kind, arrays = parts[0].type, list(map(_numpy_array, parts))
+    kind, text_type = parts[0].type, pandas.Series([""]).dtype
+    if kind == "str" and getattr(text_type, "storage", None) == "pyarrow":
+        texts = _library("pyarrow").chunked_array(list(map(_arrow_array, parts)))
+        return pandas.Series(text_type.__from_arrow__(texts))
+    arrays = list(map(_numpy_array, parts))
     values = numpy.concatenate(arrays)
     if kind in _NUMPY_TYPES and any(1 in part.nulls for part in parts):
         flags = b"".join(part.nulls or bytes(len(array)) for part, array in zip(parts, arrays))
@@ -86,7 +95,7 @@ def _series(parts: Sequence[PackedColumn]) -> Any:
             masked = pandas.arrays.IntegerArray if kind == "int" else pandas.arrays.BooleanArray
             return pandas.Series(masked(values, missing))
         values[missing] = "NaT" if kind == "timestamp" else numpy.nan
-    series = pandas.Series(values)
+    series = pandas.Series(values, copy=False)
     return series.dt.tz_localize("UTC") if kind == "timestamp" else series
 
 
@@ -111,17 +120,21 @@ def _columns_of(items: Sequence[Any], name: str) -> list[tuple[Any, Sequence[Any
         names = dict.fromkeys(key for item in items for key in item)
         return [(key, [item.get(key) for item in items]) for key in names]
     if len(kinds) == 1 and (fields := _names_in(items[0])):
-        return [(field, [getattr(item, field) for item in items]) for field in fields]
+        return [(field, list(map(attrgetter(field), items))) for field in fields]
     if items and kinds <= {tuple, list} and len(lengths := set(map(len, items))) == 1:
-        return [(f"{name}_{i}", [item[i] for item in items]) for i in range(lengths.pop())]
+        return [(f"{name}_{i}", list(map(itemgetter(i), items))) for i in range(lengths.pop())]
     return [(name, items)]
 
 
 def _exact_series(values: Sequence[Any]) -> Any:
     """pandas would make floats of whole numbers beside a None."""
-    pandas = _library("pandas")
+    pandas, kinds = _library("pandas"), set(map(type, values))
+    if kinds in ({int}, {float}):
+        with contextlib.suppress(OverflowError):
+            numbers = _library("numpy").fromiter(values, next(iter(kinds)), len(values))
+            return pandas.Series(numbers, copy=False)
     series = pandas.Series(values, dtype=None if values else object)
-    if series.dtype.kind == "f" and set(map(type, values)) == {int, type(None)}:
+    if series.dtype.kind == "f" and kinds == {int, type(None)}:
         fits = all(-(2**63) <= value < 2**63 for value in values if value is not None)
         return pandas.Series(values, dtype="Int64" if fits else object)
     return series
@@ -133,7 +146,7 @@ def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
     if isinstance(result, Mapping):
         parts = _columns_of(list(result), "key") + _columns_of(list(result.values()), "value")
     elif isinstance(result, Iterable) and not isinstance(result, str | bytes):
-        parts = _columns_of(list(result), "value")
+        parts = _columns_of(result if type(result) is list else list(result), "value")
     else:
         raise InvalidInput(f"a frame is made of a dict, list or set, not a {type(result).__name__}")
     if columns is not None and parts and not parts[0][1]:
@@ -142,7 +155,7 @@ def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:
     if len(names) != len(parts):
         raise InvalidInput(f"the result has {len(parts)} columns, not {len(names)}")
     frame = _library("pandas").DataFrame(
-        {i: _exact_series(part[1]) for i, part in enumerate(parts)}
+        {i: _exact_series(part[1]) for i, part in enumerate(parts)}, copy=False
     )
     frame.columns = names
     return frame

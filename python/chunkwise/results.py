@@ -20,6 +20,7 @@ from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
 from .errors import Refused
+from .packing.support import add_records
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
 
@@ -92,6 +93,7 @@ _STAND_INS = {
     ("functools", "partial"): _factory,
     ("copy", "deepcopy"): copy.deepcopy,
     ("_operator", "or_"): operator.or_,  # For a Flag.
+    ("_chunkwise", "add_records"): add_records,
 }
 
 

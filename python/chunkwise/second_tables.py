@@ -1,6 +1,7 @@
 """Tables as parameters of a job. See src/driver/second_tables.h."""
 
 import functools
+import unicodedata
 from collections import namedtuple
 from collections.abc import Mapping
 from typing import Any
@@ -16,7 +17,15 @@ class TableParameter:
 
 @functools.cache
 def _record_class(table_id: str, columns: tuple[str, ...]) -> type:
-    return namedtuple(f"Record_{table_id}", columns, rename=True)
+    def item(record: tuple[Any, ...], key: Any) -> Any:
+        return tuple.__getitem__(record, places[key] if isinstance(key, str) else key)
+
+    name, places = f"Record_{table_id}", {column: i for i, column in enumerate(columns)}
+    members: dict[str, Any] = {"__slots__": (), "__getitem__": item}
+    if "keys" not in columns:
+        members["keys"] = lambda record: places.keys()
+    fields = [unicodedata.normalize("NFKC", column) for column in columns]
+    return type(name, (namedtuple(name, fields, rename=True),), members)
 
 
 def split_tables(

@@ -7,6 +7,7 @@ Thread-safe.
 
 import contextlib
 import http.client
+import io
 import ipaddress
 import itertools
 import json
@@ -14,6 +15,7 @@ import os
 import random
 import secrets
 import select
+import socket
 import ssl
 import threading
 import time
@@ -35,6 +37,8 @@ INQUIRY_SHARE = 4.0
 SLOWEST_BYTES_PER_SECOND = 10e6
 REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
 LAST_REPLY_GRACE = 2.0
+PATIENCE_PER_SECOND = 0.25  # Of a job's age.
+MOST_EARNED_PATIENCE = 5.0
 SUSPICION = 5.0  # How long a node that failed is tried last.
 MAX_PAUSE = 0.25
 MAX_IDLE_CONNECTIONS = 64  # For each node.
@@ -61,6 +65,8 @@ class Attempt:
     unanswered_before: bool  # An earlier attempt may have been carried out.
     silent: str | None = None  # The last node that gave this request no answer.
     label: str | None = None  # CALL.NUMBER, by which a node knows what an earlier attempt left.
+    waited: float = 0.0  # Seconds that earlier attempts took.
+    keeps_node: bool = False  # A later request of its kind should go to the same node.
 
 
 class NodeFailure(Exception):
@@ -77,6 +83,38 @@ class Exchange:
 
     response: http.client.HTTPResponse
     connection: http.client.HTTPConnection
+
+
+class _PatientStream(io.RawIOBase):
+    """Waits through a longer silence once the node has been answering for some seconds, since
+    giving up loses that much work."""
+
+    def __init__(self, stream: Any, connection: socket.socket) -> None:
+        self._stream = stream
+        self._connection = connection
+        self._first_heard: float | None = None
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        count: int = self._stream.readinto(buffer)
+        self._first_heard = self._first_heard or time.monotonic()
+        age = time.monotonic() - self._first_heard
+        earned = min(PATIENCE_PER_SECOND * age, MOST_EARNED_PATIENCE)
+        if earned > (self._connection.gettimeout() or 0):
+            self._connection.settimeout(earned)
+        return count
+
+    def close(self) -> None:
+        self._stream.close()
+        super().close()
+
+
+class _PatientResponse(http.client.HTTPResponse):
+    def __init__(self, connection: socket.socket, *arguments: Any, **options: Any) -> None:
+        super().__init__(connection, *arguments, **options)
+        self.fp = io.BufferedReader(_PatientStream(self.fp.detach(), connection))
 
 
 def check_timeout(timeout: float) -> None:
@@ -154,6 +192,7 @@ class Transport:
         timeout: float,
         first_share: float = FIRST_SHARE,
         changes_data: bool = False,
+        is_job: bool = False,
     ) -> T:
         """Calls `send` for one node after another, until one gives an answer or a final refusal."""
         check_timeout(timeout)
@@ -165,9 +204,18 @@ class Transport:
         labels = map(f"{secrets.randbits(64) | 1}.{{}}".format, itertools.count())
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
-            address = self._choose(tried)
+            keeps_node = is_job or len(self._addresses) > FEW_NODES
+            address = self._choose(tried, keeps_node)
+            waited = timeout - remaining if cause else 0.0
             attempt = Attempt(
-                address, min(share, remaining), remaining, unanswered, silent, next(labels)
+                address,
+                min(share, remaining),
+                remaining,
+                unanswered,
+                silent,
+                next(labels),
+                waited,
+                keeps_node,
             )
             started = time.monotonic()
             try:
@@ -231,7 +279,7 @@ class Transport:
     @contextlib.contextmanager
     def exchange(self, attempt: Attempt, request: Request, time_limit: float) -> Iterator[Exchange]:
         """One request to one node, which is given `time_limit` but may not stay silent for longer
-        than the attempt's share."""
+        than the attempt's share, or than a part of the time that it has been answering."""
         if len(request.body or b"") > MAX_BODY_BYTES:
             raise InvalidInput(
                 f"the request has {len(request.body or b'')} bytes and the limit is "
@@ -247,6 +295,8 @@ class Transport:
             headers["Chunkwise-Seen"] = seen
         if attempt.label:
             headers.setdefault("Chunkwise-Attempt", attempt.label)
+        if attempt.waited > 0:
+            headers["Chunkwise-Waited"] = f"{attempt.waited:.6f}"
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
         response = None
@@ -263,19 +313,20 @@ class Transport:
             response = None
             raise NodeFailure(attempt.address, error, sent=True) from error
         finally:
-            self._release(attempt.address, connection, response is not None and response.isclosed())
+            self._release(attempt, connection, response is not None and response.isclosed())
 
-    def _choose(self, tried: set[str]) -> str:
+    def _choose(self, tried: set[str], keeps_node: bool) -> str:
         """The next node in turn that has not failed lately, or else the one that failed first.
 
-        In a large cluster it is rather one that has finished with this client's last request, so
-        that a client has as many connections as requests at once, and its jobs stay compiled.
+        With `keeps_node` it is rather one that has finished with this client's last such request.
+        So a job finds its source compiled and its loops planned, and in a large cluster a client
+        has as many connections as requests at once.
         """
         forgiven = time.monotonic() - SUSPICION
         with self._lock:
             if self._closed:
                 raise InvalidInput("this connection has been closed")
-            while self._familiar:
+            while keeps_node and self._familiar:
                 node = self._familiar.pop()
                 if node not in tried and self._failed_at.get(node, forgiven) <= forgiven:
                     return node
@@ -305,6 +356,7 @@ class Transport:
                 )
             else:
                 connection = http.client.HTTPConnection(address, timeout=patience)
+            connection.response_class = _PatientResponse
             connection.connect()
             peer = connection.sock.getpeername()[0]
         except http.client.InvalidURL as error:
@@ -318,14 +370,16 @@ class Transport:
             raise Denied(f"{address} is not on loopback, so it needs TLS: give ca_file")
         return connection
 
-    def _release(self, address: str, connection: http.client.HTTPConnection, clean: bool) -> None:
+    def _release(
+        self, attempt: Attempt, connection: http.client.HTTPConnection, clean: bool
+    ) -> None:
         with self._lock:
-            idle = self._idle.setdefault(address, [])
+            idle = self._idle.setdefault(attempt.address, [])
             if clean and connection.sock and not self._closed and len(idle) < MAX_IDLE_CONNECTIONS:
                 idle.append(connection)
                 # Not the node that it first asked for the others, which all clients were given.
-                if len(self._addresses) > FEW_NODES:
-                    self._familiar.append(address)
+                if attempt.keeps_node:
+                    self._familiar.append(attempt.address)
                 return
         connection.close()
 

@@ -57,6 +57,7 @@ struct EntryReading {
   Function code;
   std::vector<VariableIndex> dicts;
   VariableIndex key = 0;  // The entry's.
+  bool sorts_keys = false;
 };
 
 struct Loop {

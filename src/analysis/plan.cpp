@@ -9,6 +9,7 @@
 #include "analysis/classify/resets.h"
 #include "analysis/groups/closing.h"
 #include "analysis/groups/entries.h"
+#include "analysis/groups/growth.h"
 #include "analysis/groups/members.h"
 #include "analysis/groups/streaming.h"
 #include "analysis/normalize/normalize.h"
@@ -207,6 +208,27 @@ void prefer_copies(Loop& loop, Plan& plan) {
   plan = std::move(other);
 }
 
+// For the large variables with Log::has_dense_folds.
+void prefer_joined_calls(const Loop& loop, Plan& plan) {
+  Preferences preferences;
+  for (const Log& log : plan.logs) {
+    if (log.is_large && log.has_dense_folds) preferences.unfolded.insert(log.variables[0]);
+  }
+  if (preferences.unfolded.empty() || plan.mode != Mode::kParallel) return;
+  Plan other = plan_normalised(loop, preferences);
+  if (other.mode != Mode::kParallel || other.program.sinks.size() >= plan.program.sinks.size()) {
+    return;
+  }
+  for (const VariableIndex variable : preferences.unfolded) {
+    const auto log = std::ranges::find(other.logs, std::vector{variable}, &Log::variables);
+    if (log == other.logs.end() || log->is_folded) return;
+    const std::optional<LogRoute> route = choose_route(other, *log, {});
+    if (!route || route->way != LogRoute::Way::kByKey) return;
+    log->has_dense_folds = true;
+  }
+  if (CW_OPTIMISE("dense_folds_joined")) plan = std::move(other);
+}
+
 Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
   normalize(loop);
   if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
@@ -220,7 +242,9 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
   }
   if (plan.mode == Mode::kSequential) return plan;
   prefer_copies(loop, plan);
+  prefer_joined_calls(loop, plan);
   mark_reset_carry(plan);
+  mark_growing_keys(plan);
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});
     std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
@@ -255,6 +279,11 @@ Plan plan_fused(Loop loop, const LoweredLoop& lowered) {
     if (!read_entries_at_keys(loop, fusion)) return {};
     return plan_closed(std::move(loop), lowered, std::move(remark));
   }
+  // The stage that has the reader can join a held collection only at the entry's key.
+  for (const VariableIndex held : held_as_wholes(loop, Inference(loop))) {
+    if (send_copy(loop, held, Sending::kIfNeeded)) normalize(loop);
+  }
+  if (send_copies(loop)) normalize(loop);
   if (!set_reader_aside(loop, fusion)) return {};
   loop.remarks.push_back({loop.line, std::move(remark)});
   Plan plan = plan_checked(std::move(loop), lowered);
@@ -281,7 +310,7 @@ Plan plan_without_groups(Loop loop, const LoweredLoop& lowered) {
 
 Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   if (const Instruction* stop = find_certain_stop(loop))
-    return sequential(at(stop->line, stop->name));
+    return sequential(at(stop->line, stop->name.text()));
   const Inference inference(loop);
   if (const IndexSet whole = held_as_wholes(loop, inference); !whole.empty()) {
     return needs_filled(loop, whole);
@@ -323,8 +352,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
 namespace {
 
 Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
-  spell_out_field_names(loop);
-  fix_set_orders(loop);
+  make_runnable(loop);
   if (lowered.source ||
       std::ranges::any_of(loop.facts, [](auto& facts) { return facts.held.has_value(); })) {
     stop_at_twin_sets(loop);
@@ -332,9 +360,35 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
+  if (lowered.source && lowered.source->is_by_key) {
+    if (loop.group) return {};
+    normalize(loop);
+
+    if (take_lengths(loop)) normalize(loop);
+    if (send_copies(loop)) normalize(loop);
+    return find_certain_stop(loop) != nullptr ? Plan() : plan_where_rows_lie(loop, *lowered.source);
+  }
   if (lowered.fusion) return plan_fused(std::move(loop), lowered);
   return loop.group ? plan_groups(std::move(loop), lowered)
                     : plan_without_groups(std::move(loop), lowered);
+}
+
+std::pair<Mode, bool> cost_of(const Plan& plan) {
+  return {plan.mode, std::ranges::count(plan.logs, false, &Log::is_folded) > 0};
+}
+
+constexpr std::pair<Mode, bool> kLeastCost = {Mode::kParallel, false};
+
+Plan plan_specialised(Loop loop, const LoweredLoop& lowered) {
+  expose_loops(loop);
+  std::optional<Specialised> specialised = specialise(loop);
+  if (!specialised) return plan_as_it_is(std::move(loop), lowered);
+  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);
+  plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
+  if (cost_of(plan) == kLeastCost) return plan;
+  // Copies of the code that updates a variable may agree less well than one loop does.
+  Plan plain = plan_as_it_is(std::move(loop), lowered);
+  return cost_of(plain) < cost_of(plan) ? plain : plan;
 }
 
 }  // namespace
@@ -345,17 +399,10 @@ Plan plan_loop(const LoweredLoop& lowered) {
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
   if (lowered.grouper && !gather_groups(loop, *lowered.grouper)) return {};
-  std::optional<Specialised> specialised = specialise(loop);
-  if (!specialised) return plan_as_it_is(std::move(loop), lowered);
-  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);
-  plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
-  const auto cost = [](const Plan& each) {
-    return std::pair(each.mode, std::ranges::count(each.logs, false, &Log::is_folded) > 0);
-  };
-  if (cost(plan) == std::pair(Mode::kParallel, false)) return plan;
-  // Copies of the code that updates a variable may agree less well than one loop does.
-  Plan plain = plan_as_it_is(std::move(loop), lowered);
-  return cost(plain) < cost(plan) ? plain : plan;
+  Plan plan = plan_specialised(loop, lowered);
+  if (cost_of(plan) == kLeastCost || !copy_into_choices(loop)) return plan;
+  Plan other = plan_specialised(std::move(loop), lowered);
+  return cost_of(other) < cost_of(plan) ? other : plan;
 }
 
 }  // namespace chunkwise

@@ -40,6 +40,8 @@ struct HeldShape {
   std::vector<uint32_t> classes;  // The program's number for each class of the encoded objects.
   uint64_t size = 0;
   Sending sending = Sending::kNever;
+  // Of a source: its rows come by key, and so out of its order. The plan then has a `stride`.
+  bool is_by_key = false;
 
   bool operator==(const HeldShape&) const = default;
 };
@@ -82,8 +84,11 @@ struct VariableFacts {
   // It may stay in the driver while the values that up to this many keys lead to are left held.
   size_t held_depth = 0;
   bool is_large = false;  // It is held afterwards, whatever its size.
+  // It starts empty, and no two leading keys use it at equal keys (driver/pass/local_keys.h).
+  bool is_local = false;
   // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
   bool keys_seen = true;
+  bool has_twin = false;  // A set that has the order which it had in the client (set_twins.h).
 
   // Of a held variable, without its entries.
   const Value& container() const { return held ? held->empty : sent ? sent->shape.empty : value; }
@@ -107,6 +112,7 @@ struct Fusion {
   std::vector<VariableIndex> dicts;
   bool at_leading_key = false;
   bool has_tuple_keys = false;
+  bool sorts_keys = false;  // The entries are gone through in the order of their keys.
 
   bool operator==(const Fusion&) const = default;
 };
@@ -163,7 +169,10 @@ struct Log {
   // These two only help to foresee its size. Its calls grow in step with the rows that are read;
   bool grows_steadily = false;
   bool has_call_per_row = false;  // it keeps at least one for each.
-  Leaders leaders;                // Of its one sink, unless the pass stops.
+  // Its variable has several folds, of which one hardly shrinks. So if it is large, a single call
+  // with no fold makes fewer rows. That holds even if the plan has done so already.
+  bool has_dense_folds = false;
+  Leaders leaders;  // Of its one sink, unless the pass stops.
 };
 
 // The source is joined with these columns of a held variable, at its leading key.

@@ -46,6 +46,7 @@ struct DraftTable {
   double growth = 0;
   Loads loads;
   std::set<const DraftCell*> giving;  // They are about to lose ranges to other cells.
+  std::set<const DraftCell*> unsure;  // They have new ranges whose weights are only guesses.
 };
 
 // The nodes of a cell that can take data. If no cell has enough, all of them count as one.

@@ -52,7 +52,7 @@ struct JobRequest {
   ResultFormat result_format = ResultFormat::kJson;
   // Return the annotated source, as text, in place of the value.
   bool explain = false;
-  // The client's Python is 3.`python_minor`, which decides how `sum` adds floats. 0: the cluster's.
+  // The client's Python is 3.`python_minor`, which `sum` and dataclasses follow. 0: the cluster's.
   uint32_t python_minor = 0;
   // The value is then the number of entries that were saved.
   std::optional<SaveAs> save_as;

@@ -19,10 +19,16 @@ std::span<const KeyInterval> from_key(std::span<const KeyInterval> intervals, co
 
 void append_overlaps(std::vector<KeyInterval>& out, std::span<const KeyInterval> intervals,
                      const KeyInterval& window) {
-  for (const KeyInterval& interval : from_key(intervals, window.begin)) {
-    if (!interval.overlaps(window)) break;
-    out.push_back(interval.intersect(window));
-  }
+  if (window.empty()) return;
+  intervals = from_key(intervals, window.begin);
+  const auto end = std::ranges::partition_point(
+      intervals, [&](const KeyInterval& each) { return !window.end || each.begin < *window.end; });
+  if (end == intervals.begin()) return;
+  // Only the two at the ends can reach outside.
+  const size_t first = out.size();
+  out.insert(out.end(), intervals.begin(), end);
+  out[first] = out[first].intersect(window);
+  if (out.size() > first + 1) out.back() = out.back().intersect(window);
 }
 
 }  // namespace

@@ -30,4 +30,7 @@ struct PackedRows {
   CW_FIELDS(size, plain_bytes, bytes, sampled, sample, start)
 };
 
+// Puts the batches' rows in the columns that `rows` has, in place of its own and in their memory.
+void unpack_into(RecordBatch& rows, const Schema& schema, std::span<const PackedRows> batches);
+
 }  // namespace chunkwise

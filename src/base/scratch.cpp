@@ -1,10 +1,44 @@
 #include "base/scratch.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 
 namespace chunkwise {
+namespace {
+
+// The keys go to the driver and back, so they are few beside the rows that they stand for.
+constexpr uint64_t kBytesPerSampledKey = 64 << 10;
+constexpr uint64_t kLeastSampledKeys = 8;
+constexpr uint64_t kMostSampledKeys = 64;
+
+// One key from a random place in each equal stretch of the run's bytes.
+std::vector<Key> sample_of(const RunRows& rows, const RowRun& run) {
+  const uint64_t count =
+      std::clamp(run.bytes / kBytesPerSampledKey, kLeastSampledKeys, kMostSampledKeys);
+  std::vector<Key> keys;
+  uint64_t noise = run.bytes ^ run.id.piece;
+  const auto place_of = [&](uint64_t stretch) {
+    noise = noise * 6364136223846793005 + 1442695040888963407;
+    return (stretch * run.bytes + (noise >> 16) % std::max<uint64_t>(run.bytes, 1)) / count;
+  };
+  uint64_t stretch = 0;
+  uint64_t next = place_of(stretch);
+  for (uint64_t begin = 0; const PackedRows& batch : rows.batches) {
+    const uint64_t end = begin + batch.plain_bytes;
+    const RecordBatch sampled = next < end ? batch.unpack_sample(rows.schema) : RecordBatch();
+    for (size_t last = SIZE_MAX; next < end; next = place_of(++stretch)) {
+      const size_t row = (next - begin) * sampled.size / batch.plain_bytes;
+      if (sampled.size == 0 || row == std::exchange(last, row)) continue;
+      append_key(keys.emplace_back().bytes, rows.schema, sampled.view(rows.schema), row);
+    }
+    begin = end;
+  }
+  return keys;
+}
+
+}  // namespace
 
 uint64_t bytes_of(std::span<const RowRun> runs) {
   uint64_t bytes = 0;
@@ -32,13 +66,31 @@ void RunRows::add(const RecordBatch& rows) {
   }
 }
 
+uint64_t RunRows::bytes() const {
+  uint64_t bytes = 0;
+  for (const PackedRows& batch : batches) {
+    bytes += batch.plain_bytes;
+  }
+  return bytes;
+}
+
 RowRun RunRows::describe(RunId id) const {
   RowRun run{id};
   for (const PackedRows& batch : batches) {
     run.rows += batch.size;
     run.bytes += batch.plain_bytes;
   }
+  run.sample = sample_of(*this, run);
   return run;
+}
+
+Key GatherRequest::moved(Key key, int64_t distance) const {
+  if (position != schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
+  const size_t stem = key.bytes.size() - kIntKeyBytes;
+  const uint64_t old = read_key_int(std::string_view(key.bytes).substr(stem));
+  key.bytes.resize(stem);
+  append_key_field(key.bytes, {}, static_cast<int64_t>(old + distance));
+  return key;
 }
 
 void GatherRequest::validate() const {

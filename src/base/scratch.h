@@ -4,8 +4,8 @@
 // count, so one from a retry or from a wrong guess is never seen, and has them *gathered* into a
 // scratch table: immutable, sorted by its key, and spread over the nodes. Rounds and pages read it
 // as they read the job's own table. Only the job that made a run or a table can name it, and all of
-// them go when the job ends. If a node loses one, the job is started again, and its driver never
-// hears of it.
+// them go when the job ends. If a node loses a table's rows, another stands in or the job is
+// started again, and its driver never hears of it.
 #pragma once
 
 #include <optional>
@@ -36,8 +36,12 @@ struct RowRun {
   int64_t first_position = 0;  // Added to the run's position column when it is gathered.
   // The keys of its first and last row, if it is sorted. Such runs may not have to move.
   std::optional<std::pair<Key, Key>> ends;
+  std::vector<Key> sample;  // Of a few rows, from which a table's cuts are chosen.
 
-  CW_FIELDS(id, rows, bytes, first_position, ends)
+  // Without its keys.
+  RowRun name() const { return {id, rows, bytes, first_position}; }
+
+  CW_FIELDS(id, rows, bytes, first_position, ends, sample)
 };
 
 uint64_t bytes_of(std::span<const RowRun> runs);
@@ -49,6 +53,7 @@ struct RunRows {
 
   static RunRows of(const Schema& schema, const RecordBatch& rows);
   void add(const RecordBatch& rows);
+  uint64_t bytes() const;
   RowRun describe(RunId id) const;
 
   CW_FIELDS(schema, batches)
@@ -77,11 +82,16 @@ struct GatherRequest {
   bool whole_keys = false;    // No piece begins inside a value of the leading key, however hot.
   bool one_part = false;      // It lies on one node, and a round reads it as one piece.
   uint64_t joined_bytes = 0;  // What a side will add to each row, which may dwarf the row itself.
+  // The driver can write the runs again. If one is lost, it then gets a table with no id.
+  bool may_repeat = false;
+
+  // A key of a run, once `distance` is added to its position.
+  Key moved(Key key, int64_t distance) const;
 
   // Throws kInvalidInput unless the schema can be a table's, apart from its names.
   void validate() const;
 
-  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part, joined_bytes)
+  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part, joined_bytes, may_repeat)
 };
 
 // Adds `distance` to the int column `position` of `rows`.

@@ -78,6 +78,7 @@ struct TableOptions {
   std::string type;
   std::string keep;
   std::string unit;
+  uint32_t oldest_year = 0;
 };
 
 void list_tables(const Target& target, bool as_json);
@@ -104,6 +105,10 @@ void back_up(const Target& target, const std::filesystem::path& folder);
 // All of the backup's tables, if none is named.
 void restore(const Target& target, const std::filesystem::path& folder,
              const std::vector<std::string>& tables);
+
+// export.cpp
+// Becomes the Python client's export.py, which reads the arguments.
+[[noreturn]] void export_table(std::vector<std::string> arguments);
 
 // load/loader.cpp
 void load_files(const Target& target, const LoadOptions& options);

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/optimisation.h"
+#include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "server/node.h"
 #include "worker/zygote.h"
@@ -29,6 +30,7 @@ class CommandLine {
     app_.set_version_flag("--version", "chunkwise " CHUNKWISE_VERSION);
     add_up_and_down();
     add_load();
+    add_export();
     add_run_and_explain();
     add_job_commands();
     add_table_commands();
@@ -137,6 +139,12 @@ class CommandLine {
         ->check(CLI::IsMember({"skip", "load"}));
   }
 
+  void add_export() {
+    CLI::App* command = app_.add_subcommand("export", "Write a table to a Parquet or CSV file");
+    command->prefix_command()->set_help_flag();
+    command->callback([command] { export_table(command->remaining()); });
+  }
+
   CLI::App& add_job_command(const std::string& name, const std::string& help, bool explain) {
     CLI::App& command = add_client_command(name, help, [this, explain] {
       run_.explain = explain;
@@ -215,6 +223,8 @@ class CommandLine {
     retention.add_option("--keep", table_.keep, "Such as 90d or 12h; or forever")->required();
     retention.add_option("--column", table_.column, "The column with a record's time");
     retention.add_option("--unit", table_.unit, "For an int column: s, ms, us or ns since 1970");
+    retention.add_option("--oldest-year", table_.oldest_year,
+                         "If an int's times go back over 9 years");
   }
 
   CLI::App& add_user_command(CLI::App* parent, const std::string& name, const std::string& help,
@@ -264,10 +274,19 @@ class CommandLine {
     node.add_option("--address", node_.address,
                     "HOST:PORT, where others reach it; it must not change");
     node.add_option("--listen", node_.listen, "HOST:PORT to listen on, if that differs");
-    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes of the cluster")
+    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes; none for a cluster of one")
         ->delimiter(',');
-    node.add_flag("--found", node_.found, "Create the cluster: for one node's first start only");
+    node.add_flag("--found", node_.found, "Create the cluster, once for these credentials");
     add_list(node, "--set", node_.settings, "NAME=VALUE");
+    node.add_flag_callback("--local",
+                           [this] {
+                             // `up` takes the seeds from this file, and lists a new node there
+                             // before it starts it.
+                             node_.expects_seeds = [this] {
+                               return ClusterFile::require(node_.credentials).nodes.size() > 1;
+                             };
+                           })
+        ->group("");
     node.add_option("--socket", node_.socket, "A listening descriptor to use")->group("");
 
     CLI::App& init = add_command("init", "Make a deployment's secret, token and certificates",

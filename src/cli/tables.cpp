@@ -75,6 +75,7 @@ void set_retention(const Target& target, const TableOptions& options) {
   }
   Json rule = {{"column", options.column}, {"keep_seconds", parse_age(options.keep) / 1s}};
   if (!options.unit.empty()) rule["unit"] = options.unit;
+  if (options.oldest_year != 0) rule["oldest_year"] = options.oldest_year;
   target.connect()->post(path, rule);
   fmt::print("{} drops records when {} is over {} old\n", options.name, options.column,
              options.keep);

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/node_process.h"
+#include "cluster/pending_name.h"
 #include "io/random.h"
 
 namespace chunkwise {
@@ -55,7 +56,7 @@ std::unique_ptr<ApiClient> Target::connect() const {
 }
 
 std::string table_path(const std::string& table, std::string_view action) {
-  validate_table_name(table);
+  validate_table_name(pending_id(table) ? published_name(table) : table);
   return fmt::format("/v1/tables/{}{}{}", percent_encode(table), action.empty() ? "" : "/", action);
 }
 

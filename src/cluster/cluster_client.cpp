@@ -1,5 +1,7 @@
 #include "cluster/cluster_client.h"
 
+#include "base/probe.h"
+
 namespace chunkwise {
 namespace {
 
@@ -32,16 +34,31 @@ Task<Epoch> ClusterClient::refresh(Time deadline) {
 }
 
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
-                                            std::vector<Key> cuts, std::string creator,
-                                            std::optional<TableId> id) {
+                                            std::vector<Key> cuts, std::string creator) {
   validate_table_name(name);
   schema.validate();
-  const TableInfo table{id ? *id : TableId{env_.random().nonzero()}, std::move(name),
-                        std::move(schema)};
+  const TableInfo table{TableId{env_.random().nonzero()}, std::move(name), std::move(schema)};
   co_await change(CreateTable{table.id, table.name, table.schema, checked_cuts(std::move(cuts)),
-                              suspects(), std::move(creator)},
+                              suspects(), std::move(creator), /*far_sets=*/true},
                   deadline);
   co_return table;
+}
+
+Task<TableInfo> ClusterClient::create_pending_table(TableId id, std::string name, Schema schema,
+                                                    Time deadline, std::string creator) {
+  validate_table_name(name);
+  schema.validate();
+  const TableInfo table{id, pending_name(name, id), std::move(schema)};
+  co_await change(
+      CreateTable{
+          id, table.name, table.schema, {}, suspects(), std::move(creator), /*far_sets=*/true},
+      deadline);
+  CW_PROBE("cluster.pending_table_made");
+  co_return table;
+}
+
+Task<> ClusterClient::discard_table(TableId table, Time deadline) {
+  return change(DiscardTable{table}, deadline);
 }
 
 Task<> ClusterClient::drop_table(TableId table, Time deadline) {
@@ -49,7 +66,8 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
 }
 
 Task<> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
-  co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), suspects()}, deadline);
+  co_await change(
+      PresplitTable{table, checked_cuts(std::move(cuts)), suspects(), /*far_sets=*/true}, deadline);
 }
 
 Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {

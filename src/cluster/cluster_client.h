@@ -22,8 +22,12 @@ class ClusterClient {
 
   // These return once this node's view shows the change. Bad names and schemas get kInvalidInput.
   Task<TableInfo> create_table(std::string name, Schema schema, Time deadline,
-                               std::vector<Key> cuts = {}, std::string creator = {},
-                               std::optional<TableId> id = {});
+                               std::vector<Key> cuts = {}, std::string creator = {});
+  // A table that is to be published as `name`; see pending_name.h.
+  Task<TableInfo> create_pending_table(TableId id, std::string name, Schema schema, Time deadline,
+                                       std::string creator);
+  // Does nothing to a table that has been published.
+  Task<> discard_table(TableId table, Time deadline);
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);

@@ -56,25 +56,27 @@ struct RemoveNode {
 
 // The new table has one range for each interval between `cuts`, spread over the cluster.
 struct CreateTable {
-  static constexpr std::string_view kName = "CreateTable";
+  static constexpr std::string_view kName = "CreateTable.2";
   TableId id;  // Drawn at random, so that a repeat is known for one.
   std::string name;
   Schema schema;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;  // They seem to be down.
   std::string creator;        // A user, who gets every right on it.
+  bool far_sets = false;      // As for holder_sets. Format 1 had none.
 
-  CW_FIELDS(id, name, schema, cuts, avoid, creator)
+  CW_GROWN_FIELDS((id, name, schema, cuts, avoid, creator), far_sets)
 };
 
 // Cuts and spreads a table anew, if it has never been written to. Otherwise it does nothing.
 struct PresplitTable {
-  static constexpr std::string_view kName = "PresplitTable";
+  static constexpr std::string_view kName = "PresplitTable.2";
   TableId table;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;
+  bool far_sets = false;
 
-  CW_FIELDS(table, cuts, avoid)
+  CW_GROWN_FIELDS((table, cuts, avoid), far_sets)
 };
 
 struct DropTable {
@@ -95,7 +97,7 @@ struct AddColumn {
 
 // Refused unless the table's rule was set in the epoch `replaces`, or is `rule` already.
 struct SetRetention {
-  static constexpr std::string_view kName = "SetRetention";
+  static constexpr std::string_view kName = "SetRetention.2";
   TableId table;
   std::optional<RetentionRule> rule;
   Epoch replaces;
@@ -103,16 +105,17 @@ struct SetRetention {
   CW_FIELDS(table, rule, replaces)
 };
 
-// Deletes the records whose time is below `before`, if the table still has this rule and its last
-// expiry is still that of the epoch `after`.
+// Deletes the records written through `checked` whose time is below `before`, if the table still
+// has this rule and its last expiry is still that of the epoch `after`.
 struct ExpireRecords {
-  static constexpr std::string_view kName = "ExpireRecords";
+  static constexpr std::string_view kName = "ExpireRecords.2";
   TableId table;
   RetentionRule rule;
   int64_t before = 0;
   Epoch after;
+  std::optional<Epoch> checked;  // None in format 1, which took all that was written.
 
-  CW_FIELDS(table, rule, before, after)
+  CW_GROWN_FIELDS((table, rule, before, after), checked)
 };
 
 // The children keep the holders.
@@ -208,6 +211,26 @@ struct CommitNextLoad {
   CW_FIELDS(commit, after)
 };
 
+// Commits a pending table's load, unless that has no pages, and gives the table its name. Refused
+// if another has the name, but for `replaces`, which is dropped if `replaced_first_write` is its.
+struct PublishTable {
+  static constexpr std::string_view kName = "PublishTable";
+  TableId table;
+  CommitLoad commit;
+  TableId replaces;
+  Epoch replaced_first_write;
+
+  CW_FIELDS(table, commit, replaces, replaced_first_write)
+};
+
+// Drops a table only if it is still pending.
+struct DiscardTable {
+  static constexpr std::string_view kName = "DiscardTable";
+  TableId table;
+
+  CW_FIELDS(table)
+};
+
 // Does nothing to a load that has committed.
 struct AbandonLoad {
   static constexpr std::string_view kName = "AbandonLoad";
@@ -284,7 +307,8 @@ using Command =
     std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, RemoveNode, CreateTable,
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
-                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad>;
+                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
+                 PublishTable, DiscardTable>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.

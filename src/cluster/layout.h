@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/key.h"
 #include "base/schema.h"
+#include "cluster/pending_name.h"
 #include "cluster/users.h"
 #include "io/network.h"
 #include "storage/expiry.h"
@@ -71,9 +72,10 @@ struct RetentionRule {
   ColumnIndex column = 0;
   uint64_t keep_seconds = 0;
   uint64_t units_per_second = 1;  // The column counts them from 1970.
+  uint32_t oldest_year = 0;       // From which on the user vouches for its times, if any.
 
   bool operator==(const RetentionRule&) const = default;
-  CW_FIELDS(column, keep_seconds, units_per_second)
+  CW_GROWN_FIELDS((column, keep_seconds, units_per_second), oldest_year)
 };
 
 struct TableInfo {
@@ -86,6 +88,7 @@ struct TableInfo {
   Epoch retention_set;
   Expiries expiries;  // All that some readable snapshot needs.
 
+  bool is_pending() const { return pending_id(name).has_value(); }
   Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
 
   CW_FIELDS(id, name, schema, first_write, last_load, retention, retention_set, expiries)

@@ -38,10 +38,12 @@ std::vector<RangeId> range_ids(const Layout& layout, TableId table) {
 
 // Ranges with no records yet, so that a holder with nothing has them through the last epoch.
 std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
-                                const std::vector<Key>& cuts, std::span<const NodeId> avoid) {
+                                const std::vector<Key>& cuts, std::span<const NodeId> avoid,
+                                bool far_sets) {
   if (rules.layout.nodes().empty()) throw Error(ErrorCode::kUnavailable, "no node has joined yet");
   std::vector<KeyInterval> parts = cut_up({}, cuts);
-  auto holders = spread_ranges(rules.layout, parts.size(), avoid, rules.layout.ranges().size());
+  auto holders =
+      spread_ranges(rules.layout, parts.size(), avoid, rules.layout.ranges().size(), far_sets);
   std::vector<Range> ranges;
   for (size_t index = 0; index < parts.size(); ++index) {
     rules.ids.range = rules.ids.range.next();
@@ -134,14 +136,15 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
                 kMaxTables);
   }
   return {.tables = {{create.id, create.name, create.schema}},
-          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid)};
+          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid, create.far_sets)};
 }
 
 LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {
   const TableInfo& table = require_table(layout, presplit.table);
   if (table.first_write) return {};
-  return {.removed_ranges = range_ids(layout, table.id),
-          .ranges = empty_ranges(*this, table.id, presplit.cuts, presplit.avoid)};
+  return {
+      .removed_ranges = range_ids(layout, table.id),
+      .ranges = empty_ranges(*this, table.id, presplit.cuts, presplit.avoid, presplit.far_sets)};
 }
 
 LayoutChange LayoutRules::operator()(const DropTable& drop) const {
@@ -196,11 +199,16 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
       expire.after == epoch) {
     throw Error(ErrorCode::kStale, "the retention of {} has changed", table.name);
   }
+  // Merges forget the epochs of what was written before the oldest snapshot.
+  const Epoch oldest = std::max(retention, expire.after);
+  if (expire.checked && (*expire.checked < oldest || *expire.checked >= epoch)) {
+    throw Error(ErrorCode::kStale, "{} must be checked at a recent snapshot", table.name);
+  }
   table.expiries = without_outdone(table.expiries, retention);
   if (table.expiries.size() >= kMaxExpiries) {
     throw Error(ErrorCode::kStale, "old snapshots of {} are still being read", table.name);
   }
-  table.expiries.push_back({epoch, expire.rule.column, expire.before});
+  table.expiries.push_back({epoch, expire.rule.column, expire.before, expire.checked});
   return {.tables = {std::move(table)}};
 }
 

@@ -1,5 +1,7 @@
 #include "cluster/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "io/backoff.h"
@@ -7,6 +9,7 @@
 namespace chunkwise {
 
 Task<> Membership::join() {
+  bool warned = false;
   for (Backoff backoff(100ms, 200ms); true;) {
     const Result<> joined = co_await attempt([&]() -> Task<> {
       // A node that has had a layout may be somebody's sponsor already.
@@ -16,6 +19,9 @@ Task<> Membership::join() {
       co_await reload_layout(co_await try_join());
     });
     if (joined) co_return;
+    if (joined.error().code() == ErrorCode::kInvalidInput && !std::exchange(warned, true)) {
+      spdlog::warn("{} cannot join yet: {}", env_.address(), joined.error().what());
+    }
     co_await env_.sleep(backoff.next(env_.random()));
   }
 }

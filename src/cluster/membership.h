@@ -3,7 +3,7 @@
 #pragma once
 
 #include "cluster/cluster_client.h"
-#include "cluster/log_route.h"
+#include "cluster/log_detour.h"
 #include "cluster/sponsors.h"
 
 namespace chunkwise {
@@ -14,7 +14,7 @@ class Membership {
     LogClient& log;
     const LogMember& member;
     MemberLink& members;
-    LogRoute& route;
+    LogDetour& route;
     PeerHealth& health;
     ClusterClient& client;
     ClusterView& view;

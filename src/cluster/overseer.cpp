@@ -122,6 +122,7 @@ bool Overseer::follow_leadership() {
   if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
     census_.restart(env_.now());
     suspects_.clear();
+    idle_since_.clear();
     credit_.emplace(state_, settings_);
   }
   last_led_ = env_.now();
@@ -138,8 +139,31 @@ Task<> Overseer::clean_up_forever() {
   }
 }
 
-std::vector<Command> Overseer::clean_up_commands() const {
+// Those of clients and nodes that were lost before they could publish or discard them.
+std::vector<TableId> Overseer::forsaken_tables() {
+  std::map<TableId, Time> idle;
+  for (const auto& [id, table] : state_.layout().tables()) {
+    if (!table.is_pending()) continue;
+    const auto known = idle_since_.find(id);
+    idle[id] = known == idle_since_.end() ? env_.now() : known->second;
+  }
+  for (const auto& [id, load] : state_.loads().all()) {
+    if (!load.closed) idle.erase(load.table);
+  }
+  idle_since_ = std::move(idle);
+  std::vector<TableId> forsaken;
+  for (const auto& [id, since] : idle_since_) {
+    if (env_.now() - since > settings_.load_timeout) forsaken.push_back(id);
+  }
+  return forsaken;
+}
+
+std::vector<Command> Overseer::clean_up_commands() {
   std::vector<Command> commands;
+  for (const TableId table : forsaken_tables()) {
+    CW_PROBE("cluster.pending_table_timed_out");
+    commands.emplace_back(DiscardTable{table});
+  }
   if (const Epoch floor = epoch_as_of(settings_.snapshot_retention); state_.could_expire(floor)) {
     commands.emplace_back(AdvanceRetention{floor});
   }

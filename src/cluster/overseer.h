@@ -34,7 +34,8 @@ class Overseer {
   Task<> watch_forever();
   bool follow_leadership();
   Task<> clean_up_forever();
-  std::vector<Command> clean_up_commands() const;
+  std::vector<TableId> forsaken_tables();
+  std::vector<Command> clean_up_commands();
   void sample_epoch();
   Epoch epoch_as_of(Duration ago) const;
 
@@ -50,6 +51,7 @@ class Overseer {
   std::optional<CreditBank> credit_;
   WaitList reported_;
   std::deque<Sample> samples_;
+  std::map<TableId, Time> idle_since_;  // Pending tables that have no open load.
 
   Semaphore large_replies_{1};
   Time next_large_reply_;

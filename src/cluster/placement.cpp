@@ -29,6 +29,24 @@ std::vector<Nodes> usable_cells(const Layout& layout, std::span<const NodeId> av
   return {usable};
 }
 
+// Through how many sets each node is reached from `starts`. More than any if it is not.
+std::vector<int> steps_from(std::vector<size_t> starts,
+                            const std::vector<std::vector<size_t>>& partners) {
+  const auto unreached = static_cast<int>(partners.size());
+  std::vector<int> steps(partners.size(), unreached);
+  for (const size_t start : starts) {
+    steps[start] = 0;
+  }
+  for (size_t next = 0; next < starts.size(); ++next) {
+    for (const size_t partner : partners[starts[next]]) {
+      if (steps[partner] != unreached) continue;
+      steps[partner] = steps[starts[next]] + 1;
+      starts.push_back(partner);
+    }
+  }
+  return steps;
+}
+
 }  // namespace
 
 CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size) {
@@ -42,7 +60,8 @@ CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_
   return layout.cells().empty() ? CellId{1} : layout.cells().rbegin()->first.next();
 }
 
-std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies) {
+std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies,
+                               bool far_sets) {
   std::vector<Nodes> sets;
   if (copies == 0 || nodes.size() < copies) return sets;
   // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
@@ -54,11 +73,13 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
     Nodes set;
     std::vector<size_t> members;
     std::vector<size_t> met(nodes.size());
+    std::vector<int> steps(nodes.size());
     auto cost = [&](size_t index) {
       const std::string& domain = layout.node(nodes[index])->domain;
       auto alike = std::ranges::count_if(
           set, [&](NodeId member) { return layout.node(member)->domain == domain; });
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index]);
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index],
+                        -steps[index]);
     };
     while (set.size() < copies) {
       size_t best = 0;
@@ -71,6 +92,7 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
       for (const size_t partner : partners[best]) {
         ++met[partner];
       }
+      if (far_sets) steps = steps_from(members, partners);
     }
     for (const size_t member : members) {
       partners[member].insert(partners[member].end(), members.begin(), members.end());
@@ -81,10 +103,11 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
 }
 
 std::vector<Nodes> spread_ranges(const Layout& layout, size_t count, std::span<const NodeId> avoid,
-                                 uint64_t turn) {
+                                 uint64_t turn, bool far_sets) {
   std::vector<Nodes> sets;
   for (const Nodes& cell : usable_cells(layout, avoid)) {
-    std::ranges::move(holder_sets(layout, cell, layout.copies()), std::back_inserter(sets));
+    std::ranges::move(holder_sets(layout, cell, layout.copies(), far_sets),
+                      std::back_inserter(sets));
   }
   // Neighbours share a set, so that a node can merge their partial results before it sends them.
   std::vector<Nodes> spread;

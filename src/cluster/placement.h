@@ -1,4 +1,5 @@
-// Where new data goes. Pure functions of the layout.
+// Where new data goes. Pure functions of the layout. The log's commands are replayed through them,
+// so what they return for a stored command must never change: nodes would drop its replicas.
 #pragma once
 
 #include <span>
@@ -12,13 +13,15 @@ namespace chunkwise {
 CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size);
 
 // A few fixed sets of `copies` nodes, each across as many domains as can be, that together use all
-// of `nodes` about equally. None if there are too few nodes.
+// of `nodes` about equally. None if there are too few nodes. With `far_sets`, work can pass from
+// any node to any other through a few of them. Without, they form clumps.
 std::vector<std::vector<NodeId>> holder_sets(const Layout& layout, std::span<const NodeId> nodes,
-                                             size_t copies);
+                                             size_t copies, bool far_sets = true);
 
 // Holders for `count` neighbouring ranges: one long run for each cell, in proportion to its nodes.
 // `turn` varies where a short list starts.
 std::vector<std::vector<NodeId>> spread_ranges(const Layout& layout, size_t count,
-                                               std::span<const NodeId> avoid, uint64_t turn);
+                                               std::span<const NodeId> avoid, uint64_t turn,
+                                               bool far_sets);
 
 }  // namespace chunkwise

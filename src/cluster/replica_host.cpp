@@ -411,7 +411,8 @@ NodeReport ReplicaHost::report() const {
 }
 
 Task<> ReplicaHost::sync_forever() {
-  Time last_sync = env_.now();
+  // Nodes that started together must not all flush together.
+  Time last_sync = env_.now() - env_.random().between(Duration(), settings_.flush_interval);
   while (true) {
     co_await env_.sleep(std::min(settings_.flush_interval, 2 * settings_.heartbeat_interval));
     // Compaction and scans find damage too.

@@ -6,11 +6,6 @@
 #include "base/probe.h"
 
 namespace chunkwise {
-namespace {
-
-constexpr uint32_t kStateFormat = 1;
-
-}  // namespace
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
   return {ErrorCode::kSnapshotExpired,
@@ -36,6 +31,15 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
   return replies;
 }
 
+void ClusterState::check(std::string_view command) const {
+  const Command decoded = decode_command(command);
+  const auto* join = std::get_if<JoinNode>(&decoded);
+  if (join == nullptr || admits_(join->address)) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "it was started without seeds, as a cluster of one. Restart it with `--seed {}`",
+              join->address);
+}
+
 Bytes ClusterState::query(std::string_view question) const {
   return std::visit([&](const auto& ask) { return encode(answer(ask)); },
                     decode<Question>(question));
@@ -44,7 +48,7 @@ Bytes ClusterState::query(std::string_view question) const {
 Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
-  encoder(kStateFormat, layout_.as_change(), writes_);
+  encoder(kFieldsFormat, layout_.as_change(), writes_);
   return saved;
 }
 
@@ -52,11 +56,12 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   Decoder decoder(saved);
   uint32_t format = 0;
   decoder(format);
-  if (format != kStateFormat) {
+  if (format == 0 || format > kFieldsFormat) {
     throw Error(ErrorCode::kInternal,
-                "the commit log's state has format {}, and this build reads format {}; upgrade it",
-                format, kStateFormat);
+                "the commit log's state has format {}, and this build reads up to {}; upgrade it",
+                format, kFieldsFormat);
   }
+  decoder.set_format(format);
   LayoutChange whole;
   writes_ = {};
   decoder(whole, writes_);
@@ -199,6 +204,38 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
         table->name);
   }
   run(next.commit, result);
+}
+
+void ClusterState::run(const PublishTable& publish, CommandResult& result) {
+  const TableInfo* table = layout_.table(publish.table);
+  if (table == nullptr) throw table_dropped_error();
+  const std::string name(published_name(table->name));
+  const TableInfo* other = table->is_pending() ? layout_.table_named(name) : nullptr;
+  if (other != nullptr &&
+      (other->id != publish.replaces || other->first_write != publish.replaced_first_write)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "table {} already exists: it was made meanwhile, so nothing was written", name);
+  }
+  const auto load = writes_.loads.all().find(publish.commit.load);
+  if (load != writes_.loads.all().end() && load->second.table != publish.table) {
+    throw Error(ErrorCode::kInvalidInput, "the load is for another table");
+  }
+  if (publish.commit.pages > 0) {
+    run(publish.commit, result);
+  } else {
+    result.batches.push_back({BatchFate::kCommitted, epoch()});
+  }
+  if (!table->is_pending()) return;
+  if (other != nullptr) change_layout(rules()(DropTable{other->id}));
+  TableInfo published = *table;
+  published.name = name;
+  change_layout({.tables = {std::move(published)}});
+}
+
+void ClusterState::run(const DiscardTable& discard, CommandResult& /*result*/) {
+  const TableInfo* table = layout_.table(discard.table);
+  if (table != nullptr && !table->is_pending()) return;
+  change_layout(rules()(DropTable{discard.table}));
 }
 
 void ClusterState::run(const AbandonLoad& abandon, CommandResult& /*result*/) {

@@ -44,8 +44,9 @@ using Question = std::variant<AskIncarnation, AskNeededParts, AskLoadBytes>;
 class ClusterState final : public StateMachine {
  public:
   std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
-  void check(std::string_view command) const override { decode_command(command); }
+  void check(std::string_view command) const override;
   Bytes query(std::string_view question) const override;
+  std::optional<Epoch> last_change() const override { return layout_.version(); }
   Bytes save() const override;
   void restore(Stamp stamp, std::string_view saved) override;
 
@@ -60,6 +61,8 @@ class ClusterState final : public StateMachine {
   void on_change(std::function<void(const LayoutChange&)> listener) {
     listener_ = std::move(listener);
   }
+  // While this node leads, it refuses those that `admits` says no to, for having no seeds.
+  void admit_only(std::function<bool(const Address&)> admits) { admits_ = std::move(admits); }
   const Loads& loads() const { return writes_.loads; }
   bool holds_chunks(NodeId node) const;
   // Whether AdvanceRetention with this floor would free anything.
@@ -103,6 +106,8 @@ class ClusterState final : public StateMachine {
   void run(const StagePage& stage, CommandResult& result);
   void run(const CommitLoad& commit, CommandResult& result);
   void run(const CommitNextLoad& next, CommandResult& result);
+  void run(const PublishTable& publish, CommandResult& result);
+  void run(const DiscardTable& discard, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
   void run(const RehomeChunks& rehome, CommandResult& result);
   void run(const Trim& trim, CommandResult& result);
@@ -129,6 +134,7 @@ class ClusterState final : public StateMachine {
   Layout layout_;
   WriteState writes_;
   std::function<void(const LayoutChange&)> listener_;
+  std::function<bool(const Address&)> admits_ = [](const Address&) { return true; };
 };
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention);

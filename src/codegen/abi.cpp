@@ -30,6 +30,7 @@ bool is_small_range(const Value& value) {
 }
 
 Strategy strategy_of(const Sink& sink) {
+  if (sink.folds_in_bulk) return Strategy::kList;
   switch (sink.fold) {
     case Fold::kAll:
       return Strategy::kList;

@@ -27,7 +27,7 @@ inline constexpr size_t kMostLinesPerGroup = 4;
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
   kCollector,  // kExactSum, by runtime's Collector.
-  kList,       // kAll.
+  kList,       // kAll, or any fold that is applied in bulk.
   kSum,
   kDistinct,  // kFirst without a limit.
   kFirstFew,  // kFirst with one. A group's state is its count.
@@ -133,8 +133,8 @@ struct Frame {
   const uint16_t* selection = nullptr;
   // Read before each row, so that a full heap can end the run early by setting it to zero.
   int64_t end = 0;
-  // If not zero, the filter first runs on this many groups of rows. It writes a bit for each row,
-  // clear if the row can have no effect, and then has `selection` and `end` set from them.
+  // If not zero, only the filter runs, on this many groups of rows. It writes a bit for each row,
+  // clear if the row can have no effect.
   int64_t filter_groups = 0;
   RowBits filter_bits;
   // If not zero, only the tally loop runs, on this many groups. It clears the `filter_bits` of the
@@ -157,8 +157,6 @@ struct Frame {
 using Kernel = int64_t (*)(Frame* frame, int64_t begin);
 
 inline constexpr const char* kBodySymbol = "body";
-// It only filters, and reads two more columns: the key's first two, some rows back.
-inline constexpr const char* kScoutSymbol = "scout";
 inline constexpr const char* kFinishSymbol = "finish";
 inline constexpr const char* kCloseSymbol = "close_group";
 
@@ -206,16 +204,12 @@ struct TallyPlan {
   CW_FIELDS(sink, key_index, key_arrays, fixed_words, literal_addend, addend_array, coded_words)
 };
 
-// A sliding window whose rows a scout can pick (rewrite/scout.cpp).
-struct ScoutPlan {
-  // What the window's length is compared with.
-  std::optional<VariableIndex> limit_variable;
-  Value limit;
-  bool takes_every_row = false;
-  bool counts_itself = false;  // The test is `>=`, so one earlier item fewer is enough.
-  uint32_t lines = 0;          // To prefetch for each group of rows.
+struct VectorLoopPlan {
+  std::vector<ColumnIndex> columns;  // The others are needed only for the rows that it passes.
+  uint32_t cost = 0;                 // About how many instructions it has for a group of rows.
+  uint32_t lines = 0;                // How many it prefetches for one.
 
-  CW_FIELDS(limit_variable, limit, takes_every_row, counts_itself, lines)
+  CW_FIELDS(columns, cost, lines)
 };
 
 // A CompiledProgram's `object`.
@@ -232,16 +226,14 @@ struct Manifest {
   std::vector<MemoPlan> memos;
   std::vector<TallyPlan> tallies;
   std::map<SinkIndex, LeadPlan> leads;
-  // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
-  uint32_t filter_lines = 0;
-  uint32_t tally_lines = 0;
-  std::optional<ScoutPlan> scout;
+  VectorLoopPlan filter;  // Without a vector loop, the body prefetches its lines.
+  VectorLoopPlan tally_loop;
   bool has_filter = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, leads, filter_lines, tally_lines, scout,
-            has_filter, computes_decimals)
+            entry_tables, text_uses, memos, tallies, leads, filter, tally_loop, has_filter,
+            computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -54,7 +54,7 @@ Backend::Backend(const std::string& cpu_level) {
                                                   llvm::CodeGenOptLevel::Less));
 }
 
-void Backend::optimise(llvm::Module& module) {
+void Backend::optimise(llvm::Module& module, bool quickly) {
   module.setTargetTriple(kTriple);
   module.setDataLayout(machine_->createDataLayout());
   llvm::LoopAnalysisManager loops;
@@ -71,10 +71,10 @@ void Backend::optimise(llvm::Module& module) {
   passes.addPass(llvm::SimplifyCFGPass());
   passes.addPass(llvm::EarlyCSEPass());
   const unsigned size = module.getInstructionCount();
-  if (size <= kMostToCombine) passes.addPass(llvm::InstCombinePass());
-  machine_->setOptLevel(size <= kMostToOptimise ? llvm::CodeGenOptLevel::Less
-                                                : llvm::CodeGenOptLevel::None);
-  machine_->setFastISel(size > kMostToOptimise);
+  quickly |= size > kMostToOptimise;
+  if (size <= kMostToCombine && !quickly) passes.addPass(llvm::InstCombinePass());
+  machine_->setOptLevel(quickly ? llvm::CodeGenOptLevel::None : llvm::CodeGenOptLevel::Less);
+  machine_->setFastISel(quickly);
   passes.addPass(llvm::ADCEPass());
   passes.addPass(llvm::SimplifyCFGPass());
   for (llvm::Function& function : module) {

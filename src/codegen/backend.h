@@ -17,7 +17,7 @@ class Backend {
 
   explicit Backend(const std::string& cpu_level);
 
-  void optimise(llvm::Module& module);
+  void optimise(llvm::Module& module, bool quickly);
   std::string emit(llvm::Module& module, llvm::CodeGenFileType type);
 
  private:

@@ -7,6 +7,7 @@
 #include "codegen/backend.h"
 #include "codegen/emit/kernels.h"
 #include "codegen/emit/unsupported.h"
+#include "program/quick.h"
 
 namespace chunkwise {
 namespace {
@@ -31,7 +32,7 @@ void with_module(std::string_view bytes, const std::string& cpu_level, Use use) 
   if (llvm::verifyModule(*module, &complaints)) {
     throw codegen::Unsupported("the compiler made a mistake: " + complaint.substr(0, 300));
   }
-  backend.optimise(*module);
+  backend.optimise(*module, bytes.starts_with(kQuickMark));
   use(backend, *module, manifest);
 }
 

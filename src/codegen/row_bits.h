@@ -9,7 +9,8 @@
 namespace chunkwise::codegen {
 
 // Rows are filtered and then run in blocks whose columns stay in the nearest caches.
-inline constexpr size_t kBlockRows = 2048;
+// It is as many as a scan gives at once (kBatchRecords).
+inline constexpr size_t kBlockRows = 2432;
 inline constexpr int kFilterLanes = 8;
 
 // A bit for each row. Compiled code writes the byte of a *group* of kFilterLanes rows at a time.
@@ -28,11 +29,6 @@ struct RowBits {
       const uint64_t from = word == begin / 64 ? UINT64_MAX << begin % 64 : UINT64_MAX;
       words[word] |= word == end / 64 ? from & ~(UINT64_MAX << end % 64) : from;
     }
-  }
-
-  void operator&=(const RowBits& other) {
-    for (size_t i = 0; i < words.size(); ++i)
-      words[i] &= other.words[i];
   }
 
   void operator|=(const RowBits& other) {

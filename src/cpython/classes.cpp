@@ -1,6 +1,7 @@
 #include "cpython/classes.h"
 
 #include "cpython/objects.h"
+#include "cpython/versioned_dataclass.h"
 
 namespace chunkwise {
 namespace {
@@ -54,6 +55,7 @@ class ClassBuilder {
     }
     switch (description.kind) {
       case ClassKind::kDataclass:
+        compare_dataclasses_by_field(description.compares_by_field);
         return library_object("dataclasses.make_dataclass")(
             description.name, fields, "bases"_a = py::tuple(bases), "eq"_a = description.equality,
             "order"_a = description.order, "frozen"_a = description.frozen);

@@ -6,15 +6,19 @@
 
 #include "base/error.h"
 #include "cpython/nans.h"
+#include "cpython/set_twins.h"
+#include "program/set_order.h"
 
 namespace chunkwise {
 
 std::span<const char* const> preloaded_modules() {
   static constexpr std::array kNames{
-      "ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
-      "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
-      "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
-      "symtable", "traceback", "types",       "typing",  "_strptime",   "__future__"};
+      "ast",       "bisect",      "collections", "copy",      "dataclasses", "datetime",
+      "decimal",   "enum",        "fractions",   "functools", "hashlib",     "heapq",
+      "itertools", "json",        "math",        "operator",  "pickle",      "random",
+      "re",        "statistics",  "string",      "symtable",  "traceback",   "types",
+      "typing",    "_strptime",   "__future__",  "calendar",  "difflib",     "io",
+      "numbers",   "unicodedata", "zlib",        "zoneinfo"};
   return kNames;
 }
 
@@ -26,7 +30,7 @@ void start_python() {
   CW_CHECK(PyStatus_Exception(Py_PreInitialize(&preconfig)) == 0);
 
   // Before 3.12 it is None's address, which would order a set otherwise in each process.
-  Py_TYPE(Py_None)->tp_hash = [](PyObject* /*none*/) -> Py_hash_t { return 0xfca86420; };
+  Py_TYPE(Py_None)->tp_hash = [](PyObject* /*none*/) -> Py_hash_t { return kHashOfNone; };
 
   PyConfig config;
   PyConfig_InitIsolatedConfig(&config);
@@ -40,6 +44,7 @@ void start_python() {
   PyConfig_Clear(&config);
   if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);
 
+  install_set_twins();
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }

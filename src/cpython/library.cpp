@@ -5,6 +5,8 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "cpython/own_functions.h"
+#include "program/own_functions.h"
 
 namespace chunkwise {
 namespace {
@@ -78,6 +80,7 @@ void free_unused_sentinels() {
 }
 
 py::object library_object(const std::string& name) {
+  if (name.starts_with(kOwnPrefix)) return own_function(name);
   if (name.starts_with(kSentinel)) return sentinel_at(std::stoul(name.substr(kSentinel.size())));
   size_t dot = name.find('.');
   std::string path = name.substr(0, dot);

@@ -11,6 +11,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "cpython/step.h"
+#include "program/operations.h"
 #include "program/value_head.h"
 
 namespace chunkwise {
@@ -28,6 +29,24 @@ bool is_plain_key(PyObject* key, bool in_tuple = false) {
   return !in_tuple && PyTuple_CheckExact(key) &&
          std::all_of(&PyTuple_GET_ITEM(key, 0), &PyTuple_GET_ITEM(key, 0) + Py_SIZE(key),
                      [](PyObject* item) { return is_plain_key(item, true); });
+}
+
+// What these make is not plain data, and pieces never change it. Native code has the call instead,
+// and can only ask for the object's methods and attributes.
+bool is_made_by_recipe(const Name& maker) {
+  const OperationTraits* const traits = find_operation(Op::kCallLibrary, maker);
+  return traits != nullptr &&
+         (traits->yields == Yield::kHash ||
+          (traits->yields == Yield::kForeign && maker.text().starts_with("urllib.")));
+}
+
+bool holds_recipe(const Value& value) {
+  return (value.kind() == Kind::kBuilt && is_made_by_recipe(value.text())) ||
+         std::ranges::any_of(value.items(), holds_recipe);
+}
+
+bool is_ingredient(const Value& value) {
+  return value.kind() < Kind::kTuple || value.kind() == Kind::kLibrary;
 }
 
 // Values are trees, so one that holds an object twice would come back holding two.
@@ -237,12 +256,19 @@ std::optional<Value> PythonEngine::evaluate(const Instruction& call,
     if (!crossings_) crossings_ = std::make_shared<Crossings>();
     boost::container::small_vector<py::object, 4> objects;
     for (const Value& argument : arguments) {
+      const bool is_receiver =
+          objects.empty() && (call.op == Op::kCallMethod || call.op == Op::kGetAttribute);
+      if (!is_receiver && holds_recipe(argument)) throw StopRequested{};
       objects.push_back(argument_for(argument));
       if (!objects.back()) throw StopRequested{};
     }
     const py::object made =
         interpreter_.evaluate(step_for(call, objects.size()), {objects.data(), objects.size()});
-    result = to_value(made, definitions_);
+    const bool is_recipe = call.op == Op::kCallLibrary && is_made_by_recipe(call.name) &&
+                           call.keywords.empty() && std::ranges::all_of(arguments, is_ingredient);
+    result = is_recipe ? Value::of_text(Kind::kBuilt, call.name.text(),
+                                        {arguments.begin(), arguments.end()})
+                       : to_value(made, definitions_);
     // It is likely to be the next call's argument.
     if (result->kind() == Kind::kBuilt) crossings_->place_of(*result) = {*result, made};
   });

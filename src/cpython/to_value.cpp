@@ -7,6 +7,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "program/built_times.h"
+#include "program/own_functions.h"
 
 namespace chunkwise {
 namespace {
@@ -72,6 +73,15 @@ std::map<PyObject*, std::string>& built_types() {
   return types;
 }
 
+const LibraryTuple* library_tuple(py::handle type) {
+  const std::string_view name = reinterpret_cast<PyTypeObject*>(type.ptr())->tp_name;
+  const auto* const found = std::ranges::find(kLibraryTuples, name, &LibraryTuple::type);
+  if (found == kLibraryTuples.end()) return nullptr;
+  // A class of the job's may have the same name.
+  const bool is_it = found->maker == kIsoDate || library_object(std::string(found->maker)).is(type);
+  return is_it ? found : nullptr;
+}
+
 class ValueReader {
  public:
   ValueReader(Definitions& definitions, std::vector<const void*>* mutables)
@@ -92,6 +102,8 @@ class ValueReader {
     PyObject* raw = object.ptr();
     const py::handle type = object.get_type();
     if (PyTuple_CheckExact(raw)) return Value::tuple(items_of(object));
+    if (const LibraryTuple* const tuple = PyTuple_Check(raw) ? library_tuple(type) : nullptr)
+      return Value::of_text(Kind::kBuilt, std::string(tuple->maker), items_of(object));
     if (PyFrozenSet_CheckExact(raw)) return Value::of_items(Kind::kFrozenSet, items_of(object));
     if (definitions_.records != nullptr && type.is(definitions_.records->type())) {
       return definitions_.records->to_value(object);

@@ -15,8 +15,10 @@
 #include "driver/result/send_result.h"
 #include "driver/result/versions.h"
 #include "driver/second_tables.h"
+#include "driver/support.h"
 #include "driver/table_stream.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/shared_scan.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
@@ -146,6 +148,7 @@ class Job {
       outcome_.value = send_value(function(table.object(), **parameters), table, *records);
     } catch (const py::error_already_set& error) {
       if (job_interrupted()) return;
+      if (has_shared_a_scan()) give_up_model(kSharedScans);
       if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
@@ -214,6 +217,7 @@ void prepare_driver() {
   static bool prepared = false;
   if (std::exchange(prepared, true)) return;
   Models::get();
+  Support::prepare();
   install_guards();
   watch_for_new_characters();
   // A collection in a forked child would copy every page that these objects are on.

@@ -13,6 +13,7 @@
 #include "driver/put_off_dicts.h"
 #include "driver/view.h"
 #include "frontend/hooks/deferred.h"
+#include "frontend/hooks/shared_scan.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
@@ -90,10 +91,19 @@ void LoopRunner::explain_next_run(std::string reason) {
                                                   .reason = std::move(reason)};
 }
 
-std::string LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
+LoopRunner::Result LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
+  if (declines_shared_scan(nest, nullptr, nullptr, passes_ > 1)) return leave_to_members(nest);
   explain_next_run(reason);
   review_nest(nest, nullptr, nullptr);
   return reason;
+}
+
+// No item comes through the nest's stages, so none is out of step.
+PassOutcome LoopRunner::leave_to_members(const Nest& nest) {
+  for (const NestedLoop& level : nest) {
+    if (level.out_of_step != nullptr) level.out_of_step->approved = true;
+  }
+  return {};
 }
 
 void LoopRunner::go_without_pass(const Asker& asker) {
@@ -123,6 +133,7 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
     try {
       result = attempt(nest, keys, strategy);
     } catch (const PassFailed& failure) {
+      if (!failure.spoiled && source_ != nullptr && source_->put_in_order()) continue;
       strategy.learn(failure);
       const bool is_hopeless = strategy.is_sequential() || !strategy.closes_groups ||
                                !strategy.regroups || strategy.traces;
@@ -162,8 +173,22 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
   loop.lowered.most_sent = Holding::threshold;
+  for (const VariableIndex variable : strategy.large) {
+    loop.lowered.facts[variable].is_large = true;
+  }
+  const std::vector<VariableIndex> local = strategy.local.value_or(std::vector<VariableIndex>());
+  for (const VariableIndex variable : local) {
+    if (variable < loop.lowered.facts.size()) loop.lowered.facts[variable].is_local = true;
+  }
   const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
+  if (!local.empty() && plan.mode != Mode::kParallel) {
+    throw PassFailed{PassFailed::Remedy::kPlanAsLocal};
+  }
+  if (declines_shared_scan(nest, &loop, &plan, passes_ > 1)) return leave_to_members(nest);
+  if (source_ != nullptr && plan.mode != Mode::kParallel && source_->put_in_order()) {
+    return std::nullopt;
+  }
   if (put_off_ != nullptr && plan.mode != Mode::kParallel) put_off_->give_up();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
     throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
@@ -196,6 +221,7 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   try {
     Holding holding = held.holding();
     if (built) holding.better_put_off = built->variables;
+    holding.may_plan_again = put_off_ == nullptr && plan.prefetches.empty() && !plan.with_uploads;
     return run_plan(plan, strategy, keys, loop, std::move(holding), held);
   } catch (const PassFailed& failure) {
     if (failure.remedy == PassFailed::Remedy::kPutOff) return skip();

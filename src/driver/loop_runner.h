@@ -45,7 +45,8 @@ class LoopRunner {
   using Result = std::variant<PassOutcome, std::string>;
 
   void explain_next_run(std::string reason);
-  std::string unlowered(const Nest& nest, const std::string& reason);
+  static PassOutcome leave_to_members(const Nest& nest);
+  Result unlowered(const Nest& nest, const std::string& reason);
   // None if the nest must be lowered again. Throws PassFailed.
   std::optional<Result> attempt(const Nest& nest, const KeySet& keys, const Strategy& strategy);
   std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const Strategy& strategy);

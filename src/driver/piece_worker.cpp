@@ -8,6 +8,7 @@
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
 #include "cpython/python_engine.h"
+#include "driver/guard/client_python.h"
 #include "driver/guard/new_characters.h"
 #include "frontend/scoped.h"
 #include "runtime/piece_runner.h"
@@ -52,6 +53,7 @@ class LoadedProgram {
   const Value& decimal_context() const { return arguments_.decimal_context; }
 
   PartialResult run(const Piece& piece, RecordSource& source, RunWriter* writer, Keeping keeping) {
+    follow_client(arguments_.client);
     keeping.name ^= name_;
     PartialResult result =
         run_piece(program_, arguments_, {native_.get(), python_}, piece, source, writer, keeping);
@@ -114,10 +116,10 @@ PieceWorker::~PieceWorker() = default;
 
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
                                RecordSource& source, RunWriter* writer, Keeping keeping,
-                               std::string_view annex) {
+                               std::string_view broadcast) {
   const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   try {
-    return cache_->load(code, object, annex.empty() ? code.arguments : annex)
+    return cache_->load(code, object, broadcast.empty() ? code.arguments : broadcast)
         .run(piece, source, writer, keeping);
   } catch (const std::bad_alloc&) {
     cache_->clear();

@@ -10,6 +10,7 @@
 #include "frontend/lower/inputs.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/entry_uses.h"
+#include "program/sort_key.h"
 
 namespace chunkwise {
 namespace {
@@ -36,6 +37,15 @@ std::optional<EntryLoops> later_loops(const Nest& nest, const Names& dicts, bool
     if (!found) return std::nullopt;
   }
   return found && !found->returns ? found : std::nullopt;
+}
+
+// Whether a table with the dicts' keys for its own has them in Python's order.
+bool can_sort_keys(const BuiltDicts& built) {
+  return !built.has_tuple_keys && std::ranges::all_of(built.shapes, [](const HeldShape& shape) {
+    // A stage that does meet None fails, so the job starts again.
+    const Type key = without_none(shape.key);
+    return is_totally_ordered(key) && (is_plain_type(key) || !Grouping::for_keys(key).by_identity);
+  });
 }
 
 // A loop that was put off, with its variables as they were at its entry.
@@ -90,6 +100,7 @@ class PutOffDict : public Remote {
   py::object fill(py::handle /*collection*/) override { builder->give_up(); }
   uint64_t fill_cost() const override { return UINT64_MAX; }
   bool can_stream() const override { return true; }
+  bool sorts_keys() const override { return can_sort_keys(builder->built); }
   std::unique_ptr<RecordStream> open(const StandInView& view) override;
 
   std::optional<uint64_t> size() override {
@@ -153,7 +164,7 @@ class FusedStream : public RecordStream, PutOffSource {
   void fuse_into(LiveLoop& reader) override {
     const BuiltDicts& built = builder_->built;
     const std::vector<uint32_t> classes = reader.lowered.source->classes;
-    Seam seam{.classes = classes, .source = built.variables[index_]};
+    Seam seam{.classes = classes, .sorts_keys = view_.is_sorted, .source = built.variables[index_]};
     for (const auto& [variable, object] : std::map(reader.stand_ins)) {
       const StandIn* const own = StandIn::of(object);
       const auto* const dict =
@@ -208,7 +219,9 @@ std::optional<BuiltDicts> find_dicts_to_put_off(const Nest& nest, const LiveLoop
   const auto loops = dicts.empty() ? std::nullopt : later_loops(nest, names, is_model_result);
   if (!loops || loops->count > kMostLoopsAtLeadingKey) return std::nullopt;
   std::optional<BuiltDicts> built = find_built_dicts(lowered);
-  if (!built || built->variables != dicts) return std::nullopt;
+  if (!built || built->variables != dicts || (loops->sorts_keys && !can_sort_keys(*built))) {
+    return std::nullopt;
+  }
   const bool gains = built->at_leading_key ? CW_OPTIMISE("fused_at_leading_key")
                                            : loops->count == 1 && !loops->sorts &&
                                                  CW_OPTIMISE("fused_after_regrouping");

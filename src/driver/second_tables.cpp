@@ -19,6 +19,36 @@ std::string class_name(const SecondTable& table) {
   return fmt::format("Record_{:016x}", table.id);
 }
 
+// A subscript that is no str must act as on any tuple, since pieces take it to.
+std::string definition_of(const SecondTable& table) {
+  std::vector<std::string> names;
+  std::vector<std::string> fields;
+  std::string by_name;
+  for (const Column& column : table.schema.columns) {
+    names.push_back(column.name);
+    fields.push_back(attribute_name(column));
+    by_name += fmt::format("        if key == '{}': return self.{}\n", names.back(), fields.back());
+  }
+  const std::string keys =
+      table.schema.find(kRecordKeys)
+          ? ""
+          : fmt::format("    def keys(self): return dict.fromkeys(('{}',)).keys()\n",
+                        fmt::join(names, "', '"));
+  return fmt::format(
+      "class {0}(__import__('collections').namedtuple('{0}', '{1}')):\n"
+      "    __slots__ = ()\n"
+      "    def __getitem__(self, key):\n"
+      "{2}"
+      "        if isinstance(key, str): raise KeyError(key)\n"
+      "        return (self.{3},)[key]\n"
+      "{4}"
+      "def {5}(records):\n"
+      "    for record in records:\n"
+      "        yield {0}(record.{6})\n",
+      class_name(table), fmt::join(fields, " "), by_name, fmt::join(fields, ", self."), keys,
+      generator_name(table), fmt::join(fields, ", record."));
+}
+
 class SecondLink final : public TableLink {
  public:
   SecondLink(TableLink& job, const SecondTable& table) : job_(job), table_(table) {}
@@ -64,17 +94,7 @@ struct SecondTables::Opened {
 JobRequest with_second_tables(JobRequest request) {
   std::map<TableId, std::string> definitions;
   for (const SecondTable& table : request.tables) {
-    std::vector<std::string> names;
-    for (const Column& column : table.schema.columns) {
-      names.push_back(column.name);
-    }
-    definitions[table.id] = fmt::format(
-        "{0} = __import__('collections').namedtuple('{0}', '{1}')\n"
-        "def {2}(records):\n"
-        "    for record in records:\n"
-        "        yield {0}(record.{3})\n",
-        class_name(table), fmt::join(names, " "), generator_name(table),
-        fmt::join(names, ", record."));
+    definitions[table.id] = definition_of(table);
   }
   if (request.sources.empty()) return request;
   // In the job's own module, since a collection that crosses to another is brought to the driver.

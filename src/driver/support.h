@@ -15,6 +15,9 @@ inline constexpr const char* kSupportModule = "_chunkwise";
 
 class Support {
  public:
+  // Saves a job from this build's own client the time to compile it.
+  static void prepare();
+
   // Fills `module`, and takes on the client's settings.
   Support(const JobRequest& request, py::object module);
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "driver/pass/kept_stages.h"
 #include "driver/pass/pass.h"
 #include "driver/result/explain.h"
 #include "driver/table_reader.h"
@@ -30,8 +31,9 @@ struct StreamContext {
   Explanation* explanation = nullptr;
   const StreamContext* home = nullptr;  // For a second table, that of the job's own.
   SoleArguments arguments;
-  mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
+  mutable std::map<Bytes, Misfit> lessons;  // For Holding, as are these:
   mutable Sieves sieves;
+  mutable KeptStages kept_stages;
 };
 
 std::unique_ptr<RecordStream> open_stream(const StreamContext& context);

@@ -14,15 +14,6 @@ constexpr size_t kMostScatter = 16;
 // At most one part in this many of the table may have to move.
 constexpr uint64_t kLeastStayingPerMoved = 4;
 
-Key moved(const GatherRequest& request, Key key, int64_t distance) {
-  if (request.position != request.schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
-  const size_t stem = key.bytes.size() - kIntKeyBytes;
-  const uint64_t position = read_key_int(std::string_view(key.bytes).substr(stem));
-  key.bytes.resize(stem);
-  append_key_field(key.bytes, {}, static_cast<int64_t>(position + distance));
-  return key;
-}
-
 Key leading_of(const GatherRequest& request, const Key& key) {
   return {Bytes(leading_prefix(request.schema, key.bytes))};
 }
@@ -30,8 +21,8 @@ Key leading_of(const GatherRequest& request, const Key& key) {
 // The run's keys, and then those without the groups at its ends, which neighbours may share.
 std::vector<KeyInterval> claims_of(const GatherRequest& request, const RowRun& run) {
   if (!run.ends) return {};
-  const Key first = moved(request, run.ends->first, run.first_position);
-  const Key last = moved(request, run.ends->second, run.first_position);
+  const Key first = request.moved(run.ends->first, run.first_position);
+  const Key last = request.moved(run.ends->second, run.first_position);
   if (!request.whole_keys) return {{first, last.successor()}};
   const auto low = KeyInterval::with_prefix(leading_of(request, first));
   const auto high = KeyInterval::with_prefix(leading_of(request, last));

@@ -34,14 +34,19 @@ struct Inventory {
   CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds)
 };
 
-// Names a round's large arguments (annex.h).
-struct Annex {
+// Names a round's large arguments (broadcast.h).
+struct Broadcast {
   uint64_t checksum = 0;
   uint64_t bytes = 0;
+  uint64_t slice_bytes = 0;
+  bool is_swarmed = false;  // Otherwise each node fetches it plain from the driver's.
 
-  bool operator==(const Annex&) const = default;
-  CW_FIELDS(checksum, bytes)
+  bool operator==(const Broadcast&) const = default;
+  CW_FIELDS(checksum, bytes, slice_bytes, is_swarmed)
 };
+
+// Whether a node keeps runs that it has dealt or sorted, in case an owner is lost (lineage.h).
+enum class Retention : uint8_t { kNone, kIfRoom, kAlways };
 
 // What a node has yet to sort into its parts of a table, along with the rows that it was sent.
 struct Unsorted {
@@ -64,6 +69,7 @@ struct Placement {
   std::map<NodeId, Unsorted> unsorted;
   std::optional<ColumnIndex> position;  // As in the GatherRequest.
   uint64_t joined_bytes = 0;
+  Retention retention = Retention::kNone;
 
   size_t index_at(const Key& key) const;
   KeyInterval interval(size_t index) const;
@@ -74,7 +80,8 @@ struct Placement {
   // `readers` must sort.
   Placement narrow(std::span<const KeyInterval> runs, std::span<const NodeId> readers = {}) const;
 
-  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part, unsorted, position, joined_bytes)
+  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part, unsorted, position, joined_bytes,
+            retention)
 };
 
 struct PlacedSide {

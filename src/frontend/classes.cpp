@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/job.h"
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/versioned_dataclass.h"
 #include "frontend/place.h"
 
 namespace chunkwise {
@@ -60,6 +62,7 @@ bool is_extra_of_enum(const std::string& name, py::handle member) {
 
 // Pieces take a named tuple's fields, and what a loop over it gives, to be its items.
 bool hides_items(py::handle type, const std::string& name, py::handle member) {
+  if (is_of_second_table(member)) return false;  // It only adds subscripts by name.
   return kind_of_class(type) == ClassKind::kNamedTuple &&
          (among(name, {"__iter__", "__len__", "__getitem__"}) ||
           (type.attr("_fields").contains(name) && !is_field_getter(member)));
@@ -226,6 +229,11 @@ bool is_job_class(py::handle type) {
   return !library_name(type) && !py::str(type.attr("__module__")).equal(py::str("chunkwise"));
 }
 
+bool is_of_second_table(py::handle method) {
+  return PyFunction_Check(method.ptr()) &&
+         py::str(method.attr("__code__").attr("co_filename")).equal(py::str(kSecondTablesFile));
+}
+
 bool is_special(std::string_view name) {
   return name.starts_with("__") && name.ends_with("__");
 }
@@ -243,7 +251,7 @@ bool takes_attribute(py::handle type, const std::string& name) {
 bool is_code(py::handle object) {
   PyObject* const raw = object.ptr();
   if (PyModule_Check(raw) || PyType_Check(raw) || is_list_of_names(object) ||
-      Place::is_counter(object))
+      Place::is_counter(object) || Place::is_seeded_generator(object) || Place::is_context(object))
     return true;
   return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
 }
@@ -370,6 +378,7 @@ Class outline_of(py::handle type) {
   if (outline.kind == ClassKind::kDataclass) {
     const py::object options = type.attr("__dataclass_params__");
     outline.equality = options.attr("eq").cast<bool>();
+    outline.compares_by_field = dataclasses_compare_by_field();
     outline.order = options.attr("order").cast<bool>();
     outline.frozen = options.attr("frozen").cast<bool>();
   }

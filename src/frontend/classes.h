@@ -11,6 +11,7 @@ namespace chunkwise {
 
 bool is_job_class(py::handle type);
 
+bool is_of_second_table(py::handle method);
 bool is_special(std::string_view name);  // As __eq__ is.
 
 // Whether the object is a function, a class, a module or another that is lowered by what it is.

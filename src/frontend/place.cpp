@@ -4,6 +4,10 @@
 #include <internal/pycore_frame.h>
 
 #include "base/error.h"
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "cpython/own_functions.h"
+#include "program/own_functions.h"
 
 namespace chunkwise {
 namespace {
@@ -45,6 +49,25 @@ CountObject& as_count(py::handle count) {
   return *reinterpret_cast<CountObject*>(count.ptr());
 }
 
+// As in CPython's _randommodule.c.
+struct RandomObject {
+  PyObject head;
+  uint32_t next;
+  std::array<uint32_t, 624> words;
+};
+
+std::string state_of(py::handle generator) {
+  const auto& object = *reinterpret_cast<RandomObject*>(generator.ptr());
+  return std::string(reinterpret_cast<const char*>(&object.words), sizeof object.words)
+      .append(reinterpret_cast<const char*>(&object.next), sizeof object.next);
+}
+
+void set_state(py::handle generator, std::string_view state) {
+  auto& object = *reinterpret_cast<RandomObject*>(generator.ptr());
+  state.copy(reinterpret_cast<char*>(&object.words), sizeof object.words);
+  state.copy(reinterpret_cast<char*>(&object.next), sizeof object.next, sizeof object.words);
+}
+
 }  // namespace
 
 bool Place::is_counter(py::handle object) {
@@ -52,6 +75,22 @@ bool Place::is_counter(py::handle object) {
       py::object(py::module_::import("itertools").attr("count")).release();
   return py::type::handle_of(object).is(kCount) && as_count(object).next_if_unusual == nullptr &&
          as_count(object).next < PY_SSIZE_T_MAX / 2;
+}
+
+Place Place::draws(py::handle generator) {
+  return {Form::kDraws, generator, state_of(generator)};
+}
+
+// One without a seed has attributes that hide its methods.
+bool Place::is_seeded_generator(py::handle object) {
+  if (Py_TYPE(object.ptr())->tp_name != std::string_view("Random")) return false;
+  const py::object attributes = py::getattr(object, "__dict__", py::dict());
+  return py::type::handle_of(object).is(library_object("random.Random")) &&
+         py::len(attributes) == 1 && attributes.contains("gauss_next");
+}
+
+bool Place::is_context(py::handle object) {
+  return Py_TYPE(object.ptr())->tp_name == std::string_view("decimal.Context");
 }
 
 Place Place::of_slot(py::handle frame, int index) {
@@ -94,6 +133,10 @@ py::object Place::get() const {
       return py::getattr(holder_, name_.c_str(), py::handle());
     case Form::kCounter:
       return py::int_(as_count(holder_).next);
+    case Form::kDraws:
+      return state_of(holder_) == name_ ? py::int_(0) : py::object();
+    case Form::kContext:
+      return interned(describe_context(holder_));
     case Form::kFixed:
       break;
   }
@@ -102,7 +145,7 @@ py::object Place::get() const {
 
 void Place::set(py::handle value) const {
   if (get().is(value)) return;
-  CW_CHECK(form_ != Form::kFixed);
+  CW_CHECK(!is_fixed());
   int status = 0;
   if (form_ == Form::kSlot) {
     Py_XSETREF(*slot_, Py_XNewRef(value.ptr()));
@@ -110,6 +153,8 @@ void Place::set(py::handle value) const {
     status = PyCell_Set(holder_.ptr(), value.ptr());
   } else if (form_ == Form::kCounter) {
     as_count(holder_).next = value.cast<Py_ssize_t>();
+  } else if (form_ == Form::kDraws) {
+    set_state(holder_, advanced_generator(name_, value.cast<uint64_t>()));
   } else if (form_ == Form::kAttribute) {
     // A frozen dataclass would refuse to have an equal object put back.
     const auto set = PyType_Check(holder_.ptr()) ? PyObject_SetAttr : PyObject_GenericSetAttr;

@@ -29,6 +29,12 @@ class Place {
   // The next number of an itertools.count, for which is_counter holds.
   static Place counter(py::handle count) { return {Form::kCounter, count, ""}; }
   static bool is_counter(py::handle object);  // Whether it counts in ones, far from 64 bits.
+  // How many 32-bit words a seeded random.Random has given since now. Its name is that state.
+  static Place draws(py::handle generator);
+  static bool is_seeded_generator(py::handle object);
+  // What describe_context() says of a decimal.Context. It cannot be set.
+  static Place context(py::handle context) { return {Form::kContext, context, ""}; }
+  static bool is_context(py::handle object);
   // No variable, but an object that is always there: a default argument, say.
   static Place fixed(py::handle object) { return {Form::kFixed, object, ""}; }
 
@@ -39,7 +45,7 @@ class Place {
   bool is_slot() const { return form_ == Form::kSlot; }
   bool is_in(py::handle frame) const { return is_slot() && holder_.is(frame); }
   bool is_cell() const { return form_ == Form::kCell; }
-  bool is_fixed() const { return form_ == Form::kFixed; }
+  bool is_fixed() const { return form_ == Form::kFixed || form_ == Form::kContext; }
 
   // Of an attribute; else null.
   py::handle owner() const { return form_ == Form::kAttribute ? holder_.ptr() : nullptr; }
@@ -49,7 +55,16 @@ class Place {
   bool operator==(const Place& other) const { return identity() == other.identity(); }
 
  private:
-  enum class Form : uint8_t { kSlot, kCell, kEntry, kAttribute, kCounter, kFixed };
+  enum class Form : uint8_t {
+    kSlot,
+    kCell,
+    kEntry,
+    kAttribute,
+    kCounter,
+    kDraws,
+    kContext,
+    kFixed
+  };
 
   Place(Form form, py::handle holder, std::string name)
       : form_(form), holder_(py::reinterpret_borrow<py::object>(holder)), name_(std::move(name)) {}

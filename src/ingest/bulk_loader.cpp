@@ -95,16 +95,13 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
   co_return stored;
 }
 
-Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline,
-                               std::optional<Epoch> after) {
+Task<Epoch> BulkLoader::commit(LoadId load, Command command, Time deadline) {
   const LogReply size = co_await log_.query(encode(Question(AskLoadBytes{load})), deadline);
   if (decode<AskLoadBytes::Answer>(size.bytes) > kMaxDescribedBytes) {
     throw Error(ErrorCode::kLimitExceeded,
                 "the load's pages fall into too many parts to commit at once, and it has written "
                 "nothing; sort its records by key, or split it into several loads");
   }
-  Command command = CommitLoad{load, pages};
-  if (after) command = CommitNextLoad{{load, pages}, *after};
   const CommandResult result = co_await client_.submit(std::move(command), deadline);
   CW_PROBE("ingest.load_committed");
   co_return result.batches.front().epoch;

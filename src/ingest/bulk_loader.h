@@ -23,7 +23,8 @@ class BulkLoader {
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                bool deletes);
-  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after);
+  // `command` is one of those that commit `load`.
+  Task<Epoch> commit(LoadId load, Command command, Time deadline);
 
  private:
   using Page = std::shared_ptr<const WriteBatch>;

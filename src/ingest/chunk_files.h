@@ -42,6 +42,7 @@ class ChunkFiles {
   // Drops those of `chunks` that are not parked, and then the files that have none left.
   Task<> drop(const std::set<ChunkId>& chunks, Epoch trim);
 
+  bool has_files() const { return !files_.empty(); }
   bool failing() const { return env_.now() < failing_until_; }
 
  private:

@@ -6,11 +6,14 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kLongestHold = 500ms;
-constexpr Duration kPrompt = 30ms;
+// Credit that is there comes within this, even over busy cores. Then the next chunk need not wait.
+constexpr Duration kPrompt = 120ms;
+constexpr Duration kTrustedFor = 30s;
 constexpr Duration kSlack = 200ms;
 // A large chunk lets smaller ones pass for this long.
 constexpr Duration kLaterEachByte{500};
 constexpr Duration kLatest = 2s;
+constexpr uint64_t kMostOnTrust = 2 << 20;
 
 }  // namespace
 
@@ -40,7 +43,7 @@ Error Credits::refusal() {
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {
-  if (env_.now() < std::exchange(trusted_until_, {})) {
+  if (bytes <= kMostOnTrust && env_.now() < std::exchange(trusted_until_, {})) {
     tasks_.spawn([this, bytes, deadline]() -> Task<> { co_await pay(bytes, deadline); });
     co_return;
   }
@@ -55,7 +58,7 @@ Task<bool> Credits::pay(uint64_t bytes, Time deadline) {
     const TakeCredit request{bytes + kCreditForChunk, (env_.now() - began).count(), hold.count()};
     auto granted = co_await attempt(health_.call(health_.relays(), request, hold + kSlack));
     if (granted && !*granted) continue;
-    if (env_.now() - began < kPrompt) trusted_until_ = env_.now() + 2 * kCreditLifetime;
+    if (env_.now() - began < kPrompt) trusted_until_ = env_.now() + kTrustedFor;
     co_return true;
   }
   co_return false;

@@ -3,7 +3,7 @@
 // node's thread only.
 #pragma once
 
-#include "cluster/log_route.h"
+#include "cluster/log_detour.h"
 #include "cluster/peer_health.h"
 #include "ingest/delivery.h"
 #include "ingest/settings.h"
@@ -14,7 +14,7 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogRoute& route,
+  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogDetour& route,
           PeerHealth& health, const IngestSettings& settings)
       : env_(env),
         view_(view),
@@ -52,7 +52,7 @@ class Fetcher {
   Env& env_;
   const ClusterView& view_;
   MemberLink& members_;
-  LogRoute& route_;
+  LogDetour& route_;
   PeerHealth& health_;
   const IngestSettings& settings_;
   ChunkHolder* own_holder_ = nullptr;

@@ -59,7 +59,11 @@ struct StoreNode::Parts {
         settings(std::move(given)),
         log(env, seeds, settings.log),
         member(env, state, seeds, settings.log),
-        announcer(env, member, log, state, overseer.census(), seeds, settings.cluster) {}
+        announcer(env, member, log, state, overseer.census(), seeds, settings.cluster),
+        will_have_seeds([given = !seeds.empty()] { return given; }) {
+    state.admit_only(
+        [this](const Address& node) { return node == this->env.address() || will_have_seeds(); });
+  }
 
   Task<> start(bool found);
   Task<> open_disk();
@@ -73,7 +77,7 @@ struct StoreNode::Parts {
   ClusterView view{env, settings.cluster};
   MemberLink members{env, log};
   PeerHealth health{env, view};
-  LogRoute route{env, view, log, member, members, health, settings.cluster};
+  LogDetour route{env, view, log, member, members, health, settings.cluster};
   ClusterClient client{env, log, view};
   Snapshots snapshots{env, log, client, view, settings.cluster};
   Membership membership{env, {log, member, members, route, health, client, view}, settings.cluster};
@@ -87,6 +91,7 @@ struct StoreNode::Parts {
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::optional<Joined> joined;
+  std::function<bool()> will_have_seeds;
   Promise<> ready;
   TaskGroup tasks;
 };
@@ -100,7 +105,13 @@ Task<> StoreNode::Parts::start(bool found) {
     spdlog::warn("{} cannot open its data: {}", env.address(), opened.error().what());
     co_await env.sleep(1s);
   }
+  if (!store->replicas().empty() || files->has_files()) member.note_data_held();
   co_await membership.join();
+  if (view.layout().nodes().size() > 1 && !will_have_seeds()) {
+    env.halt(
+        "this node has no seeds, and its cluster has other nodes. Start it with a few of them as "
+        "--seed, so that they can tell it if its disk is ever an old one");
+  }
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
   ready.set();
@@ -127,6 +138,10 @@ StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings setting
 
 StoreNode::~StoreNode() = default;
 
+void StoreNode::expect_seeds(std::function<bool()> promised) {
+  parts_->will_have_seeds = std::move(promised);
+}
+
 Task<> StoreNode::ready() {
   return as_task(parts_->ready.future());
 }
@@ -150,7 +165,15 @@ Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBa
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline,
                                    std::optional<Epoch> after) {
   if (pages == 0) co_return (co_await parts_->log.read_index(deadline)).epoch;
-  co_return co_await parts_->loader.commit(load, pages, deadline, after);
+  Command command = CommitLoad{load, pages};
+  if (after) command = CommitNextLoad{{load, pages}, *after};
+  co_return co_await parts_->loader.commit(load, std::move(command), deadline);
+}
+
+Task<Epoch> StoreNode::publish_table(PublishTable publish, Time deadline) {
+  const Epoch epoch = co_await parts_->loader.commit(publish.commit.load, publish, deadline);
+  co_await until(deadline, parts_->view.reach(epoch));
+  co_return epoch;
 }
 
 Task<> StoreNode::abandon_load(LoadId load, Time deadline) {

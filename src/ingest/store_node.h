@@ -33,9 +33,14 @@ struct WriteRequest {
 class StoreNode {
  public:
   // Starts at once. `seeds` are a few nodes of the cluster. With `found`, it creates the cluster
-  // unless it or a seed has a log already.
+  // unless it or a seed knows of one. Without seeds it is a cluster of one: nothing could tell it
+  // that its disk is from before others joined, so it refuses them, and halts if it finds any.
   StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found = false);
   ~StoreNode();
+
+  // Lets a node without seeds admit others whenever `promised` says that all its later starts
+  // will have seeds.
+  void expect_seeds(std::function<bool()> promised);
 
   // Waits until the node has joined and opened its replicas. Everything may be called earlier.
   Task<> ready();
@@ -55,6 +60,8 @@ class StoreNode {
   // With `after`, it is refused if the table has taken another load since then.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline,
                           std::optional<Epoch> after = {});
+  // In place of commit_load, for a pending table.
+  Task<Epoch> publish_table(PublishTable publish, Time deadline);
   Task<> abandon_load(LoadId load, Time deadline);
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The

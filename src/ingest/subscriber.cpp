@@ -29,6 +29,15 @@ ColumnSet columns_needed(const View& view) {
   return columns;
 }
 
+// They are in key order.
+bool cover(std::span<const ReplicaPtr> replicas, const KeyInterval& keys) {
+  const auto leave_gap = [](const ReplicaPtr& left, const ReplicaPtr& right) {
+    return left->keys().end != right->keys().begin;
+  };
+  return !replicas.empty() && std::ranges::adjacent_find(replicas, leave_gap) == replicas.end() &&
+         KeyInterval{replicas.front()->keys().begin, replicas.back()->keys().end}.contains(keys);
+}
+
 bool is_in(const TableKeys& keys, const Replica& replica) {
   return keys.contains(replica.label().table, replica.keys());
 }
@@ -307,9 +316,9 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
 // Or it is clear that this node does not have the keys.
 bool Subscriber::is_complete(TableId table, const KeyInterval& keys, Epoch snapshot) const {
   const auto reaches = [&](const ReplicaPtr& part) { return part->complete() >= snapshot; };
-  return node_.view.epoch() >= snapshot &&
-         (std::ranges::all_of(node_.host.replicas_in(table, keys), reaches) ||
-          !node_.host.missing(table, keys).empty());
+  if (node_.view.epoch() < snapshot) return false;
+  const std::vector<ReplicaPtr> replicas = node_.host.replicas_in(table, keys);
+  return std::ranges::all_of(replicas, reaches) || !cover(replicas, keys);
 }
 
 Error Subscriber::lag_error(TableId table, const KeyInterval& keys, Epoch snapshot) const {
@@ -342,9 +351,8 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
     throw snapshot_expired_error(snapshot, node_.view.retention());
   }
   const TableInfo* info = node_.view.layout().table(table);
-  const std::vector<ReplicaPtr> replicas = node_.host.replicas_in(table, keys);
-  const bool is_in_one = replicas.size() == 1 && replicas[0]->keys().contains(keys);
-  if (info == nullptr || keys.empty() || !(is_in_one || node_.host.missing(table, keys).empty())) {
+  std::vector<ReplicaPtr> replicas = node_.host.replicas_in(table, keys);
+  if (info == nullptr || keys.empty() || !cover(replicas, keys)) {
     CW_PROBE("ingest.read_refused");
     throw Error(ErrorCode::kStale, "{} has no replica of those keys", env_.address());
   }
@@ -356,12 +364,7 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
              expiries_at(info->expiries, snapshot),
              std::move(purpose.columns)};
   const ColumnsRead columns{columns_needed(whole), purpose.recurring};
-  for (const ReplicaPtr& replica : replicas) {
-    View part =
-        co_await node_.store.read(replica, keys.intersect(replica->keys()), snapshot, columns);
-    std::ranges::move(part.layers, std::back_inserter(whole.layers));
-  }
-  co_return whole;
+  co_return co_await node_.store.read(std::move(replicas), std::move(whole), columns);
 }
 
 }  // namespace chunkwise

@@ -17,7 +17,7 @@ struct Round {
   Epoch snapshot;
   PieceCode code;
   // If there is one, `code` has only the start of the arguments, and then this name.
-  std::optional<exchange::Annex> annex;
+  std::optional<exchange::Broadcast> broadcast;
   MachineCode machine_code;
   std::string libraries;
   std::vector<ColumnBounds> bounds;
@@ -28,6 +28,7 @@ struct Round {
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
   uint64_t page_bytes = 0;  // About the most in one.
+  uint64_t page_room = 0;   // As PageRequest::room.
   // How much earlier its job began.
   int64_t seniority_nanoseconds = 0;
   JobId job;
@@ -35,9 +36,9 @@ struct Round {
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
-  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
-            keep_cuts, merge, is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job,
-            number)
+  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, broadcast, libraries, bounds,
+            keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room,
+            seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;
@@ -55,6 +56,24 @@ struct Share {
   CW_FIELDS(runs, keys, seeds)
 };
 
+// What one node last said of itself, with what it has been given since (cell_load.h).
+struct LoadReport {
+  NodeId node;
+  uint64_t version = 0;  // By that node's clock.
+  float age = 0;         // In seconds, as is the backlog.
+  float backlog = 0;
+  float slowness = 0;
+
+  CW_FIELDS(node, version, age, backlog, slowness)
+};
+
+struct LoadReports {
+  CellId cell;
+  std::vector<LoadReport> nodes;
+
+  CW_FIELDS(cell, nodes)
+};
+
 struct Order {
   RoundPtr round;
   Share share;
@@ -63,7 +82,8 @@ struct Order {
   std::vector<NodeId> silent;  // Nodes that the sender has given up on.
   // How long its keys have waited elsewhere, which they need not do again.
   int64_t waited_nanoseconds = 0;
-  uint64_t ticket = 0;  // If not 0, a Recall may name it.
+  uint64_t ticket = 0;           // If not 0, a Recall may name it.
+  double predicted_seconds = 0;  // Of one core, by its head.
 };
 
 // An Order between nodes, whose clocks differ.
@@ -72,6 +92,7 @@ struct SentOrder {
   int64_t nanoseconds_left = 0;
   uint64_t program_name = 0;  // The sender's (programs.h); 0 if it has none.
   bool has_program = true;
+  LoadReports loads;
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -91,10 +112,11 @@ struct Answer {
   std::vector<Refusal> refusals;
   uint64_t dropped = 0;
   double plan_seconds = 0;
-  double backlog_seconds = 0;  // Of predicted work, waiting for a holder's workers.
   bool lacks_program = false;  // Then it did nothing.
+  uint64_t receipt = 0;        // If not 0, the holder waits for a PagesArrived that names it.
+  LoadReports loads;
 
-  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds, lacks_program)
+  CW_FIELDS(tiles, refusals, dropped, plan_seconds, lacks_program, receipt, loads)
 };
 
 struct RunInCell {
@@ -125,6 +147,16 @@ struct Recall {
   uint64_t ticket = 0;
 
   CW_FIELDS(ticket)
+};
+
+// Those pages no longer take their holder's memory.
+struct PagesArrived {
+  static constexpr std::string_view kMethod = "jobs.pages_arrived";
+  using Reply = Empty;
+
+  uint64_t receipt = 0;
+
+  CW_FIELDS(receipt)
 };
 
 // Where a range can be cut, and the cost from each such key to the next.

@@ -1,8 +1,9 @@
 // What a node's three roles in a job (driver's node, head and holder) share. For its thread only.
 #pragma once
 
-#include "exchange/depot.h"
+#include "exchange/scratch_store.h"
 #include "ingest/store_node.h"
+#include "jobs/cell_load.h"
 #include "jobs/crowding.h"
 #include "jobs/job_order.h"
 #include "jobs/peers.h"
@@ -20,20 +21,18 @@ struct Context {
   JobSettings settings;
   ClusterView& view = store.view();
   Peers peers{env, view, store.health(), settings.silence_limit};
+  CellLoad load{env, view, executor.slots()};
   Programs programs{env, executor};
   Traces traces;
   Crowding crowding{env, executor};
-  // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
-  exchange::Depot depot{env,
-                        view,
-                        [this](NodeId node, Time since) {
-                          peers.check(node, since);
-                          return node != view.self() && peers.is_down(node);
-                        },
-                        {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
+  exchange::ScratchStore scratch{
+      env,
+      view,
+      store.health(),
+      {settings.job_memory_bytes, executor.slots(), settings.silence_limit}};
   ResultMemory results{env, settings.job_memory_bytes};
   JobOrder job_order{env, crowding, executor.slots(),
-                     [this](const exchange::SpaceId& job) { return depot.is_busy_with(job); }};
+                     [this](const exchange::SpaceId& job) { return scratch.is_busy_with(job); }};
 
   // A peer that has just been told of a change, or a replica a little behind, gets this long.
   Duration lag_limit() const { return settings.silence_limit * 3 / 4; }
@@ -45,7 +44,7 @@ struct Context {
 
   // What the node's own process holds for a job.
   uint64_t bytes_in_node(const exchange::SpaceId& job) const {
-    return results.bytes_of(job) + depot.resident_bytes(job);
+    return results.bytes_of(job) + scratch.resident_bytes(job);
   }
 
   // Whether the keys after `result` may be left unread. A repair's seeds may be wrong.
@@ -57,21 +56,26 @@ struct Context {
   template <class Call>
   Task<Answer> send(NodeId node, Order order) {
     const auto [name, is_known] = programs.introduce(*order.round, node);
+    const NodeInfo* info = view.layout().node(node);
+    const bool is_near = info != nullptr && info->cell == view.cell();
     const auto call = [&](Order sent, bool has_program) {
       const Duration left = sent.deadline - env.now();
       return env.rpc().call(view.address_of(node),
-                            Call{{std::move(sent), left.count(), name, has_program}}, left + 1s);
+                            Call{{std::move(sent), left.count(), name, has_program,
+                                  is_near ? load.tell() : LoadReports()}},
+                            left + 1s);
     };
-    if (is_known) {
-      Answer answer = co_await call(order, false);
-      if (!answer.lacks_program) co_return answer;
-    }
-    co_return co_await call(std::move(order), true);
+    Answer answer{.lacks_program = true};
+    if (is_known) answer = co_await call(order, false);
+    if (answer.lacks_program) answer = co_await call(std::move(order), true);
+    load.hear(answer.loads);
+    co_return answer;
   }
 
   // The other end of `send`.
   Task<Answer> receive(SentOrder sent, std::function<Task<Answer>(Order)> run) {
     Order& order = sent.order;
+    load.hear(sent.loads);
     if (sent.has_program) {
       programs.adopt(*order.round, sent.program_name);
     } else {
@@ -80,7 +84,9 @@ struct Context {
     }
     const Duration left(sent.nanoseconds_left);
     order.deadline = env.now() + left;
-    co_return co_await with_timeout(left, run(std::move(order)));
+    Answer answer = co_await with_timeout(left, run(std::move(order)));
+    if (sent.loads.cell == view.cell()) answer.loads = load.tell();
+    co_return answer;
   }
 };
 

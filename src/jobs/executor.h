@@ -68,10 +68,11 @@ struct RoundCode {
   Bytes object;
   std::vector<ColumnBounds> bounds;
   ColumnPlaces places;
-  ImagePtr annex;  // If there is one, it has all of the arguments, and `code` only stands for them.
-  uint64_t annex_id = 0;
+  ImagePtr
+      broadcast;  // If there is one, it has all of the arguments, and `code` only stands for them.
+  uint64_t broadcast_id = 0;
 
-  CW_FIELDS(code, object, bounds, places, annex_id)
+  CW_FIELDS(code, object, bounds, places, broadcast_id)
 };
 
 // Some rows of one of a piece's runs.
@@ -105,9 +106,6 @@ struct PieceResult {
 
 class Executor {
  public:
-  // A merge may be given only this much of a round's arguments.
-  static constexpr size_t kArgumentBytesForMerges = 32 << 10;
-
   virtual ~Executor() = default;
 
   // How many pieces are worth running at once.
@@ -137,6 +135,8 @@ class Executor {
                                               std::string_view /*seed*/) const {
     return {};
   }
+  // How much of the start of a round's arguments a merge needs. Throws kCorrupt.
+  virtual size_t bytes_for_merges(std::string_view /*arguments*/) const { return 0; }
   // Whether a result makes all the others of its round useless, so that it can stand for them.
   virtual bool voids_round(std::string_view /*body*/) const { return false; }
   // Whether the loop ends inside a result, and what then stands for the results of later keys.

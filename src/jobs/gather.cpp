@@ -1,5 +1,6 @@
 #include "jobs/gather.h"
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "cluster/state.h"
@@ -15,7 +16,9 @@ constexpr Duration kSlowMargin = 100ms;
 // And it is late when it has taken this much longer, which is about what moving its share costs.
 constexpr double kLateFactor = 1.35;
 constexpr Duration kLateMargin = 15ms;
-// Among fewer nodes, the middle one says too little of the others.
+constexpr Duration kStuckTime = 150ms;
+// Among fewer nodes, the middle one says too little of the others, and the cell's backlogs stand
+// in.
 constexpr size_t kCrowd = 6;
 // Work that gets its worker killed this often is taken to be the cause.
 constexpr int kMostLostWorkers = 4;
@@ -50,8 +53,9 @@ class Gathering {
     std::vector<KeyInterval> runs;
     Time sent;
     uint64_t ticket = 0;
+    double predicted_seconds = 0;
     bool open = true;
-    bool recalled = false;
+    std::optional<Time> recalled;
     bool overdue = false;  // Its keys are being asked for elsewhere too.
   };
 
@@ -87,25 +91,31 @@ class Gathering {
 
   void send_gaps() {
     const Time started = env_.now();
+    const bool is_first = requests_.empty();
     plan_at_.reset();
     const std::vector<KeyInterval> missing = gaps(false);
     if (missing.empty()) return;
-    if (!requests_.empty()) CW_PROBE("jobs.retried");
+    if (!is_first) CW_PROBE("jobs.retried");
     Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
-    for (auto& [node, runs] : assignments) {
-      runs = startable(std::move(runs));
-      if (!runs.empty()) send(node, std::move(runs));
+    for (auto& [node, assignment] : assignments) {
+      assignment.runs = startable(std::move(assignment.runs));
+      if (!assignment.runs.empty()) send(node, std::move(assignment));
     }
+    if (is_first && route_.recall && requests_.size() < kCrowd)
+      note_usual_time(context_.load.usual_backlog());
     if (const auto unrouted = gaps(false); !unrouted.empty()) wait_for_route(unrouted.front());
   }
 
-  void send(NodeId node, std::vector<KeyInterval> runs) {
+  void send(NodeId node, Assignment assignment) {
+    std::vector<KeyInterval>& runs = assignment.runs;
     Order order{order_.round,    order_.share.narrow(runs),
                 order_.deadline, view_.layout().version(),
                 peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
-    requests_.push_back({node, std::move(runs), env_.now(), order.ticket});
+    order.predicted_seconds = assignment.predicted_seconds;
+    context_.load.expect(node, order.predicted_seconds);
+    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, order.predicted_seconds});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -115,12 +125,16 @@ class Gathering {
     back_off();
     if (route_.obstacle == nullptr) {
       // A head stays for its open requests, and one to a silent node may never end.
-      if (is_hopeful())
-        std::erase_if(unwanted_.failed, [&](NodeId node) { return lagged_.erase(node) > 0; });
+      // Those to holders that lag do not count, or two could keep each other going for ever.
+      const auto keeps_head = [&](const Request& request) {
+        return is_hopeful(request) && !lagged_.contains(request.node);
+      };
+      if (std::ranges::any_of(requests_, keeps_head))
+        std::erase_if(unwanted_.failed, [&](NodeId node) { return lagged_.contains(node); });
       return;
     }
     if (gaps(true).empty()) return;
-    *route_.obstacle = {refusal_of(keys), env_.now()};
+    note_obstacle(refusal_of(keys));
     unwanted_.failed.clear();
   }
 
@@ -129,12 +143,18 @@ class Gathering {
     backoff_ = std::min(2 * backoff_, kLongestBackoff);
   }
 
+  bool is_needed(const Request& request) const {
+    return std::ranges::any_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); });
+  }
+
   // Whether a request is open that may yet bring something new.
   bool is_hopeful() const {
-    return std::ranges::any_of(requests_, [&](const Request& request) {
-      if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
-      return std::ranges::any_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); });
-    });
+    return std::ranges::any_of(requests_, [&](const Request& each) { return is_hopeful(each); });
+  }
+
+  bool is_hopeful(const Request& request) const {
+    if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
+    return is_needed(request);
   }
 
   void receive(Request& request, Result<Answer> reply) {
@@ -144,9 +164,7 @@ class Gathering {
     } else {
       fail(request, reply.error());
     }
-    if (std::ranges::none_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); })) {
-      return;
-    }
+    if (!is_needed(request)) return;
     // A head that refuses has already tried every holder, so asking again at once would spin.
     route_.obstacle != nullptr&& reply.ok() ? back_off() : plan_now();
   }
@@ -154,7 +172,11 @@ class Gathering {
   void plan_now() { plan_at_ = env_.now(); }
 
   void accept(const Request& request, Answer answer) {
-    peers_.heard(request.node, answer.backlog_seconds);
+    if (const NodeInfo* holder =
+            answer.receipt != 0 ? view_.layout().node(request.node) : nullptr) {
+      env_.rpc().notify(holder->address, PagesArrived{answer.receipt});
+    }
+    peers_.heard(request.node);
     durations_.push_back(env_.now() - request.sent);
     answer_.dropped += answer.dropped;
     slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
@@ -174,14 +196,21 @@ class Gathering {
       hand_on(std::move(baton));
     }
     if (stop) leave_unread(*stop);
+    if (auto* known = route_.obstacle; known && *known && !ledger_.lacks((*known)->refusal.keys)) {
+      known->reset();
+    }
     if (order_.round->page_records == 0) charge_.resize(ledger_.bytes());
     std::erase_if(answer.refusals, [&](const Refusal& refusal) {
       return request.recalled && refusal.code == ErrorCode::kOverloaded;
     });
     if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
-      late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+      note_usual_time(to_seconds(env_.now() - began_));
     }
+  }
+
+  void note_usual_time(double seconds) {
+    late_at_ = began_ + from_seconds(kLateFactor * seconds) + kLateMargin;
   }
 
   // None if no keys of this share wait for `result`, which then keeps its seed for those of
@@ -241,27 +270,44 @@ class Gathering {
     if (refusal.code == ErrorCode::kSnapshotExpired && order_.round->snapshot < view_.retention()) {
       throw snapshot_expired_error(order_.round->snapshot, view_.retention());
     }
-    if (route_.obstacle != nullptr) *route_.obstacle = {refusal, env_.now()};
+    if (route_.obstacle != nullptr) note_obstacle(refusal);
     last_refusal_ = std::move(refusal);
   }
 
-  // This happens once a round, so that a share is not passed around.
+  // The oldest is kept for as long as it lasts.
+  void note_obstacle(Refusal refusal) {
+    std::optional<Obstacle>& known = *route_.obstacle;
+    if (!known || env_.now() - known->seen >= Obstacle::kLifetime) {
+      known = {std::move(refusal), env_.now(), env_.now()};
+    } else if (known->refusal.keys.overlaps(refusal.keys)) {
+      known = {std::move(refusal), known->since, env_.now()};
+    }
+  }
+
+  // What is asked again has no ticket, so that a share is not passed around.
   void note_late_requests() {
-    if (has_late_ || !late_at_ || env_.now() < *late_at_) return;
+    if (!late_at_ || env_.now() < *late_at_) return;
     has_late_ = true;
+    const bool is_very_late =
+        requests_.size() >= kCrowd && env_.now() - *late_at_ > *late_at_ - began_;
     for (Request& request : requests_) {
-      if (!request.open || request.overdue || request.ticket == 0) continue;
+      if (!request.open || request.overdue || request.recalled || request.ticket == 0) continue;
+      if (!is_very_late && !context_.load.is_behind(request.node)) continue;
       CW_PROBE("jobs.recalled");
-      request.recalled = true;
+      request.recalled = env_.now();
       unwanted_.late.insert(request.node);
       recalls_.spawn(route_.recall(request.node, request.ticket));
     }
   }
 
   // Under load all of a crowd wait alike, and pinging them all would only add to the load.
-  bool is_waiting_with_the_crowd() const {
-    return requests_.size() >= kCrowd && !has_late_ &&
-           env_.now() - began_ < 2 * context_.settings.silence_limit;
+  bool is_worth_a_ping(NodeId node) const {
+    const Duration limit = context_.settings.silence_limit;
+    if (env_.now() - began_ >= 2 * limit || context_.load.has_fallen_quiet(node, limit / 2)) {
+      return true;
+    }
+    if (requests_.size() < kCrowd) return true;
+    return has_late_ && !context_.load.has_spoken(node, limit / 2);
   }
 
   void check_open_requests() {
@@ -269,9 +315,11 @@ class Gathering {
     next_check_ = env_.now() + peers_.check_interval();
     for (Request& request : requests_) {
       if (!request.open || request.overdue) continue;
-      if (!is_waiting_with_the_crowd()) peers_.check(request.node, request.sent);
+      if (is_worth_a_ping(request.node)) peers_.check(request.node, request.sent);
       if (peers_.is_silent(request.node)) {
         CW_PROBE("jobs.hedged_silent");
+      } else if (is_stuck(request)) {
+        CW_PROBE("jobs.hedged_stuck");
       } else if (is_slow(request) && peers_.spend_hedge()) {
         CW_PROBE("jobs.hedged_slow");
         hedged_ = true;
@@ -284,9 +332,18 @@ class Gathering {
     }
   }
 
+  // It is little work, and its holder has neither done it nor given it back.
+  bool is_stuck(const Request& request) const {
+    return request.recalled && request.predicted_seconds < to_seconds(kSlowMargin) / 2 &&
+           env_.now() - *request.recalled > kStuckTime && CW_OPTIMISE("stuck_shares");
+  }
+
   bool is_slow(const Request& request) const {
-    const size_t half = (requests_.size() + 1) / 2;
-    if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
+    if (!route_.hedge_slow_nodes || hedged_ || !is_needed(request)) return false;
+    const auto waiting = std::ranges::count_if(
+        requests_, [&](const Request& each) { return each.open && is_needed(each); });
+    const size_t half = (durations_.size() + waiting + 1) / 2;
+    if (durations_.size() < half) return false;
     return env_.now() - request.sent > kSlowFactor * durations_[half - 1] + kSlowMargin;
   }
 

@@ -4,6 +4,7 @@
 
 #include "jobs/context.h"
 #include "jobs/kept_results.h"
+#include "jobs/page_memory.h"
 #include "jobs/piece_count.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
@@ -20,10 +21,9 @@ class HolderRole {
  private:
   struct Work;
 
-  Task<std::vector<LocalPart>> open_replicas(const Order& order, Answer& answer);
   Task<> read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer);
   Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
-                    Answer& answer);
+                    CellLoad::Booking& booking, Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   PieceCount piece_count(const Work& work) const;
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);
@@ -41,6 +41,7 @@ class HolderRole {
   Context& context_;
   PieceQueue queue_;
   KeptResults kept_;
+  PageMemory page_memory_{context_.env};
   uint64_t rounds_ = 0;
   std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "jobs/admission.h"
@@ -32,20 +33,26 @@ std::string describe_pace(const JobProgress& progress, const Costs& costs) {
   return text;
 }
 
+// As the client gave it.
+std::string describe_timeout(const ReadPoint& point) {
+  const std::string whole =
+      fmt::format("{:.3g} s", to_seconds(point.waited + point.deadline - point.started));
+  if (point.waited == Duration{}) return whole;
+  return fmt::format("{} ({:.3g} s of it went to attempts that failed)", whole,
+                     to_seconds(point.waited));
+}
+
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
   if (!point.progress->started) {
-    return {
-        ErrorCode::kLimitExceeded,
-        "the job on table {} was still waiting for other jobs at its timeout of {:.3g} s; give it "
-        "a longer one, or send fewer at once",
-        point.table.name, to_seconds(point.deadline - point.started)};
+    return {ErrorCode::kLimitExceeded,
+            "the job on table {} was still waiting for other jobs at its timeout of {}; give it "
+            "a longer one, or send fewer at once",
+            point.table.name, describe_timeout(point)};
   }
-  return {
-      ErrorCode::kLimitExceeded,
-      "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one{}",
-      point.table.name, to_seconds(point.deadline - point.started),
-      describe_pace(*point.progress, costs)};
+  return {ErrorCode::kLimitExceeded,
+          "the job on table {} did not finish within its timeout of {}; give it a longer one{}",
+          point.table.name, describe_timeout(point), describe_pace(*point.progress, costs)};
 }
 
 Error killed_error(const Address& node) {
@@ -170,8 +177,8 @@ JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettin
 
 JobService::~JobService() = default;
 
-const exchange::Shelf& JobService::shelf() const {
-  return parts_->context.depot.shelf();
+const exchange::SpillStore& JobService::spill_store() const {
+  return parts_->context.scratch.spill_store();
 }
 
 const jobs::Traces& JobService::traces() const {
@@ -185,7 +192,7 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
     CW_PROBE("jobs.client_met_silence");
     parts_->context.peers.lost(silent->id);
   }
-  ReadPoint point{.started = parts_->context.env.now()};
+  ReadPoint point{.started = parts_->context.env.now(), .waited = options.waited};
   point.deadline = point.started + std::min(options.timeout, kLongestTimeout);
   const Time opened_by =
       point.started + std::min(point.deadline - point.started, options.start_timeout);
@@ -203,8 +210,15 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
                 options.seen.epoch, point.snapshot.stamp.epoch);
   }
   // Otherwise the name could still mean a table that has been dropped and made again.
-  co_await parts_->context.catch_up(point.snapshot.stamp.epoch);
+  // Only holders need the writes since then, and they wait for those while the job starts.
+  const Epoch newest = point.snapshot.stamp.epoch;
+  const Epoch changed = store.log().last_change_by(newest);
+  co_await parts_->context.catch_up(changed < newest && CW_OPTIMISE("early_start") ? changed
+                                                                                   : newest);
   point.table = co_await store.client().find_table(std::move(table), opened_by);
+  if (!options.snapshot && point.precedes(point.table)) {
+    point.snapshot = co_await store.snapshots().latest(opened_by);
+  }
   co_return point;
 }
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "exchange/shelf.h"
+#include "exchange/spill_store.h"
 #include "ingest/store_node.h"
 #include "jobs/executor.h"
 #include "jobs/settings.h"
@@ -19,7 +19,8 @@ struct ReadOptions {
   Stamp seen;                     // The newest that the client has seen.
   Duration timeout = 10min;
   Duration start_timeout = Duration::max();  // For `open` alone.
-  Address silent;  // A node that has just left the client without an answer.
+  Duration waited{};  // What the client's earlier attempts took, before `timeout` began.
+  Address silent;     // A node that has just left the client without an answer.
 };
 
 // A table at a snapshot, which stays readable while this lives.
@@ -29,10 +30,14 @@ struct ReadPoint {
   Snapshot snapshot;
   Time started;
   Time deadline;
+  Duration waited{};  // As in ReadOptions.
   std::shared_ptr<JobProgress> progress = std::make_shared<JobProgress>();
   // Gets the parts of a job's large value, and the job waits for it. The outcome has only the
   // end of such a value.
   std::function<Task<>(ResultPart)> take_part;
+
+  // A table that was published with its records just after the snapshot would read as empty.
+  bool precedes(const TableInfo& other) const { return snapshot.epoch < other.first_write; }
 };
 
 // A job's outcome, with the parts of its receipt that only the node knows.
@@ -65,7 +70,7 @@ class JobService {
   Task<RecordBatch> get(ReadPoint point, Key key);
 
   const jobs::Traces& traces() const;
-  const exchange::Shelf& shelf() const;
+  const exchange::SpillStore& spill_store() const;
 
  private:
   struct Parts;

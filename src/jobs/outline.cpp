@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "storage/delta_format.h"
+
 namespace chunkwise::jobs {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr double kSkipCost = 10;
 // One value of the leading key is cut only into parts of at least this much of the view.
 constexpr double kLeastPartOfOneKey = 1.0 / 64;
 
-// A layer's cost is judged from this many blocks.
+// A layer's cost is judged from this many blocks, or from one in a view of many layers.
 constexpr size_t kBlocksForCost = 4;
 
 // A block, standing for itself and those up to the next sample of its layer.
@@ -35,6 +37,27 @@ std::span<const Block> blocks_in(const Layer& layer, const KeyInterval& keys) {
   return blocks.subspan(first, std::max(first, last) - first + 1);
 }
 
+// A delta's blocks are those that it began with. What it has gained since is little beside the
+// layers under it, but is all that a new range has.
+double records_past_blocks(const Layer& layer, const KeyInterval& keys) {
+  if (!layer.segment->is_delta()) return 0;
+  const delta::Header& header = delta::header_of(*layer.segment);
+  if (header.bottom_layers > 0) return 0;
+  const char* const image = layer.segment->image()->bytes().data();
+  const auto* root = reinterpret_cast<const delta::Root*>(image + header.newest_root.load());
+  const std::span leaves(reinterpret_cast<const delta::Offset*>(root + 1), root->leaves);
+  double records = 0;
+  for (const delta::Offset at : leaves.subspan(delta::find_leaf(image, leaves, keys.begin.bytes))) {
+    const auto leaf = delta::LeafView::at(image, at);
+    if (keys.end && leaf.first_key() >= keys.end->bytes) break;
+    records += leaf.leaf->records;
+  }
+  for (const Block& block : blocks_in(layer, keys)) {
+    records -= block.records;
+  }
+  return std::max(records, 0.0);
+}
+
 bool is_scratch(const View& view) {
   return !view.layers.empty() && !view.layers.front().segment->label().table;
 }
@@ -48,6 +71,11 @@ std::vector<Sample> sample(const View& view, std::span<const ColumnBounds> bound
   }
   const size_t stride = total / most + 1;
   std::vector<Sample> samples;
+  for (const Layer& layer : view.layers) {
+    if (const double more = records_past_blocks(layer, view.keys); more > 0) {
+      samples.push_back({&std::max(layer.keys.begin, view.keys.begin), more});
+    }
+  }
   for (const std::span<const Block> blocks : layers) {
     for (size_t i = 0; i < blocks.size(); i += stride) {
       const Block& block = blocks[i];
@@ -103,12 +131,14 @@ Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_
 double cost_of(const View& view, std::span<const ColumnBounds> bounds) {
   if (is_scratch(view)) return kRangeCost + cost_of(sample(view, bounds, kBlocksForCost));
   double cost = kRangeCost;
+  const size_t samples = view.layers.size() > 2 * kBlocksForCost ? 1 : kBlocksForCost;
   for (const Layer& layer : view.layers) {
     const std::span<const Block> blocks = blocks_in(layer, view.keys);
+    cost += records_past_blocks(layer, view.keys);
     if (blocks.empty()) continue;
     const double records = static_cast<double>(layer.segment->records()) /
                            static_cast<double>(layer.segment->blocks().size());
-    const size_t count = bounds.empty() ? 0 : std::min(kBlocksForCost, blocks.size());
+    const size_t count = bounds.empty() ? 0 : std::min(samples, blocks.size());
     double skipped = 0;
     for (size_t i = 0; i < count; ++i) {
       const Block& block = blocks[(2 * i + 1) * blocks.size() / (2 * count)];

@@ -7,7 +7,8 @@ namespace chunkwise::jobs {
 
 struct PieceCount {
   bool may_cut = true;
-  bool is_busy = false;  // Other rounds keep every worker busy.
+  bool is_busy = false;        // Other rounds keep every worker busy.
+  bool is_late_round = false;  // Its job has had several, and waits for each in turn.
   double slots = 1;
   // As Programs predicts them.
   double seconds_per_record = 0;

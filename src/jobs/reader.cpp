@@ -9,8 +9,9 @@
 namespace chunkwise::jobs {
 namespace {
 
-// An obstacle that has not been met again for this long has gone.
-constexpr Duration kObstacleLifetime = 2s;
+// Busy nodes refuse now and then. Keys are blamed for a timeout once they have been refused for
+// this long, or for a quarter of the timeout.
+constexpr Duration kLastingObstacle = 2s;
 
 // A node's heads have its own place in their cells. So it talks to one node of each, which talks to
 // it in turn, where random heads would in time connect every node to every other.
@@ -89,6 +90,7 @@ bool Reader::should_pause(Duration computed) {
   constexpr Duration kBusyTime = 2ms;
   const bool is_busy = is_paused_ || computed > kBusyTime;
   claim_->add_work(computed);
+  space_->note_work(computed);
   claim_->want(is_busy ? 1 : 0);
   return is_paused_ = is_busy && claim_->is_held();
 }
@@ -100,7 +102,26 @@ const TableInfo& Reader::table_of(TableId id) const {
   throw Error(ErrorCode::kDenied, "a job reads only the tables that it was given");
 }
 
+template <class Reply, class Request>
+Task<Reply> Reader::outlive_losses(Task<Reply> (Reader::*once)(Request), Request request) {
+  while (request.source.table || !request.source.sides.empty()) {
+    Result<Reply> reply = co_await attempt((this->*once)(request));
+    if (reply.ok() || reply.error().code() != ErrorCode::kScratchLost) co_return reply.take();
+    co_await space_->recover(
+        reply.error(), std::is_same_v<Request, RoundRequest> && space_->may_repeat(request.source));
+  }
+  co_return co_await (this->*once)(std::move(request));
+}
+
 Task<RoundResult> Reader::run_round(RoundRequest request) {
+  return outlive_losses(&Reader::try_round, std::move(request));
+}
+
+Task<Page> Reader::read_page(PageRequest request) {
+  return outlive_losses(&Reader::try_page, std::move(request));
+}
+
+Task<RoundResult> Reader::try_round(RoundRequest request) {
   const TableInfo& table = table_of(request.source.second);
   co_await space_->prepare(request.source, /*for_round=*/true);
   exchange::PlacedSource source = space_->place(request.source, table.schema);
@@ -117,13 +138,14 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
-  const std::optional<exchange::Annex> annex = co_await annex_if_large(request.code.arguments);
+  const std::optional<exchange::Broadcast> broadcast =
+      co_await broadcast_if_large(request.code.arguments);
 
   point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
   Order order = order_for({.table = table.id,
                            .code = std::move(request.code),
-                           .annex = annex,
+                           .broadcast = broadcast,
                            .machine_code = std::move(machine_code),
                            .libraries = context_.executor.libraries(),
                            .bounds = std::move(request.bounds),
@@ -135,7 +157,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
-  space_->note_readers(request.source, result.statistics.nodes);
+  space_->note_round(request.source, result.statistics);
   result.table_records = head_.estimate_records(table.id);
   result.statistics.compile_seconds = compile_seconds;
   result.statistics.not_native = order.round->machine_code.reason;
@@ -154,13 +176,13 @@ Costs Reader::costs_so_far() const {
   return costs;
 }
 
-Task<std::optional<exchange::Annex>> Reader::annex_if_large(Bytes& arguments) {
-  constexpr size_t kMostInOrders = 256 << 10;
+Task<std::optional<exchange::Broadcast>> Reader::broadcast_if_large(Bytes& arguments) {
+  constexpr size_t kMostInOrders = 96 << 10;
   if (arguments.size() <= kMostInOrders) co_return std::nullopt;
-  Bytes start = arguments.substr(0, Executor::kArgumentBytesForMerges);
-  const exchange::Annex annex = co_await space_->annex(std::move(arguments));
-  arguments = std::move(start) + encode(annex);
-  co_return annex;
+  Bytes start = arguments.substr(0, context_.executor.bytes_for_merges(arguments));
+  const exchange::Broadcast broadcast = co_await space_->broadcast(std::move(arguments));
+  arguments = std::move(start) + encode(broadcast);
+  co_return broadcast;
 }
 
 Route Reader::route_to_heads(const Order& order) {
@@ -181,7 +203,7 @@ KeyInterval Reader::first_holding(TableId table, const exchange::PlacedSource& s
   return layout_with(table).range_at(table, first).keys;
 }
 
-Task<Page> Reader::read_page(PageRequest request) {
+Task<Page> Reader::try_page(PageRequest request) {
   const TableInfo& table = table_of(request.source.second);
   request.source.places.clear();
   co_await space_->prepare(request.source, /*for_round=*/false);
@@ -200,6 +222,7 @@ Task<Page> Reader::read_page(PageRequest request) {
        .keep_cuts = true,
        .page_records = max_records,
        .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
+       .page_room = request.room,
        .source = std::move(source)},
       keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);
@@ -230,8 +253,10 @@ std::optional<Error> Reader::obstacle() const {
       return view.no_majority_error(*range);
     }
   }
-  const bool recent = obstacle_ && context_.env.now() - obstacle_->seen < kObstacleLifetime;
+  const bool recent = obstacle_ && context_.env.now() - obstacle_->seen < Obstacle::kLifetime;
   if (!recent || view.layout().table(reading_table_) == nullptr) return std::nullopt;
+  const Duration lasting = std::min(kLastingObstacle, (point_.deadline - point_.started) / 4);
+  if (obstacle_->seen - obstacle_->since < lasting) return std::nullopt;
   const Range& range = view.layout().range_at(reading_table_, obstacle_->refusal.keys.begin);
   return Error(ErrorCode::kUnavailable,
                "{} could not be read before the timeout ({}); check its nodes and try again",

@@ -53,10 +53,10 @@ class Reader final : public JobLink {
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() {
     claim_.reset();
-    space_.emplace(context_.depot);
+    space_.emplace(context_.scratch);
   }
 
-  // If a call was lately waiting for a range, the kUnavailable that names it.
+  // If a call has been waiting for a range, the kUnavailable that names it.
   std::optional<Error> obstacle() const;
 
   double plan_seconds() const { return plan_seconds_; }
@@ -65,10 +65,14 @@ class Reader final : public JobLink {
   double compile_seconds() const { return compile_seconds_; }
 
  private:
+  template <class Reply, class Request>
+  Task<Reply> outlive_losses(Task<Reply> (Reader::*once)(Request), Request request);
+  Task<RoundResult> try_round(RoundRequest request);
+  Task<Page> try_page(PageRequest request);
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
   KeyInterval first_holding(TableId table, const exchange::PlacedSource& source,
                             const KeySet& keys) const;
-  Task<std::optional<exchange::Annex>> annex_if_large(Bytes& arguments);
+  Task<std::optional<exchange::Broadcast>> broadcast_if_large(Bytes& arguments);
   Route route_to_heads(const Order& order);
   const Layout& layout_with(TableId table) const;
   const TableInfo& table_of(TableId id) const;  // Without an id, the job's own.

@@ -47,11 +47,10 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       is_root_(context.view.layout().users().named(user_) == nullptr) {}
 
 ResultTaker::~ResultTaker() {
-  if (!table_ && save_as_) table_ = leftover(/*placeholders=*/false);
   if (!table_) return;
   CW_PROBE("jobs.unfinished_table_dropped");
   janitor_.spawn([&context = context_, table = *table_]() -> Task<> {
-    co_await attempt(context.store.client().drop_table(table, context.env.now() + kDropTimeout));
+    co_await attempt(context.store.client().discard_table(table, context.env.now() + kDropTimeout));
   });
 }
 
@@ -89,7 +88,7 @@ Task<> ResultTaker::take(ResultPart part) {
   if (pass_on_) co_await pass_on_(std::move(part));
 }
 
-std::optional<TableId> ResultTaker::leftover(bool placeholders) const {
+std::optional<TableId> ResultTaker::leftover() const {
   const Layout& layout = context_.view.layout();
   const TableInfo* table = layout.table_named(save_as_->table);
   // The client chooses the call's number, so it proves no right.
@@ -97,27 +96,37 @@ std::optional<TableId> ResultTaker::leftover(bool placeholders) const {
   const bool may_exist = save_as_->mode != SaveMode::kRefuse;
   // With such a mode, others may have added to what an earlier attempt committed.
   const bool is_own = is_of_earlier_attempt(table->id, id_) && !(may_exist && table->first_write);
-  const bool is_empty = placeholders && may_exist && is_placeholder(*table);
+  const bool is_empty = may_exist && is_placeholder(*table);
   return is_own || is_empty ? std::optional(table->id) : std::nullopt;
 }
 
 Task<> ResultTaker::create_table(Schema schema) {
   ClusterClient& client = context_.store.client();
   table_ = id_;
-  while (true) {
-    Result<TableInfo> made =
-        co_await attempt(client.create_table(save_as_->table, schema, deadline_, {}, user_, id_));
-    if (made) co_return;
-    co_await client.refresh(deadline_);
-    if (const std::optional<TableId> earlier = leftover()) {
-      CW_PROBE("jobs.earlier_save_dropped");
-      co_await client.drop_table(*earlier, deadline_);
-    } else {
-      // Its own node may have dropped it since.
-      co_await client.create_table(save_as_->table, schema, deadline_, {}, user_, id_);
-      co_return;
+  co_await client.create_pending_table(id_, save_as_->table, std::move(schema), deadline_, user_);
+  std::vector<TableId> earlier;
+  for (const auto& [id, table] : context_.view.layout().tables()) {
+    if (!table.is_pending() || published_name(table.name) != save_as_->table) continue;
+    if (is_of_earlier_attempt(id, id_) && has_right(id, Right::kAdmin)) earlier.push_back(id);
+    if (is_of_earlier_attempt(id_, id)) {
+      throw Error(ErrorCode::kCancelled, "a later attempt is saving table {}", save_as_->table);
     }
   }
+  for (const TableId id : earlier) {
+    CW_PROBE("jobs.earlier_save_dropped");
+    co_await client.discard_table(id, deadline_);
+  }
+}
+
+Task<> ResultTaker::publish_table() {
+  co_await context_.store.client().refresh(deadline_);
+  PublishTable publish{*table_, {load_, pages_}};
+  if (const std::optional<TableId> replaced = leftover()) {
+    publish.replaces = *replaced;
+    publish.replaced_first_write = context_.view.layout().table(*replaced)->first_write;
+  }
+  co_await context_.store.publish_table(publish, deadline_);
+  table_.reset();
 }
 
 Task<> ResultTaker::stage(ResultPart part) {
@@ -158,9 +167,11 @@ Task<> ResultTaker::await_stages(size_t most_left) {
 Task<> ResultTaker::finish(JobOutcome& outcome) {
   if (outcome.exception || outcome.failure) co_return;
   co_await await_stages(0);
-  const auto after = existing_ ? std::optional(existing_->snapshot.stamp.epoch) : std::nullopt;
-  if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_, after);
-  table_.reset();
+  if (table_) {
+    co_await publish_table();
+  } else if (pages_ > 0) {
+    co_await context_.store.commit_load(load_, pages_, deadline_, existing_->snapshot.stamp.epoch);
+  }
 }
 
 }  // namespace chunkwise::jobs

@@ -4,8 +4,9 @@
 // Records are replaced by one load whose first pages delete all that there were. It is refused if
 // another load has come between, which fences off an earlier attempt.
 //
-// The id of a new table shows which call and attempt made it. A later attempt drops it and makes
-// its own, which also fences off a node that was only paused: all that it does is to a dropped id.
+// A new table is pending until it is published with its records (cluster/pending_name.h). Its id
+// shows which call and attempt made it. A later attempt discards or replaces it, which also fences
+// off a node that was only paused: all that it does is to a dropped id.
 #pragma once
 
 #include "jobs/context.h"
@@ -32,8 +33,9 @@ class ResultTaker {
  private:
   bool has_right(TableId table, Right right) const;
   // What an earlier attempt or an empty result has left under the name, if anything.
-  std::optional<TableId> leftover(bool placeholders = true) const;
+  std::optional<TableId> leftover() const;
   Task<> create_table(Schema schema);
+  Task<> publish_table();
   Task<> begin_load();
   Task<> stage(ResultPart part);
   Task<> stage_page(RecordBatch records, bool deletes);
@@ -47,7 +49,7 @@ class ResultTaker {
   std::optional<SaveAs> save_as_;
   TableId id_;  // For the table that is saved.
   bool is_root_;
-  std::optional<TableId> table_;  // A new one, until it is complete.
+  std::optional<TableId> table_;  // A new one, until it is published.
   JobService* jobs_ = nullptr;
   std::optional<ReadPoint> existing_;
   LoadId load_;

@@ -96,6 +96,10 @@ class LogClient::Impl {
     co_return seen_;
   }
 
+  Epoch last_change_by(Epoch epoch) const {
+    return epoch <= unchanged_.second ? std::min(epoch, unchanged_.first) : epoch;
+  }
+
   Task<LogReply> query(Bytes question, Time deadline) {
     auto answer = co_await until(deadline, ask(raft::Read{seen_, std::move(question)}));
     if (!answer) throw unavailable();
@@ -118,7 +122,7 @@ class LogClient::Impl {
       // Otherwise only the leader can say whether the log still has what the caller has seen.
       if (read->seen.epoch <= stamp.epoch && shares_leader(read->seen)) {
         CW_PROBE("log.read_shared");
-        co_return passed({{stamp}, finder_.members()});
+        co_return passed({{stamp, encode(last_change_by(stamp.epoch))}, finder_.members()});
       }
     }
     const auto ask_alone = [&](auto& request) {
@@ -303,7 +307,8 @@ class LogClient::Impl {
       const uint64_t batch = ++reads_begun_;
       auto answer = co_await until(read_deadline_, ask(raft::Read{seen_}));
       if (!answer) continue;
-      accept(std::move(*answer));
+      const LogReply reply = accept(std::move(*answer));
+      unchanged_ = {decode<Epoch>(reply.bytes), reply.stamp.epoch};
       reads_done_.advance(batch);
     }
   }
@@ -315,6 +320,7 @@ class LogClient::Impl {
   raft::Landmark* landmark_ = nullptr;
   Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
+  std::pair<Epoch, Epoch> unchanged_;  // After the first, and through the second.
   std::optional<Time> answered_;
   Time last_answer_;  // From the leader itself, to any call.
 
@@ -343,6 +349,10 @@ Task<std::vector<LogReply>> LogClient::propose_all(std::vector<Bytes> commands, 
 
 Task<LogReply> LogClient::query(Bytes question, Time deadline) {
   return impl_->query(std::move(question), deadline);
+}
+
+Epoch LogClient::last_change_by(Epoch epoch) const {
+  return impl_->last_change_by(epoch);
 }
 
 Task<Stamp> LogClient::read_index(Time deadline) {

@@ -44,6 +44,9 @@ class LogClient {
   // share their round trips. This and the next two throw kUnavailable at the deadline.
   Task<Stamp> read_index(Time deadline);
 
+  // No epoch after this, up to `epoch`, is a StateMachine::last_change. It may be `epoch` itself.
+  Epoch last_change_by(Epoch epoch) const;
+
   // Asks the state machine, in a state at or after every epoch committed before the call.
   Task<LogReply> query(Bytes question, Time deadline);
 

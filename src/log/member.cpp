@@ -30,6 +30,8 @@ class LogMember::Impl {
     client.steer_by(landmark_);
   }
 
+  void note_data_held() { holds_data_ = true; }
+
   std::vector<Address> voters() const {
     return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
   }
@@ -47,10 +49,14 @@ class LogMember::Impl {
       co_await changed_.wait();
     }
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
-    for (const auto& reply : co_await raft::ask_all(env_, seeds_, settings_.election_timeout)) {
-      if (reply.status.term > 0) co_return false;
+    std::vector<Task<Result<raft::Testimony>>> calls;
+    for (const Address& seed : seeds_) {
+      calls.push_back(ask_witness(seed));
     }
-    if (raft_->has_history()) co_return false;
+    for (Result<raft::Testimony>& testimony : co_await when_all(std::move(calls))) {
+      if (testimony && (testimony->term || !testimony->is_blank())) co_return false;
+    }
+    if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
     raft_->found(std::move(commands));
     work_.notify();
     co_await reach({1});
@@ -109,9 +115,12 @@ class LogMember::Impl {
       work_.notify();
       return status();
     });
-    service_.serve<raft::Testify>([this](raft::Testify /*call*/) {
+    service_.serve<raft::Testify>([this](raft::Testify /*call*/, const Address& from) {
+      // A seed may be another name for the node that asks.
+      if (from == env_.address()) return raft::Testimony{};
       raft::Testimony testimony = raft_->testify();
       if (referrer_ != nullptr) testimony.add({.committed = referrer_->seen().epoch});
+      if (holds_data_) testimony.add({.committed = {1}});
       return testimony;
     });
     service_.serve<raft::Disown>([this](raft::Disown call, const Address& from) {
@@ -146,9 +155,13 @@ class LogMember::Impl {
     }
   }
 
+  Task<Result<raft::Testimony>> ask_witness(Address witness) {
+    co_return co_await attempt(
+        env_.rpc().call(witness, raft::Testify{}, settings_.election_timeout));
+  }
+
   Task<> call_witness(Address witness) {
-    auto testimony =
-        co_await attempt(env_.rpc().call(witness, raft::Testify{}, settings_.election_timeout));
+    Result<raft::Testimony> testimony = co_await ask_witness(witness);
     if (!testimony) co_return;
     raft_->hear(witness, *testimony);
     work_.notify();
@@ -324,6 +337,8 @@ class LogMember::Impl {
         answer.refusal = error.code();
         answer.reply.bytes = error.what();
       }
+    } else {
+      answer.reply.bytes = encode(machine_.last_change().value_or(applied_.epoch));
     }
     co_return answer;
   }
@@ -343,6 +358,7 @@ class LogMember::Impl {
   std::vector<Address> seeds_;
   LogSettings settings_;
   const LogClient* referrer_ = nullptr;
+  bool holds_data_ = false;
 
   raft::Landmark landmark_{env_};
   bool trusted_ = false;            // By an operator, since its start.
@@ -374,6 +390,9 @@ Task<bool> LogMember::bootstrap(std::vector<Bytes> commands) {
 
 void LogMember::refer_to(LogClient& client) {
   impl_->refer_to(client);
+}
+void LogMember::note_data_held() {
+  impl_->note_data_held();
 }
 bool LogMember::is_leader() const {
   return impl_->is_leader();

@@ -19,19 +19,24 @@ class LogMember {
  public:
   // Starts at once, from the file and the mark named "commit-log". `machine` must be in its initial
   // state. `seeds` are a few other nodes, which may know more of the log than this node's disk.
-  // After a reboot, a log of one or two voters waits to hear from them all.
+  // After a reboot, a log of one or two voters waits to hear from them all, and from one other
+  // node that knows the log. With no seeds it waits for nobody, so it must be given no other
+  // member.
   LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds, LogSettings settings = {});
   ~LogMember();
 
   // Creates a log whose only member is this node, and whose epoch 1 holds `commands`. Call it on
   // one node, on an operator's word, and add the others with set_voters. Returns false and does
-  // nothing if this node or a seed has a log or a mark of one.
+  // nothing if this node or a seed knows of a log.
   Task<bool> bootstrap(std::vector<Bytes> commands);
 
   // Lets a node outside the log tell others, for whom it is a seed, of the members that `client`
   // knows, and keeps `client` from a log that has gone back to earlier voters. The client must
   // live for as long as this member runs, and be used no longer.
   void refer_to(LogClient& client);
+
+  // The node holds data of this log, so it is no empty witness, even without a landmark.
+  void note_data_held();
 
   // True from when it has applied all that earlier leaders committed. It may have been replaced
   // without knowing, so a leader's commands must still be conditional.

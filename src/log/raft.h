@@ -111,6 +111,7 @@ class Raft {
   // raft_witness.cpp
   std::vector<Address> silent_witnesses() const;
   Epoch known_committed() const;
+  bool lacks_informed_witness() const;
   bool is_witnessed() const;
   Standing standing_in_term() const;
   Standing standing_as_voter(Term term, Position candidate) const;

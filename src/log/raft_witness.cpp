@@ -3,31 +3,54 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "log/raft.h"
 
 namespace chunkwise::raft {
 
+namespace {
+
+std::vector<Address> seats_of(const Membership& membership) {
+  std::vector<Address> addresses(membership.seats.size());
+  std::ranges::transform(membership.seats, addresses.begin(), &Seat::address);
+  return addresses;
+}
+
+}  // namespace
+
 Testimony Raft::testify() const {
   return {state_.term, std::max(log_.position(), state_.floor),
-          std::max(committed_, landmark_.epoch), log_.position() < state_.floor};
+          std::max(committed_, landmark_.epoch), log_.position() < state_.floor,
+          seats_of(log_.membership())};
 }
 
 std::vector<Address> Raft::silent_witnesses() const {
   if (state_.standing != Standing::kDoubtful) return {};
-  std::vector<Address> silent = log_.membership().voters();
-  for (const Address& seed : seeds_) {
-    if (std::ranges::count(silent, seed) == 0) silent.push_back(seed);
+  // A learner may have become a voter with the help of this member alone.
+  std::set<Address> silent(seeds_.begin(), seeds_.end());
+  std::ranges::copy(seats_of(log_.membership()), std::inserter(silent, silent.end()));
+  for (const auto& [witness, testimony] : witnesses_) {
+    if (testimony.last > log_.position())
+      silent.insert(testimony.seats.begin(), testimony.seats.end());
   }
   std::erase_if(silent,
                 [&](const Address& each) { return each == self() || witnesses_.contains(each); });
-  return silent;
+  return {silent.begin(), silent.end()};
+}
+
+// A node without seeds lets no other join, so its disk cannot be from before others did.
+bool Raft::lacks_informed_witness() const {
+  return !seeds_.empty() && testimony_.is_blank();
 }
 
 // In one round, an entry could reach a follower after its testimony, be committed, and be lost in a
 // crash by its leader, which had not synced it, before that one's.
 std::vector<Address> Raft::next_witnesses() {
-  if (silent_witnesses().empty() && !std::exchange(second_round_, true)) witnesses_.clear();
+  if (silent_witnesses().empty() &&
+      (lacks_informed_witness() || !std::exchange(second_round_, true))) {
+    witnesses_.clear();
+  }
   return silent_witnesses();
 }
 
@@ -46,7 +69,7 @@ Epoch Raft::known_committed() const {
 
 bool Raft::is_witnessed() const {
   return standing_ == Standing::kDoubtful && state_.standing == Standing::kDoubtful &&
-         second_round_ && silent_witnesses().empty();
+         second_round_ && !lacks_informed_witness() && silent_witnesses().empty();
 }
 
 // A leader of an earlier term may have been replaced, with a vote that this member has forgotten.
@@ -76,7 +99,15 @@ std::string Raft::doubts() const {
           "newer disk back. If neither can be had, {}",
           self(), witness, kLastResort);
     }
-    if (const std::vector<Address> silent = silent_witnesses(); !silent.empty()) {
+    const std::vector<Address> silent = silent_witnesses();
+    if (silent.empty() && lacks_informed_witness()) {
+      return fmt::format(
+          "{} was rebooted and cannot vouch for its disk, which may be from before others joined, "
+          "and none of its seeds is another node that knows the cluster. Start the other members, "
+          "or give it one as a seed. If it is the only node, start it without seeds. Otherwise {}",
+          self(), kLastResort);
+    }
+    if (!silent.empty()) {
       return fmt::format(
           "{} was rebooted and cannot vouch for its disk, which may be from before others joined, "
           "until it hears from {}. Start them, or take those that are gone for good out of its "

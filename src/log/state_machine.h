@@ -2,6 +2,7 @@
 // implementation must be deterministic. Called on the node's thread only.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -34,6 +35,10 @@ class StateMachine {
 
   // Changes nothing. An Error that it throws reaches the caller of LogClient::query.
   virtual Bytes query(std::string_view question) const = 0;
+
+  // No later epoch has changed what a reader must know before it starts. It comes with each read
+  // index, so that a node need not wait for epochs that only hold records.
+  virtual std::optional<Epoch> last_change() const { return std::nullopt; }
 
   virtual Bytes save() const = 0;
   // Replaces the whole state with one saved at `stamp`, here or on another member.

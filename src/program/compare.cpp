@@ -13,6 +13,8 @@
 #include "base/decimal_word.h"
 #include "program/built_times.h"
 #include "program/decimal.h"
+#include "program/identity_bytes.h"
+#include "program/own_functions.h"
 
 namespace chunkwise {
 namespace {
@@ -144,6 +146,8 @@ std::optional<Value> canonical_form(const Value& value) {
 // A named tuple is a tuple, an IntEnum or StrEnum member is its value, and a datetime whose offset
 // is sure is its instant.
 std::optional<Value> built_in_form(const Value& value, Classes classes) {
+  if (value.kind() == Kind::kBuilt && library_tuple_number(value.text()) != 0)
+    return Value::tuple({value.items().begin(), value.items().end()});
   if (value.kind() == Kind::kBuilt) return instant_of(value);
   const Class* type = standard_class(value, classes);
   if (type == nullptr) return std::nullopt;
@@ -310,26 +314,15 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
 
 namespace {
 
-// The tag of a number also says how many bytes follow, and is no Kind.
-constexpr size_t number_tag(Kind kind, size_t bytes) {
-  constexpr size_t kFirstTag = 32;
-  return kFirstTag + static_cast<size_t>(kind) * (sizeof(uint64_t) + 1) + bytes;
-}
-
-// Short identities are quicker to move and to sort, and leading zeros tell nothing.
 void append_tagged(Bytes& out, Kind kind, uint64_t number) {
-  const size_t bytes = (std::bit_width(number) + 7) / 8;
-  const uint64_t big_endian = __builtin_bswap64(std::rotr(number, static_cast<int>(8 * bytes)));
-  std::array<char, 1 + sizeof number> tagged{static_cast<char>(number_tag(kind, bytes))};
-  std::memcpy(&tagged[1], &big_endian, sizeof big_endian);
-  out.append(tagged.data(), 1 + bytes);
+  std::array<char, kMostWordIdentityBytes> tagged{};
+  out.append(tagged.data(), write_word_identity(tagged.data(), kind, number) - tagged.data());
 }
 
-// No text that is written here holds the byte that ends it.
 void append_tagged(Bytes& out, Kind kind, std::string_view text) {
-  out += static_cast<char>(kind);
-  out += text;
-  out += '\xff';
+  const size_t start = out.size();
+  out.resize(start + text.size() + 2);
+  write_str_identity(out.data() + start, text, kind);
 }
 
 // The usual price, such as 19.99, which is neither an int nor a float. False for any other.

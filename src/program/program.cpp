@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "program/quick.h"
 #include "program/value_head.h"
 
 namespace chunkwise {
@@ -41,6 +42,7 @@ std::vector<ColumnIndex> Program::columns() const {
 }
 
 Program load_program(std::string_view bytes) {
+  if (bytes.starts_with(kQuickMark)) bytes.remove_prefix(kQuickMark.size());
   auto program = decode<Program>(bytes);
   verify(program);
   return program;

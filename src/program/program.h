@@ -37,8 +37,9 @@ struct Variable {
   // A dict whose values are read only by subscripts and get(), so each can be decoded when it is.
   bool is_read_by_key = false;
   bool is_of_group = false;  // Carried, and unbound while no group is open: see Closing.
+  bool grows = false;        // Carried, and it reaches a list, set or dict that is no window.
 
-  CW_FIELDS(name, role, type, is_read_by_key, is_of_group)
+  CW_FIELDS(name, role, type, is_read_by_key, is_of_group, grows)
 };
 
 // A *group* is the calls of one sink whose keys are equal as dict keys. Whatever a fold keeps of a
@@ -77,9 +78,12 @@ struct Sink {
   // only steers the guesses of a float sum. Without it, sums are expected to start from zero.
   std::optional<FunctionIndex> peek;
   bool subtracts = false;  // kSum: some addends are the negated operands of a subtraction.
+  // A hint: its keys are many texts. Native code then lists its calls and folds thousands at once,
+  // where it would have waited for the cache to intern each text and to find its group.
+  bool folds_in_bulk = false;
 
   CW_FIELDS(name, fold, keys, operands, handler, limit, greatest, later_wins, keep_displaced, peek,
-            subtracts)
+            subtracts, folds_in_bulk)
 };
 
 enum class ClassKind : uint8_t { kPlain, kDataclass, kNamedTuple, kEnum, kException };
@@ -94,12 +98,13 @@ struct Class {
   bool equality = false;            // A dataclass's eq,
   bool order = false;               // order
   bool frozen = false;              // and frozen.
+  bool compares_by_field = false;   // See cpython/versioned_dataclass.h.
   std::map<std::string, FunctionIndex> methods;     // Those that calls were not inlined for.
   std::map<std::string, FunctionIndex> properties;  // Likewise.
   std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
 
-  CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, methods, properties,
-            constants)
+  CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, compares_by_field,
+            methods, properties, constants)
 };
 
 // What a kUnbox may find.
@@ -124,9 +129,8 @@ struct Closing {
   FunctionIndex function = 0;
   VariableIndex label = 0;  // Bound while a group is open.
   bool at_keys = false;     // No group has two leading keys.
-  bool gathers = false;     // A group's state has a list that only grows, so no guess can be right.
 
-  CW_FIELDS(function, label, at_keys, gathers)
+  CW_FIELDS(function, label, at_keys)
 };
 
 struct Program {
@@ -148,6 +152,8 @@ struct Program {
   // The kPerKey variable in which the body keeps the leading key of the previous record.
   std::optional<VariableIndex> current_key;
   std::optional<Closing> closing;
+  // Some of the carry grows for as long as a leading key lasts, so no guess inside one is right.
+  bool keys_grow = false;
 
   // A set that the program makes, and only adds to, becomes a Value with its members in the order
   // that they came.
@@ -163,7 +169,7 @@ struct Program {
   std::vector<ColumnIndex> columns() const;
 
   CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
-            body, finish, current_key, closing, orders_sets, walks_sets)
+            body, finish, current_key, closing, keys_grow, orders_sets, walks_sets)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.

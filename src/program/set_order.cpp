@@ -1,7 +1,9 @@
 #include "program/set_order.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
 
 namespace chunkwise {
 namespace {
@@ -77,6 +79,39 @@ uint64_t slots_after(uint64_t members, uint64_t first_slots) {
 
 uint64_t slots_for_merge(uint64_t slots, uint64_t members, uint64_t more) {
   return members + more >= limit_of(slots) ? slots_above((members + more) * 2) : slots;
+}
+
+// SipHash-1-3, with a key of zeros.
+int64_t hash_of_bytes(std::string_view bytes) {
+  if (bytes.empty()) return 0;
+  std::array<uint64_t, 4> v = {0x736f6d6570736575, 0x646f72616e646f6d, 0x6c7967656e657261,
+                               0x7465646279746573};
+  const auto mix = [](uint64_t& sum, uint64_t& other, int turn) {
+    sum += other;
+    other = std::rotl(other, turn) ^ sum;
+  };
+  const auto round = [&] {
+    mix(v[0], v[1], 13);
+    mix(v[2], v[3], 16);
+    v[0] = std::rotl(v[0], 32);
+    mix(v[2], v[1], 17);
+    mix(v[0], v[3], 21);
+    v[2] = std::rotl(v[2], 32);
+  };
+  for (size_t at = 0; at <= bytes.size(); at += sizeof(uint64_t)) {
+    const size_t count = std::min(bytes.size() - at, sizeof(uint64_t));
+    uint64_t word = count < sizeof word ? bytes.size() << 56 : 0;
+    std::memcpy(&word, bytes.data() + at, count);
+    v[3] ^= word;
+    round();
+    v[0] ^= word;
+  }
+  v[2] ^= 0xff;
+  for (int i = 0; i < 3; ++i) {
+    round();
+  }
+  const auto hash = static_cast<int64_t>(v[0] ^ v[1] ^ v[2] ^ v[3]);
+  return hash == -1 ? -2 : hash;
 }
 
 int64_t hash_of_int(int64_t number) {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 namespace chunkwise {
@@ -26,6 +27,9 @@ uint64_t slots_after(uint64_t members, uint64_t first_slots);
 uint64_t slots_for_merge(uint64_t slots, uint64_t members, uint64_t more);
 
 int64_t hash_of_int(int64_t number);
+// Also of a str that is all ASCII. Every interpreter here has the hash seed 0.
+int64_t hash_of_bytes(std::string_view bytes);
+inline constexpr int64_t kHashOfNone = 0xfca86420;
 
 class TupleHash {
  public:

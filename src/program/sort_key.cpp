@@ -129,6 +129,14 @@ bool is_totally_ordered(const Type& type) {
   return are_ordered({&type});
 }
 
+Type without_none(Type type) {
+  std::erase_if(type.shapes, [](const Shape& shape) { return shape.kind == Kind::kNone; });
+  for (Shape& shape : type.shapes) {
+    std::ranges::transform(shape.parts, shape.parts.begin(), without_none);
+  }
+  return type;
+}
+
 bool is_plain_type(const Type& type) {
   return std::ranges::all_of(type.shapes, [](const Shape& shape) {
     if (shape.kind == Kind::kTuple) return std::ranges::all_of(shape.parts, is_plain_type);
@@ -148,6 +156,8 @@ bool holds_mutables(const Type& type) {
 
 bool append_sort_key(Bytes& out, const Value& value) {
   switch (value.kind()) {
+    case Kind::kNone:
+      return false;
     case Kind::kBool:
     case Kind::kInt:
       append_whole(out, value.number());
@@ -177,7 +187,8 @@ bool append_sort_key(Bytes& out, const Value& value) {
 }
 
 ColumnType sort_column_type(const Packing& packing, const Schema& schema) {
-  const bool is_number = packing.column && value_width(schema.columns[*packing.column].type) == 8;
+  const bool is_number = packing.column && !schema.columns[*packing.column].nullable &&
+                         value_width(schema.columns[*packing.column].type) == 8;
   return is_number ? ColumnType::kInt : ColumnType::kBytes;
 }
 

@@ -9,6 +9,9 @@ namespace chunkwise {
 // Whether any two values of the type can be compared, and have sort keys. NaN has none.
 bool is_totally_ordered(const Type& type);
 
+// A column that may hold None seldom does by the time that it is sorted.
+Type without_none(Type type);
+
 // Whether its values are immutable, and the same whenever they are equal.
 bool is_plain_type(const Type& type);
 
@@ -16,7 +19,7 @@ bool is_plain_type(const Type& type);
 bool holds_mutables(const Type& type);
 
 // Equal values get the same bytes, which are the start of no other's; so inverting them reverses
-// the order. `value` is of a totally ordered type. False if it holds a NaN.
+// the order. `value` is of a totally ordered type. False if it holds a NaN or None.
 bool append_sort_key(Bytes& out, const Value& value);
 
 // That of the column for the sort keys of values which are packed so.
@@ -24,7 +27,7 @@ ColumnType sort_column_type(const Packing& packing, const Schema& schema);
 
 // Fills an empty column of `rows` with the sort keys of the values in other columns.
 struct SortColumn {
-  // False if a value holds a NaN, or its key is too long.
+  // False if a value holds a NaN or None, or its key is too long.
   bool fill(const Schema& schema, RecordBatch& rows) const;
 
   Packing values;

@@ -36,16 +36,11 @@ CW_VECTOR_CLONES size_t choose(const uint32_t* rows, uint32_t row, uint64_t* cho
   return count;
 }
 
-CW_VECTOR_CLONES double add_chosen(const double* slice, const uint8_t* chosen) {
-  Lanes sums{};
-  for (size_t vector = 0; vector < kSliceAddends / kLanes; ++vector) {
-    Lanes lanes;
-    load_chosen(slice, chosen, vector, lanes);
-    sums += lanes;
-  }
+CW_VECTOR_CLONES double add_all(const double* values, size_t count) {
+#pragma clang fp reassociate(on)
   double sum = 0;
-  for (size_t lane = 0; lane < kLanes; ++lane)
-    sum += sums[lane];
+  for (size_t i = 0; i < count; ++i)
+    sum += values[i];
   return sum;
 }
 
@@ -79,8 +74,8 @@ size_t choose_row(const uint32_t* rows, uint32_t row, SliceBits& chosen) {
   return choose(rows, row, chosen.data());
 }
 
-double add_in_any_order(const double* slice, const SliceBits& chosen) {
-  return add_chosen(slice, bytes_of(chosen));
+double add_in_any_order(const double* values, size_t count) {
+  return add_all(values, count);
 }
 
 RoundedSum add_rounded(const double* slice, const SliceBits& chosen, double power) {

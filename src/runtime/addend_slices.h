@@ -18,7 +18,7 @@ using SliceBits = std::array<uint64_t, kSliceAddends / 64>;
 // Sets the bits of the addends that are this row's, and returns how many they are.
 size_t choose_row(const uint32_t* rows, uint32_t row, SliceBits& chosen);
 
-double add_in_any_order(const double* slice, const SliceBits& chosen);
+double add_in_any_order(const double* values, size_t count);
 
 struct RoundedSum {
   double move = 0;

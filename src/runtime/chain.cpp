@@ -26,6 +26,15 @@ constexpr uint64_t kSerialPieces = 64;
 // One lane gets through this many records of a key in the time of the rounds that forecasts take.
 constexpr uint64_t kShortKey = 2'000'000;
 constexpr int kMostGroupLanes = 2;
+// Forecasting a float takes several times the rounds, and beside a window each sends those again.
+constexpr uint64_t kShortKeyOfRoundings = 16 * kShortKey;
+
+bool has_float(std::span<const Value> carry) {
+  return std::ranges::any_of(carry, [](const Value& value) {
+    return value.kind() == Kind::kFloat ||
+           (value.items().size() < kLongDeque && has_float(value.items()));
+  });
+}
 
 bool ends_by(const KeyInterval& interval, const Key& key) {
   return interval.end && *interval.end <= key;
@@ -84,11 +93,16 @@ std::vector<CarrySample> Chain::samples_of(const Link& link) const {
   return samples;
 }
 
-std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
+Forecaster Chain::learn_rules() const {
   Forecaster forecaster;
   for (const Link& link : links_) {
     if (link.end < LinkEnd::kStop) forecaster.learn(samples_of(link));
   }
+  return forecaster;
+}
+
+std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
+  const Forecaster forecaster = learn_rules();
   std::vector<Rerun> reruns;
   size_t unexplained = 0;
   std::optional<Value> carry =
@@ -110,6 +124,36 @@ std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
   }
   tries_.explained = unexplained * 4 <= reruns.size();
   return reruns;
+}
+
+std::vector<HotKey> Chain::skipped_keys() {
+  std::vector<HotKey> skipped;
+  for (const size_t index : program_.keys_grow ? broken_seams() : std::vector<size_t>()) {
+    const Link& link = links_[index];
+    if (link.end != LinkEnd::kUnread || index == 0) continue;
+    if (skipped.empty() || !skipped.back().rerun.interval.contains(begin_of(link))) {
+      const Link& before = links_[index - 1];
+      const std::optional<Windows> windows = windows_of(before.carry_out, windows_);
+      if (before.end >= LinkEnd::kStop || !windows) continue;
+      const Key key{Bytes(leading_prefix(program_.schema, begin_of(link).bytes))};
+      skipped.push_back({{{begin_of(link), KeyInterval::with_prefix(key).end},
+                          {.carry = before.carry_out, .windows = *windows}}});
+    }
+    if (link.first_key.bound()) skipped.back().value = link.first_key;
+    skipped.back().records += link.records;
+  }
+  std::ranges::sort(skipped, std::greater(), &HotKey::records);
+  for (size_t i = 0; i < skipped.size(); ++i) {
+    skipped[i].rank = i + 1;
+  }
+  return skipped;
+}
+
+void Chain::settle(const Rerun& rerun, std::vector<Link> links) {
+  if (links.empty()) return;
+  settled_.insert(begin_of(links.back()));
+  accept({&rerun, 1}, std::move(links));
+  waited_records_ = 0;
 }
 
 std::vector<Rerun> Chain::next_round(const Peek& peek) {
@@ -184,10 +228,14 @@ std::vector<Rerun> Chain::with_windows(std::vector<Rerun> reruns) {
 // A lane from each broken seam to the end of its leading key, where all is forgotten. Empty if
 // other repairs should be tried first.
 std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
-  if (!program_.closing || carries_across_keys(program_) || tries_.group_lanes == kMostGroupLanes) {
+  const bool is_per_key =
+      (program_.closing || program_.current_key) && !carries_across_keys(program_);
+  const bool is_stuck = tries_.repairs > 0 && 2 * broken.size() > tries_.last_broken;
+  if (!(is_per_key || program_.keys_grow) || tries_.group_lanes == kMostGroupLanes) {
     return {};
   }
   std::vector<Rerun> lanes;
+  uint64_t longest = 0;
   for (const size_t first : broken) {
     if (first == 0 || links_[first - 1].end >= LinkEnd::kStop ||
         (!lanes.empty() && lanes.back().interval.contains(links_[first].interval.begin))) {
@@ -196,15 +244,24 @@ std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
     size_t end = first;
     uint64_t records = 0;
     for (; end < links_.size() && may_straddle(program_.schema, begin_of(links_[end])); ++end) {
+      if (end > first && settled_.contains(begin_of(links_[end]))) break;
       records += links_[end].records;
     }
     KeyInterval keys{*links_[first - 1].interval.end};
     if (end < links_.size()) keys.end = begin_of(links_[end]);
     if (!keys_.overlaps(keys)) continue;
-    if (!program_.closing->gathers && records > (tries_.repairs == 0 ? 0 : kShortKey)) return {};
+    const std::vector<Value>& carry = links_[first - 1].carry_out;
+    const uint64_t most = program_.keys_grow ? UINT64_MAX
+                          : is_stuck && window_in(carry) > 0 && has_float(carry)
+                              ? kShortKeyOfRoundings
+                          : program_.closing && tries_.repairs > 0 ? kShortKey
+                                                                   : 0;
+    if (records > most || (most == 0 && !program_.closing)) return {};
+    longest = std::max(longest, records);
     lanes.push_back({keys, {.carry = links_[first - 1].carry_out}});
   }
   ++tries_.group_lanes;
+  longest_key_lane_ = std::max(longest_key_lane_, longest);
   relaying_ = !lanes.empty();
   return lanes;
 }
@@ -220,7 +277,10 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
     // A window that is still filling makes its lanes longer by itself.
     const bool are_long = seams.window() > 0 && std::ranges::any_of(lanes, &Rerun::passes_seams);
     is_slow_ = is_slow_ || are_long;
-    if (gets_on || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
+    // Lanes get on with such a sum too, but only as far as it next meets its bound.
+    const bool composes =
+        tries_.repairs > 1 && seams.window() == 0 && learn_rules().shows_bounded_sum();
+    if ((gets_on && !composes) || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
     relaying_ = false;
     tries_.way = Way::kForecasts;
   }
@@ -269,7 +329,7 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
 
 std::vector<Rerun> Chain::second_round(const Peek& peek) {
   if (std::ranges::none_of(links_, &Link::rough)) return {};
-  rerunning_all_ = is_mostly_rough(links_);
+  rerunning_all_ = settled_.empty() && is_mostly_rough(links_);
   auto starts = guess_starts(program_, links_,
                              [&](SinkIndex sink, size_t, auto keys) { return peek(sink, keys); });
   std::vector<Rerun> reruns;

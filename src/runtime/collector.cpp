@@ -44,10 +44,14 @@ void SinkFolder::add_operands(const CallTable& table, std::span<const uint32_t> 
 }
 
 std::vector<uint32_t> SinkFolder::opening_rows(std::span<const uint32_t> groups) const {
-  std::vector<uint32_t> rows;
+  std::vector<uint32_t> rows(groups.size() + 1);
+  const size_t known = table_.size();
+  size_t count = 0;
   for (uint32_t row = 0; row < groups.size(); ++row) {
-    if (groups[row] == table_.size() + rows.size()) rows.push_back(row);
+    rows[count] = row;
+    count += groups[row] == known + count ? 1 : 0;
   }
+  rows.resize(count);
   return rows;
 }
 
@@ -90,10 +94,13 @@ class FirstFolder : public SinkFolder {
   void absorb(const CallTable& table, uint64_t tick_offset) override {
     const std::vector<uint32_t> groups = groups_.insert_all(table);
     counts_.resize(groups_.size());
-    std::vector<uint32_t> rows;
+    std::vector<uint32_t> rows(groups.size() + 1);
+    size_t kept = 0;
     for (uint32_t row = 0; row < groups.size(); ++row) {
-      if (counts_[groups[row]]++ < options_.limit) rows.push_back(row);
+      rows[kept] = row;
+      kept += counts_[groups[row]]++ < options_.limit ? 1 : 0;
     }
+    rows.resize(kept);
     append_calls(table_, table, rows, tick_offset);
   }
 
@@ -194,6 +201,15 @@ void Collector::absorb(const CallTable& table, uint64_t tick_offset) {
   if (table.size() == 0) return;
   try {
     folder_->absorb(table, tick_offset);
+  } catch (const CannotFold& why) {
+    throw FoldFailed(index_, why.what());
+  }
+}
+
+void Collector::emit_all(CallTable calls) {
+  if (calls.size() == 0) return;
+  try {
+    folder_->emit_all(std::move(calls));
   } catch (const CannotFold& why) {
     throw FoldFailed(index_, why.what());
   }

@@ -52,6 +52,9 @@ class Collector {
   // Adds a later stretch's table, with `tick_offset` added to its ticks. Throws FoldFailed.
   void absorb(const CallTable& table, uint64_t tick_offset);
 
+  // Likewise for calls that have not been folded.
+  void emit_all(CallTable calls);
+
   uint64_t least_size() const;  // Of what take() would give.
   // Whether take() would surely give more than SinkOptions::most_rows.
   bool is_over() const;

@@ -109,22 +109,35 @@ void for_each_mixed_addend(const CallTable& table, Visitor visit) {
   }
 }
 
+// Their order does not matter. An addition must wait for the last to the same place, so while
+// groups are few each has several.
 class RoughSums final : public AddendStream {
  public:
   void add(const FloatAddends& addends) override {
+    const size_t count = addends.values.size();
+    const uint32_t* const rows = addends.rows.data();
+    const double* const values = addends.values.data();
     sums_.resize(addends.groups);
-    double* const sums = sums_.data();
-    visit_by_group(
-        addends,
-        [=](uint32_t row, const double* slice, const SliceBits& chosen) {
-          sums[row] += add_in_any_order(slice, chosen);
-          return true;
-        },
-        [=](uint32_t row, double addend) { sums[row] += addend; });
+    if (addends.groups == 1) {
+      sums_[0] += add_in_any_order(values, count);
+      return;
+    }
+    size_t i = 0;
+    if (addends.groups <= kMostGroupsInLanes) {
+      lanes_.resize(addends.groups * kLanes);
+      for (double* const lanes = lanes_.data(); i + kLanes <= count; i += kLanes) {
+        for (size_t lane = 0; lane < kLanes; ++lane)
+          lanes[rows[i + lane] * kLanes + lane] += values[i + lane];
+      }
+    }
+    for (double* const sums = sums_.data(); i < count; ++i)
+      sums[rows[i]] += values[i];
   }
 
   void finish(CallTable& table) override {
     add(floats_of(table));
+    for (size_t i = 0; i < lanes_.size(); ++i)
+      sums_[i / kLanes] += lanes_[i];
     for_each_mixed_addend(table,
                           [&](uint32_t row, double addend, const Value&) { sums_[row] += addend; });
     table.rough = std::move(sums_);
@@ -133,7 +146,11 @@ class RoughSums final : public AddendStream {
   }
 
  private:
+  static constexpr size_t kLanes = 8;
+  static constexpr size_t kMostGroupsInLanes = 256;
+
   std::vector<double> sums_;
+  std::vector<double> lanes_;
 };
 
 class Summariser final : public AddendStream {

@@ -30,6 +30,8 @@ class SinkFolder {
   virtual void emit(uint64_t tick, std::span<const Value> arguments) = 0;
   // By default, emits each row.
   virtual void absorb(const CallTable& table, uint64_t tick_offset);
+  // Calls that have not been folded. Most folds' tables are just some of the calls.
+  virtual void emit_all(CallTable calls) { absorb(calls, 0); }
   virtual CallTable take() = 0;
   uint32_t last_group() const { return table_.addend_rows.back(); }
   void add_to(uint32_t group, const Value& addend) {

@@ -36,10 +36,11 @@ class GroupForecast {
  private:
   static constexpr uint64_t kLeastGroups = 64;
   static constexpr uint64_t kTrialsInLimit = 16;
-  static constexpr double kSafety = 1.5;
+  // Near the limit rows cost what the driver does, and a round that runs to its end costs more.
+  static constexpr double kSafety = 0.7;
   // The power falls by about this as the records double, if keys are as skewed as merchants are.
-  // For keys that are drawn evenly it falls sooner, so half the limit of those may be taken for too
-  // many.
+  // For keys that are drawn evenly it falls sooner, so a third of the limit of those may be taken
+  // for too many.
   static constexpr double kSlowing = 0.1;
 
   uint64_t groups_ = 0;  // When they had last doubled.

@@ -22,7 +22,7 @@ class GroupIndex {
  public:
   GroupIndex(size_t keys, std::span<const Class> classes) : classes_(classes), keys_(keys) {}
 
-  size_t size() const { return hashes_.size(); }
+  size_t size() const { return size_; }
 
   // The group of `keys`, which is size() - 1 if it is new. Throws CannotFold.
   uint32_t insert(std::span<const Value> keys);
@@ -37,12 +37,16 @@ class GroupIndex {
  private:
   template <class Matches, class Add>
   uint32_t find_or_add(uint64_t hash, Matches matches, Add add);
+  std::vector<uint32_t> insert_each(const CallTable& table);
   void reserve(size_t groups);
+  // The group that has each hash, if any. Its keys may yet differ.
+  void find_likely(std::span<const uint64_t> hashes, std::span<uint32_t> groups) const;
 
   std::span<const Class> classes_;
   std::vector<ValueColumn> keys_;
-  std::vector<uint64_t> hashes_;
-  std::vector<uint32_t> slots_;  // A group plus one; zero is free. The size is a power of two.
+  size_t size_ = 0;
+  // A group plus one, under the low half of its hash; zero is free. The size is a power of two.
+  std::vector<uint64_t> slots_;
 };
 
 }  // namespace chunkwise

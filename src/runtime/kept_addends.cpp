@@ -5,7 +5,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/probe.h"
-#include "base/vector_clones.h"
+#include "runtime/addend_packing.h"
 
 namespace chunkwise {
 namespace {
@@ -21,33 +21,14 @@ struct Index {
   CW_FIELDS(link, streamed, listed)
 };
 
-// A chunk of addends is this, their values, and then their rows unless there is only one.
-struct Header {
-  uint32_t count = 0;
-  uint32_t groups = 0;
-};
-
-using ShortRow = uint16_t;
-
-CW_VECTOR_CLONES void shorten(const uint32_t* rows, size_t count, ShortRow* out) {
-  std::copy_n(rows, count, out);
-}
-
-CW_VECTOR_CLONES void lengthen(const ShortRow* rows, size_t count, uint32_t* out) {
-  std::copy_n(rows, count, out);
-}
+// So that a parcel stays in the nearest cache.
+constexpr size_t kMostInParcel = 1024;
 
 bool replay_chunks(Chunks chunks, AddendStream& stream) {
-  std::vector<uint32_t> rows;
+  AddendUnpacker unpacker;
   return chunks.take_each([&](std::string_view bytes) {
-    const auto* header = reinterpret_cast<const Header*>(bytes.data());
-    const std::span values(reinterpret_cast<const double*>(header + 1), header->count);
-    rows.resize(values.size());  // Groups never get fewer, so while there is one these are zeros.
-    if (header->groups > 1) {
-      lengthen(reinterpret_cast<const ShortRow*>(values.data() + values.size()), rows.size(),
-               rows.data());
-    }
-    stream.add({rows, values, header->groups});
+    while (!bytes.empty())
+      stream.add(unpacker.unpack(bytes));
   });
 }
 
@@ -58,21 +39,19 @@ class KeptAddends::Recorder final : public AddendStream {
   Recorder(Shelf& shelf, Recording& result)
       : result_(result),
         recording_{Chunks(shelf), Chunks(shelf)},
-        rows_((shelf.chunk_bytes() - sizeof(Header)) / (sizeof(double) + sizeof(ShortRow))),
         chunk_(shelf.chunk_bytes() / sizeof(double)) {}
 
   void add(const FloatAddends& addends) override {
     sums_->add(addends);
-    if (addends.groups > size_t{UINT16_MAX} + 1) recording_.streamed.abandon();
+    if (addends.groups > kMostPackedGroups) recording_.streamed.abandon();
     for (size_t done = 0; done < addends.values.size() && recording_.streamed.complete();) {
-      const size_t count = std::min(addends.values.size() - done, rows_.size() - header_.count);
-      std::copy_n(&addends.values[done], count, values() + header_.count);
-      // The rows of a chunk that begins with one group stay zeros.
-      if (addends.groups > 1) shorten(&addends.rows[done], count, &rows_[header_.count]);
-      header_ = {static_cast<uint32_t>(header_.count + count),
-                 static_cast<uint32_t>(addends.groups)};
+      const size_t wanted = std::min(addends.values.size() - done, kMostInParcel);
+      if (room() < wanted / 2 + 1) flush();
+      const size_t count = std::min(wanted, room());
+      used_ += packer_.pack(
+          {addends.rows.subspan(done, count), addends.values.subspan(done, count), addends.groups},
+          start() + used_);
       done += count;
-      if (header_.count == rows_.size()) flush();
     }
   }
 
@@ -88,25 +67,19 @@ class KeptAddends::Recorder final : public AddendStream {
   }
 
  private:
-  double* values() { return chunk_.data() + sizeof(Header) / sizeof(double); }
+  char* start() { return reinterpret_cast<char*>(chunk_.data()); }
+  size_t room() const { return AddendPacker::room_for(chunk_.size() * sizeof(double) - used_); }
 
   void flush() {
-    if (header_.count == 0) return;
-    char* const start = reinterpret_cast<char*>(chunk_.data());
-    char* const end = reinterpret_cast<char*>(values() + header_.count);
-    const size_t row_bytes = header_.groups > 1 ? header_.count * sizeof(ShortRow) : 0;
-    std::memcpy(start, &header_, sizeof header_);
-    std::memcpy(end, rows_.data(), row_bytes);
-    recording_.streamed.put({start, end + row_bytes});
-    header_ = {};
+    if (used_ > 0) recording_.streamed.put({start(), std::exchange(used_, 0)});
   }
 
   const std::unique_ptr<AddendStream> sums_ = make_rough_sums();
   Recording& result_;
   Recording recording_;
-  Header header_;
-  std::vector<ShortRow> rows_;
+  AddendPacker packer_;
   std::vector<double> chunk_;
+  size_t used_ = 0;  // Bytes of it.
 };
 
 uint64_t KeptAddends::name_of(const KeyInterval& interval) const {

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/decimal_word.h"
 #include "base/error.h"
 #include "program/compare.h"
 #include "rows/sort.h"
@@ -30,6 +31,20 @@ CallTable spread_addends(CallTable table, uint64_t& next_tick) {
     begun[table.addend_rows[i]] = true;
   }
   return spread;
+}
+
+bool has_short_totals(const CallTable& table) {
+  if (!table.addend_rows.empty() || table.magnitude >= double(kDecimalTotalsBelow)) return false;
+  const ValueColumn& totals = table.operands[0];
+  const std::optional<ScalarsView> flat = totals.scalars();
+  for (size_t row = 0; row < table.size(); ++row) {
+    const int64_t word = flat ? flat->word(row) : parse_plain_decimal(totals.at(row).text());
+    if ((flat ? flat->kind : totals.at(row).kind()) != Kind::kDecimal || word == 0 ||
+        exponent_of(word) < -kMostPlacesOfTotals || exponent_of(word) > 0) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Type type_of(const ValueColumn& column) {
@@ -63,29 +78,6 @@ std::pair<std::vector<uint32_t>, uint32_t> number_values(const ValueColumn& colu
     return {{}, kFewGroups + 1};
   }
   return {std::move(numbers), std::min(index.size(), kFewGroups + 1)};
-}
-
-// The rows of each group. Empty if there are more than a few.
-std::vector<std::vector<uint32_t>> few_groups(const CallTable& calls,
-                                              std::span<const uint32_t> arguments) {
-  std::vector<uint32_t> groups(calls.size());
-  uint32_t count = 1;
-  for (const uint32_t argument : arguments) {
-    const auto [numbers, values] = number_values(argument_of(calls, argument));
-    if (values > kFewGroups) return {};
-    std::vector<uint32_t> pairs(size_t{std::exchange(count, 0)} * values, UINT32_MAX);
-    for (size_t row = 0; row < groups.size(); ++row) {
-      uint32_t& pair = pairs[groups[row] * values + numbers[row]];
-      if (pair == UINT32_MAX) pair = count++;
-      groups[row] = pair;
-    }
-    if (count > kFewGroups) return {};
-  }
-  std::vector<std::vector<uint32_t>> rows(count);
-  for (uint32_t row = 0; row < groups.size(); ++row) {
-    rows[groups[row]].push_back(row);
-  }
-  return rows;
 }
 
 CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
@@ -129,23 +121,6 @@ uint64_t rows_of(const CallTable& table) {
   return table.size() + table.addend_rows.size() / kAddendsPerRow + weight_of(table);
 }
 
-// Returns the first call of each group.
-template <class Write>
-CallTable write_apart(const Output& output, const CallTable& calls, const Write& write) {
-  const auto groups = few_groups(calls, output.split_by);
-  if (groups.empty()) throw Misfit{{sighting_of(output.sink, calls)}};
-  std::vector<uint32_t> firsts;
-  for (const std::vector<uint32_t>& rows : groups) {
-    std::vector<Value> keys;
-    for (const uint32_t argument : output.split_by) {
-      keys.push_back(argument_of(calls, argument).at(rows.front()));
-    }
-    write(pick(calls, rows), Value::tuple(std::move(keys)));
-    firsts.push_back(rows.front());
-  }
-  return pick(calls, firsts);
-}
-
 }  // namespace
 
 CallSighting CallSighting::of_varied(SinkIndex sink, size_t arguments) {
@@ -169,6 +144,7 @@ RunMaker::RunMaker(const Program& program, std::span<const Output> outputs)
 }
 
 uint64_t RunMaker::add(std::span<CallTable> calls) {
+  has_portions_ = true;
   take(calls, false);
   return next_tick_;
 }
@@ -195,18 +171,17 @@ void RunMaker::take(std::span<CallTable> calls, bool are_last) {
     const Output& output = outputs_[index];
     if (output.sink >= calls.size()) throw Error(ErrorCode::kCorrupt, "an output has no sink");
     CallTable& table = calls[output.sink];
-    if (are_last && table.size() < output.least_rows && runs_[index].rows.batches.empty()) continue;
-    const CallTable taken = take_rows(index, table, are_last);
-    if (taken.size() == 0) continue;
+    const bool has_rows = !runs_[index].rows.batches.empty() || runs_[index].groups;
+    if (are_last && table.size() < output.least_rows && !has_rows) continue;
     try {
       if (output.split_by.empty()) {
-        add_rows(output, taken, runs_[index]);
+        const CallTable taken = take_rows(index, table, are_last);
+        if (taken.size() > 0) add_rows(output, taken, runs_[index]);
         continue;
       }
-      table = write_apart(output, taken, [&](const CallTable& rows, Value group) {
-        runs_.push_back({{.sink = output.sink, .group = std::move(group)}, {output.schema}});
-        add_rows(output, rows, runs_.back());
-      });
+      if (table.size() > 0) add_apart(index, spread_addends(std::exchange(table, {}), next_tick_));
+      if (!are_last || runs_[index].first_call.size() == 0) continue;
+      table = std::move(runs_[index].first_call);
       if (program_.sinks[output.sink].fold == Fold::kSum) {
         table.operands[0] = ValueColumn(std::vector<int64_t>(table.size()));
       }
@@ -222,6 +197,9 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
   const Output& output = outputs_[index];
   CallTable& first = runs_[index].first_call;
   if (table.size() == 0 && first.size() == 0) return {};
+  if (output.totals_decimals && !has_short_totals(table)) {
+    throw FoldFailed(output.sink, "its Decimals are too long to be totalled");
+  }
   CallTable all = spread_addends(std::exchange(table, {}), next_tick_);
   if (!output.keeps_ends && !output.condition) return all;
   size_t begin = 0;
@@ -236,6 +214,46 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
     return output.condition && argument_of(all, *output.condition).at(row).number() == 0;
   });
   return pick(all, taken);
+}
+
+void RunMaker::add_apart(size_t index, const CallTable& calls) {
+  const Output& output = outputs_[index];
+  CallTable keys{calls.ticks};
+  for (const uint32_t argument : output.split_by) {
+    keys.keys.push_back(argument_of(calls, argument));
+  }
+  if (!runs_[index].groups) runs_[index].groups.emplace(keys.keys.size(), std::span<const Class>());
+  std::vector<uint32_t> groups;
+  try {
+    groups = runs_[index].groups->insert_all(keys);
+  } catch (const CannotFold&) {
+    throw Misfit{{sighting_of(output.sink, calls)}};
+  }
+  if (runs_[index].groups->size() > kFewGroups) {
+    CallSighting sighting = sighting_of(output.sink, calls);
+    sighting.values[output.split_by.back()] = kFewGroups + 1;
+    throw Misfit{{sighting}};
+  }
+  std::vector<std::vector<uint32_t>> rows(runs_[index].groups->size());
+  for (uint32_t row = 0; row < groups.size(); ++row) {
+    if (groups[row] == runs_[index].group_runs.size()) {
+      std::vector<Value> own;
+      std::ranges::transform(keys.keys, std::back_inserter(own),
+                             [&](auto& key) { return key.at(row); });
+      runs_[index].group_runs.push_back(runs_.size());
+      runs_.push_back(
+          {{.sink = output.sink, .group = Value::tuple(std::move(own))}, {output.schema}});
+      CallTable& firsts = runs_[index].first_call;
+      firsts.size() == 0 ? void(firsts = pick(calls, std::array{row}))
+                         : append_calls(firsts, calls, std::array{row});
+      if (has_portions_) continue;
+    }
+    rows[groups[row]].push_back(row);
+  }
+  for (size_t group = 0; group < rows.size(); ++group) {
+    if (rows[group].empty()) continue;
+    add_rows(output, pick(calls, rows[group]), runs_[runs_[index].group_runs[group]]);
+  }
 }
 
 void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {

@@ -12,10 +12,13 @@
 #include "base/scratch.h"
 #include "program/sort_key.h"
 #include "runtime/collector.h"
+#include "runtime/group_index.h"
 
 namespace chunkwise {
 
 inline constexpr size_t kFewGroups = 64;
+inline constexpr int64_t kDecimalTotalsBelow = 1'000'000'000'000'000'000;
+inline constexpr int kMostPlacesOfTotals = 6;  // The str() of a zero with more has an exponent.
 
 // Fills column 0 from the key in one argument.
 struct GroupColumn {
@@ -50,9 +53,12 @@ struct Output {
   bool keeps_ends = false;
   // Its arguments are the columns of rows, so a NaN among them is a record's field.
   bool copies_rows = false;
+  // Its sum's rows are totals of Decimals, whose partial sums are all below kDecimalTotalsBelow and
+  // have at most kMostPlacesOfTotals. For any other calls the fold fails.
+  bool totals_decimals = false;
 
   CW_FIELDS(sink, schema, arguments, group, order, ticks, tag_column, tag, condition, split_by,
-            least_rows, keeps_ends, copies_rows)
+            least_rows, keeps_ends, copies_rows, totals_decimals)
 };
 
 // A run as a link names it. Its `first_position` moves with the link's ticks when links are fused.
@@ -95,7 +101,7 @@ class RunMaker {
   RunMaker(const Program& program, std::span<const Output> outputs);
 
   // `calls` are by sink, and are not the stretch's last. Returns a tick above those of their rows,
-  // from which later calls must go on. No output may have `split_by`.
+  // from which later calls must go on. The first call of each `split_by` is left without a row.
   uint64_t add(std::span<CallTable> calls);
   // Leaves the calls that have no rows in `calls`. These two throw FoldFailed and Misfit.
   std::vector<WrittenRun> finish(std::span<CallTable> calls, RunWriter& writer) &&;
@@ -107,16 +113,21 @@ class RunMaker {
     bool is_sorted = true;
     std::optional<std::pair<Key, Key>> ends;
     CallTable first_call;  // With Output::keeps_ends, once there has been one.
+    // With Output::split_by: the groups so far, the run of each, and their first calls.
+    std::optional<GroupIndex> groups;
+    std::vector<size_t> group_runs;
   };
 
   void take(std::span<CallTable> calls, bool are_last);
   CallTable take_rows(size_t index, CallTable& table, bool are_last);
+  void add_apart(size_t index, const CallTable& calls);
   void add_rows(const Output& output, const CallTable& calls, Run& run) const;
 
   const Program& program_;
   std::span<const Output> outputs_;
   std::vector<Run> runs_;  // By output, and then those of groups.
   uint64_t next_tick_ = 0;
+  bool has_portions_ = false;
 };
 
 // Writes the runs of one link, and takes their calls out of its tables. The driver can do the same

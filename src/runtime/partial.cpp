@@ -103,6 +103,13 @@ bool voids_round(std::string_view body) {
   return decoded.failure || !decoded.misfit.sightings.empty();
 }
 
+size_t bytes_for_merges(std::string_view arguments) {
+  std::vector<SinkOptions> options;
+  Decoder decoder(arguments);
+  decoder(options);
+  return arguments.size() - decoder.remaining();
+}
+
 Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies,
                      std::vector<Withheld>* withheld) {
   const Program program = load_program(code.program);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/decimal_word.h"
 #include "program/compare.h"
+#include "program/identity_bytes.h"
 
 namespace chunkwise {
 namespace {
@@ -69,34 +71,76 @@ bool fill_flat(ColumnData& column, const ScalarsView& from) {
   return true;
 }
 
-// Writes the append_identity of a column's rows, without making Values of tuples and texts.
+// Writes the append_identity of a column's rows an item at a time, without making Values.
 class IdentityWriter {
  public:
-  explicit IdentityWriter(const ValueColumn& column) : column_(column), flat_(column.scalars()) {
-    if (column.whole().kind != Kind::kTuple) return;
-    for (const ValueColumn& item : column.items()) {
-      items_.emplace_back(item);
-    }
-  }
+  IdentityWriter(size_t rows, std::span<const Class> classes) : rows_(rows), classes_(classes) {}
 
-  bool append(Bytes& out, size_t row, std::span<const Class> classes) const {
-    if (flat_ && has_entries(flat_->kind) && !flat_->is_none(row)) {
-      return append_text_identity(out, flat_->kind, flat_->text_at(row)), true;
+  // False if only CPython can tell the keys apart.
+  bool add(const ValueColumn& column) {
+    if (!column.items().empty() && column.whole().kind == Kind::kTuple) {
+      parts_.push_back({.mark = kTupleIdentityBegin});
+      const auto add_item = [&](const ValueColumn& item) { return add(item); };
+      return std::ranges::all_of(column.items(), add_item) &&
+             (parts_.push_back({.mark = kTupleIdentityEnd}), true);
     }
-    if (items_.empty())
-      return append_identity(out, flat_ ? flat_->at(row) : column_.at(row), classes);
-    out += kTupleIdentityBegin;
-    for (const IdentityWriter& item : items_) {
-      if (!item.append(out, row, classes)) return false;
+    const std::optional<ScalarsView> flat = column.scalars();
+    Part& part = parts_.emplace_back();
+    if (flat && flat->nones == nullptr &&
+        (flat->kind == Kind::kStr || has_word_identity(flat->kind))) {
+      return part.flat = flat, true;
     }
-    out += kTupleIdentityEnd;
+    part.others = {.type = ColumnType::kBytes, .offsets = {0}};
+    for (size_t row = 0; row < rows_; ++row) {
+      if (!append_identity(part.others.text, column.at(row), classes_)) return false;
+      if (part.others.text.size() > UINT32_MAX) throw std::bad_alloc();
+      part.others.offsets.push_back(part.others.text.size());
+    }
     return true;
   }
 
+  void write(ColumnData& column) const {
+    size_t most = 0;
+    for (const Part& part : parts_) {
+      most += rows_ * kMostWordIdentityBytes + part.others.text.size();
+      for (size_t row = 0; part.has_strs() && row < rows_; ++row) {
+        most += part.flat->text_at(row).size();
+      }
+    }
+    column.text.resize(most);
+    column.offsets.resize(rows_ + 1);
+    const std::span<uint32_t> codes = make_values<uint32_t>(column, rows_);
+    char* out = column.text.data();
+    for (uint32_t row = 0; row < rows_; ++row) {
+      for (const Part& part : parts_) {
+        out = part.write(out, row);
+      }
+      column.offsets[row + 1] = out - column.text.data();
+      codes[row] = row;
+    }
+    column.text.resize(out - column.text.data());
+    if (column.text.size() > UINT32_MAX) throw std::bad_alloc();
+  }
+
  private:
-  const ValueColumn& column_;
-  std::optional<ScalarsView> flat_;
-  std::vector<IdentityWriter> items_;
+  struct Part {
+    std::optional<char> mark;
+    std::optional<ScalarsView> flat;
+    ColumnData others;  // Their identities are its entries.
+
+    bool has_strs() const { return flat && flat->kind == Kind::kStr; }
+
+    char* write(char* out, size_t row) const {
+      if (mark) return *out = *mark, out + 1;
+      if (!flat) return std::ranges::copy(others.view().entry(row), out).out;
+      return has_strs() ? write_str_identity(out, flat->text_at(row))
+                        : write_word_identity(out, flat->kind, flat->word(row));
+    }
+  };
+
+  size_t rows_;
+  std::span<const Class> classes_;
+  std::vector<Part> parts_;
 };
 
 class RowMaker {
@@ -119,8 +163,11 @@ class RowMaker {
       if (!fill(*output_.arguments[i], argument_of(calls_, i))) return std::nullopt;
     }
     if (output_.group && !fill_groups(*output_.group)) return std::nullopt;
+    for (ColumnData& column : rows_.columns) {
+      if (column.nullable) complete(column);
+    }
     if (output_.order && !output_.order->fill(output_.schema, rows_)) {
-      throw FoldFailed(output_.sink, "its sort keys hold a NaN or are too long");
+      throw FoldFailed(output_.sink, "its sort keys hold a NaN or None, or are too long");
     }
     if (output_.ticks) fill_packed(rows_.columns.at(*output_.ticks), bytes_of(calls_.ticks));
     if (output_.tag_column) {
@@ -128,15 +175,20 @@ class RowMaker {
                   bytes_of(std::vector<int64_t>(rows_.size, output_.tag)));
     }
     for (ColumnData& column : rows_.columns) {
-      if (!column.values.empty()) continue;
-      column.append_blank();
-      column.values.resize(rows_.size * value_width(column.type));
-      if (column.nullable) column.nulls.assign(rows_.size, '\1');
+      complete(column);
     }
     return std::move(rows_);
   }
 
  private:
+  // One that was given no value.
+  void complete(ColumnData& column) const {
+    if (!column.values.empty()) return;
+    column.append_blank();
+    column.values.resize(rows_.size * value_width(column.type));
+    if (column.nullable) column.nulls.assign(rows_.size, '\1');
+  }
+
   void fill_packed(ColumnData& column, std::string_view values) const {
     column.values = values;
     if (column.nullable) column.nulls.assign(rows_.size, '\0');
@@ -162,9 +214,12 @@ class RowMaker {
   }
 
   void fill_boxes(ColumnIndex column, std::span<const EncodedValue> values) {
-    for (const auto& [bytes, specimen] : values) {
+    for (const Value* last_items = nullptr; const auto& [bytes, specimen] : values) {
       rows_.columns.at(column).append(std::string_view(bytes));
-      widen_box(boxes_[column], specimen);
+      const Value* const items = specimen.items().data();
+      // Many may share one specimen.
+      if (items == nullptr || std::exchange(last_items, items) != items)
+        widen_box(boxes_[column], specimen);
     }
   }
 
@@ -207,15 +262,9 @@ class RowMaker {
   }
 
   void fill_identities(ColumnData& column, const ValueColumn& keys) const {
-    const IdentityWriter writer(keys);
-    const std::span<uint32_t> codes = make_values<uint32_t>(column, rows_.size);
-    column.offsets.resize(rows_.size + 1);
-    for (uint32_t row = 0; row < rows_.size; ++row) {
-      if (!writer.append(column.text, row, program_.classes)) refuse_keys();
-      if (column.text.size() > UINT32_MAX) throw std::bad_alloc();
-      column.offsets[row + 1] = column.text.size();
-      codes[row] = row;
-    }
+    IdentityWriter writer(rows_.size, program_.classes);
+    if (!writer.add(keys)) refuse_keys();
+    writer.write(column);
   }
 
   const Program& program_;

@@ -16,8 +16,13 @@ constexpr size_t kLookupsPerRow = 8;
 
 }  // namespace
 
-bool RowStream::suits(const Engine& engine, std::span<const Output> outputs) {
-  const auto is_whole = [](const Output& output) { return output.split_by.empty(); };
+bool RowStream::suits(const Program& program, const Engine& engine,
+                      std::span<const Output> outputs) {
+  // Other folds would join later calls to a group's first, across its rows.
+  const auto is_whole = [&](const Output& output) {
+    return output.split_by.empty() || program.sinks.at(output.sink).fold == Fold::kAll ||
+           (program.sinks[output.sink].fold == Fold::kFirst && !program.sinks[output.sink].limit);
+  };
   return !outputs.empty() && engine.hands_over_calls() && std::ranges::all_of(outputs, is_whole) &&
          CW_OPTIMISE("rows_in_portions");
 }

@@ -15,7 +15,7 @@ namespace chunkwise {
 
 class RowStream {
  public:
-  static bool suits(const Engine& engine, std::span<const Output> outputs);
+  static bool suits(const Program& program, const Engine& engine, std::span<const Output> outputs);
 
   // A `portion` has at least that many calls.
   RowStream(const Program& program, std::span<const Output> outputs, uint64_t portion);

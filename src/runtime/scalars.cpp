@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/choose.h"
 #include "base/decimal_word.h"
 #include "base/error.h"
 #include "program/decimal.h"
@@ -33,6 +34,30 @@ int64_t Scalars::add_entry(std::string_view entry) {
   text += entry;
   offsets.push_back(text.size());
   return std::ssize(offsets) - 2;
+}
+
+void Scalars::add_entries(std::span<const uint32_t> their_offsets, const char* their_text,
+                          std::span<const uint32_t> numbers) {
+  // A copy of a fixed size needs no call.
+  constexpr size_t kShortText = 16;
+  if (offsets.empty()) offsets.push_back(0);
+  offsets.resize(offsets.size() + numbers.size());
+  const size_t start = text.size();
+  size_t end = start;
+  for (uint32_t* out = offsets.data() + offsets.size() - numbers.size(); const uint32_t n : numbers)
+    *out++ = end += their_offsets[n + 1] - their_offsets[n];
+  if (end > UINT32_MAX) throw std::bad_alloc();
+  text.resize(end + kShortText);
+  for (char* out = text.data() + start; const uint32_t n : numbers) {
+    const size_t length = their_offsets[n + 1] - their_offsets[n];
+    if (length <= kShortText && their_offsets.back() - their_offsets[n] >= kShortText) {
+      std::memcpy(out, their_text + their_offsets[n], kShortText);
+    } else {
+      std::copy_n(their_text + their_offsets[n], length, out);
+    }
+    out += length;
+  }
+  text.resize(end);
 }
 
 bool Scalars::push_back(const Value& value) {
@@ -66,14 +91,21 @@ void Scalars::append(const ScalarsView& from, std::span<const uint32_t> rows) {
   if (!has_entries(from.kind)) return;
   // An entry is copied once, unless the rows are so few that they seldom share one.
   constexpr size_t kEntriesPerRow = 4;
-  std::vector<int64_t> copied(
-      from.offsets.size() <= kEntriesPerRow * rows.size() ? from.offsets.size() : 0, -1);
+  std::vector<uint32_t> copied(
+      from.offsets.size() <= kEntriesPerRow * rows.size() ? from.offsets.size() : 0);
+  std::vector<uint32_t> numbers(rows.size() + 1);
+  const uint32_t known = std::max<size_t>(offsets.size(), 1) - 1;
+  uint32_t added = 0;
   for (size_t i = 0; i < rows.size(); ++i) {
-    int64_t fresh = -1;
-    int64_t& number = copied.empty() ? fresh : copied[to[i]];
-    if (number < 0) number = add_entry(from.entry(to[i]));
-    to[i] = number;
+    uint32_t fresh = 0;
+    uint32_t& place = copied.empty() ? fresh : copied[to[i]];  // Among the added, plus one.
+    numbers[added] = to[i];
+    const uint32_t is_new = place == 0 ? 1 : 0;
+    added += is_new;
+    place = choose(is_new, added, place);
+    to[i] = known + place - 1;
   }
+  if (added > 0) add_entries(from.offsets, from.text.data(), {numbers.data(), added});
 }
 
 void Scalars::verify() const {

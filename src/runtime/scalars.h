@@ -56,6 +56,9 @@ struct Scalars {
 
   // Returns its number.
   int64_t add_entry(std::string_view entry);
+  // Adds the entries with these numbers in another dictionary.
+  void add_entries(std::span<const uint32_t> their_offsets, const char* their_text,
+                   std::span<const uint32_t> numbers);
   // False, with nothing changed, if it does not fit.
   bool push_back(const Value& value);
   // It takes their kind.

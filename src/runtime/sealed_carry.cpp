@@ -16,7 +16,7 @@ namespace {
 
 // A kBuilt of this name, which no library object has, holds the name and the length.
 constexpr std::string_view kSealed = "<sealed>";
-constexpr size_t kLongDeque = 200;
+
 // A shorter list may be one of counts, which are forecast one by one.
 constexpr size_t kLongList = 10'000;
 constexpr size_t kMostBytes = size_t{1} << 30;

@@ -13,6 +13,8 @@
 
 namespace chunkwise {
 
+inline constexpr size_t kLongDeque = 200;
+
 // The compressed items of sealed deques, by their names.
 using Windows = std::map<Bytes, Bytes>;
 

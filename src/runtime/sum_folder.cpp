@@ -1,5 +1,7 @@
 // kSum: totals where the order of the addends cannot matter, and otherwise the addends in order.
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "base/decimal_word.h"
 #include "runtime/float_sum.h"
@@ -34,7 +36,9 @@ class SumFolder : public SinkFolder {
     const std::vector<uint32_t> groups = groups_.insert_all(table);
     const std::vector<uint32_t> opening = opening_rows(groups);
     add_operands(table, opening, tick_offset);
-    if (!listed && !was_listed) add_totals(table.operands[0], groups, opening);
+    if (!listed && !was_listed && !add_small_integers(table, groups, opening)) {
+      add_totals(table.operands[0], groups, opening);
+    }
     if (listed) {
       append_addends(table, groups);
     } else if (was_listed) {
@@ -45,6 +49,13 @@ class SumFolder : public SinkFolder {
     table_.has_bools = table_.has_bools || table.has_bools;
   }
 
+  void emit_all(CallTable calls) override {
+    if (!options_.ordered && take_as_totals(calls)) return absorb(calls, 0);
+    SumFolder apart({sink_, options_, classes_});
+    apart.SinkFolder::absorb(calls, 0);
+    absorb(apart.take(), 0);
+  }
+
   CallTable take() override {
     if (emitted_ && !options_.ordered) try_totals();
     emitted_ = false;
@@ -53,6 +64,53 @@ class SumFolder : public SinkFolder {
   }
 
  private:
+  // Each call of an int or a bool is a total by itself.
+  static bool take_as_totals(CallTable& calls) {
+    ValueColumn& addends = calls.operands[0];
+    if (Scalars* const flat = addends.flat();
+        flat != nullptr && flat->kind == Kind::kBool && flat->nones.empty()) {
+      addends = ValueColumn(std::exchange(flat->words, {}));
+      calls.has_bools = true;
+    }
+    if (addends.integers() == nullptr) return take_decimals_as_totals(calls);
+    unsigned __int128 sizes = 0;
+    for (const int64_t addend : *addends.integers()) {
+      sizes += addend < 0 ? -static_cast<uint64_t>(addend) : addend;
+    }
+    calls.magnitude = static_cast<double>(sizes) * kRoundingAllowance;
+    return true;
+  }
+
+  // And so is each of short Decimals with one exponent.
+  static bool take_decimals_as_totals(CallTable& calls) {
+    const Scalars* const flat = calls.operands[0].flat();
+    if (flat == nullptr || flat->kind != Kind::kDecimal || !flat->nones.empty()) return false;
+    const int exponent = exponent_of(flat->words[0]);
+    unsigned __int128 sizes = 0;
+    for (const int64_t word : flat->words) {
+      if (exponent_of(word) != exponent) return false;
+      sizes += std::abs(coefficient_of(word));
+    }
+    calls.magnitude = static_cast<double>(sizes) * std::pow(10.0, exponent) * kRoundingAllowance;
+    return true;
+  }
+
+  // As add_totals, with no branch for each row. False, with nothing changed, if any might overflow.
+  bool add_small_integers(const CallTable& table, std::span<const uint32_t> groups,
+                          std::span<const uint32_t> opening) {
+    const std::vector<int64_t>* const addends = table.operands[0].integers();
+    std::vector<int64_t>* const totals = table_.operands[0].integers();
+    if (addends == nullptr || totals == nullptr || !(table_.magnitude + table.magnitude < 0x1p62)) {
+      return false;
+    }
+    std::fill(totals->end() - std::ssize(opening), totals->end(), 0);
+    auto* const sums = reinterpret_cast<uint64_t*>(totals->data());
+    for (size_t row = 0; row < groups.size(); ++row) {
+      sums[groups[row]] += (*addends)[row];
+    }
+    return true;
+  }
+
   // Those of the `opening` rows are there already.
   void add_totals(const ValueColumn& addends, std::span<const uint32_t> groups,
                   std::span<const uint32_t> opening) {

@@ -7,6 +7,9 @@
 
 namespace chunkwise {
 
+// A magnitude is a bound, so its own rounding must not lower it.
+inline constexpr double kRoundingAllowance = 1 + 1e-6;
+
 // The absolute value of an addend that add_exactly() takes, or None.
 std::optional<double> magnitude_of(const Value& addend);
 

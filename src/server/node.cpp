@@ -7,6 +7,7 @@
 #include "cluster/expirer.h"
 #include "server/api_server.h"
 #include "server/copy_counter.h"
+#include "server/founding_record.h"
 #include "server/logging.h"
 #include "server/settings.h"
 #include "server/time_units.h"
@@ -22,6 +23,11 @@ Descriptor open_socket(const NodeOptions& options, const Credentials& credential
   if (options.socket >= 0) return Descriptor(options.socket);
   return listen_on(options.listen.empty() ? options.address : options.listen,
                    credentials.tls() ? Reach::kAnywhere : Reach::kLoopback);
+}
+
+[[noreturn]] void exit_at_once() {
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_SUCCESS);
 }
 
 // Keeps a node from reading another cluster's files as its own. A label that is damaged, or cannot
@@ -45,11 +51,20 @@ Task<> claim_folder(Env& env, std::filesystem::path folder) {
   co_await attempt(env.disk().replace(name, ours));
 }
 
+// Where the founding cannot be recorded, a command line with --found never serves, and so cannot
+// be a service's.
+Task<> found_and_stop(Env& env, StoreNode& store, Duration listen) {
+  co_await env.sleep(listen);
+  const bool founded = co_await store.member().bootstrap({});
+  spdlog::info("{}. Now start this node without --found",
+               founded ? "the cluster is created" : "the cluster exists already");
+}
+
 class Node {
  public:
-  Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings)
+  Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings, bool found)
       : env_(env),
-        store_(env, options.seeds, settings.store, options.found),
+        store_(env, options.seeds, settings.store, found),
         balancer_(env, store_, settings.balance),
         expirer_(
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
@@ -57,7 +72,10 @@ class Node {
         copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
-        api_(env, store_, jobs_, settings, options.folder) {}
+        api_(env, store_, jobs_, settings, options.folder) {
+    if (options.expects_seeds) store_.expect_seeds(options.expects_seeds);
+    tasks_.spawn(record_founding_once_joined(options.credentials));
+  }
 
   Task<> run_until_stopped() {
     co_await env_.reactor().wait_for_stop_signal();
@@ -67,10 +85,18 @@ class Node {
   }
 
  private:
-  Task<> check_retention(TableInfo table) {
-    ReadPoint point = co_await jobs_.open(table.name, {});
+  // So that --found is spent on every machine that can keep the record, not only the founder's.
+  Task<> record_founding_once_joined(std::filesystem::path credentials) {
+    co_await store_.ready();
+    co_await attempt(env_.offload([credentials] { return FoundingRecord(credentials).claim(); },
+                                  Haste::kUpkeep));
+  }
+
+  Task<Epoch> check_retention(TableInfo table, int64_t now) {
+    const ReadPoint point = co_await jobs_.open(table.name, {});
     if (point.table.id != table.id) throw table_dropped_error();
-    co_await check_no_time_is_too_early(jobs_, std::move(point), *table.retention);
+    co_await check_no_time_is_too_early(jobs_, point, *table.retention, now);
+    co_return point.snapshot.epoch;
   }
 
   RealEnv& env_;
@@ -81,6 +107,7 @@ class Node {
   std::unique_ptr<Executor> executor_;
   JobService jobs_;
   ApiServer api_;
+  TaskGroup tasks_;
 };
 
 }  // namespace
@@ -98,14 +125,28 @@ void run_node(const NodeOptions& options) {
   spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
                options.folder.string(), settings.node_memory_bytes >> 20);
   const Scheduler::Scope scope(env);
-  Node node(env, options, settings);
+  const FoundingRecord record(options.credentials);
+  Result<bool> found = capture([&] { return options.found && record.claim(); });
+  if (!found) {
+    spdlog::info("this node will create the cluster and stop: {}", found.error().what());
+    StoreNode store(env, options.seeds, settings.store);
+    // A living cluster's leader calls out to the nodes that it misses.
+    env.run(found_and_stop(env, store, 4 * settings.store.cluster.heartbeat_interval));
+    exit_at_once();
+  }
+  if (options.found && !*found) {
+    spdlog::warn(
+        "--found is ignored: {} says that this cluster was created already, so the node looks for "
+        "it. For a new cluster, make new credentials with `chunkwise init`",
+        record.path().string());
+  }
+  Node node(env, options, settings, *found);
   try {
     env.run(node.run_until_stopped());
   } catch (const std::exception& error) {
     env.halt(error.what());
   }
-  spdlog::default_logger()->flush();
-  std::_Exit(EXIT_SUCCESS);
+  exit_at_once();
 }
 
 }  // namespace chunkwise

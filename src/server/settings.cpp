@@ -1,6 +1,7 @@
 #include "server/settings.h"
 
 #include "io/real/machine_memory.h"
+#include "io/real/real_env.h"
 #include "server/logging.h"
 
 namespace chunkwise {
@@ -23,9 +24,25 @@ void fit_to_memory(ServerSettings& values) {
   job = std::max<uint64_t>(job, 1 << 20);
   values.worker.job_memory_bytes = job;
   cap(values.jobs.reused_result_bytes, node / 8);
-  cap(values.store.storage.memory_bytes, node / 8);
+  cap(values.store.storage.memory_bytes, node / 16);
+  cap(values.store.storage.delta_bytes, node / 8);
   cap(values.store.ingest.chunk_cache_bytes, node / 16);
   cap(values.store.ingest.relay_cache_bytes, node / 32);
+  cap(values.store.ingest.intake_bytes, node / 16);
+  cap(values.store.ingest.delivery_bytes, node / 64);
+  cap(values.store.cluster.most_undelivered_bytes, node / 16);
+}
+
+// Background work follows the size of the machine, as its data does.
+void fit_to_cores(ServerSettings& values) {
+  constexpr uint32_t kCoresPerCompaction = 4;
+  const uint32_t cores = values.worker.workers != 0 ? values.worker.workers : usable_cores();
+  StorageSettings& storage = values.store.storage;
+  if (storage.compaction_bytes_per_second == 0) {
+    storage.compaction_bytes_per_second = cores * StorageSettings::kBytesPerCore;
+  }
+  if (storage.compaction_threads == 0)
+    storage.compaction_threads = (cores - 1) / kCoresPerCompaction + 1;
 }
 
 }  // namespace
@@ -44,6 +61,7 @@ ServerSettings ServerSettings::from(const std::vector<std::string>& assignments)
   }
   check_logging(values.log_format, values.log_level);
   fit_to_memory(values);
+  fit_to_cores(values);
   return values;
 }
 

@@ -1,6 +1,7 @@
 #include "storage/column_encoder.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -146,6 +147,28 @@ Dictionary build_dictionary_in_haste(const ColumnView& view, size_t records, boo
   return dictionary;
 }
 
+// Whether a large dictionary's first entries hardly repeat. A key's are taken not to, as its rows
+// have been sorted by entry.
+bool is_varied(const ColumnView& view, bool in_key) {
+  constexpr uint32_t kTrialEntries = 64;
+  if (view.dictionary_size < 2 * kMostEntriesInHaste || view.offsets[0] != 0) return false;
+  absl::flat_hash_set<std::string_view, TextHash> known(in_key ? 0 : kTrialEntries);
+  for (uint32_t code = 0; !in_key && code < kTrialEntries; ++code) {
+    known.insert(view.entry(code * (view.dictionary_size / kTrialEntries)));
+  }
+  return in_key || known.size() > kTrialEntries * 3 / 4;
+}
+
+void append_as_it_is(Bytes& out, ColumnBlock& block, const ColumnView& view) {
+  block.dictionary_size = view.dictionary_size;
+  block.text_bytes = view.offsets[view.dictionary_size];
+  out.append(reinterpret_cast<const char*>(view.offsets),
+             (size_t{view.dictionary_size} + 1) * sizeof(uint32_t));
+  out.resize(padded(out.size()));
+  out.append(view.text, block.text_bytes);
+  out.resize(padded(out.size()));
+}
+
 void set_text_bounds(ColumnBlock& block, const Column& column, const Dictionary& dictionary) {
   if (column.type == ColumnType::kDecimal) return;  // Its text is not in the order of its values.
   const auto [least, greatest] = std::ranges::minmax(dictionary.entries);
@@ -236,9 +259,13 @@ ColumnBlock encode(Bytes& out, const Column& column, const ColumnView& view, siz
   CW_CHECK(records > 0);
   ColumnBlock block{.offset = out.size()};
   Dictionary dictionary;
+  bool keeps_dictionary = false;
   if (column.type == ColumnType::kDecimal && may.decimal_words &&
       encode_decimal_words(out, block, view, records)) {
     CW_PROBE("storage.decimal_words");
+  } else if (is_text(column.type) && may.haste && is_varied(view, !may.decimal_words)) {
+    keeps_dictionary = true;
+    block.values = pack(out, std::span(static_cast<const uint32_t*>(view.values), records));
   } else if (is_text(column.type)) {
     dictionary = may.haste ? build_dictionary_in_haste(view, records, !may.decimal_words)
                            : build_dictionary(view, records);
@@ -257,6 +284,7 @@ ColumnBlock encode(Bytes& out, const Column& column, const ColumnView& view, siz
     block.nulls = pack(out, std::span(view.nulls, records));
     block.all_none = block.nulls.width == 0 && block.nulls.base != 0;
   }
+  if (keeps_dictionary) append_as_it_is(out, block, view);
   if (!dictionary.entries.empty()) append_dictionary(out, block, dictionary, may.compress);
   block.size = out.size() - block.offset;
   block.checksum = checksum(std::string_view(out).substr(block.offset));

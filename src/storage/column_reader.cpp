@@ -128,6 +128,8 @@ ColumnView ColumnReader::read(size_t begin, size_t end) {
   } else {
     view = {parts_.values.read<uint32_t>(begin, count, values_), nullptr, parts_.offsets,
             parts_.text, block_->dictionary_size};
+    if (block_->sorted_dictionary)
+      view.sorted_entries = std::min<uint32_t>(view.dictionary_size, UINT16_MAX);
   }
   if (nullable_) view.nulls = parts_.nulls.read<uint8_t>(begin, count, nulls_);
   return view;

@@ -60,9 +60,11 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
       if (!change.touches(keys())) continue;
       seal();
       push_layer(bulk_layer(*segment, keys(), change.epoch), store_->files_.id_of(*segment));
+      store_->deltas_.feed(*this, change, 0);
       is_written = true;
-    } else {
-      is_written |= recent_.push(change, keys());
+    } else if (const size_t records = recent_.push(change, keys())) {
+      store_->deltas_.feed(*this, change, records);
+      is_written = true;
     }
   }
   complete_ = std::max(complete_, through);
@@ -88,39 +90,40 @@ void Replica::set_schema(const Schema& schema) {
 }
 
 View Replica::view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read) {
-  View view = view_of_layers(keys, snapshot);
-  if (!recent_.provide(read, now())) {
-    view.layers.push_back(plan_own_layer(keys, read.columns)());
-    return view;
+  check_readable(snapshot);
+  View view{label_.table, label_.schema, label_.keys, snapshot, {}, read.expiries};
+  view.require(keys);
+  view.keys = keys;
+  const KeptDeltaPtr delta = retired() ? nullptr : store_->deltas_.find(*this, snapshot, read);
+  if (delta && !delta->lags(snapshot)) {
+    view.layers = delta->layers;
+  } else if (const auto encode = add_layers(view, read.columns)) {
+    view.layers.push_back(encode());
   }
-  if (!recent_.covers(snapshot)) {
-    const RecentWrites::Step step = recent_.plan_encoding();
-    recent_.finish(step, step.run(merge_rules(layers_.size())));
-    if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
-  }
-  recent_.append_layers(view.layers, snapshot);
   return view;
 }
 
-std::function<Layer()> Replica::plan_own_layer(const KeyInterval& keys,
-                                               const ColumnSet& columns) const {
+std::function<Layer()> Replica::add_layers(View& view, const ColumnSet& columns) const {
+  for (const HeldLayer& held : layers_) {
+    if (held.layer.after < view.snapshot && held.layer.keys.overlaps(view.keys)) {
+      view.layers.push_back(held.layer);
+    }
+  }
+  const std::vector<Change>& all = recent_.batches();
+  std::vector batches(all.begin(),
+                      std::ranges::upper_bound(all, view.snapshot, {}, &Change::epoch));
+  if (batches.empty()) return nullptr;
   CW_PROBE("storage.layer_for_one_read");
-  MergeRules rules = merge_rules(layers_.size());
-  rules.keys = keys;
-  return [rules, step = RecentWrites::Step{.columns = columns, .batches = recent_.batches()}] {
-    return step.run(rules);
+  MergeRules rules{label_.table, label_.schema, view.keys.intersect(keys()),
+                   merge_rules(0).options};
+  rules.options.columns = columns;
+  return [rules = std::move(rules), batches = std::move(batches)] {
+    return merge_in_memory(rules, {}, batches);
   };
 }
 
-Time Replica::now() const {
-  return store_ != nullptr ? store_->env_.now() : Time();
-}
-
-View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
+void Replica::check_readable(Epoch snapshot) const {
   check_sound();
-  View view{label_.table, label_.schema, label_.keys, snapshot};
-  view.require(keys);
-  view.keys = keys;
   if (snapshot > complete_) {
     throw Error(ErrorCode::kStale, "range {} is complete here only through epoch {}, not {}",
                 label_.range, complete_, snapshot);
@@ -129,13 +132,6 @@ View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
                 snapshot, oldest_snapshot_);
   }
-  view.layers.reserve(layers_.size());
-  for (const HeldLayer& held : layers_) {
-    if (held.layer.after < snapshot && held.layer.keys.overlaps(keys)) {
-      view.layers.push_back(held.layer);
-    }
-  }
-  return view;
 }
 
 ReplicaState Replica::export_state() {
@@ -187,10 +183,16 @@ std::vector<Layer> Replica::layers_in(LayerRange range) const {
   return layers;
 }
 
+void Replica::wear_out_deltas() {
+  for (const auto& weak : deltas_) {
+    if (const KeptDeltaPtr delta = weak.lock()) delta->is_worn = true;
+  }
+}
+
 void Replica::seal() {
   if (recent_.empty()) return;
   const MergeRules rules = merge_rules(layers_.size());
-  const Layer output = merge_versions(rules, {}, recent_.batches()).in_memory();
+  const Layer output = merge_in_memory(rules, {}, recent_.batches());
   replace({}, recent_.batches().size(), output, 0, rules.horizon);
   if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
 }
@@ -206,6 +208,10 @@ void Replica::replace(std::span<const Layer> inputs, size_t batches, const Layer
   if (!inputs.empty()) {
     const auto found = std::ranges::search(layers_, inputs, is_same);
     CW_CHECK(!found.empty());
+    if (found.begin() == layers_.begin()) {
+      wear_out_deltas();
+      lacks_delta_ = false;
+    }
     place = layers_.erase(found.begin(), found.end());
   }
   if (merged.extent.records > 0) layers_.insert(place, std::move(merged));

@@ -6,7 +6,9 @@
 #pragma once
 
 #include "io/sync.h"
+#include "storage/delta_keeper.h"
 #include "storage/recent_writes.h"
+#include "storage/version_merge.h"
 
 namespace chunkwise {
 
@@ -63,7 +65,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   // Throws kStale if `keys` reach outside it or `snapshot` is above `complete()`, kSnapshotExpired
   // below `oldest_snapshot()`, and kCorrupt if it is damaged.
-  // It encodes recent writes on the spot, however many; ReplicaStore::read does not.
+  // Unless a delta serves it, it encodes recent writes on the spot; ReplicaStore::read does not.
   View view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read = {});
 
   // For a peer's ReplicaStore::install. Serve it pieces of `layers[i].segment->image()->bytes()`.
@@ -74,6 +76,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::optional<Key> choose_cut();
 
  private:
+  friend class DeltaKeeper;
   friend class ReplicaStore;
   friend class Upkeep;
 
@@ -81,15 +84,15 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void mark_damaged(const Error& cause);
   // It takes only what is inside its keys.
   void push_layer(Layer layer, FileId file);
-  // A view that lacks the recent writes.
-  View view_of_layers(const KeyInterval& keys, Epoch snapshot) const;
-  // The making of a layer of recent writes for one read alone.
-  std::function<Layer()> plan_own_layer(const KeyInterval& keys, const ColumnSet& columns) const;
-  Time now() const;
+  void check_readable(Epoch snapshot) const;
+  // Gives the view its layers. If it needs one of recent writes too, returns the making of that.
+  std::function<Layer()> add_layers(View& view, const ColumnSet& columns) const;
 
   std::vector<Layer> layers_in(LayerRange range) const;
   // For a merge whose oldest input is the layer at `first`.
   MergeRules merge_rules(size_t first) const;
+  // They hold on to bottom layers that it no longer needs.
+  void wear_out_deltas();
   // Encodes the recent writes as a layer in memory, for what needs them among the layers.
   void seal();
   // Puts a merge's result in place of its input layers and first `batches` recent batches.
@@ -111,10 +114,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   RecentWrites recent_;  // Above the layers.
   uint64_t seals_ = 0;   // How often batches have left it.
   Semaphore flush_turn_{1};
-  Semaphore encode_turn_{1};
-  bool tidying_ = false;
+  std::vector<std::weak_ptr<KeptDelta>> deltas_;  // Oldest first.
   bool compacting_ = false;
-  Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.
+  bool lacks_delta_ = false;  // For want of memory, which a rewrite would mend.
+  double rewrite_share_ = 0;  // Of compaction_percent, at which it is rewritten.
+  Epoch weighed_expiry_;      // The last one that was found to free too little for a compaction.
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;

@@ -34,11 +34,15 @@ void StorageSettings::declare(Settings& settings) {
   settings.add("flush_bytes", flush_bytes, "A replica flushes when it has this much in memory.", 1);
   settings.add("write_buffer_bytes", memory_bytes,
                "A node flushes when its replicas have this much in memory.", 1);
+  settings.add("delta_bytes", delta_bytes,
+               "Memory in which a node keeps ranges' newer records ready for scans.");
   settings.add("compaction_percent", compaction_percent,
                "A range is rewritten once its newer segments reach this share of its oldest.", 1);
   settings.add("compaction_bytes_per_second", compaction_bytes_per_second,
-               "Above this rate, before encoding, a node compacts only as much as it must.", 1);
-  settings.add("compaction_threads", compaction_threads, "Compactions at once on a node.", 1);
+               "Above this rate, before encoding, a node compacts only as much as it must. 0: 64M "
+               "for each worker.");
+  settings.add("compaction_threads", compaction_threads,
+               "Compactions at once on a node. 0: one for every four workers.");
 }
 
 ReplicaStore::ReplicaStore(Env& env, StorageSettings settings)
@@ -84,9 +88,56 @@ void ReplicaStore::recover(SavedReplica saved) {
   replica->layers_ = std::move(saved.layers);
 }
 
-Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
-                              ColumnsRead columns) {
-  return upkeep_->read(std::move(replica), std::move(keys), snapshot, columns);
+Task<View> ReplicaStore::read(std::vector<ReplicaPtr> replicas, View view, ColumnsRead columns) {
+  std::vector<std::function<Layer()>> encodings;
+  uint64_t bytes = 0;
+  columns.expiries = view.expiries;
+  // The one that is being made may lack the columns, but the next will not.
+  constexpr int kMostWaits = 2;
+  for (int waits = 0; columns.recurring && waits < kMostWaits; ++waits) {
+    std::vector<KeptDeltaPtr> coming;
+    for (const ReplicaPtr& replica : replicas) {
+      const std::vector<Change>& recent = replica->recent_.batches();
+      if (recent.empty() || recent.front().epoch > view.snapshot) continue;
+      replica->check_readable(view.snapshot);
+      if (deltas_.find(*replica, view.snapshot, columns)) continue;
+      if (KeptDeltaPtr made = DeltaKeeper::being_made(*replica)) coming.push_back(std::move(made));
+    }
+    if (coming.empty()) break;
+    // A layer of recent writes for each waiting job would cost far more than the delta.
+    while (std::ranges::any_of(coming, &KeptDelta::is_being_made)) {
+      co_await deltas_.progress();
+    }
+  }
+  for (size_t next = 0; next < replicas.size();) {
+    Replica& replica = *replicas[next];
+    replica.check_readable(view.snapshot);
+    const KeptDeltaPtr delta = deltas_.find(replica, view.snapshot, columns);
+    if (delta && delta->lags(view.snapshot)) {
+      co_await deltas_.progress();
+      continue;
+    }
+    ++next;
+    if (delta) {
+      view.layers.insert(view.layers.end(), delta->layers.begin(), delta->layers.end());
+    } else if (auto encode = replica.add_layers(view, columns.columns)) {
+      encodings.push_back(std::move(encode));
+      bytes += replica.recent_.extent().bytes;
+    }
+  }
+  auto encode_all = [encodings = std::move(encodings)] {
+    std::vector<Layer> layers;
+    for (const auto& encode : encodings) {
+      layers.push_back(encode());
+    }
+    return layers;
+  };
+  // So little takes less than a trip to another thread.
+  constexpr uint64_t kSmallBytes = 128 << 10;
+  std::vector<Layer> newest =
+      bytes <= kSmallBytes ? encode_all() : co_await env_.offload(std::move(encode_all));
+  std::ranges::move(newest, std::back_inserter(view.layers));
+  co_return view;
 }
 
 Task<> ReplicaStore::seal(ReplicaPtr replica) {
@@ -161,13 +212,16 @@ ReplicaPtr ReplicaStore::merge(ReplicaPtr left, ReplicaPtr right, RangeId range)
 
 void ReplicaStore::drop(const ReplicaPtr& replica) {
   replica->store_ = nullptr;
+  replica->wear_out_deltas();
   std::erase(replicas_, ReplicaPtr(replica));  // A copy, as `replica` may be an element.
 }
 
 void ReplicaStore::drop_if(const std::function<bool(const Replica&)>& is_unwanted) {
   std::erase_if(replicas_, [&](const ReplicaPtr& replica) {
-    if (is_unwanted(*replica)) replica->store_ = nullptr;
-    return replica->retired();
+    if (!is_unwanted(*replica)) return replica->retired();
+    replica->store_ = nullptr;
+    replica->wear_out_deltas();
+    return true;
   });
 }
 

@@ -19,12 +19,16 @@
 namespace chunkwise {
 
 struct StorageSettings {
+  static constexpr uint64_t kBytesPerCore = 64 << 20;
+
   uint32_t block_records = 4096;
   uint64_t flush_bytes = uint64_t{16} << 20;
   uint64_t memory_bytes = uint64_t{256} << 20;
+  uint64_t delta_bytes = uint64_t{16} << 30;
   uint32_t compaction_percent = 12;
-  uint64_t compaction_bytes_per_second = uint64_t{64} << 20;
-  uint32_t compaction_threads = 2;
+  uint64_t compaction_bytes_per_second = 0;  // Here 0 is as for one core, in both of these.
+  uint32_t compaction_threads = 0;
+  uint64_t section_bytes = uint64_t{16} << 20;  // That a merge holds in memory. No setting.
 
   void declare(Settings& settings);
 };
@@ -46,8 +50,9 @@ class ReplicaStore {
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
 
-  // As Replica::view, but any heavy encoding runs on another thread.
-  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
+  // Gives `view` its layers, from replicas that have all of its keys, in key order. It throws as
+  // Replica::view does, but any heavy encoding runs on another thread.
+  Task<View> read(std::vector<ReplicaPtr> replicas, View view, ColumnsRead columns);
   // Encodes its recent writes on another thread, ahead of export_state or choose_cut.
   Task<> seal(ReplicaPtr replica);
   // Returns the batch, which counts toward memory_bytes until its last replica lets go of it.
@@ -112,8 +117,11 @@ class ReplicaStore {
 
   Env& env_;
   StorageSettings settings_;
-  UpkeepBudget budget_{env_, settings_.compaction_bytes_per_second};
+  UpkeepBudget budget_{env_, settings_.compaction_bytes_per_second != 0
+                                 ? settings_.compaction_bytes_per_second
+                                 : StorageSettings::kBytesPerCore};
   SegmentFiles files_;
+  DeltaKeeper deltas_{env_, settings_.delta_bytes};
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;
   // Other threads may be the last to hold a batch.

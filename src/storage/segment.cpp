@@ -10,6 +10,7 @@
 #include "base/decimal_word.h"
 #include "io/paging.h"
 #include "storage/column_reader.h"
+#include "storage/slice_sums.h"
 #include "storage/splice.h"
 
 namespace chunkwise {
@@ -29,14 +30,22 @@ void prefetch(const T& object) {
   }
 }
 
-std::string_view checked_footer(const Image& image) {
+SegmentTrailer trailer_of(const Image& image) {
   size_t size = image.bytes().size();
   SegmentTrailer trailer;
   require(size >= sizeof trailer, "it is too short");
   size -= sizeof trailer;
   will_read(image.bytes().substr(size));
   std::memcpy(&trailer, image.read(size, sizeof trailer).data(), sizeof trailer);
-  require(trailer.magic == kSegmentMagic && trailer.footer_size <= size, "no trailer");
+  require((trailer.magic == kSegmentMagic || trailer.magic == kDeltaMagic) &&
+              trailer.footer_size <= size,
+          "no trailer");
+  return trailer;
+}
+
+std::string_view checked_footer(const Image& image) {
+  const SegmentTrailer trailer = trailer_of(image);
+  const size_t size = image.bytes().size() - sizeof trailer;
   will_read(image.bytes().substr(size - trailer.footer_size));
   const std::string_view footer = image.read(size - trailer.footer_size, trailer.footer_size);
   require(checksum(footer, trailer.format) == trailer.footer_checksum, "its footer's checksum");
@@ -118,9 +127,11 @@ bool Block::may_match(std::span<const ColumnBounds> bounds) const {
 Segment::Segment(ImagePtr image)
     : image_(std::move(image)),
       footer_(decode<SegmentFooter>(checked_footer(*image_))),
-      splices_(std::make_unique<SpliceCache>(blocks().size())) {
+      is_delta_(trailer_of(*image_).magic == kDeltaMagic),
+      splices_(std::make_unique<SpliceCache>(blocks().size())),
+      slice_sums_(std::make_unique<SliceSums>()) {
   for (const Block& block : blocks()) {
-    check_layout(block, label().schema, image_->bytes().size());
+    if (!is_delta_) check_layout(block, label().schema, image_->bytes().size());
     records_ += block.records;
   }
 }
@@ -136,11 +147,13 @@ size_t Segment::find_block(std::string_view key) const {
 std::string_view Segment::column_bytes(size_t block, size_t column) const {
   const ColumnBlock& described = blocks()[block].columns[column];
   const std::string_view bytes = image_->read(described.offset, described.size);
-  if (checksum(bytes) != described.checksum) {
-    throw Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
-                label().table, column, block);
-  }
+  if (checksum(bytes) != described.checksum) throw damage(block, column);
   return bytes;
+}
+
+Error Segment::damage(size_t block, size_t column) const {
+  return Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
+               label().table, column, block);
 }
 
 void Segment::prefetch_next_blocks(size_t block) const {
@@ -161,6 +174,7 @@ std::string_view Segment::next_bytes(size_t block, size_t column) const {
 }
 
 void Segment::verify() const {
+  require(!is_delta_, "no trailer");
   checked_footer(*image_);
   const std::vector<Column>& columns = label().schema.columns;
   for (size_t block = 0; block < blocks().size(); ++block) {

@@ -6,11 +6,13 @@
 
 #include <memory>
 
+#include "base/error.h"
 #include "io/image.h"
 #include "storage/segment_format.h"
 
 namespace chunkwise {
 
+class SliceSums;
 class SpliceCache;
 
 class Segment {
@@ -23,6 +25,8 @@ class Segment {
   const SegmentLabel& label() const { return footer_.label; }
   const std::vector<Block>& blocks() const { return footer_.blocks; }
   uint64_t records() const { return records_; }
+  // Then its blocks are only an estimate for planning, and cannot be read (delta_format.h).
+  bool is_delta() const { return is_delta_; }
 
   // The block that holds `key` if any does: the last that starts at or below it, or else the first.
   size_t find_block(std::string_view key) const;
@@ -30,6 +34,8 @@ class Segment {
   // The bytes of a column block, checked on every call: a mapped file can go bad at any time, and
   // the check mostly pays for itself by loading them into the cache. Throws kCorrupt.
   std::string_view column_bytes(size_t block, size_t column) const;
+  // What that throws.
+  Error damage(size_t block, size_t column) const;
 
   // Hints for a scan that is in `block` and goes on. A footer is scattered over the heap, so each
   // look at it would otherwise wait for memory.
@@ -42,12 +48,15 @@ class Segment {
   void verify() const;
 
   SpliceCache& splices() const { return *splices_; }
+  SliceSums& slice_sums() const { return *slice_sums_; }
 
  private:
   ImagePtr image_;
   SegmentFooter footer_;
+  bool is_delta_;
   uint64_t records_ = 0;
   std::unique_ptr<SpliceCache> splices_;
+  std::unique_ptr<SliceSums> slice_sums_;
 };
 
 using SegmentPtr = std::shared_ptr<const Segment>;

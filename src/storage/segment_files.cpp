@@ -34,7 +34,8 @@ Task<> SegmentFiles::open(FileId id) {
   if (found == files_.end()) co_return;
   const ImagePtr image = co_await env_.disk().map(file_name(id));
   try {
-    found->second.segment = open_segment(image);
+    SegmentPtr segment = open_segment(image);
+    if (!segment->is_delta()) found->second.segment = std::move(segment);
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kCorrupt) throw;
     spdlog::warn("{}: {}", file_name(id), error.what());
@@ -54,11 +55,39 @@ Task<SegmentPtr> SegmentFiles::write(FileId id, Bytes bytes) {
 }
 
 Task<SegmentPtr> SegmentFiles::copy(FileId id, Source source) {
+  uint64_t offset = 0;
+  co_return co_await append(id, [&]() -> Task<Part> {
+    Bytes piece = co_await source(std::exchange(offset, offset + kCopyPieceBytes), kCopyPieceBytes);
+    const bool is_last = piece.size() != kCopyPieceBytes;
+    co_return Part{std::move(piece), is_last};
+  });
+}
+
+Task<SegmentPtr> SegmentFiles::write(FileId id, uint64_t expected_bytes, Parts next) {
+  std::optional<Part> first = co_await next();
+  // Written so, it may use more of a full disk.
+  if (first->is_last) co_return co_await write(id, std::move(first->bytes));
+  const DiskSpace space = co_await env_.disk().space();
+  if (space.total_bytes > 0 && space.free_bytes < expected_bytes) {
+    throw Error(ErrorCode::kDiskFailure, "the disk has no room for a segment of {} MiB",
+                expected_bytes >> 20);
+  }
+  co_return co_await append(id, [&]() -> Task<Part> {
+    if (first) co_return *std::exchange(first, std::nullopt);
+    co_return co_await next();
+  });
+}
+
+Task<SegmentPtr> SegmentFiles::append(FileId id, Parts next) {
   const File writing = files_[id];
-  for (uint64_t offset = 0, size = kCopyPieceBytes; size == kCopyPieceBytes; offset += size) {
-    Bytes piece = co_await source(offset, kCopyPieceBytes);
-    size = piece.size();
-    co_await env_.disk().append(file_name(id), std::move(piece));
+  for (bool is_last = false; !is_last;) {
+    auto appended = co_await attempt([&]() -> Task<> {
+      Part part = co_await next();
+      is_last = part.is_last;
+      co_await env_.disk().append(file_name(id), std::move(part.bytes));
+    });
+    if (!appended) std::ignore = env_.disk().remove(file_name(id));
+    appended.take();
   }
   co_await env_.disk().sync(file_name(id));
   co_return co_await check_written(id);

@@ -16,6 +16,12 @@ class SegmentFiles {
   // Gives `size` bytes at `offset`, or fewer at the end.
   using Source = std::function<Task<Bytes>(uint64_t offset, uint64_t size)>;
 
+  struct Part {
+    Bytes bytes;
+    bool is_last = false;
+  };
+  using Parts = std::function<Task<Part>()>;
+
   explicit SegmentFiles(Env& env) : env_(env) {}
 
   // Finds the files on disk. `saved` are those that the manifest names.
@@ -25,8 +31,9 @@ class SegmentFiles {
   // Null if it is not open.
   SegmentPtr find(FileId id) const;
 
-  // These two write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
+  // These write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
   Task<SegmentPtr> write(FileId id, Bytes bytes);
+  Task<SegmentPtr> write(FileId id, uint64_t expected_bytes, Parts next);
   Task<SegmentPtr> copy(FileId id, Source source);
 
   // 0 if the segment is not in one of these files.
@@ -46,6 +53,7 @@ class SegmentFiles {
     bool in_use() const { return segment.use_count() > 1 || writers.use_count() > 1; }
   };
 
+  Task<SegmentPtr> append(FileId id, Parts next);
   Task<SegmentPtr> check_written(FileId id);
 
   Env& env_;

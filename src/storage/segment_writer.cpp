@@ -116,25 +116,37 @@ void SegmentWriter::finish_block() {
   oversized_ = false;
 }
 
+size_t SegmentWriter::finished_bytes() const {
+  size_t size = 0;
+  for (const Bytes& column : columns_) {
+    size += column.size();
+  }
+  return size;
+}
+
+Bytes SegmentWriter::take_section(size_t room) {
+  Bytes out;
+  out.reserve(finished_bytes() + room);
+  for (size_t column = 0; column < columns_.size(); ++column) {
+    for (Block& block : std::span(footer_.blocks).subspan(taken_blocks_)) {
+      block.columns[column].offset += taken_bytes_ + out.size();
+    }
+    out += std::exchange(columns_[column], {});
+  }
+  taken_blocks_ = footer_.blocks.size();
+  taken_bytes_ += out.size();
+  return out;
+}
+
 Bytes SegmentWriter::finish() {
   finish_block();
-  size_t size = 0;
-  for (size_t column = 0; column < columns_.size(); ++column) {
-    for (Block& block : footer_.blocks) {
-      block.columns[column].offset += size;
-    }
-    size += columns_[column].size();
-  }
-  Bytes footer;
-  footer.reserve(footer_.blocks.size() * columns_.size() * sizeof(ColumnBlock));
-  Encoder{footer}(footer_);
+  const size_t footer_room = (footer_.blocks.size() + 2) * columns_.size() * sizeof(ColumnBlock);
+  Bytes out = take_section(footer_room);
+  const size_t size = out.size();
+  Encoder{out}(footer_);
+  const std::string_view footer = std::string_view(out).substr(size);
   const SegmentTrailer trailer{footer.size(), checksum(footer, kSegmentFormat)};
-  Bytes out;
-  out.reserve(size + footer.size() + sizeof trailer);
-  for (Bytes& column : columns_) {
-    out += std::exchange(column, {});
-  }
-  out.append(footer).append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  out.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
   return out;
 }
 

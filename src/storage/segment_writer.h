@@ -29,6 +29,11 @@ class SegmentWriter {
   // Adds these rows of a batch with all columns, as a bulk load's. Their keys ascend.
   void add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows);
 
+  // The blocks that are finished and not yet taken, as the next part of the segment.
+  size_t finished_bytes() const;
+  size_t blocks() const { return footer_.blocks.size(); }
+  Bytes take_section(size_t room = 0);
+  // All that has not been taken.
   Bytes finish();
 
  private:
@@ -37,6 +42,8 @@ class SegmentWriter {
   SegmentFooter footer_;
   SegmentOptions options_;
   std::vector<Bytes> columns_;  // Finished blocks, by column.
+  size_t taken_blocks_ = 0;
+  uint64_t taken_bytes_ = 0;
 
   Block block_;
   RecordBatch records_;

@@ -4,15 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr size_t kManyReplicas = 64;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr double kEarliestShare = 0.6;  // Of compaction_percent.
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
 LayerRange unflushed_layers(std::span<const HeldLayer> layers, Epoch epoch) {
@@ -24,11 +24,22 @@ LayerRange unflushed_layers(std::span<const HeldLayer> layers, Epoch epoch) {
   return {static_cast<size_t>(begin - layers.begin()), static_cast<size_t>(end - layers.begin())};
 }
 
+uint64_t stored_bytes(std::span<const Layer> layers) {
+  uint64_t bytes = 0;
+  for (const Layer& layer : layers) {
+    for (const BlockSummary& block : View{.keys = layer.keys, .layers = {layer}}.summarize(
+             layer.segment->label().schema.all_columns())) {
+      bytes += block.bytes;
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void Upkeep::start() {
   tasks_.spawn(repeat(memory_wanted_, &Upkeep::tend_memory));
-  for (uint32_t i = 0; i < store_.settings_.compaction_threads; ++i) {
+  for (uint32_t i = 0; i < std::max(store_.settings_.compaction_threads, 1U); ++i) {
     tasks_.spawn(repeat(compaction_wanted_, &Upkeep::tend_files));
   }
   notice_files();
@@ -36,12 +47,6 @@ void Upkeep::start() {
 
 void Upkeep::notice_writes(Replica& replica) {
   if (replica.memory_bytes() > 0) memory_wanted_.notify();
-  const RecentWrites& recent = replica.recent_;
-  if (!replica.tidying_ && recent.is_being_read(store_.env_.now()) &&
-      (recent.is_far_behind() || recent.plan_merge())) {
-    replica.tidying_ = true;
-    tasks_.spawn(tidy(replica.shared_from_this()));
-  }
   if (!replica.layers_.empty() && replica.layers_.back().layer.bulk) notice_files();
 }
 
@@ -71,7 +76,9 @@ Task<> Upkeep::tend_memory() {
 Task<> Upkeep::tend_files() {
   std::vector<ReplicaPtr> replicas = store_.replicas_;
   store_.env_.random().shuffle(replicas);  // The budget may not reach them all.
-  for (const ReplicaPtr& replica : replicas) {
+  constexpr size_t kReplicasInOneTurn = 512;
+  for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
+    if (++seen % kReplicasInOneTurn == 0) co_await store_.env_.yield();
     if (!is_active(*replica) || replica->compacting_) continue;
     const std::optional<LayerRange> range = plan(*replica);
     if (!range) continue;
@@ -91,12 +98,32 @@ Task<> Upkeep::tend_files() {
   }
 }
 
+Haste Upkeep::haste_of(bool is_compaction) const {
+  if (is_compaction) {
+    return std::ranges::any_of(store_.replicas_, is_far_behind) ? Haste::kJob : Haste::kUpkeep;
+  }
+  // Deliveries will soon wait for it.
+  return store_.memory_bytes() >= store_.settings_.memory_bytes ? Haste::kWrite : Haste::kJob;
+}
+
+// Compactions then take their share of the core from jobs.
+bool Upkeep::is_far_behind(const ReplicaPtr& replica) {
+  constexpr size_t kManyLayers = 12;
+  const std::span<const HeldLayer> layers = replica->layers_;
+  return replica->lacks_delta_ || layers.size() > count_bottom_layers(layers) + kManyLayers;
+}
+
 // Fewer layers make faster scans, but under heavy writes they would cost more than all else.
 std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const StorageSettings& settings = store_.settings_;
   const Time now = store_.env_.now();
   const Epoch horizon = std::min(store_.retention_, replica.complete_);
-  auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
+  // Ranges grow alike, so with one threshold all would be rewritten at the same time.
+  if (replica.rewrite_share_ == 0) {
+    replica.rewrite_share_ = std::lerp(kEarliestShare, 1, store_.env_.random().fraction());
+  }
+  const double share = replica.lacks_delta_ ? kEarliestShare / 2 : replica.rewrite_share_;
+  auto range = plan_compaction(replica.layers_, settings.compaction_percent * share, horizon);
   if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
     range = plan_least_compaction(replica.layers_, horizon);
@@ -130,51 +157,6 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
   return std::nullopt;
 }
 
-Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
-  RecentWrites& recent = replica->recent_;
-  while (recent.provide(columns, store_.env_.now())) {
-    if (recent.covers(snapshot) || !encodes_aside(*replica)) {
-      co_return replica->view(keys, snapshot, columns);
-    }
-    co_await encode_recent(*replica, snapshot);
-  }
-  View view = replica->view_of_layers(keys, snapshot);
-  view.layers.push_back(
-      co_await store_.env_.offload(replica->plan_own_layer(keys, columns.columns)));
-  co_return view;
-}
-
-// Keeps the layers of a replica that jobs are reading ready for the next one.
-Task<> Upkeep::tidy(ReplicaPtr replica) {
-  co_await encode_recent(*replica, replica->complete_);
-  if (auto step = replica->recent_.plan_merge()) co_await take_step(*replica, std::move(*step));
-  replica->tidying_ = false;
-  if (is_active(*replica)) notice_writes(*replica);
-}
-
-// On a large node each job finds a few new records in each of many replicas, and one thread could
-// not keep up with that.
-bool Upkeep::encodes_aside(const Replica& replica) const {
-  return replica.recent_.is_far_behind() ||
-         (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
-}
-
-Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
-  if (!encodes_aside(replica)) co_return;
-  const auto turn = co_await replica.encode_turn_.acquire();
-  if (replica.recent_.covers(through) || !encodes_aside(replica)) co_return;
-  co_await take_step(replica, replica.recent_.plan_encoding());
-}
-
-Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
-  const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
-  // It ends the way of a write, and must not wait behind a job's sorting.
-  Layer layer = co_await store_.env_.offload(
-      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); },
-      Haste::kWrite);
-  replica.recent_.finish(*shared, std::move(layer));
-}
-
 Task<> Upkeep::flush(ReplicaPtr replica) {
   const Epoch epoch = replica->complete_;
   const auto turn = co_await replica->flush_turn_.acquire();
@@ -192,7 +174,7 @@ Task<> Upkeep::seal(ReplicaPtr replica) {
   const size_t count = replica->recent_.batches().size();
   const MergeRules rules = replica->merge_rules(replica->layers_.size());
   const Layer output = co_await store_.env_.offload([rules, batches = replica->recent_.batches()] {
-    return merge_versions(rules, {}, batches).in_memory();
+    return merge_in_memory(rules, {}, batches);
   });
   if (replica->seals_ == seals) replica->replace({}, count, output, 0, rules.horizon);
 }
@@ -202,26 +184,35 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   std::vector<Change> batches;
   if (inputs.empty()) batches = replica.recent_.batches();
   const size_t count = batches.size();
+  const bool is_compaction = !inputs.empty() && !replica.layers_[range.begin].in_memory();
+  Env& env = store_.env_;
   const auto is_overtaken = [&, seals = replica.seals_] {
     return !is_active(replica) || (count > 0 && replica.seals_ != seals);
   };
   MergeRules rules = replica.merge_rules(range.begin);
   rules.options.compress = true;
-  auto merged = co_await attempt(store_.env_.offload(
-      [rules, inputs, batches = std::move(batches)] {
-        return merge_versions(rules, inputs, batches);
-      },
-      Haste::kUpkeep));
-  if (!merged && merged.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(merged.error());
+  const auto merge = std::make_shared<VersionMerge>(rules, inputs, std::move(batches));
+  const auto next_section = [&]() -> Task<SegmentFiles::Part> {
+    auto section = co_await attempt(env.offload(
+        [merge, bytes = store_.settings_.section_bytes] { return merge->next_section(bytes); },
+        haste_of(is_compaction)));
+    if (!section && section.error().code() == ErrorCode::kCorrupt) {
+      replica.mark_damaged(section.error());
+    }
+    if (is_overtaken()) throw Error(ErrorCode::kStale, "its replica has changed");
+    co_return SegmentFiles::Part{section.take(), merge->is_done()};
+  };
+  const FileId file = env.random().nonzero();
+  Result<SegmentPtr> written =
+      co_await attempt(store_.files_.write(file, stored_bytes(inputs), next_section));
   if (is_overtaken()) {
     CW_PROBE("storage.merge_overtaken");
     co_return 0;
   }
-  const uint64_t bytes = merged->segment.size();
-  const FileId file = store_.env_.random().nonzero();
-  merged->layer.segment = co_await store_.files_.write(file, std::move(merged->segment));
-  if (!is_overtaken()) replica.replace(inputs, count, merged->layer, file, rules.horizon);
-  co_return bytes;
+  Layer output = merge->output();
+  output.segment = written.take();
+  replica.replace(inputs, count, output, file, rules.horizon);
+  co_return output.segment->image()->bytes().size();
 }
 
 }  // namespace chunkwise

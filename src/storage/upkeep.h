@@ -1,4 +1,4 @@
-// A store's background work: encoding recent writes, flushing them, and compacting files. The heavy
+// A store's background work: flushing recent writes, and compacting files. The heavy
 // part of each runs on another thread, and its result is put in place only if the replica still
 // exists. For the node's thread only.
 #pragma once
@@ -19,7 +19,6 @@ class Upkeep {
   // Puts in files all that the replica holds now. Returns early if it is retired or damaged.
   Task<> flush(ReplicaPtr replica);
   // See ReplicaStore.
-  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
   Task<> seal(ReplicaPtr replica);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
@@ -27,6 +26,8 @@ class Upkeep {
 
  private:
   static bool is_active(const Replica& replica) { return !replica.retired() && !replica.damaged(); }
+  static bool is_far_behind(const ReplicaPtr& replica);
+  Haste haste_of(bool is_compaction) const;
 
   Task<> repeat(Signal& wanted, Task<> (Upkeep::*pass)());
   Task<> tend_memory();
@@ -34,10 +35,6 @@ class Upkeep {
   std::optional<LayerRange> plan(Replica& replica);
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
-  Task<> tidy(ReplicaPtr replica);
-  bool encodes_aside(const Replica& replica) const;
-  Task<> encode_recent(Replica& replica, Epoch through);
-  Task<> take_step(Replica& replica, RecentWrites::Step step);
   // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
   Task<uint64_t> write_file(Replica& replica, LayerRange range);
 

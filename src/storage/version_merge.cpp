@@ -182,7 +182,7 @@ class VersionFilter {
     for (const Expiry& expiry : rules_.expiries) {
       if (!expiry.matches(version.batch.columns[expiry.column], version.row)) continue;
       may_expire = true;
-      is_delete |= version.epoch <= expiry.epoch && expiry.epoch <= rules_.horizon;
+      is_delete |= version.epoch <= expiry.last_write() && expiry.epoch <= rules_.horizon;
     }
     const bool settled = rules_.bottom && version.epoch <= rules_.horizon;
     if (settled && is_delete) return;
@@ -206,51 +206,9 @@ struct Head {
   Head(std::string_view key, size_t input) : start(start_of(key)), input(input) {}
 };
 
-// On one key, a later input's versions are newer.
-MergedLayer merge(const MergeRules& rules, Layer layer,
-                  const std::vector<std::unique_ptr<Input>>& inputs) {
-  SegmentWriter writer({rules.table, rules.schema, layer.keys, layer.after, layer.through},
-                       rules.options);
-  VersionFilter filter(rules, writer);
-  const auto comes_after = [&](const Head& a, const Head& b) {
-    if (a.start != b.start) return a.start > b.start;
-    const int order = inputs[a.input]->key.compare(inputs[b.input]->key);
-    return order != 0 ? order > 0 : a.input < b.input;
-  };
-  std::vector<Head> heap;
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    if (inputs[i]->advance(writer)) heap.emplace_back(inputs[i]->key, i);
-  }
-  std::ranges::make_heap(heap, comes_after);
-  while (!heap.empty()) {
-    std::ranges::pop_heap(heap, comes_after);
-    Head& head = heap.back();
-    Input& input = *inputs[head.input];
-    bool more = false;
-    do {
-      filter.offer(input);
-      more = input.advance(writer);
-      if (more) head = {input.key, head.input};
-    } while (more && (heap.size() == 1 || comes_after(heap.front(), head)));
-    if (more) {
-      std::ranges::push_heap(heap, comes_after);
-    } else {
-      heap.pop_back();
-    }
-  }
-  return {std::move(layer), writer.finish()};
-}
-
-}  // namespace
-
-Layer MergedLayer::in_memory() const {
-  Layer opened = layer;
-  opened.segment = open_segment(make_image(segment));
-  return opened;
-}
-
-MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
-                           std::span<const Change> batches) {
+// The keys and epochs of all the inputs.
+Layer hull_of(const KeyInterval& batch_keys, std::span<const Layer> layers,
+              std::span<const Change> batches) {
   std::optional<Layer> hull;
   const auto cover = [&](const KeyInterval& keys, Epoch after, Epoch through) {
     if (!hull) hull = {.keys = keys, .after = after};
@@ -258,17 +216,93 @@ MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layer
     hull->after = std::min(hull->after, after);
     hull->through = std::max(hull->through, through);
   };
-  std::vector<std::unique_ptr<Input>> inputs;
   for (const Layer& layer : layers) {
     cover(layer.keys, layer.after, layer.through);
-    inputs.push_back(std::make_unique<LayerInput>(
-        rules.schema, rules.options.stored_columns(rules.schema), layer));
   }
   for (const Change& batch : batches) {
-    cover(rules.keys, batch.epoch.previous(), batch.epoch);
+    cover(batch_keys, batch.epoch.previous(), batch.epoch);
   }
-  if (!batches.empty()) inputs.push_back(std::make_unique<BatchesInput>(rules, batches));
-  return merge(rules, hull.value(), inputs);
+  return hull.value();
+}
+
+}  // namespace
+
+struct VersionMerge::Progress {
+  explicit Progress(const VersionMerge& merge)
+      : writer({merge.rules_.table, merge.rules_.schema, merge.output_.keys, merge.output_.after,
+                merge.output_.through},
+               merge.rules_.options),
+        filter(merge.rules_, writer) {
+    const MergeRules& rules = merge.rules_;
+    for (const Layer& layer : merge.layers_) {
+      inputs.push_back(std::make_unique<LayerInput>(
+          rules.schema, rules.options.stored_columns(rules.schema), layer));
+    }
+    if (!merge.batches_.empty()) {
+      inputs.push_back(std::make_unique<BatchesInput>(rules, merge.batches_));
+    }
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      if (inputs[i]->advance(writer)) heap.emplace_back(inputs[i]->key, i);
+    }
+  }
+
+  SegmentWriter writer;
+  VersionFilter filter;
+  std::vector<std::unique_ptr<Input>> inputs;  // On one key, a later one's versions are newer.
+  std::vector<Head> heap;
+};
+
+VersionMerge::VersionMerge(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches)
+    : rules_(std::move(rules)),
+      layers_(std::move(layers)),
+      batches_(std::move(batches)),
+      output_(hull_of(rules_.keys, layers_, batches_)) {}
+
+VersionMerge::~VersionMerge() = default;
+
+Bytes VersionMerge::next_section(size_t bytes) {
+  if (!progress_) progress_ = std::make_unique<Progress>(*this);
+  SegmentWriter& writer = progress_->writer;
+  const std::vector<std::unique_ptr<Input>>& inputs = progress_->inputs;
+  std::vector<Head>& heap = progress_->heap;
+  const auto comes_after = [&](const Head& a, const Head& b) {
+    if (a.start != b.start) return a.start > b.start;
+    const int order = inputs[a.input]->key.compare(inputs[b.input]->key);
+    return order != 0 ? order > 0 : a.input < b.input;
+  };
+  std::ranges::make_heap(heap, comes_after);
+  for (size_t blocks = writer.blocks(); !heap.empty();) {
+    std::ranges::pop_heap(heap, comes_after);
+    Head& head = heap.back();
+    Input& input = *inputs[head.input];
+    bool more = false;
+    do {
+      progress_->filter.offer(input);
+      more = input.advance(writer);
+      if (more) head = {input.key, head.input};
+    } while (more && writer.blocks() == blocks &&
+             (heap.size() == 1 || comes_after(heap.front(), head)));
+    if (more) {
+      std::ranges::push_heap(heap, comes_after);
+    } else {
+      heap.pop_back();
+    }
+    if (std::exchange(blocks, writer.blocks()) != writer.blocks() &&
+        writer.finished_bytes() >= bytes) {
+      return writer.take_section();
+    }
+  }
+  Bytes rest = writer.finish();
+  is_done_ = true;
+  progress_.reset();
+  return rest;
+}
+
+Layer merge_in_memory(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches) {
+  VersionMerge merge(std::move(rules), std::move(layers), std::move(batches));
+  Layer output = merge.output();
+  output.segment = open_segment(make_image(merge.next_section(SIZE_MAX)));
+  return output;
 }
 
 Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch) {

@@ -18,18 +18,31 @@ struct MergeRules {
   Expiries expiries;  // At least those through the horizon.
 };
 
-// An encoded segment, and the layer to put it in.
-struct MergedLayer {
-  Layer layer;  // Without its segment.
-  Bytes segment;
+class VersionMerge {
+ public:
+  // `layers` are neighbours in a stack, oldest first. `batches` are newer, and in commit order.
+  VersionMerge(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches);
+  ~VersionMerge();
 
-  Layer in_memory() const;
+  // Without its segment.
+  const Layer& output() const { return output_; }
+
+  // The segment's next part, which ends with the block that takes it to `bytes`. Throws kCorrupt.
+  Bytes next_section(size_t bytes);
+  bool is_done() const { return is_done_; }
+
+ private:
+  struct Progress;
+
+  MergeRules rules_;
+  std::vector<Layer> layers_;
+  std::vector<Change> batches_;
+  Layer output_;
+  std::unique_ptr<Progress> progress_;
+  bool is_done_ = false;
 };
 
-// `layers` are neighbours in a stack, oldest first. `batches` are newer, and in commit order.
-// Throws kCorrupt.
-MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
-                           std::span<const Change> batches);
+Layer merge_in_memory(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches);
 
 // The part of a bulk load's segment that is in `keys`.
 Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch);

@@ -1,8 +1,13 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <set>
+
+#include "base/checksum.h"
+#include "base/optimisation.h"
 #include "driver/driver.h"
 #include "driver/guard/traces.h"
+#include "program/quick.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/rehearsal.h"
@@ -11,6 +16,10 @@ namespace chunkwise::worker {
 namespace {
 
 constexpr long kMostGrowthKibibytes = kMostDriverGrowth >> 10;
+// A round on such a table gets code that is quick to make, until one has taken about as long as
+// making better code would.
+constexpr uint64_t kFewRecords = 100'000;
+constexpr uint64_t kCompilingNanoseconds = 10'000'000;
 
 class NodeLink final : public TableLink, public ScratchSpace {
  public:
@@ -20,8 +29,17 @@ class NodeLink final : public TableLink, public ScratchSpace {
   const Schema& schema() const override { return schema_; }
   uint64_t rough_size() const override { return size_; }
   RoundResult run_round(const RoundRequest& request) override {
-    auto result = ask<RoundResult>(request);
-    size_ = result.table_records;
+    static std::set<uint64_t> worth_optimising;
+    const bool is_small = size_ > 0 && size_ <= kFewRecords && !request.source.second;
+    const uint64_t name = is_small ? checksum(request.code.program) : 0;
+    const bool is_quick = is_small && !worth_optimising.contains(name) && CW_OPTIMISE("quick_code");
+    RoundRequest marked = request;
+    if (is_quick) marked.code.program.insert(0, kQuickMark);
+    auto result = ask<RoundResult>(std::move(marked));
+    if (is_quick && result.statistics.costs.nanoseconds > kCompilingNanoseconds) {
+      worth_optimising.insert(name);
+    }
+    if (!request.source.second) size_ = result.table_records;
     return result;
   }
   Page read_page(const PageRequest& request) override { return ask<Page>(request); }

@@ -167,6 +167,10 @@ class ProcessExecutor final : public Executor {
     return chunkwise::divide_seed(code, details, seed);
   }
 
+  size_t bytes_for_merges(std::string_view arguments) const override {
+    return chunkwise::bytes_for_merges(arguments);
+  }
+
   bool ends_round(std::string_view body) const override { return chunkwise::ends_round(body); }
   Bytes unread_body(const KeyInterval& keys) const override { return chunkwise::unread_body(keys); }
 

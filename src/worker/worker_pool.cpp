@@ -18,7 +18,7 @@ constexpr size_t kMaxMappings = 30'000;
 // mapping.
 constexpr size_t kMaxCopiedBytes = 32 << 10;
 constexpr size_t kMostDecodedInPlace = 512 << 10;
-constexpr size_t kSampledViews = 6;
+constexpr size_t kSamples = 4;
 // One such worker is kept however short memory is, so that short pieces do not each need a fork.
 constexpr uint64_t kSmallWorkerBytes = 16 << 20;
 // A piece that is crowded out waits this long, twice as long each time. Then its job is put off.
@@ -60,8 +60,9 @@ class WorkerPool::Worker {
       request.images.push_back(image->id());
       if (images_.emplace(image->id(), image).second) unsent.push_back(image);
     });
-    const ImagePtr& annex = task.round->annex;
-    if (annex && images_.emplace(annex->id(), annex).second) unsent.push_back(annex);
+    const ImagePtr& broadcast = task.round->broadcast;
+    if (broadcast && images_.emplace(broadcast->id(), broadcast).second)
+      unsent.push_back(broadcast);
     Bytes encoded = encode(message);
     task.piece = std::move(request.piece);
     task.views = std::move(request.views);
@@ -84,14 +85,15 @@ class WorkerPool::Worker {
     if (!change.removed.empty()) co_await child->send(encode(ToWorker(std::move(change))));
   }
 
-  // Of a sample of the views. A worker that has a layer has also decoded its footer, and worked out
+  // Of a sample. A worker that has a layer has also decoded its footer, and worked out
   // where its records fall among those below.
   size_t familiar_layers(std::span<const View> views) const {
     size_t count = 0;
-    for (size_t i = 0; i < views.size(); i += views.size() / kSampledViews + 1) {
-      count += std::ranges::count_if(views[i].layers, [&](const Layer& layer) {
-        return images_.contains(layer.segment->image()->id());
-      });
+    for (size_t i = 0; i < views.size(); i += views.size() / kSamples + 1) {
+      const std::vector<Layer>& layers = views[i].layers;
+      for (size_t j = 0; j < layers.size(); j += layers.size() / kSamples + 1) {
+        count += images_.count(layers[j].segment->image()->id());
+      }
     }
     return count;
   }

@@ -50,6 +50,35 @@ TEST_F(State, AChunkDoesNotCommitOnceItsSyncedHolderHasRestarted) {
   EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kExpired);
 }
 
+TEST_F(State, APendingTableGetsItsNameAndRecordsInOneEpoch) {
+  constexpr TableId kNew{8};
+  run(CreateTable{kNew, pending_name("t", kNew), Schema::make({{"key"}}, {"key"})});
+  const CommitChunk part = chunk(1);
+  run(StagePage{LoadId{1}, kNew, 0, {part.chunk}, {part.witnesses}});
+  EXPECT_TRUE(run(PublishTable{kNew, {LoadId{1}, 1}}).refusal);
+  EXPECT_TRUE(run(PublishTable{kNew, {LoadId{1}, 2}, kTable}).refusal);
+  const Epoch written = commit(chunk(2)).epoch;
+  EXPECT_TRUE(run(PublishTable{kNew, {LoadId{1}, 1}, kTable}).refusal);
+  EXPECT_EQ(state.layout().table_named("t")->id, kTable);
+
+  const PublishTable publish{kNew, {LoadId{1}, 1}, kTable, written};
+  const Epoch published = run(publish).epoch;
+  EXPECT_EQ(run(publish).batches.front().epoch, published);
+  run(DiscardTable{kNew});
+  ASSERT_EQ(state.layout().tables().size(), 1);
+  EXPECT_EQ(state.layout().table_named("t")->first_write, published);
+}
+
+TEST_F(State, ADiscardedTableIsNeverPublished) {
+  constexpr TableId kNew{8};
+  const CreateTable create{kNew, pending_name("u", kNew), Schema::make({{"key"}}, {"key"})};
+  run(create);
+  run(DiscardTable{kNew});
+  run(create);
+  EXPECT_TRUE(run(PublishTable{kNew}).refusal);
+  EXPECT_EQ(state.layout().tables().size(), 1);
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

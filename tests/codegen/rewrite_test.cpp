@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <random>
 
-#include "base/probe.h"
 #include "codegen/compile.h"
 #include "engine_pair.h"
 #include "grammar.h"
@@ -62,14 +61,13 @@ struct WindowLoop {
   }
 };
 
-void check(const WindowLoop& window, bool lazy) {
+void check(const WindowLoop& window) {
   const TestLoop loop = window.loop();
   SCOPED_TRACE(to_string(loop.program));
-  EXPECT_EQ(codegen::rewrite(loop.program).settlers.size(), lazy ? 1 : 0);
   EnginePair(loop, table(), host_cpu_level()).compare_stretch();
 }
 
-TEST(NativeRewrites, AWindowThatIsOnlyCountedIsTrimmedLazily) {
+TEST(NativeWindows, ThatAreOnlyCounted) {
   for (const WindowLoop& window : std::initializer_list<WindowLoop>{
            {},
            {.reset = "w.clear()", .is_old = "w and w[0] <= t.ts - SPAN", .test = "len(w) >= 2"},
@@ -80,11 +78,11 @@ TEST(NativeRewrites, AWindowThatIsOnlyCountedIsTrimmedLazily) {
            {.time = "t.at",
             .is_old = "w[0] < t.at - timedelta(seconds=SPAN)",
             .test = "len(w) > 99"}}) {
-    check(window, true);
+    check(window);
   }
 }
 
-TEST(NativeRewrites, AWindowThatCouldShowItIsLeftAlone) {
+TEST(NativeWindows, WhoseItemsShow) {
   for (const WindowLoop& window :
        std::initializer_list<WindowLoop>{{.start = "deque([-900, 4])"},
                                          {.reset = "w = deque([t.ts - 99])"},
@@ -102,8 +100,13 @@ TEST(NativeRewrites, AWindowThatCouldShowItIsLeftAlone) {
                                          {.then = "w.pop()"},
                                          {.after = "old += w[0]"},
                                          {.after = "old += len(w)"}}) {
-    check(window, false);
+    check(window);
   }
+}
+
+TEST(NativeWindows, OneThatWouldEmptyIsLeftToCPython) {
+  EnginePair pair(WindowLoop{.is_old = "t.ts - w[0] >= 0"}.loop(), table(), host_cpu_level());
+  EXPECT_EQ(pair.compare_prefix(), 0);
 }
 
 // As storage gives them: by user and then by time, which is now and then dense.
@@ -125,7 +128,7 @@ TestTable table_in_key_order(const std::string& user_type) {
   return table;
 }
 
-TEST(NativeRewrites, AScoutLeavesOutRowsThatNoWindowNeeds) {
+TEST(NativeWindows, RandomLoopsWithOneForEachKey) {
   const Grammar grammar = {
       {'L',
        {0,
@@ -149,7 +152,6 @@ TEST(NativeRewrites, AScoutLeavesOutRowsThatNoWindowNeeds) {
   const std::array tables = {table_in_key_order("int"), table_in_key_order("str")};
   const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
   const size_t loops = wanted != nullptr ? std::stoul(wanted) : 60;
-  const uint64_t before = probe_counts()["codegen.scouted_block"];
   for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
     std::mt19937_64 random(seed);
     const std::string body =
@@ -161,12 +163,6 @@ TEST(NativeRewrites, AScoutLeavesOutRowsThatNoWindowNeeds) {
     const TestTable& table = tables[seed % 2];
     EnginePair(TestLoop::planned(body, table.schema), table, host_cpu_level()).compare_stretch();
   }
-  EXPECT_GT(probe_counts()["codegen.scouted_block"] - before, loops);
-}
-
-TEST(NativeRewrites, AWindowThatWouldEmptyIsLeftToCPython) {
-  EnginePair pair(WindowLoop{.is_old = "t.ts - w[0] >= 0"}.loop(), table(), host_cpu_level());
-  EXPECT_EQ(pair.compare_prefix(), 0);
 }
 
 TEST(NativeRewrites, AnEmptyContainerIsMadeWhereItIsUsed) {
@@ -182,7 +178,7 @@ TEST(NativeRewrites, AnEmptyContainerIsMadeWhereItIsUsed) {
         shared.append(len(one))
     return kept, shared)",
                       table().schema);
-  const Program rewritten = codegen::rewrite(loop.program).program;
+  const Program rewritten = codegen::rewrite(loop.program);
   const auto lists_made_first = [](const Program& program) {
     return std::ranges::count(program.functions[program.body].body, Op::kMakeList,
                               &Instruction::op);

@@ -15,7 +15,8 @@ RowRun MemoryScratch::write_run(RunRows given) {
     batch.validate(given.schema);
     rows.append(batch.view(given.schema), 0, batch.size);
   }
-  const RowRun run{{{1}, ++last_id_}, rows.size, rows.byte_size()};
+  RowRun run{{{1}, ++last_id_}, rows.size, rows.byte_size()};
+  run.sample = given.describe(run.id).sample;
   runs_[run.id] = std::move(rows);
   return run;
 }
@@ -23,6 +24,11 @@ RowRun MemoryScratch::write_run(RunRows given) {
 ScratchTable MemoryScratch::gather(const GatherRequest& request) {
   CW_PROBE("gathered a scratch table");
   request.validate();
+  if (request.may_repeat && losses > 0 && job_table_.random() % 2 == 0) {
+    CW_PROBE("lost a pass's runs");
+    --losses;
+    throw Error(ErrorCode::kStale, "a node was lost");
+  }
   const Schema& schema = request.schema;
   RecordBatch all = RecordBatch::with_all_columns(schema);
   for (const RowRun& run : request.runs) {

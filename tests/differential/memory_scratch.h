@@ -30,6 +30,8 @@ class MemoryScratch : public ScratchSpace {
 
   Opened open(const Source& source);
 
+  int losses = 0;  // Up to this many gathers find that a node was lost with their runs.
+
  private:
   MemoryTable& table_of(ScratchId id);
 

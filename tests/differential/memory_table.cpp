@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/error.h"
 
 namespace chunkwise {
 namespace {
 
-class Cursor : public BatchCursor {
+class Cursor : public BatchCursor, LateColumns {
  public:
   Cursor(MemoryTable& table, std::vector<size_t> rows, std::span<const ColumnIndex> columns)
       : table_(table), rows_(std::move(rows)), columns_(columns.begin(), columns.end()) {}
@@ -20,7 +21,16 @@ class Cursor : public BatchCursor {
     if (view_.size == 0) return nullptr;
     batch_ = table_.copy(std::span(rows_).subspan(first_, view_.size), columns_);
     view_ = batch_.view(table_.schema());
+    for (const ColumnIndex column : late_) {
+      view_.columns[column] = {};
+      view_.late = this;
+    }
+    late_batches_.clear();
     return &view_;
+  }
+
+  void allow_late(std::span<const ColumnIndex> columns) override {
+    late_.assign(columns.begin(), columns.end());
   }
 
   Key key_at(size_t row) override {
@@ -28,7 +38,22 @@ class Cursor : public BatchCursor {
   }
 
  private:
+  std::span<const ColumnIndex> late_columns() const override { return late_; }
+
+  // The rows that are not asked for get other records' fields.
+  ColumnView read_late(ColumnIndex column, std::span<const uint16_t> wanted) override {
+    std::vector<size_t> rows(view_.size);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const bool is_wanted = wanted.empty() || std::ranges::binary_search(wanted, row);
+      rows[row] = is_wanted ? rows_[first_ + row] : (rows_[first_ + row] + 1) % table_.size();
+    }
+    const RecordBatch& batch = late_batches_.emplace_back(table_.copy(rows, {&column, 1}));
+    return batch.view(table_.schema()).columns[column];
+  }
+
   MemoryTable& table_;
+  std::vector<ColumnIndex> late_;
+  std::deque<RecordBatch> late_batches_;
   std::vector<size_t> rows_;
   std::vector<ColumnIndex> columns_;
   size_t first_ = 0;

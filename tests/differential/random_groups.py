@@ -138,6 +138,7 @@ def write(seed):
             (f"for label, group in {groups}:", "group"),
             (f"for label, group in {groups}:\n    rows = list(group)", "rows"),
             (f"for label, rows in listed({groups}):", "rows"),
+            (f"for label, rows in {groups}:\n    rows = list(rows)", "rows"),
         ]
     )
     return f"""

@@ -13,12 +13,15 @@ struct CutOptions {
   size_t piece_records = 1;  // On average.
   bool native = true;
   bool shelf = true;  // A small one, so that it is often full.
+  int losses = 0;
 };
 
 class RandomLink : public TableLink {
  public:
   RandomLink(MemoryTable& table, PieceWorker& worker, CutOptions options)
-      : table_(table), worker_(worker), options_(options) {}
+      : table_(table), worker_(worker), options_(options) {
+    scratch_.losses = options.losses;
+  }
 
   const Schema& schema() const override { return table_.schema(); }
   RoundResult run_round(const RoundRequest& request) override;

@@ -17,6 +17,10 @@ KEYS += ["t.price // 20", "t.blob", "t.small / 2"]
 DAY = "date(2026, 1, 9) + timedelta(days=t.small)"
 KEYS += [DAY, f"(t.tag, {DAY})", "timedelta(hours=t.small) if t.flag else None"]
 KEYS += ["datetime(2026, 1, 1, t.seq % 7)", "(t.maybe, (t.blob, t.flag))"]
+# Each belongs to one leading key, or nearly does.
+LOCAL_KEYS = ["t.k * 4 + t.small % 3", "f'{t.k}-{t.flag}'", "str(t.k * 2 + t.seq % 2)"]
+LOCAL_KEYS += ["t.k * 2 + t.flag if t.k < 9 else t.seq % 2", "t.k * 3 + t.seq % 3 + t.k // 11"]
+LOCAL_KEYS += ["t.k - t.k // 10 * t.flag", "t.k * 2 + t.flag if t.k < 10 else None"]
 
 # Each reads and writes `d` at key `k`, takes in `x`, and leaves a small int in `v`.
 STATES = [
@@ -81,9 +85,9 @@ def result_of(r, name, start):
     return f"(len({name}), list({name}.items()))" if is_dict and r.random() < 0.6 else name
 
 
-def make_job(r):
+def make_job(r, state_keys=KEYS):
     starts, body, v = {}, [], "t.small"
-    keys = r.sample(KEYS, 2)
+    keys = r.sample(state_keys, 2)
     for i in range(r.choice([1, 1, 2])):
         starts[f"d{i}"], code = r.choice(STATES)
         starts[f"nd{i}"] = "0"
@@ -105,20 +109,26 @@ def make_job(r):
     )
 
 
-def check_seed(seed):
-    """Returns how many logs have been replayed in the cluster so far."""
+def check_seed(seed, state_keys=KEYS, probe="a log was replayed in the cluster"):
+    """Returns the count of the probe so far."""
     r = random.Random(seed)
-    source, table = make_job(r), tables.awkward(120, seed % 5)
+    source, table = make_job(r, state_keys), tables.awkward(120, seed % 5)
     with harness.job_module() as module:
         expected = harness.reference(module, source, table, "job", {})
         for threshold in (0, r.choice([16, 40, 100, 400])):
             options = dict(native=r.random() < 0.3, piece_records=r.choice([1, 5, 40]))
             run = harness.split(source, table, seed=seed, threshold=threshold, **options)
             assert harness.answer_of(run) == expected, f"seed {seed}:\n{source}"
-    return run.probes.get("a log was replayed in the cluster", 0)
+    return run.probes.get(probe, 0)
+
+
+def check_local_seed(seed):
+    return check_seed(seed, LOCAL_KEYS, "a loop was planned again for local keys")
 
 
 if __name__ == "__main__":
     first, count = map(int, sys.argv[1:])
     replayed = max(map(check_seed, range(first, first + count)))
     print(f"{count} jobs were right, with {replayed} logs replayed in the cluster")
+    kept = max(map(check_local_seed, range(first, first + count)))
+    print(f"{count} more were right, and {kept} runs kept their state in place")

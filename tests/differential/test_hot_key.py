@@ -73,6 +73,23 @@ SPLITTABLE = {
         n += state[t.k].days > 0""",
     "checksum": """
         run = (run + t.ts * 7919 + t.cents) % 1_000_003""",
+    "floored balance": """
+        state[t.k] = max(0, state.get(t.k, 0) + t.cents - 4)
+        n += state[t.k] > 100""",
+    "capped Decimal allowance": """
+        left = state.get(t.k, Decimal("0.00")) - Decimal(t.cents - 3) * Decimal("0.01")
+        state[t.k] = min(Decimal("3.00"), left)
+        n += state[t.k] < 0""",
+    "best segment": """
+        if run <= 0:
+            run, previous = 0, t.ts
+        run += t.cents - 4
+        if run > n:
+            n, state = run, (previous, t.ts)""",
+    "deepest fall from a peak": """
+        run += t.cents - 5
+        previous = max(previous or 0, run)
+        n = max(n, previous - run)""",
     "maximum so far": """
         if t.x > state.get(t.k, 0):
             n += 1

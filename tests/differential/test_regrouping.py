@@ -2,6 +2,7 @@
 
 import harness
 import pytest
+import random_aggregates
 import random_regroupings
 import tables
 import test_cases
@@ -24,7 +25,8 @@ CASES = {
         ("transfers between two keys", "partly", "a log was replayed"),
         ("a join at keys of other types", "parallel", "a held collection was joined"),
         ("lookups from an inner loop", "parallel", "entries were fetched for each row"),
-        ("a few long lists", "parallel", "a value in a dict was held"),
+        ("a few long lists", "parallel", "driver.put_off"),
+        ("a few long lists, reached by key", "parallel", "a value in a dict was held"),
         ("pairs that hold the leading key", "parallel", "a collection was held"),
         ("large constants at the leading key", "parallel", "a constant was uploaded"),
     ],
@@ -90,6 +92,41 @@ def test_a_folded_call_keeps_a_field_apart_from_its_key(update):
     run = harness.split(source, table, threshold=0, piece_records=40)
     with harness.job_module() as module:
         assert harness.answer_of(run) == harness.reference(module, source, table, "job", {})
+
+
+def test_random_aggregates_give_cpythons_answer():
+    before = harness.split("def job(txns): pass").probes
+    after = [random_aggregates.check_seed(seed) for seed in range(80)][-1]
+    for name in ("folds_in_bulk", "dense_folds_joined", "decimal_totals", "shared_specimens"):
+        assert after.get(f"optimisation.{name}", 0) > before.get(f"optimisation.{name}", 0), name
+
+
+def test_random_state_at_local_keys_gives_cpythons_answer():
+    kept = [random_regroupings.check_local_seed(seed) for seed in range(60)]
+    assert kept[-1] - kept[0] >= 10
+
+
+@pytest.mark.parametrize("stray, is_local", [("new", True), ("0-False", False)])
+def test_one_late_stray_key_is_found(stray, is_local):
+    source = """
+def job(txns):
+    last, found = {}, 0
+    for t in txns:
+        if last.get(t.card, 0) > t.x + 120:
+            found += t.seq
+        last[t.card] = t.x
+    return found
+"""
+    plain = tables.awkward(2000, 1)
+    rows = [{**row, "card": f"{row['k']}-{row['flag']}"} for row in plain.rows]
+    rows[-1]["card"] = stray
+    table = tables.Table({**plain.columns, "card": "str"}, plain.key, rows)
+    probe = "a log was replayed in the cluster"
+    before = harness.split("def job(txns): pass").probes.get(probe, 0)
+    run = harness.split(source, table, threshold=200, piece_records=150)
+    with harness.job_module() as module:
+        assert harness.answer_of(run) == harness.reference(module, source, table, "job", {})
+    assert (run.probes.get(probe, 0) == before) == is_local
 
 
 def test_random_regroupings_give_cpythons_answer():

@@ -19,6 +19,8 @@ EXACT, AMBIGUOUS, UNDECIDED, WRONG = "exact", "ambiguous", "undecided", "wrong"
 
 def reference_answer(name, parameters, rows):
     second = jobs.second_table(name, rows)
+    if name == jobs.LONG:
+        parameters = parameters | {"effort": 0}
     try:
         return abridged(repr(getattr(jobs, name)(rows, **parameters, **second)))
     except ValueError as error:

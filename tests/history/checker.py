@@ -83,6 +83,10 @@ def _count_setting(figures, ops):
             figures["faults"][op["fault"]] += 1
         elif op["kind"] == "column":
             figures["columns"]["added"] += 1
+        elif op["kind"] == "archived":
+            figures["under a retention rule"].update(f"{age} records" for age in op["ids"])
+        elif op["kind"] == "archive":
+            figures["under a retention rule"]["scans"] += 1
         elif "error" in op:
             kind = "read" if op["kind"] in READ_KINDS else "batch"
             kind = "hoarding job" if op.get("job") == jobs.MUST_BE_STOPPED else kind

@@ -223,6 +223,46 @@ def iterate_on_few(txns, least, turns):
     return len(weights), sum(weights.values())
 
 
+def long_iteration(txns, turns, effort):
+    """`effort` only takes time, first to have `level` backed up, and then to meet a fault."""
+    level = collections.defaultdict(float)
+    for t in txns:
+        for part in range(8):  # So that `level` is large enough for several nodes.
+            level[t.ts * 8 + part] += t.amount + part
+    sum(n * n for n in range(effort))
+    mean = sum(level.values()) / max(len(level), 1)
+    for _ in range(turns):
+        sum(n * n for n in range(effort // 5))
+        inflow = collections.defaultdict(float)
+        for t in txns:
+            inflow[t.ts * 8 + t.id % 8] += level.get(t.id % 800000, mean) / (5 + t.batch % 7)
+        level = {slot: x / 2 + inflow.get(slot, 0.0) for slot, x in level.items()}
+    return len(level), sum(level.values()), list(level.items())[::500]
+
+
+def rises_by_card(txns, cards):
+    """A card belongs to one account, unless `cards` is over 8."""
+    last = {}
+    rises = []
+    for t in txns:
+        card = t.account * 8 + t.ts % cards
+        if t.amount > 1e5 + last.get(card, 1e6):
+            rises.append((t.id, t.batch))
+        last[card] = t.amount
+    return rises, len(last)
+
+
+def spread_by_status(txns, least):
+    slots = collections.defaultdict(set)
+    amounts = collections.defaultdict(list)
+    for t in txns:
+        if t.amount > least:
+            slots[t.status].add(t.ts + t.batch % 3)
+            amounts[t.status].append(t.amount)
+    medians = {status: sorted(some)[len(some) // 2] for status, some in amounts.items()}
+    return medians, {status: len(some) for status, some in slots.items()}
+
+
 def until_first(txns, account):
     total = 0.0
     counts = {}
@@ -377,6 +417,8 @@ PARAMETERS = {
         "least": rng.uniform(5e5, 9e5),
         "turns": rng.randrange(2, 5),
     },
+    "rises_by_card": lambda rng, account: {"cards": rng.randrange(3, 11)},
+    "spread_by_status": lambda rng, account: {"least": rng.uniform(-10, 10)},
     "until_first": lambda rng, account: {"account": account},
     "breadth_first": lambda rng, account: {"start": rng.randrange(2000)},
     "bursts": lambda rng, account: {"span": rng.randrange(50, 500), "least": rng.randrange(3, 9)},
@@ -391,6 +433,7 @@ PARAMETERS = {
     "reads_clock": lambda rng, account: {},
 }
 SAVED = "hash_by_account"  # Its dict is in the order of its keys, as a table is.
+LONG = "long_iteration"
 MUST_BE_REFUSED = "reads_clock"
 MUST_BE_STOPPED = "hoards"
 UNANSWERABLE = (MUST_BE_REFUSED, MUST_BE_STOPPED)

@@ -9,6 +9,7 @@ import traceback
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
+from . import expiring
 from .record import COLUMNS, KEY, TABLE, Failure, Log
 from .workload import Analyst, Client, Designer, Detective, Reader, Writer
 
@@ -23,6 +24,8 @@ class Options:
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
+    long_share: float = 0.0  # Of jobs, which compute for so long that their state is backed up.
+    expiry_pause: float = 0.0  # Between writes to a table with a retention rule. 0: no such table.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
@@ -41,7 +44,7 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     log = Log(folder, f"client{number}", number)
     client = Client(cluster, log, options, began)
     ready.wait()
-    rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(7)]
+    rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(8)]
     roles = [
         (Writer(client, rngs[0], over_http=False), 2),
         (Writer(client, rngs[1], over_http=True), 2),
@@ -51,6 +54,8 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
         (Detective(client, rngs[5]), 1),
         (Designer(client, rngs[6]), options.seconds / options.pause),  # About once.
     ]
+    if options.expiry_pause and number == 1:
+        roles.append((expiring.Archivist(client, rngs[7]), options.expiry_pause / options.pause))
     threads = [
         threading.Thread(
             target=_repeat, args=(role, pauses * options.pause, rng, log, stop), daemon=True
@@ -148,6 +153,8 @@ def record(cluster, folder, options, disturb=None):
     Path(folder).mkdir(parents=True)
     with cluster.connect() as database:
         database.create_table(TABLE, columns=COLUMNS, key=KEY)
+        if options.expiry_pause:
+            expiring.create(database)
     log = Log(folder, "main", 0)
     log.note("options", **asdict(options))
     began = time.monotonic()

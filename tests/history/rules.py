@@ -6,6 +6,7 @@ import math
 import re
 
 from . import jobs
+from .expiring import expiry
 from .record import BATCH_KINDS, NO_REPLY, READ_KINDS, UNREACHABLE
 
 OPERATION_KINDS = (*BATCH_KINDS, *READ_KINDS, "resend")
@@ -147,6 +148,7 @@ RULES = (
     error_kinds,
     named_causes,
     retention,
+    expiry,
     timeouts,
     recovery,
     copies,

@@ -1,6 +1,7 @@
 """The table that a job saves its result to, as another node than the job's shows it."""
 
 import contextlib
+import threading
 import time
 
 from .record import NO_REPLY, Failure
@@ -19,10 +20,25 @@ class SavedTable:
         self._reader = reader
         self._deadline = deadline
         self._filled = None  # The snapshot of EARLIER.
+        self._first_sight = None  # Of a table that the job creates.
+        self._ended = threading.Event()
 
-    def prepare(self):
+    def __enter__(self):
         if self._mode == "create":
-            return
+            threading.Thread(target=self._watch, daemon=True).start()
+        else:
+            self._fill()
+        return self
+
+    def __exit__(self, *error):
+        self._ended.set()
+
+    def _watch(self):
+        while self._first_sight is None and not self._ended.wait(0.005):
+            with contextlib.suppress(Failure):
+                self._first_sight = self._scan()[1]
+
+    def _fill(self):
         schema = {"name": self._table, "columns": {"key": "int", "value": "int"}, "key": ["key"]}
         self._fetch(self._reader, "/v1/tables?timeout=2", schema, 3)
         rows = [{"key": key, "value": value} for key, value in EARLIER.items()]
@@ -38,6 +54,8 @@ class SavedTable:
 
     def _answer(self):
         after, final = self._scan()
+        if self._first_sight not in (None, final):
+            return f"a table showed before it was whole: {self._first_sight}"
         before = self._filled or after
         while after > before + 1:  # Bisection meets any state between the two.
             at, held = self._scan(f"&snapshot={(before + after) // 2}")

@@ -180,12 +180,13 @@ class Http:
         }
         if second := jobs.second_table(request["job"], {"name": TABLE}):
             body["tables"] = second
+        saved = contextlib.nullcontext()
         if save := request.get("save"):
             body["save_as"] = {"table": save["table"], "mode": save["mode"]}
             saved = SavedTable(self.fetch, deadline=time.monotonic() + request["timeout"], **save)
-            saved.prepare()
         collector = request.get("collector")
-        reply = self._read(request["node"], "jobs", body, request, request["at"])
+        with saved:
+            reply = self._read(request["node"], "jobs", body, request, request["at"])
         if collector:
             reply = self.fetch(collector, f"/v1/jobs/{reply['id']}/result")
         if raised := reply.get("exception"):

@@ -271,6 +271,8 @@ class Analyst:
             return self._save()
         if client.options.hoard_share and rng.random() < client.options.hoard_share:
             name, parameters = jobs.MUST_BE_STOPPED, {}
+        elif client.options.long_share and rng.random() < client.options.long_share:
+            name, parameters = jobs.LONG, {"turns": rng.randrange(3, 7), "effort": 30_000_000}
         else:
             name = rng.choice(list(jobs.PARAMETERS))
             parameters = jobs.PARAMETERS[name](rng, client.account(rng))

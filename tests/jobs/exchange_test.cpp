@@ -62,7 +62,7 @@ TEST(Exchange, SpillsPastItsAllowance) {
   const ProbeCount spills("exchange.spilled");
   job.at = [&](std::string_view) -> Task<> {
     for (size_t i = 0; i < job.cluster.size; ++i) {
-      EXPECT_LE(job.cluster.node(i).jobs.shelf().resident_bytes(), kLittleMemory / 4);
+      EXPECT_LE(job.cluster.node(i).jobs.spill_store().resident_bytes(), kLittleMemory / 4);
     }
     co_return;
   };
@@ -89,8 +89,9 @@ TEST(Exchange, AFullDiskFailsOnlyTheJob) {
 }
 
 TEST(Exchange, GoesThroughCellsInTwoHops) {
-  Regrouping job({.nodes = 16, .cell_size = 4, .ranges = 32});
-  ASSERT_GT(job.cluster.layout().cells().size(), 2);
+  Regrouping job(
+      {.nodes = 28, .cell_size = 4, .ranges = 56, .jobs = {.job_memory_bytes = 16 << 20}});
+  ASSERT_GT(job.cluster.layout().cells().size(), 5);
   const ProbeCount two_hops("exchange.two_hops");
   // A node may reach another cell only through its counterpart there. So cut all other links
   // while the rows move.
@@ -116,12 +117,28 @@ TEST(Exchange, GoesThroughCellsInTwoHops) {
   expect_all_freed(job);
 }
 
-TEST(Exchange, AFewNodesCollectSmallRuns) {
-  Regrouping job({.nodes = 16, .ranges = 32});
-  const ProbeCount collected("exchange.collected");
+uint64_t messages_of(JobCluster& cluster, std::string_view method) {
+  uint64_t messages = 0;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    const auto& methods = cluster.machine(i).env().rpc().statistics().methods;
+    if (methods.contains(method)) messages += methods.at(method).messages_sent;
+  }
+  return messages;
+}
+
+TEST(Exchange, AFewNodesForwardSmallRuns) {
+  // The round is so little work that it would otherwise leave runs on only a few nodes.
+  Regrouping job(
+      {.nodes = 16, .ranges = 32, .jobs = {.least_piece_time = 40us, .job_memory_bytes = 8 << 20}});
+  const ProbeCount two_hops("exchange.two_hops");
+  job.at = [&](std::string_view stage) -> Task<> {
+    if (stage != "gathered") co_return;
+    const size_t all_pairs = job.cluster.size * job.placement.nodes.size();
+    EXPECT_LT(messages_of(job.cluster, "exchange.deliver") / 2, all_pairs / 2);
+  };
   run_and_check(job);
   EXPECT_EQ(job.attempts, 1);
-  EXPECT_GT(collected(), 0);
+  EXPECT_GT(two_hops(), 0);
   expect_all_freed(job);
 }
 
@@ -173,6 +190,66 @@ TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
   EXPECT_GT(started_again, 8);
 }
 
+// In one cell, in a few, and in so many that rows are forwarded.
+TEST(Exchange, ALongJobGoesOnWithoutALostNode) {
+  const ProbeCount replaced("exchange.owner_replaced");
+  const ProbeCount repeated("exchange.runs_lost");
+  for (uint64_t seed = 0; seed < 27; ++seed) {
+    SCOPED_TRACE(seed);
+    const size_t nodes = std::array{5, 9, 24}[seed % 3];
+    Regrouping job({.seed = seed,
+                    .nodes = nodes,
+                    .cell_size = nodes > 5 ? 4U : 32U,
+                    .ranges = 2 * static_cast<int64_t>(nodes),
+                    .jobs = {.job_memory_bytes = kLittleMemory << seed % 2 * 4}});
+    job.is_long = true;
+    job.copies = seed % 4 < 2;
+    Simulator& simulator = job.cluster.simulator;
+    simulator.network_faults().duplicate = 0.05;
+    const std::string_view fatal = std::array{"written", "gathered", "counted"}[seed / 3 % 3];
+    bool reached = false;
+    job.at = [&](std::string_view stage) -> Task<> {
+      reached = reached || stage == fatal;
+      co_return;
+    };
+    const auto running = job.cluster.start(0, {}, {.timeout = 5min});
+    ASSERT_TRUE(simulator.run_until([&] { return reached; }, 1min));
+    simulator.run_for(1us * simulator.random().below(15'000));
+    const size_t victim = 1 + simulator.random().below(nodes - 1);
+    const uint64_t fault = seed / 9 % 3;
+    fault == 0 ? job.cluster.machine(victim).pause() : job.cluster.machine(victim).kill();
+    if (fault == 1) {
+      job.cluster.machine(victim).start();
+      job.install(victim);
+    }
+    job.check(job.cluster.wait(running));
+    EXPECT_EQ(job.attempts, 1);
+    if (fault == 0) job.cluster.machine(victim).resume();
+    expect_all_freed(job);
+  }
+  EXPECT_GT(replaced(), 4);
+  EXPECT_GT(repeated(), 2);
+}
+
+TEST(Exchange, StartsAgainIfAStandbyIsLostToo) {
+  for (size_t second = 2; second < 6; ++second) {
+    Regrouping job({.nodes = 7, .ranges = 14});
+    job.is_long = true;
+    const ProbeCount replaced("exchange.owner_replaced");
+    job.at = [&](std::string_view stage) -> Task<> {
+      if (stage == "gathered" && job.attempts == 1) job.cluster.machine(1).kill();
+      co_return;
+    };
+    const auto running = job.cluster.start(0, {}, {.timeout = 5min});
+    ASSERT_TRUE(job.cluster.simulator.run_until([&] { return replaced() > 0; }, 1min));
+    job.cluster.machine(second).kill();
+    job.cluster.machine(second).start();
+    job.install(second);
+    job.check(job.cluster.wait(running));
+    EXPECT_GT(job.attempts, 1);
+  }
+}
+
 TEST(Exchange, AsksAgainWhenMessagesAreLost) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     Regrouping job({.seed = seed, .nodes = 9, .cell_size = 4});
@@ -205,7 +282,7 @@ TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
   expect_all_freed(job);
 }
 
-constexpr size_t kAnnexed = 300'000;
+constexpr size_t kBroadcastBytes = 300'000;
 
 RoundRequest round_with(Bytes arguments) {
   return {.code = {"", std::move(arguments)}, .keys = KeySet::all(), .merge = false};
@@ -219,12 +296,12 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&, i](PieceTask task) -> Task<PieceResult> {
       EXPECT_LT(task.round->code.arguments.size(), 100'000);
-      EXPECT_TRUE(task.round->annex && task.round->annex->bytes() == arguments);
+      EXPECT_TRUE(task.round->broadcast && task.round->broadcast->bytes() == arguments);
       given.insert(i);
       co_return {};
     };
   }
-  const ProbeCount fetches("exchange.annex_fetched");
+  const ProbeCount fetches("exchange.broadcast_fetched");
   cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
     for (int round = 0; round < 3; ++round) {
       co_await link.run_round(round_with(arguments));
@@ -235,13 +312,56 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   EXPECT_LT(fetches(), cluster.size);
 }
 
+Bytes noise(Random& random, size_t size) {
+  Bytes bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random.next()); });
+  return bytes;
+}
+
+TEST(Exchange, NoNodeSendsManyCopiesOfABroadcast) {
+  for (const uint32_t cell_size : {4U, 12U, 32U}) {
+    JobCluster cluster({.nodes = 24, .cell_size = cell_size, .ranges = 48});
+    cluster.set_time_per_record(1ms);
+    const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
+    for (size_t i = 0; i < cluster.size; ++i) {
+      cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+        EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
+        co_return {};
+      };
+    }
+    EXPECT_FALSE(cluster.wait(cluster.start(0, {round_with(arguments)})).report.outcome.failure);
+    for (size_t i = 0; i < cluster.size; ++i) {
+      const auto& methods = cluster.machine(i).env().rpc().statistics().methods;
+      if (!methods.contains("exchange.fetch_slice")) continue;
+      EXPECT_LT(methods.at("exchange.fetch_slice").bytes_sent, 5 * arguments.size()) << i;
+    }
+  }
+}
+
+TEST(Exchange, ABroadcastPassesOverASilentMirror) {
+  JobCluster cluster({.nodes = 12, .cell_size = 6, .ranges = 24});
+  const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+      EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
+      co_return {};
+    };
+  }
+  const ProbeCount passed_over("exchange.mirror_passed_over");
+  cluster.machine(4).pause();
+  const auto job = cluster.wait(cluster.start(0, {round_with(arguments)}));
+  EXPECT_FALSE(job.report.outcome.failure);
+  EXPECT_GT(passed_over(), 0);
+  EXPECT_LT(job.time, 1500ms);
+}
+
 TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
   JobCluster cluster({.nodes = 12, .cell_size = 4, .ranges = 24});
   std::map<std::string, std::set<ImagePtr>> given;  // By user.
   Bytes stand_in;
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-      given[task.round->user].insert(task.round->annex);
+      given[task.round->user].insert(task.round->broadcast);
       if (task.round->user == "owner") {
         stand_in = task.round->code.arguments;
         co_await cluster.machine(0).env().sleep(10s);
@@ -249,7 +369,7 @@ TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
       co_return {};
     };
   }
-  const Bytes arguments(kAnnexed, 'a');
+  const Bytes arguments(kBroadcastBytes, 'a');
   const auto owners = cluster.start(0, {round_with(arguments)}, {.timeout = 5min}, "owner");
   cluster.simulator.run_for(1s);
   for (const auto& [user, own] : {std::pair("names it", stand_in), {"has the same", arguments}}) {
@@ -266,10 +386,10 @@ TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
 
 TEST(Exchange, LargeArgumentsThatGoBadOnDiskReachNoPiece) {
   JobCluster cluster({.jobs = {.job_memory_bytes = kLittleMemory}});
-  const Bytes arguments(kAnnexed, 'a');
+  const Bytes arguments(kBroadcastBytes, 'a');
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-      EXPECT_TRUE(task.round->annex->bytes() == arguments);
+      EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
       co_return {};
     };
   }
@@ -285,15 +405,17 @@ TEST(Exchange, LateCallsForEarlierArgumentsLeaveThePresentOnes) {
   JobCluster cluster({});
   Env& env = cluster.machine(0).env();
   const auto ask = [&]() -> Task<> {
-    exchange::Shelf shelf(env, kLittleMemory, kLittleMemory);
-    exchange::Courier courier(env, cluster.node(0).store.view(), nullptr, 1s);
-    exchange::Annexes annexes(env, shelf, courier, std::make_shared<std::atomic<uint64_t>>());
-    const exchange::Annex first = co_await annexes.add("first");
-    const exchange::Annex second = co_await annexes.add("second");
-    const exchange::Annex present = co_await annexes.add("present");
-    EXPECT_TRUE(co_await attempt(annexes.fetch({}, second, {})));
-    EXPECT_FALSE(co_await attempt(annexes.fetch({}, first, {})));
-    EXPECT_TRUE(co_await attempt(annexes.fetch({}, present, {})));
+    exchange::SpillStore spill_store(env, kLittleMemory, kLittleMemory);
+    exchange::Router router(env, cluster.node(0).store.view(), cluster.node(0).store.health(), 1s);
+    exchange::Broadcasts broadcasts(env, spill_store, router,
+                                    std::make_shared<std::atomic<uint64_t>>());
+    const exchange::Inventory job{{router.view().self()}};
+    const exchange::Broadcast first = co_await broadcasts.add("first");
+    const exchange::Broadcast second = co_await broadcasts.add("second");
+    const exchange::Broadcast present = co_await broadcasts.add("present");
+    EXPECT_TRUE(co_await attempt(broadcasts.serve({job, second})));
+    EXPECT_FALSE(co_await attempt(broadcasts.serve({job, first})));
+    EXPECT_TRUE(co_await attempt(broadcasts.serve({job, present})));
   };
   cluster.simulator.run_on(cluster.machine(0), ask());
 }

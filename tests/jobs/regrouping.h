@@ -56,7 +56,7 @@ class Regrouping {
     uint64_t bytes = 0;
     for (size_t i = 0; i < cluster.size; ++i) {
       if (!cluster.machine(i).running()) continue;
-      bytes += cluster.node(i).jobs.shelf().resident_bytes();
+      bytes += cluster.node(i).jobs.spill_store().resident_bytes();
       for (const auto& [name, contents] : cluster.machine(i).copy_disk()) {
         if (name.starts_with("scratch/")) bytes += 1 + contents.size();
       }
@@ -66,7 +66,8 @@ class Regrouping {
 
   JobCluster cluster;
   bool whole_keys = false;
-  bool copies = false;  // The regrouped records are written and gathered once more.
+  bool is_long = false;  // Then its tables are backed up, and it writes lost runs again.
+  bool copies = false;   // The regrouped records are written and gathered once more.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
   exchange::Placement placement;  // Of the regrouped records.
@@ -163,15 +164,21 @@ class Regrouping {
     co_return all;
   }
 
-  Task<ScratchId> gather(JobLink& link, Schema schema, std::vector<Said> all) const {
-    GatherRequest request{.schema = std::move(schema), .position = 1, .whole_keys = whole_keys};
-    int64_t position = 0;
-    for (Said& said : all) {
-      if (!said.run) continue;
-      said.run->first_position = std::exchange(position, position + said.run->rows);
-      request.runs.push_back(*said.run);
+  Task<ScratchId> regroup(JobLink& link, Schema schema, PieceCode code, Source source) const {
+    while (true) {
+      GatherRequest request{
+          .schema = schema, .position = 1, .whole_keys = whole_keys, .may_repeat = is_long};
+      int64_t position = 0;
+      for (Said& said : co_await run(link, code, source)) {
+        if (!said.run) continue;
+        said.run->first_position = std::exchange(position, position + said.run->rows);
+        request.runs.push_back(*said.run);
+      }
+      if (code.program == "regroup") co_await reach("written");
+      if (is_long) link.space().note_work(1min);
+      Result<ScratchTable> table = co_await attempt(link.space().gather(std::move(request)));
+      if (table.ok() || table.error().code() != ErrorCode::kStale) co_return table.take().id;
     }
-    co_return (co_await link.space().gather(std::move(request))).id;
   }
 
   static Task<RecordBatch> read_all(JobLink& link, Schema schema, ScratchId table, bool scattered) {
@@ -192,12 +199,9 @@ class Regrouping {
 
   Task<> drive(JobLink& link) {
     ++attempts;
-    std::vector<Said> said = co_await run(link, {"regroup", "", {0, 1}}, {});
-    co_await reach("written");
-    ScratchId records = co_await gather(link, records_schema(), std::move(said));
+    ScratchId records = co_await regroup(link, records_schema(), {"regroup", "", {0, 1}}, {});
     if (copies) {
-      said = co_await run(link, {"copy", "", {0, 2}}, {records});
-      records = co_await gather(link, records_schema(), std::move(said));
+      records = co_await regroup(link, records_schema(), {"copy", "", {0, 2}}, {records});
     }
     link.space().drop_runs();  // Not those that are yet to be sorted.
     placement = *link.space().place({records}, link.schema()).table;
@@ -206,8 +210,7 @@ class Regrouping {
     const auto* numbers = static_cast<const int64_t*>(read.columns[1].view().values);
     regrouped.assign(numbers, numbers + read.size);
 
-    const ScratchId counts =
-        co_await gather(link, counts_schema(), co_await run(link, {"count", "", {0}}, {records}));
+    const ScratchId counts = co_await regroup(link, counts_schema(), {"count", "", {0}}, {records});
     link.space().drop(records);
     link.space().drop_runs();
     co_await reach("counted");

@@ -60,6 +60,29 @@ TEST(Rounds, AHotAccountIsCutAmongItsHoldersButOtherAccountsAreKeptWhole) {
   EXPECT_GT(result.statistics.chunks.at("block"), 0);
 }
 
+TEST(Rounds, AReceiptCountsTheIntakeChunksThatCompleteALaggingReplica) {
+  constexpr size_t kFirstRelay = 10;  // The two newest nodes are the relays.
+  JobCluster cluster({.nodes = 12});
+  scan_twice(cluster);
+  const auto ranges = cluster.layout().ranges_in(cluster.table);
+  const auto is_relay = [&](NodeId node) { return cluster.index_of(node) >= kFirstRelay; };
+  const auto range = std::ranges::find_if(
+      ranges, [&](const Range* each) { return std::ranges::none_of(each->nodes(), is_relay); });
+  const KeySet keys((*range)->keys);
+  EXPECT_FALSE(cluster.scan(0, keys).statistics.chunks.contains("intake"));
+
+  // The holder is waiting for the write when its relays die, so it reads the chunk itself.
+  cluster.machine(kFirstRelay).pause();
+  cluster.machine(kFirstRelay + 1).pause();
+  cluster.write(0, 200, 1);
+  const auto job = cluster.start(0, {JobCluster::round(keys)});
+  cluster.simulator.run_for(10ms);
+  cluster.machine(kFirstRelay).kill();
+  cluster.machine(kFirstRelay + 1).kill();
+  EXPECT_EQ(cluster.check(cluster.wait(job), keys).statistics.chunks["intake"], 1);
+  EXPECT_FALSE(cluster.scan(0, keys).statistics.chunks.contains("intake"));
+}
+
 TEST(Rounds, ASeededRoundKeepsTheCutsOfTheOneBefore) {
   JobCluster cluster({.ranges = 17, .accounts = 2000});
   scan_twice(cluster);
@@ -99,6 +122,24 @@ TEST(Rounds, AJobReadsTheSnapshotThatItNames) {
   const auto job = cluster.wait(cluster.start(4, {JobCluster::round()}, {.snapshot = snapshot}));
   EXPECT_TRUE(FakeExecutor::text_of(job.rounds.at(0)) == then);
   cluster.scan(4);
+}
+
+TEST(Rounds, AJobWaitsForItsNodeToHearOfChangedTablesButNotOfWrites) {
+  JobCluster cluster({.nodes = 24});
+  const ProbeCount early("optimisation.early_start");
+  for (size_t i = 1; i < 20; ++i) {
+    cluster.write(0, 200, 1);
+    cluster.scan(i);
+    StoreNode& store = cluster.node(0).store;
+    cluster.simulator.run_on(
+        cluster.machine(0),
+        store.client().add_column(cluster.table, Column::parse(fmt::format("c{}", i), "int?"),
+                                  cluster.soon(0)));
+    const ReadPoint point =
+        cluster.simulator.run_on(cluster.machine(i), cluster.node(i).jobs.open("t", {}));
+    EXPECT_EQ(point.table.schema.columns.size(), 3 + i);
+  }
+  EXPECT_GE(early(), 19);
 }
 
 TEST(Rounds, AClientThatHasSeenMoreThanTheLogHoldsIsStopped) {
@@ -347,7 +388,8 @@ TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
     cluster.start(i % 3, std::vector(1000, JobCluster::round()));
   }
   cluster.simulator.run_for(10 * scan.mean);
-  expect_within(waits_of(cluster, {JobCluster::round()}), 1.75, scan);
+  // However many older jobs there are, they pass a scan for only its first second.
+  EXPECT_LT(waits_of(cluster, {JobCluster::round()}).longest, 1s + scan.mean);
 }
 
 TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {

@@ -60,8 +60,7 @@ class Nemesis {
         voters_(voters),
         reckless_(reckless),
         nodes_(log.addresses.size()) {
-    // A reckless run may empty all other disks, and the founding disk is then a new cluster's.
-    for (size_t i = 0; i < nodes_.size() && !reckless; ++i) {
+    for (size_t i = 0; i < nodes_.size(); ++i) {
       nodes_[i].copies = log.past[i];
     }
   }

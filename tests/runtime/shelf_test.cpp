@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "runtime/addend_packing.h"
 #include "runtime/kept_addends.h"
 
 namespace chunkwise {
@@ -48,7 +49,8 @@ TEST_F(Shelves, AChunkThatGaveWayIsLostAndFreesNothing) {
 // Whatever happens to the memory, a replay is either right or refused.
 TEST(KeptAddends, DamageToAnyWordIsNeverUsed) {
   const Program program{.sinks = {{.fold = Fold::kSum, .keys = 0, .operands = 1}}};
-  const std::vector<double> values(150, 0.1);
+  std::vector<double> values(150);
+  std::ranges::generate(values, [n = 0]() mutable { return ++n / 7.0; });
   std::vector<uint32_t> rows(values.size());
   std::fill(rows.begin() + 70, rows.end(), 1);
   const auto make_table = [&](AddendStream& stream) {
@@ -79,6 +81,27 @@ TEST(KeptAddends, DamageToAnyWordIsNeverUsed) {
     refused += link ? 0 : 1;
   }
   EXPECT_GT(refused, values.size());
+}
+
+TEST(KeptAddends, PackingKeepsEveryBit) {
+  const std::vector<std::pair<std::vector<double>, size_t>> cases = {
+      {{0.1, 0.1, 0.1, 0.1}, 8},    {{19.99, -0.07, 0, 21474836.47}, 16},
+      {{0.0125, 3, 1e5, 7.5}, 16},  {{1, 2, 3, -0.0}, 32},
+      {{0.0, -0.0, 0.0, 0.0}, 32},  {{1, 2, 3, 42949673.96}, 32},
+      {{1, NAN, -INFINITY, 1}, 32}, {{0.1 + 0.2, 1, 2, 3}, 32}};
+  for (const auto& [values, value_bytes] : cases) {
+    for (const uint32_t groups : {1U, 256U, 257U, 65'536U}) {
+      const std::vector<uint32_t> rows = {0, groups - 1, groups / 2, 0};
+      std::array<uint64_t, 16> memory{};
+      char* const out = reinterpret_cast<char*>(memory.data());
+      std::string_view bytes(out, AddendPacker().pack({rows, values, groups}, out));
+      EXPECT_EQ(bytes.size(), 16 + value_bytes + (groups > 1 ? 8 : 0));
+      AddendUnpacker unpacker;
+      const FloatAddends back = unpacker.unpack(bytes);
+      EXPECT_TRUE(bytes.empty() && back.groups == groups && std::ranges::equal(back.rows, rows));
+      EXPECT_TRUE(std::ranges::equal(std::as_bytes(back.values), std::as_bytes(std::span(values))));
+    }
+  }
 }
 
 }  // namespace

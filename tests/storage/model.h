@@ -29,9 +29,27 @@ inline std::string show(const Field& field) {
 inline ModelRecord record_at(const Schema& schema, const ColumnBatch& batch, size_t row) {
   ModelRecord record;
   for (const ColumnIndex i : schema.all_columns()) {
-    record.push_back(show(batch.columns[i].field(schema.columns[i].type, row)));
+    const ColumnView& column = batch.columns[i];
+    record.push_back(column.values != nullptr ? show(column.field(schema.columns[i].type, row))
+                                              : "unread");
   }
   return record;
+}
+
+// Reads one row of each batch, with every column late.
+inline void check_late_rows(Scanner& scanner, const Schema& schema, const KeySet& keys,
+                            const ModelRecords& records) {
+  const std::vector<ColumnIndex> columns = schema.all_columns();
+  const auto cursor = scanner.scan(keys, columns);
+  cursor->allow_late(columns);
+  for (size_t turn = records.size(); const ColumnBatch* batch = cursor->next(); turn += 101) {
+    const auto row = static_cast<uint16_t>(turn % batch->size);
+    ColumnBatch filled = *batch;
+    for (const ColumnIndex column : columns) {
+      filled.columns[column] = batch->late->read_late(column, {&row, 1});
+    }
+    EXPECT_EQ(record_at(schema, filled, row), records.at(cursor->key_at(row)));
+  }
 }
 
 // Also checks the order of keys and the promise about dictionary ids.
@@ -60,12 +78,17 @@ inline ModelRecords scan_records(Scanner& scanner, const Schema& schema, const K
                 entries);
     }
   }
+  check_late_rows(scanner, schema, keys, records);
   return records;
 }
 
 inline ModelRecords scan_records(const View& view) {
   Scanner scanner(view);
   return scan_records(scanner, view.schema, KeySet(view.keys));
+}
+
+inline bool has_delta(const View& view) {
+  return std::ranges::any_of(view.layers, [](const Layer& l) { return l.segment->is_delta(); });
 }
 
 class TableModel {

@@ -14,7 +14,8 @@ class Trial {
  public:
   explicit Trial(uint64_t seed) : model_(seed), random_(model_.random), simulator_(seed) {
     const StorageSettings settings{.block_records = 1U << random_.below(7),
-                                   .flush_bytes = uint64_t{1} << (10 + random_.below(12))};
+                                   .flush_bytes = uint64_t{1} << (10 + random_.below(12)),
+                                   .section_bytes = uint64_t{1} << random_.below(20)};
     node_ = &simulator_.add_node(
         "n", [settings](Env& env) { return std::make_shared<ReplicaStore>(env, settings); });
     run([&] { return store().open(); });
@@ -120,10 +121,15 @@ class Trial {
     const Epoch snapshot = std::min(wanted, replica->complete());
     if (snapshot < replica->oldest_snapshot()) return;
     View view;
-    on_node([&] {
-      replica->set_schema(model_.schema);
-      view = replica->view(replica->keys(), snapshot);
-    });
+    on_node([&] { replica->set_schema(model_.schema); });
+    const ColumnsRead read{.recurring = random_.chance(0.7)};
+    if (random_.chance(0.5)) {
+      on_node([&] { view = replica->view(replica->keys(), snapshot, read); });
+    } else {
+      view = read_from(replica, snapshot, read);
+    }
+    if (has_delta(view)) CW_PROBE("test.read_a_delta");
+    if (random_.chance(0.2)) write();
     if (random_.chance(0.2)) view = through_another_process(view);
     if (random_.chance(0.2)) simulator_.run_for(20ms);
     const KeySet keys = model_.draw_keys().intersect(view.keys);
@@ -134,18 +140,34 @@ class Trial {
     check_pages(view, keys, expected);
   }
 
+  // With any later replicas that can serve the snapshot too.
+  View read_from(const ReplicaPtr& first, Epoch snapshot, const ColumnsRead& read) {
+    std::vector<ReplicaPtr> replicas{first};
+    for (const ReplicaPtr& next : store().replicas()) {
+      if (replicas.back()->keys().end == next->keys().begin && snapshot <= next->complete() &&
+          snapshot >= next->oldest_snapshot()) {
+        next->set_schema(model_.schema);
+        replicas.push_back(next);
+      }
+    }
+    const View view{kTable, model_.schema, first->keys().hull(replicas.back()->keys()), snapshot};
+    const View whole = run([&] { return store().read(replicas, view, read); });
+    const KeyInterval part = whole.keys.intersect(KeyInterval{model_.draw_key()});
+    return part.empty() || random_.chance(0.7) ? whole : whole.narrow(part);
+  }
+
   void check_one_column() {
     catch_up();
     const ReplicaPtr replica = any_replica();
     const auto column = static_cast<ColumnIndex>(random_.below(model_.schema.columns.size()));
     const ColumnsRead read{ColumnSet().set(column), /*recurring=*/random_.chance(0.7)};
-    const View view = run([&] { return store().read(replica, replica->keys(), epoch_, read); });
-    Scanner scanner(view);
-    const ModelRecords found = scan_records(scanner, model_.schema, KeySet(view.keys));
+    const View view = read_from(replica, epoch_, read);
+    const Page page = read_page(view, {KeySet(view.keys), {column}, UINT32_MAX});
+    const ColumnBatch found = page.records.view(model_.schema);
     const ModelRecords expected = model_.records(KeySet(view.keys), epoch_);
-    ASSERT_EQ(found.size(), expected.size());
-    for (const auto& [key, record] : expected) {
-      ASSERT_EQ(found.at(key)[column], record[column]);
+    ASSERT_EQ(found.size, expected.size());
+    for (size_t row = 0; const auto& [key, record] : expected) {
+      ASSERT_EQ(record_at(model_.schema, found, row++)[column], record[column]);
     }
   }
 
@@ -286,7 +308,8 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
     if (HasFailure()) return;
   }
   for (const char* probe : {"storage.layer_for_one_read", "storage.merge_overtaken",
-                            "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
+                            "storage.upkeep_failed", "storage.block_skipped_in_stack",
+                            "storage.block_skipped_under_delta", "test.read_a_delta"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }
 }

@@ -41,6 +41,13 @@ size_t records_within(const View& view, const Field& low, const Field& high) {
   return scan_records(scanner, view.schema, KeySet::all()).size();
 }
 
+// As a mapped file is, when the disk changes under it.
+struct ChangingImage final : Image {
+  Bytes contents;
+  std::string_view bytes() const override { return contents; }
+  Descriptor open_descriptor() const override { return {}; }
+};
+
 TEST(Segment, EveryFlippedByteIsFoundAndNoneChangesAnAnswer) {
   TableModel model(1);
   const auto batch = model.draw_batch(40, 0.2);
@@ -56,12 +63,6 @@ TEST(Segment, EveryFlippedByteIsFoundAndNoneChangesAnAnswer) {
 }
 
 TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
-  // As a mapped file is, when the disk changes under it.
-  struct ChangingImage final : Image {
-    Bytes contents;
-    std::string_view bytes() const override { return contents; }
-    Descriptor open_descriptor() const override { return {}; }
-  };
   View view = numbered("int", 100, 10, [](int64_t id) { return id; });
   const auto image = std::make_shared<ChangingImage>();
   image->contents = view.layers[0].segment->image()->bytes();
@@ -69,6 +70,54 @@ TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
   ASSERT_EQ(scan_records(view).size(), 100);
   image->contents[view.layers[0].segment->blocks()[3].columns[1].offset] ^= 1;
   EXPECT_EQ(error_code_of([&] { scan_records(view); }), ErrorCode::kCorrupt);
+}
+
+TEST(Segment, AFewRowsOfALateColumnAreReadAndCheckedByThemselves) {
+  constexpr int64_t kRecords = 2000;
+  const std::vector<uint16_t> rows = {0, 700, 1999};
+  std::string text;
+  const std::map<std::string, std::function<Field(int64_t)>> kinds = {
+      {"str?",
+       [&](int64_t id) { return id == 700 ? Field() : Field(text = fmt::format("text {}", id)); }},
+      {"float", [](int64_t id) { return static_cast<double>(id) / 3; }},
+      {"decimal", [&](int64_t id) { return Field(text = fmt::format("{}.50", id * 1000)); }}};
+  for (const auto& [type, field_of] : kinds) {
+    SCOPED_TRACE(type);
+    View view = numbered(type, kRecords, kRecords, field_of);
+    const auto image = std::make_shared<ChangingImage>();
+    image->contents = view.layers[0].segment->image()->bytes();
+    view.layers[0].segment = open_segment(image);
+    const auto check_rows = [&] {
+      Scanner scanner(view);
+      const std::vector<ColumnIndex> late = {1};
+      const auto cursor = scanner.scan(KeySet::all(), late);
+      cursor->allow_decimal_words();
+      cursor->allow_late(late);
+      const ColumnView column = cursor->next()->late->read_late(1, rows);
+      for (const uint16_t row : rows) {
+        if (column.decimal_words) {
+          ASSERT_EQ(static_cast<const int64_t*>(column.values)[row],
+                    parse_plain_decimal(std::get<std::string_view>(field_of(row))));
+        } else {
+          ASSERT_EQ(column.field(view.schema.columns[1].type, row), field_of(row));
+        }
+      }
+    };
+    check_rows();
+    const ColumnBlock& block = view.layers[0].segment->blocks()[0].columns[1];
+    size_t noticed = 0;
+    for (size_t i = block.offset; i < block.offset + block.size; ++i) {
+      image->contents[i] ^= 1;
+      try {
+        check_rows();
+      } catch (const Error& error) {
+        noticed += error.code() == ErrorCode::kCorrupt ? 1 : block.size;
+      }
+      image->contents[i] ^= 1;
+    }
+    EXPECT_GT(noticed, 0);
+    EXPECT_LT(noticed, block.size / 4);
+  }
 }
 
 TEST(Segment, ShortDecimalsAreStoredAsWordsAndKeepTheirText) {
@@ -93,6 +142,30 @@ TEST(Segment, ShortDecimalsAreStoredAsWordsAndKeepTheirText) {
       }
     }
   }
+}
+
+TEST(Segment, AMergeHoldsOnlyOneSectionAtATime) {
+  constexpr size_t kSection = 32 << 10;
+  TableModel model(3);
+  std::vector<Change> batches;
+  for (Epoch epoch{1}; epoch.value <= 40; epoch = epoch.next()) {
+    const auto batch = model.draw_batch(400, 0);
+    model.commit(epoch, *batch);
+    batches.push_back({epoch, batch});
+  }
+  VersionMerge merge({TableId{1}, model.schema, {}, {16, /*compress=*/false}}, {}, batches);
+  Bytes whole;
+  size_t sections = 0;
+  for (; !merge.is_done(); ++sections) {
+    const Bytes section = merge.next_section(kSection);
+    if (!merge.is_done()) ASSERT_LT(section.size(), 2 * kSection);
+    whole += section;
+  }
+  EXPECT_GT(sections, 5);
+  View view{TableId{1}, model.schema, {}, Epoch{40}, {merge.output()}};
+  view.layers[0].segment = open_segment(make_image(whole));
+  view.layers[0].segment->verify();
+  EXPECT_EQ(scan_records(view), model.records(KeySet::all(), Epoch{40}));
 }
 
 TEST(Segment, ALaterFormatIsRefusedByName) {

@@ -1,7 +1,6 @@
 """Scans and results as frames and files, and the values of NumPy and pandas as parameters."""
 
 import os
-import subprocess
 import sys
 from collections import Counter, namedtuple
 from datetime import UTC, datetime, timedelta
@@ -42,20 +41,25 @@ def test_a_scan_of_many_pages_is_whole(table):
     assert frame.id.tolist() == list(range(count)) and frame.tag[count - 1] == "t2"
 
 
-def test_a_scan_as_arrow_and_as_files(every_type, shared_cluster, tmp_path):
+def test_a_scan_as_arrow_and_as_parquet(every_type, shared_cluster, tmp_path, monkeypatch):
     parquet = pytest.importorskip("pyarrow.parquet")
     assert every_type.to_arrow().to_pylist() == RECORDS
     assert every_type.to_arrow(start=9).num_rows == 0
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable))
+    shared_cluster.command("export", every_type.name, tmp_path / "a.parquet")
+    assert parquet.read_table(tmp_path / "a.parquet").to_pylist() == RECORDS
 
-    def export(name, *options):
-        line = [sys.executable, "-m", "chunkwise", "export", every_type.name, tmp_path / name]
-        line += ["--dir", shared_cluster.folder, *options]
-        subprocess.run(line, check=True, env={**os.environ, "PYTHONPATH": ":".join(sys.path)})
-        return tmp_path / name
 
-    assert parquet.read_table(export("a.parquet")).to_pylist() == RECORDS
-    text = export("a.csv", "--columns", "id,a_str,a_decimal").read_text()
-    assert text.splitlines()[1:3] == ['1,"café",1.50', "2,,"]
+def test_an_exported_csv_loads_back(db, every_type, shared_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable))
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    file = tmp_path / "a.csv"
+    shared_cluster.command("export", every_type.name, file, "--columns", "id,a_str,a_decimal")
+    assert file.read_text().splitlines()[1:3] == ["1,café,1.50", "2,,"]
+    shared_cluster.command("export", every_type.name, file)
+    copy = db.create_table(every_type.name + "_copy", every_type.columns, "id")
+    shared_cluster.command("load", copy.name, file)
+    assert list(copy.scan()) == RECORDS
 
 
 def test_results_as_frames(every_type):

@@ -149,6 +149,13 @@ def test_bad_record_spoils_its_whole_batch(api, path, bad, cause):
     assert api.rows(path) == []
 
 
+def test_a_time_is_not_cut_short(api):
+    api.post("/v1/tables", {"name": "by_time", "columns": {"at": "timestamp"}, "key": ["at"]})
+    api.post("/v1/tables/by_time/write", [{"at": "2026-01-31T12:00:00.123456000Z"}])
+    fine = [{"at": "2026-01-31T12:00:00.123456001Z"}]
+    assert "finer than a microsecond" in api.failure("POST", "/v1/tables/by_time/write", fine)[2]
+
+
 def test_nan_key_is_refused(api):
     api.post("/v1/tables", {"name": "by_float", "columns": {"x": "float"}, "key": ["x"]})
     assert "NaN" in api.failure("POST", "/v1/tables/by_float/write", [{"x": float("nan")}])[2]

@@ -112,7 +112,41 @@ def test_state_of_five_times_the_limit_outlives_a_node_killed_in_mid_exchange(st
     cluster.kill(wait_until(lambda: [n for n in range(3, 16) if spilled(cluster, n)])[0])
     assert identical(job.result(), expected)
     assert {each["mode"] for each in job.receipt["passes"]} == {"parallel"}
-    assert probe(cluster, "jobs.started_again", [0]) + probe(cluster, "jobs.retried", [0]) > 0
+    remedies = [
+        "jobs.started_again",
+        "jobs.retried",
+        "exchange.pass_repeated",
+        "exchange.owner_replaced",
+    ]
+    assert sum(probe(cluster, name, [0]) for name in remedies) > 0
+
+
+def test_a_long_iteration_goes_on_without_a_lost_node(start_cluster):
+    def spread(txns, effort):
+        level = defaultdict(float)
+        for t in txns:
+            level[t.payee] += t.amount
+        sum(n * n for n in range(effort))  # Only a long job's tables are backed up.
+        mean = sum(level.values()) / len(level)
+        sum(n * n for n in range(effort))
+        for _ in range(3):
+            inflow = defaultdict(float)
+            for t in txns:
+                inflow[t.payee] += level.get(t.account, mean) / (5 + t.n)
+            level = {payee: x + level.get(payee, 0.0) / 2 for payee, x in inflow.items()}
+        return list(level.items())[::50]
+
+    cluster = start_cluster(
+        6, workers=1, hold_above=100, job_memory_bytes=MEMORY, **SHARED_ROUNDS, **FIXED_RANGES
+    )
+    records = payments(150_000, 1)
+    table = load(connect_through(cluster, 0), records, ranges=24)
+    job = table.submit(spread, {"effort": 40_000_000}, timeout=120)
+    wait_until(lambda: probe(cluster, "exchange.backed_up", [0]) > 0)
+    cluster.kill(4)
+    assert identical(job.result(), spread(records, 0))
+    assert probe(cluster, "exchange.owner_replaced", [0]) > 0
+    assert probe(cluster, "jobs.started_again", [0]) == 0
 
 
 def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(start_cluster):

@@ -105,3 +105,28 @@ def test_unusual_values_keep_their_types(start_cluster):
     assert described(numbers.run(inside_a_tuple)) == described(inside_a_tuple(numbers.scan()))
     with pytest.raises(chunkwise.Refused, match=r"re\._compile"):
         numbers.run(pattern)
+
+
+def most_records(rows):
+    return [row if row.id != 2000 else None for row in rows if row.id % 7]
+
+
+def test_a_long_list_of_records_comes_back_whole(start_cluster):
+    db = start_cluster(1, hold_above=10).connect()
+    columns = {"id": "int", "note": "str?", "price": "decimal", "at": "timestamp", "x": "float"}
+    table = db.create_table("orders", columns, "id")
+    start = datetime.datetime(2026, 1, 1, tzinfo=datetime.timezone.utc)
+    rows = [
+        {
+            "id": i,
+            "note": f"é{i % 50}" if i % 3 else None,
+            "price": decimal.Decimal(i).scaleb(-(i % 3)),
+            "at": start + datetime.timedelta(seconds=i),
+            "x": i / 3,
+        }
+        for i in range(3000)
+    ]
+    table.write(rows)
+    expected = [row if row["id"] != 2000 else None for row in rows if row["id"] % 7]
+    for result in table.run(most_records), table.submit(most_records).result():
+        assert repr([record and vars(record) for record in result]) == repr(expected)

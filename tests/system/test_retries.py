@@ -113,8 +113,8 @@ def test_a_job_that_left_a_paused_node_does_not_wait_for_it_again(start_cluster)
     ledger = Ledger(cluster.connect(), accounts=600, ranges=30)
     ledger.fill(range(600), 10)
     cluster.pause(2)
-    for _ in range(3):  # The client takes the nodes in turn.
-        ledger.run()
+    ledger.table._transport._familiar.append(cluster.nodes[2]["address"])  # As after a job there.
+    ledger.run()
     assert probe(cluster, "jobs.client_met_silence", [0, 1]) >= 1
 
 

@@ -26,6 +26,10 @@ def count_doubles(records):
     return sum(record.value == 2 * record.key for record in records)
 
 
+def has_begun_a_table(cluster, node):
+    return probe(cluster, "cluster.pending_table_made", [node]) > 0
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_save_outlives_its_node(start_cluster, fault):
     cluster = start_cluster(3)
@@ -39,7 +43,7 @@ def test_a_save_outlives_its_node(start_cluster, fault):
     with ThreadPoolExecutor(1) as pool:
         saving = pool.submit(source.save, doubles, {"size": SIZE}, to="saved")
         (driver,) = wait_until(lambda: list(filter(is_driving, range(3))), what="the job")
-        while not saving.done() and len(db.tables()) < 2:
+        while not saving.done() and not has_begun_a_table(cluster, driver):
             pass
         getattr(cluster, fault)(driver)
         assert saving.result() == SIZE

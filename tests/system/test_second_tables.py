@@ -1,5 +1,6 @@
 """A Table as a parameter is a second table in the job."""
 
+import operator
 from collections import Counter, defaultdict
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
@@ -47,7 +48,24 @@ def like_a_list(txns, accounts, labels):
     return len(accounts), accounts[3].home, labels[-1].id, first.limit, same
 
 
-JOINS = abroad, payees_homes, labelled
+def by_subscript(txns, accounts, labels):
+    by_id = {a["account"]: a for a in accounts}
+    return Counter(t["country"] for t in txns if t["country"] != by_id[t["account"]]["home"])
+
+
+def as_mappings(txns, accounts, labels):
+    missing = 0
+    for a in accounts:
+        try:
+            missing += a["away"]
+        except KeyError:
+            missing += 1
+    by_id = {c.id: c for c in labels}
+    merged = [{**by_id[t.id], "usd": t.usd} for t in txns if t.id in by_id]
+    return missing, merged, [dict(a) for a in accounts if a.account < 3], list(labels[0].keys())
+
+
+JOINS = abroad, payees_homes, labelled, by_subscript
 
 
 @pytest.fixture(params=[{}, {"hold_above": 50}], ids=["sent", "held"])
@@ -82,13 +100,49 @@ def tables(start_cluster, request):
 def test_jobs_get_cpythons_answers_on_lists(tables):
     txns, others = tables
     lists = {name: list(table.scan()) for name, table in others.items()}
-    for function in *JOINS, records_in_the_other_loop, like_a_list:
+    for function in *JOINS, records_in_the_other_loop, like_a_list, as_mappings:
         job = txns.submit(function, others)
         assert repr(job.result()) == repr(function(list(txns.scan()), **lists)), function
         if function in JOINS:
             ways = {(each["mode"], each["engine"]) for each in job.receipt["passes"]}
             assert ways == {("parallel", "native")}, (function, job.receipt)
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
+
+
+def odd_names(rows, routes):
+    return [dict(r) for r in routes], sum(r.Nº == r["Nº"] for r in routes), list(routes)
+
+
+def taken_by_the_library(rows, routes):
+    texts = []
+    for r in routes:
+        for use in range(5):
+            try:
+                if use == 0:
+                    texts.append(str(dict(r)))
+                elif use == 1:
+                    texts.append({**r}["to"])
+                elif use == 2:
+                    texts.append("{to}".format_map(r))
+                elif use == 3:
+                    texts.append(max([r], key=operator.itemgetter("to")).to)
+                else:
+                    seen = {}
+                    seen.update(r)
+                    texts.append(len(seen["to"]))
+            except Exception as error:
+                texts.append(type(error).__name__)
+    return texts
+
+
+def test_records_act_as_a_scans_do_in_the_job_and_its_result(db, numbers):
+    routes = db.create_table(numbers.name + "_routes", {"Nº": "str", "to": "str"}, "Nº")
+    routes.write([{"Nº": "US", "to": "GB"}, {"Nº": "DE", "to": "FR"}])
+    scanned = list(routes.scan())
+    dicts, alike, records = numbers.run(odd_names, routes=routes)
+    assert (dicts, alike) == (scanned, 2)
+    assert [dict(r) for r in records] == scanned and [r.Nº for r in records] == ["DE", "US"]
+    assert numbers.run(taken_by_the_library, routes=routes) == taken_by_the_library([], scanned)
 
 
 def flagged(txns, accounts, labels):
@@ -105,6 +159,8 @@ def test_the_jobs_collections_stay_held_and_explain_shows_its_own_code(tables):
     assert job.result() == [(i, i % 23 == 0) for i in range(20_000)]
     assert "another file" not in repr(job.receipt["collections"])
     assert "<tables>" not in txns.explain(flagged, **others)
+    assert "^ inside Python's own code, `entries" in txns.explain(abroad, **others)
+    assert "^ `sent[" in txns.explain(payees_homes, **others)
 
 
 def test_both_tables_are_at_one_snapshot(table, numbers):

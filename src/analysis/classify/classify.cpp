@@ -41,6 +41,10 @@ class Classifier {
       Classification result = attempt();
       if (promote(result.split) || keep_sums_in_place(result.split)) continue;
       if (result.split.entangled.empty()) {
+        if (!preferences_.unfolded.empty()) {
+          Classification plain = attempt(result.split.logged | preferences_.unfolded);
+          if (plain.split.entangled.empty()) result = std::move(plain);
+        }
         result.refusals = refusals_;
         result.state = inference_.written - carried_;
         result.changed = changed_variables(inference_);
@@ -81,7 +85,7 @@ class Classifier {
     return is_exact ? std::optional(std::move(split.loop)) : std::nullopt;
   }
 
-  Classification attempt() {
+  Classification attempt(const IndexSet& logged = {}) {
     std::vector<Cell> cells = cells_;
     Loop loop = with_cells(cells);
     std::optional<Loop> totals = prefix_.empty() ? std::nullopt : totals_of(loop, prefix_);
@@ -90,7 +94,9 @@ class Classifier {
     }
     if (!prefix_.empty()) simplify(loop, inference_.written - moved());
     const Inference inference(loop);
-    Split split = split_off(loop, inference, inference_.written - moved());
+    const IndexSet drivers = inference_.written - moved();
+    Split split = logged.empty() ? split_off(loop, inference, drivers)
+                                 : split_logging(loop, inference, drivers, logged);
 
     IndexSet carry = carried_;
     for (const Cell& cell : cells) {

@@ -27,6 +27,7 @@ struct Classification {
 struct Preferences {
   bool one_piece = false;  // So that the carry may be of any size, and needs no guess.
   bool may_prefetch = true;
+  IndexSet unfolded;  // The driver's variables that get no folds, though they could.
 };
 
 // `loop` is normalised.

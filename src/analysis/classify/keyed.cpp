@@ -5,6 +5,7 @@
 
 #include "analysis/classify/cell_writer.h"
 #include "analysis/classify/nested_cells.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -26,8 +27,9 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
                               const IndexSet& keys) {
   const VariableFacts& facts = loop.facts[variable];
   const auto uses = uses_of(loop, inference, variable);
+  const bool is_local = facts.is_local && loop.depth == 0 && !loop.group;
   if ((kinds_of(facts.value.kind()) & (kDicts | kinds_of(Kind::kSet))) == 0 || !uses ||
-      keys.empty() ||
+      (keys.empty() && !is_local) ||
       (facts.value.kind() == Kind::kDefaultDict &&
        facts.value.items().back().kind() == Kind::kNone)) {
     return std::nullopt;
@@ -37,15 +39,19 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
   const auto is_leading = [&](Register r) { return keys.contains(r); };
   Cell cell{.container = variable};
   for (const Use& use : *uses) {
-    const bool deletes = is_set(facts.value) ? use.calls("discard remove")
-                                             : use.is(Op::kDeleteItem) || use.calls("pop");
-    const bool looks_up = is_set(facts.value) ? use.calls("add")
-                                              : use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
-                                                    use.calls("get setdefault");
+    const bool deletes = is_set(facts.value)
+                             ? use.calls({Operation::kDiscard, Operation::kRemove})
+                             : use.is(Op::kDeleteItem) || use.calls({Operation::kPop});
+    const bool looks_up = is_set(facts.value)
+                              ? use.calls({Operation::kAdd})
+                              : use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
+                                    use.calls({Operation::kGet, Operation::kSetDefault});
     if (!deletes && !looks_up && !use.tests_membership()) return std::nullopt;
     cell.deletes |= deletes;
     std::optional<size_t> position;
-    if (const Instruction* key = definitions[use.key()]; !is_leading(use.key())) {
+    if (is_local) {
+      position = 0;  // It matters only to the entries that there are at first.
+    } else if (const Instruction* key = definitions[use.key()]; !is_leading(use.key())) {
       if (key == nullptr || key->op != Op::kMakeTuple) return std::nullopt;
       position = std::ranges::find_if(key->arguments, is_leading) - key->arguments.begin();
       if (position == key->arguments.size()) return std::nullopt;

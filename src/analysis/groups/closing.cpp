@@ -5,6 +5,7 @@
 #include "analysis/classify/keyed.h"
 #include "analysis/groups/copier.h"
 #include "analysis/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -39,8 +40,8 @@ class ModelCode {
       const Instruction* receiver =
           block[i].op == Op::kCallMethod ? definitions[block[i].arguments[0]] : nullptr;
       if (receiver == nullptr || !accesses(*receiver, Op::kLoad, grouper_.items)) continue;
-      if (block[i].name == "append") note_append(block, i);
-      if (block[i].name == "clear") note_clear(block, i);
+      if (block[i].name == Operation::kAppend) note_append(block, i);
+      if (block[i].name == Operation::kClear) note_clear(block, i);
     }
   }
 
@@ -248,12 +249,6 @@ bool extract_closing(Loop& loop, bool at_keys) {
   Function close{.name = "close"};
   Builder out(close, close.body, loop.line);
   out.branch(out.is_bound(group.label), [&] { Copier(repeatable, out).copy(marked->blocks[0]); });
-  const bool gathers = std::ranges::any_of(group.state, [&](VariableIndex variable) {
-    return std::ranges::any_of(inference.reach[variable], [&](uint32_t id) {
-      const Object& object = inference.heap[id];
-      return object.kind == Kind::kList && object.shifts && !object.loses_items;
-    });
-  });
   rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& inner) {
     if (&step != marked) return false;
     marked = nullptr;
@@ -261,7 +256,7 @@ bool extract_closing(Loop& loop, bool at_keys) {
   });
   Program& program = loop.program;
   program.closing = {loop.add_function(std::move(close)), group.label,
-                     at_keys && group.ends_with_key, gathers};
+                     at_keys && group.ends_with_key};
   for (const VariableIndex variable : group.state) {
     program.variables[variable].is_of_group = true;
   }

@@ -6,6 +6,7 @@
 #include "analysis/classify/keyed.h"
 #include "analysis/classify/sharing.h"
 #include "analysis/route/logs.h"
+#include "analysis/specialise/specialise.h"
 #include "program/op_traits.h"
 
 namespace chunkwise {
@@ -108,8 +109,7 @@ bool only_reads(const LoweredLoop& fused) {
 }  // namespace
 
 std::optional<BuiltDicts> find_built_dicts(const LoweredLoop& lowered) {
-  Loop loop(lowered);
-  fix_set_orders(loop);
+  Loop loop = as_runnable(Loop(lowered));
   normalize(loop);
   const Inference inference(loop);
   if (!inference.captured.empty()) return std::nullopt;
@@ -166,7 +166,8 @@ bool fuse(LoweredLoop& reader, const LoweredLoop& builder, const BuiltDicts& bui
   Fusion fusion{.mark = static_cast<VariableIndex>(reader.facts.size()),
                 .dicts = {seam.source + numbers.variables},
                 .at_leading_key = built.at_leading_key,
-                .has_tuple_keys = built.has_tuple_keys};
+                .has_tuple_keys = built.has_tuple_keys,
+                .sorts_keys = seam.sorts_keys};
   for (const VariableIndex dict : built.variables) {
     if (dict != seam.source) fusion.dicts.push_back(dict + numbers.variables);
   }

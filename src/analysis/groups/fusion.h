@@ -24,6 +24,7 @@ std::optional<BuiltDicts> find_built_dicts(const LoweredLoop& loop);
 // How the two loops meet.
 struct Seam {
   std::span<const uint32_t> classes;  // The reader's number for each class of the builder's.
+  bool sorts_keys = false;            // As in a Fusion.
   VariableIndex source = 0;           // The builder's dict that the reader goes through.
   // The reader's variables that hold one of the builder's, with that one.
   std::vector<std::pair<VariableIndex, VariableIndex>> shared;

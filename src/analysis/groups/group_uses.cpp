@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
 
-bool calls(const Instruction& step, std::string_view name, size_t arguments) {
+bool calls(const Instruction& step, Operation name, size_t arguments) {
   return step.op == Op::kCallLibrary && step.name == name && step.keywords.empty() &&
          step.arguments.size() == arguments;
 }
@@ -22,7 +23,7 @@ GroupUses::GroupUses(const Loop& loop, const Inference& inference, const Block& 
   for_each_instruction(code, [&](const Instruction& load) {
     if (load.op != Op::kLoad || load.index != items) return;
     plumbing.insert(&load);
-    are_known_ = are_known_ && follow(load.result);
+    if (!follow(load.result)) are_known_ = false;
   });
   std::ranges::sort(walks, {}, [&](const Instruction* walk) { return rank_of(*walk); });
 }
@@ -62,13 +63,17 @@ bool GroupUses::follow(Register list) {
 
 bool GroupUses::follow_use(const Instruction& use, Register list) {
   if (use.arguments[0] != list) return false;
-  const bool tests = use.op == Op::kIf || (use.op == Op::kUnary && use.name == "bool") ||
-                     (use.op == Op::kUnary && use.name == "not");
+  const bool tests = use.op == Op::kIf || (use.op == Op::kUnary && use.name == Operation::kTruth) ||
+                     (use.op == Op::kUnary && use.name == Operation::kNot);
   if (tests || Use{&use}.takes_length()) {
     queries[&use] = {tests ? Fact::kTruth : Fact::kLength};
     return true;
   }
-  if (calls(use, "builtins.list", 1) || calls(use, "builtins.tuple", 1)) {
+  // As in `rows = list(rows)`, where the iterator is used up at once.
+  const bool is_drained = calls(use, Operation::kIter, 1) &&
+                          readers_of(use.result) == std::vector{&use + 1} &&
+                          calls(*readers_of(use.result)[0], Operation::kList, 1);
+  if (is_drained || calls(use, Operation::kList, 1) || calls(use, Operation::kTuple, 1)) {
     plumbing.insert(&use);
     return follow(use.result);
   }
@@ -79,8 +84,9 @@ bool GroupUses::follow_use(const Instruction& use, Register list) {
 // The loop in the model of list().
 bool GroupUses::follow_copy(const Instruction& use) {
   const Block& turn = use.blocks[0];
-  if (turn.size() != 1 || !Use{turn.data()}.calls("append") || turn[0].result != kNoRegister ||
-      turn[0].arguments[1] != use.result || readers_of(use.result).size() != 1) {
+  if (turn.size() != 1 || !Use{turn.data()}.calls({Operation::kAppend}) ||
+      turn[0].result != kNoRegister || turn[0].arguments[1] != use.result ||
+      readers_of(use.result).size() != 1) {
     return false;
   }
   const auto [block, position] = steps_to(use).back();
@@ -96,7 +102,7 @@ bool GroupUses::follow_copy(const Instruction& use) {
   }
   plumbing.insert({maker, &use, turn.data()});
   // If the copy is needed whole, the group might as well be.
-  are_known_ &= follow(copy);
+  if (!follow(copy)) are_known_ = false;
   return true;
 }
 

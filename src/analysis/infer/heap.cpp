@@ -198,6 +198,17 @@ bool Heap::always_has(const Object& object, const Value& key) const {
   return part != object.parts.end() && part->from_birth;
 }
 
+std::optional<int64_t> Heap::fixed_length(const Abstract& value) const {
+  if (value.kinds != 0 || value.objects.empty()) return std::nullopt;
+  const int64_t length = objects_[*value.objects.begin()].length;
+  const bool holds = std::ranges::all_of(value.objects, [&](uint32_t id) {
+    const Object& object = objects_[id];
+    return object.is(kinds_of(Kind::kList, Kind::kTuple)) && !object.shifts &&
+           !object.loses_items && object.length == length;
+  });
+  return holds && length != kAnyLength ? std::optional(length) : std::nullopt;
+}
+
 Abstract Heap::iterated(const Abstract& iterable) const {
   Abstract result = item(Abstract{.kinds = iterable.kinds}, nullptr);
   for (const uint32_t id : iterable.objects) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -125,6 +126,8 @@ class Heap {
   Abstract item(const Abstract& container, const Value* key) const;
   Abstract attribute(const Object& object, const std::string& name) const;
   bool always_has(const Object& object, const Value& key) const;
+  // None unless it is a list or a tuple, and always has this length.
+  std::optional<int64_t> fixed_length(const Abstract& value) const;
   Abstract iterated(const Abstract& iterable) const;
 
   void put(uint32_t id, const Value* key, const Abstract& value, bool from_birth = false);

@@ -1,4 +1,4 @@
-// The types and effects of calls: the job's own functions, and the library's.
+// The types and effects of calls of the job's own functions, and of its special methods.
 #include <fmt/format.h>
 
 #include "analysis/infer/inferrer.h"
@@ -6,20 +6,11 @@
 namespace chunkwise::analysis {
 namespace {
 
-// What the functions give that may leave their work to an object's operators.
-constexpr Yield kOfNumbers[] = {Yield::kNumber, Yield::kAnyInt, Yield::kWideInt, Yield::kScalars,
-                                Yield::kScalar};
-
-// The kinds that adding up or averaging these numbers may give.
-Kinds numeric_result(Kinds operands) {
-  return kInts | (operands & kScalars & ~kNone);
-}
-
 // Whether the instruction neither hashes its operands nor asks if they are equal.
 bool is_blind_to_identity(const Instruction& instruction) {
   const Op op = instruction.op;
   return op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
-         op == Op::kFormat || instruction.name == "builtins.bool";
+         op == Op::kFormat || instruction.name == Operation::kBool;
 }
 
 // A closure, getter or bound method that the loop makes. Nothing tells one from the next.
@@ -32,9 +23,8 @@ bool is_nameless_callable(const Object& object, const Program& program) {
 // Whether the instruction could tell a copy of an instance from the original. `is_operand` is false
 // for one inside a container.
 bool may_go_by_identity(const Instruction& instruction, const Class& type, bool is_operand) {
-  const std::string& name = instruction.name;
-  const bool orders = name.starts_with("heapq.") || name.starts_with("bisect.") ||
-                      is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
+  const Name& name = instruction.name;
+  const bool orders = name.has(kOrders | kRanks) || name == Operation::kHeapqMerge;
   if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__")))
     return false;
   if (!type.methods.contains("__eq__") &&
@@ -44,7 +34,8 @@ bool may_go_by_identity(const Instruction& instruction, const Class& type, bool 
   // A container tries identity before `__eq__`, and its copy hashes and compares the keys anew.
   return type.kind != ClassKind::kEnum &&
          (type.methods.contains("__eq__") || type.methods.contains("__hash__")) &&
-         !(is_operand && is_among(name, "== != builtins.len builtins.str builtins.repr"));
+         !(is_operand && among(name, {Operation::kEqual, Operation::kNotEqual, Operation::kLen,
+                                      Operation::kStr, Operation::kRepr}));
 }
 
 bool is_question(std::string_view method) {
@@ -64,7 +55,7 @@ bool is_among(std::string_view word, std::string_view words) {
   return false;
 }
 
-std::optional<Yield> yield_of(Op op, std::string_view name) {
+std::optional<Yield> yield_of(Op op, const Name& name) {
   const OperationTraits* const traits = find_operation(op, name);
   if (traits == nullptr || traits->has(kFollowed)) return std::nullopt;
   return traits->yields;
@@ -214,10 +205,10 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
-      const bool may_walk =
-          op == Op::kCallMethod || instruction_->name.ends_with("in") ||
-          instruction_->name == "%" ||
-          (op == Op::kCallLibrary && !is_among(instruction_->name, "builtins.bool builtins.len"));
+      const bool may_walk = op == Op::kCallMethod || instruction_->name.has(kSearches) ||
+                            instruction_->name == Operation::kModulo ||
+                            (op == Op::kCallLibrary &&
+                             !among(instruction_->name, {Operation::kBool, Operation::kLen}));
       if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, operands);
@@ -255,394 +246,6 @@ void Inferrer::render(const Abstract& value) {
   if ((heap_.object_kinds(everything.objects) & kSets) != 0) refuse(kUnknownSetOrder);
   if (!exact) refuse("it turns a record or object into text; name the fields instead");
   run_special_methods(value);
-}
-
-Abstract Inferrer::library_result(Yield yields, const Call& call) {
-  switch (yields) {
-    case Yield::kBool:
-      return {kBool};
-    case Yield::kInt:
-      return {kInt};
-    case Yield::kAnyInt:
-    case Yield::kWideInt:
-      return {kInts};
-    case Yield::kFloat:
-      return {kFloat};
-    case Yield::kStr:
-    case Yield::kText:
-      return {kStr | (call.all().kinds & kBytes)};
-    case Yield::kBytes:
-      return {kBytes};
-    case Yield::kDecimal:
-      return {kDecimal};
-    case Yield::kNumber:
-      return {numeric_result(heap_.everything_in(call.all()).kinds) | kFloat};
-    case Yield::kOwnKind:
-      return {call.at(0).kinds & ~kNone};
-    case Yield::kBuilt:
-    case Yield::kZone:
-      return {kBuilt};
-    case Yield::kDate:
-      return {kinds_of(Kind::kDate)};
-    case Yield::kMoment:
-      return {kMoments | kBuilt};
-    case Yield::kTimedelta:
-      return {kTimedelta};
-    case Yield::kForeign:
-      return {kForeign};
-    case Yield::kHash:
-      return {kForeign | kUnprintable};
-    case Yield::kMatch:
-      return {kForeign | kNone};
-    case Yield::kStrings:
-      return holding(Kind::kList,
-                     {kStr | (call.all().kinds & kBytes) |
-                      (call.at(0).only(kStr | kNone) && call.positional.size() < 2 ? 0 : kNone)});
-    case Yield::kScalars:
-      return holding(Kind::kTuple, {kScalars});
-    case Yield::kGroup:
-    case Yield::kGroups: {
-      // For a group that took no part, findall gives empty text.
-      Abstract group{(yields == Yield::kGroup ? kNone : 0) | kStr | (call.all().kinds & kBytes)};
-      group.merge(holding(Kind::kTuple, group));
-      return yields == Yield::kGroup ? group : holding(Kind::kList, group);
-    }
-    case Yield::kJson: {
-      Abstract any{kScalars};
-      for (const Kind kind : {Kind::kList, Kind::kDict}) {
-        any.merge(holding(kind, {}));
-      }
-      for (const uint32_t id : any.objects) {
-        heap_.put(id, nullptr, any);
-        heap_.add_key(id, {kStr});
-      }
-      return any;
-    }
-    default:
-      return {kScalars};
-  }
-}
-
-// A function of numbers returns whatever an object's operators do. One that `picks`, as a median
-// does, may also return an item as it is.
-Abstract Inferrer::passed_through(const Call& call, bool picks) {
-  Abstract operands = picks ? heap_.iterated(call.at(0, "data")) : Abstract{};
-  operands.merge(call.at(SIZE_MAX, "start"));
-  for (const uint32_t id : call.all().objects) {
-    if (heap_[id].kind == Kind::kObject) operands.objects.insert(id);
-  }
-  Abstract members;
-  for (const uint32_t id : operands.objects) {
-    const Class* type =
-        heap_[id].kind == Kind::kObject ? &loop_.program.classes[heap_[id].index] : nullptr;
-    if (type == nullptr || !type->methods.empty() ||
-        (type->kind != ClassKind::kEnum && !call.at(0).objects.contains(id))) {
-      refuse("it gives lists or objects to a function of numbers");
-    } else if (type->kind == ClassKind::kEnum) {
-      members.objects.insert(id);
-    }
-  }
-  if (!picks) return {};
-  members.kinds = heap_.operand_kinds(members);
-  return members;
-}
-
-Abstract Inferrer::call_library(const std::string& name, const Call& call) {
-  for (const auto model : {&Inferrer::construct, &Inferrer::reduce, &Inferrer::transform,
-                           &Inferrer::use_sorted_list}) {
-    if (auto result = (this->*model)(name, call)) return *result;
-  }
-  if (const auto yields = yield_of(Op::kCallLibrary, name)) {
-    const Abstract arguments = call.all();
-    if (is_among(name, "builtins.abs builtins.round") && arguments.only(kNumbers | kNone)) {
-      cannot_raise(name == "builtins.abs" && call.positional.size() == 1 &&
-                   arguments.only(kNumbers));
-      if (name == "builtins.round" && call.positional.size() + call.keywords.size() == 1) {
-        return {kInts};
-      }
-      const Kinds operand = call.at(0).kinds;
-      const bool whole = (operand & kWhole) != 0 || (call.at(1, "ndigits").kinds & kNone) != 0;
-      return {(operand & (kFloat | kHuge)) | (whole ? kInt : 0)};
-    }
-    Abstract result;
-    for (const uint32_t id : arguments.objects) {
-      if (name == "json.dumps" && heap_[id].name == "builtins.str") continue;
-      if (name.starts_with("hmac.") && heap_[id].name.starts_with("hashlib.")) continue;
-      const bool is_zone =
-          heap_[id].name.starts_with("datetime.") || heap_[id].name == "datetime.UTC";
-      if (heap_[id].is(kinds_of(kIterator, kRange))) {
-        render(in_order({0, {id}}));
-      } else if (!is_zone && !heap_[id].name.starts_with("decimal.")) {
-        render({0, {id}});
-      }
-    }
-    if (*yields == Yield::kStr || *yields == Yield::kText) render({arguments.kinds});
-    result = library_result(*yields, call);
-    if (std::ranges::count(kOfNumbers, *yields) > 0) {
-      result.merge(passed_through(call, *yields == Yield::kNumber));
-    }
-    return result;
-  }
-  for (const std::string_view type :
-       {"builtins.str.", "builtins.bytes.", "builtins.list.", "builtins.dict.", "builtins.set."}) {
-    if (name.starts_with(type)) return call_method(name.substr(type.size()), call);
-  }
-  const std::string_view shown = name.starts_with("builtins.") ? name.c_str() + 9 : name.c_str();
-  return refuse(fmt::format("it calls `{}`, which is not known to be pure", shown)), Abstract{};
-}
-
-std::optional<Abstract> Inferrer::construct(const std::string& name, const Call& call) {
-  static const std::map<std::string, Kind> kKinds = {
-      {"builtins.list", Kind::kList},
-      {"builtins.tuple", Kind::kTuple},
-      {"builtins.set", Kind::kSet},
-      {"builtins.frozenset", Kind::kFrozenSet},
-      {"builtins.dict", Kind::kDict},
-      {"builtins.dict.fromkeys", Kind::kDict},
-      {"builtins.slice", Kind::kBuilt},
-      {"collections.deque", Kind::kDeque},
-      {"collections.OrderedDict.fromkeys", Kind::kOrderedDict},
-      {"collections.Counter", Kind::kCounter},
-      {"collections.OrderedDict", Kind::kOrderedDict},
-      {"collections.defaultdict", Kind::kDefaultDict}};
-  if (name == "copy.copy" || name == "copy.deepcopy") {
-    // A deep copy shares nothing, but holds the same kinds of things along the same paths.
-    Abstract result{call.at(0).kinds};
-    const auto clone = [&](const Abstract& value) {
-      Abstract copy{value.kinds};
-      for (const uint32_t id : value.objects) {
-        const Object& object = heap_[id];
-        const bool shared = !object.is(kSequences | kSets | kDicts | kinds_of(Kind::kObject));
-        copy.objects.insert(shared || !object.at_entry ? id
-                                                       : fresh(object.kind, id + 8, object.index));
-      }
-      return copy;
-    };
-    if (name == "copy.copy") {
-      for (const uint32_t id : call.at(0).objects) {
-        result.merge(copy_of(id));
-      }
-      return result;
-    }
-    for (const uint32_t id : heap_.reach(call.at(0))) {
-      const uint32_t copy = *clone({0, {id}}).objects.begin();
-      heap_.mark(heap_[copy].scrambled);
-      heap_.mark(heap_[copy].layout_lost);
-      if (copy == id) continue;
-      const Object original = heap_[id];
-      for (const Object::Part& part : original.parts) {
-        heap_.put(copy, original.shifts ? nullptr : &part.key, clone(part.value), part.from_birth);
-      }
-      heap_.put(copy, nullptr, clone(original.rest));
-      heap_.add_key(copy, original.keys);
-      heap_.grow(heap_[copy].factory, original.factory);
-      heap_[copy].length = original.length;
-    }
-    return clone(call.at(0));
-  }
-  const auto found = kKinds.find(name);
-  if (found == kKinds.end()) return std::nullopt;
-  const Kind kind = found->second;
-  const Abstract result = holding(kind, {});
-  const uint32_t id = *result.objects.begin();
-  cannot_raise(call.positional.empty() && call.keywords.empty());
-  if (!now_->may_raise) heap_[id].length = 0;
-  heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
-
-  if (name.ends_with(".fromkeys")) {
-    run_special_methods(in_order(call.at(0)));
-    heap_.add_key(id, in_order(call.at(0)));
-    heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
-    if (!heap_.mutable_reach(call.at(1)).empty()) refuse("its keys share one list or dict");
-  } else if (kind == Kind::kDefaultDict) {
-    heap_.grow(heap_[id].factory, call.at(0));
-    update_dict(id, call.without_first());
-  } else if (heap_[id].is(kDicts)) {
-    update_dict(id, call);
-  } else if (heap_[id].is(kSets)) {
-    run_special_methods(heap_.iterated(call.at(0)));
-    heap_.put(id, nullptr, heap_.iterated(call.at(0)));
-    heap_[id].derived = true;
-    take_layout(id, call.at(0));
-    for (const uint32_t source : call.at(0).objects) {
-      if (!heap_[source].is(kSets)) in_order({0, {source}});
-    }
-  } else if (kind != Kind::kBuilt) {
-    heap_.put(id, nullptr, in_order(call.at(0, "iterable")));
-    heap_[id].bounded = kind == Kind::kDeque && !call.at(1, "maxlen").empty();
-  }
-  return result;
-}
-
-// Functions whose result is one value, or one sorted list.
-std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& call) {
-  const Abstract first = call.at(0);
-  const Abstract key = call.at(SIZE_MAX, "key");
-  // The items of an iterable whose order cannot show if they are totally ordered.
-  const auto unordered = [&](const Abstract& iterable, bool blind) {
-    Abstract items = heap_.iterated(iterable);
-    blind &= (heap_.object_kinds(heap_.reach(items)) & ~kinds_of(Kind::kTuple)) == 0;
-    for (const uint32_t id : iterable.objects) {
-      if (!blind || !heap_[id].is(kSets)) in_order({0, {id}});
-    }
-    return items;
-  };
-
-  if (name == "builtins.len") {
-    for (const uint32_t id : first.objects) {
-      if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
-    }
-    cannot_raise(call.positional.size() == 1 && (first.kinds & ~(kStr | kBytes)) == 0 &&
-                 (heap_.object_kinds(first.objects) & ~(kSequences | kSets | kDicts)) == 0);
-    return Abstract{kInt};
-  }
-  if (name == "builtins.bool") return unary("bool", first);
-  if (name == "builtins.type" && call.positional.size() == 1) {
-    const Abstract type = holding(Kind::kBuilt, {});
-    heap_[*type.objects.begin()].name = "class";
-
-    return type;
-  }
-  if (name == "builtins.hash") {
-    // Other hashes depend on an address.
-    const Abstract hashed = heap_.everything_in(first);
-    const bool is_stable = (hashed.kinds & ~(kWhole | kStr | kBytes)) == 0 &&
-                           (heap_.object_kinds(hashed.objects) & ~kinds_of(Kind::kTuple)) == 0;
-    return is_stable ? std::optional(Abstract{kInt}) : std::nullopt;
-  }
-  if (name == "builtins.isinstance") return Abstract{kBool};
-  if (name == "builtins.any" || name == "builtins.all") {
-    return unary("bool", unordered(first, true)), cannot_raise(false), Abstract{kBool};
-  }
-  if (name == "builtins.min" || name == "builtins.max") {
-    Abstract items;
-    if (call.positional.size() == 1) items = unordered(first, key.empty());
-    for (size_t i = 0; call.positional.size() > 1 && i < call.positional.size(); ++i) {
-      items.merge(call.positional[i]);
-    }
-    apply_key(key, items);
-    cannot_raise(call.positional.size() > 1 && call.keywords.empty() && items.only(kNumbers));
-    items.merge(call.at(SIZE_MAX, "default"));
-    return items;
-  }
-  if (name == "builtins.sum") {
-    Abstract items = unordered(first, heap_.iterated(first).only(kWhole));
-    items.merge(call.at(1, "start"));
-    if (!items.objects.empty()) refuse("it adds up lists or objects with sum()");
-    return Abstract{numeric_result(items.kinds)};
-  }
-  if (name == "builtins.sorted" || name == "heapq.nlargest" || name == "heapq.nsmallest") {
-    const bool sorts = name == "builtins.sorted";
-    const Abstract function = sorts ? key : call.at(2, "key");
-    const Abstract items = unordered(sorts ? first : call.at(1, "iterable"), function.empty());
-    apply_key(function, items);
-    return holding(Kind::kList, items);
-  }
-  if (is_among(name, "statistics.mode statistics.multimode")) run_special_methods(in_order(first));
-  if (is_among(name, "statistics.median_low statistics.median_high statistics.mode")) {
-    return in_order(first);
-  }
-  if (name == "statistics.multimode") return holding(Kind::kList, in_order(first));
-  if (name == "statistics.quantiles") {
-    return holding(Kind::kList, {numeric_result(in_order(first).kinds) | kFloat});
-  }
-  if (name == "builtins.next") {
-    Abstract item = in_order(first);
-    item.merge(call.at(1));
-    return item;
-  }
-  if (name == "builtins.getattr" && first.only(kRecord) &&
-      loop_.program.record_columns.size() == loop_.program.record_schema().columns.size()) {
-    result_.reads_whole_records = true;
-    Abstract value = call.at(2);
-    for (const Column& column : loop_.program.record_schema().columns) {
-      value.kinds |= kinds_of_column(column);
-    }
-    return value;
-  }
-  return std::nullopt;
-}
-
-// Functions that make iterators, and the operators as functions.
-std::optional<Abstract> Inferrer::transform(const std::string& name, const Call& call) {
-  static const std::map<std::string, std::string> kOperators = {
-      {"add", "+"}, {"sub", "-"}, {"mul", "*"}, {"truediv", "/"}, {"floordiv", "//"}, {"mod", "%"},
-      {"lt", "<"},  {"le", "<="}, {"gt", ">"},  {"ge", ">="},     {"eq", "=="},       {"ne", "!="}};
-  if (name.starts_with("operator.") && call.positional.size() == 2) {
-    if (const auto found = kOperators.find(name.substr(9)); found != kOperators.end()) {
-      const std::string& symbol = found->second;
-      return is_among(symbol, "+ - * / // %") ? binary(symbol, call, false)
-                                              : compare(symbol, call.at(0), call.at(1));
-    }
-  }
-  if (name == "operator.itemgetter") {
-    const Abstract getter = holding(Kind::kBuilt, {});
-    heap_[*getter.objects.begin()].name = name;
-    return getter;
-  }
-  const auto iterator = [&](const Abstract& items) { return holding(kIterator, items); };
-  const auto columns = [&](size_t from) {
-    std::vector<Abstract> items;
-    for (size_t i = from; i < call.positional.size(); ++i) {
-      items.push_back(in_order(call.positional[i]));
-    }
-    return items;
-  };
-  if (name == "builtins.range") {
-    const Abstract range = holding(kRange, {kInt | (call.all().kinds & kHuge)});
-    cannot_raise(call.keywords.empty() && !call.positional.empty() && call.positional.size() < 3 &&
-                 call.all().only(kWhole));
-    return range;
-  }
-  if (is_among(name, "builtins.iter builtins.reversed itertools.islice") &&
-      (name != "builtins.iter" || call.positional.size() == 1)) {
-    return iterator(in_order(call.at(0)));
-  }
-  if (name == "builtins.enumerate") return iterator(tuple_of({{{kInt}, in_order(call.at(0))}}));
-  if (name == "builtins.zip") return iterator(tuple_of(columns(0)));
-  if (name == "builtins.map") return iterator(call_value(call.at(0), {.positional = columns(1)}));
-  if (is_among(name, "builtins.filter itertools.takewhile itertools.dropwhile")) {
-    return apply_key(call.at(0), in_order(call.at(1))), iterator(in_order(call.at(1)));
-  }
-  if (name == "re.finditer" && call.all().objects.empty()) return iterator({kForeign});
-  if (name == "heapq.merge") {
-    const Abstract items = in_order(Call{.positional = call.positional}.all());
-    return apply_key(call.at(SIZE_MAX, "key"), items), iterator(items);
-  }
-  if (name == "itertools.zip_longest") {
-    std::vector<Abstract> items = columns(0);
-    for (Abstract& item : items) {
-      item.merge(call.keywords.empty() ? Abstract{kNone} : call.at(SIZE_MAX, "fillvalue"));
-    }
-    return iterator(tuple_of(items));
-  }
-  if (name == "itertools.chain") return iterator(in_order(call.all()));
-  if (is_among(name,
-               "itertools.pairwise itertools.combinations itertools.permutations "
-               "itertools.combinations_with_replacement")) {
-    return iterator(holding(Kind::kTuple, in_order(call.at(0))));
-  }
-  if (name == "itertools.product") return iterator(holding(Kind::kTuple, in_order(call.all())));
-  return std::nullopt;
-}
-
-std::optional<Abstract> Inferrer::use_sorted_list(const std::string& name, const Call& call) {
-  const bool adds = is_among(name,
-                             "heapq.heappush heapq.heappushpop heapq.heapreplace bisect.insort "
-                             "bisect.insort_left bisect.insort_right");
-  const bool takes = is_among(name, "heapq.heappop heapq.heappushpop heapq.heapreplace");
-  const bool searches = is_among(name, "bisect.bisect bisect.bisect_left bisect.bisect_right");
-  if (!adds && !takes && !searches && name != "heapq.heapify") return std::nullopt;
-  for (const uint32_t id : call.at(0).objects) {
-    if (!searches) mutate(id, true, takes);
-    if (adds) heap_.put(id, nullptr, call.at(1));
-  }
-  const Abstract items = heap_.item(call.at(0), nullptr);
-  apply_key(call.at(SIZE_MAX, "key"), items);
-  if (call.positional.empty() || (adds && call.positional.size() < 2)) {
-    refuse(fmt::format("it passes a list to `{}` by keyword", name));
-  }
-  return takes ? items : Abstract{searches ? kInt : kNone};
 }
 
 }  // namespace chunkwise::analysis

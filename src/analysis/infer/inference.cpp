@@ -41,6 +41,7 @@ bool Inference::makes_telling_nan(const Instruction& instruction) const {
   if (instruction.op == Op::kConstant) return nans_may_meet && holds_nan(instruction.constant);
   const bool computes = instruction.op == Op::kUnary || instruction.op == Op::kBinary ||
                         instruction.op == Op::kInPlace ||
+                        (instruction.op == Op::kMakeObject && compares_by_field) ||
                         (instruction.op >= Op::kCallLibrary && instruction.op <= Op::kCall);
   return nans_may_meet && computes && heap.may_hold_nan(of(instruction).result);
 }
@@ -121,6 +122,7 @@ void Inferrer::run_function(FunctionIndex index) {
 
 void Inferrer::summarise() {
   result_.nans_may_meet = !meetings_.empty();
+  result_.compares_by_field = std::ranges::any_of(loop_.program.classes, &Class::compares_by_field);
   IndexSet loaded;
   for_each_instruction(loop_.body().body, [&](const Instruction& instruction) {
     Behaviour& behaviour = result_.behaviours[&instruction];
@@ -229,8 +231,8 @@ void Inferrer::run_if(const Instruction& branch, const Instruction* previous, St
   if (previous != nullptr && previous->op == Op::kCompare &&
       previous->result == branch.arguments[0] && previous->result != previous->arguments[0] &&
       result_.of(*previous).arguments[1].only(kNone)) {
-    const bool is_none = previous->name == "is" || previous->name == "==";
-    if (is_none || previous->name == "is not" || previous->name == "!=") {
+    const bool is_none = previous->name == Operation::kIs || previous->name == Operation::kEqual;
+    if (is_none || previous->name == Operation::kIsNot || previous->name == Operation::kNotEqual) {
       const Register tested = previous->arguments[0];
       (*(is_none ? otherwise : state))[tested].kinds &= ~kNone;
       Abstract& none = (*(is_none ? state : otherwise))[tested];
@@ -342,7 +344,8 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return cannot_raise(), Abstract{};
     case Op::kStop:
       if (function_ != loop_.program.body) {
-        refuse(instruction.name.empty() ? "a function that it calls stops" : instruction.name);
+        refuse(instruction.name.empty() ? "a function that it calls stops"
+                                        : instruction.name.text());
       }
       [[fallthrough]];
     case Op::kBlock:
@@ -397,6 +400,7 @@ Abstract Inferrer::make(const Instruction& instruction, const Call& call) {
       run_special_methods(call.all());
       cannot_raise(is_hashable(call.all()));
       heap_[fresh(Kind::kSet, 0, UINT32_MAX)].born_in_order = items.size() <= 1;
+      heap_[fresh(Kind::kSet, 0, UINT32_MAX)].derived = true;
       return holding(Kind::kSet, call.all());
     case Op::kMakeDict:
       id = fresh(Kind::kDict);
@@ -491,7 +495,7 @@ bool Inferrer::has_known_layout(uint32_t set) const {
   }
   // Other hashes may depend on an address.
   const Abstract members = heap_.everything_in(object.rest);
-  return (members.kinds & ~(kScalars - kNone - kBuilt)) == 0 &&
+  return (members.kinds & ~(kScalars - kBuilt)) == 0 &&
          (heap_.object_kinds(members.objects) & ~kinds_of(Kind::kTuple)) == 0;
 }
 
@@ -528,7 +532,7 @@ void Inferrer::lose_layouts_of_kept_sets() {
 void Inferrer::mutate(uint32_t id, bool shifts, bool loses_items) {
   now_->mutated.insert(id);
   heap_.mark(heap_[id].changes);
-  if (instruction_->name != "add") heap_.mark(heap_[id].scrambled);
+  if (instruction_->name != Operation::kAdd) heap_.mark(heap_[id].scrambled);
   if (shifts) heap_.mark(heap_[id].shifts);
   if (loses_items) heap_.mark(heap_[id].loses_items);
 }

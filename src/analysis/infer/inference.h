@@ -44,6 +44,8 @@ struct Inference {
   Heap heap;
   // Two NaNs of one record may meet in containers' comparison, which tries identity first.
   bool nans_may_meet = false;
+  // A dataclass that holds a NaN then equals itself, but not the same one made again.
+  bool compares_by_field = false;
   std::unordered_map<const Instruction*, Behaviour> behaviours;
   std::vector<Abstract> registers;  // Of the body: all that each may hold.
 

@@ -15,6 +15,13 @@ namespace chunkwise::analysis {
 // are left to the caller.
 void normalize(Loop& loop);
 
+// The rewrites that give the specialiser loops to unroll. The body need not be simplified.
+void expose_loops(Loop& loop);
+
+// What follows a branch that chooses among the state's containers is copied into each arm. The body
+// need not be simplified.
+bool copy_into_choices(Loop& loop);
+
 // A pure branch or inlined helper that repeats an earlier one gives way to that one's results.
 bool reuse_branches(Loop& loop, const Inference& inference);
 
@@ -43,12 +50,8 @@ bool test_for_none(Loop& loop, const Inference& inference);
 // `key in d.keys()` asks the dict itself.
 bool skip_key_views(Loop& loop, const Inference& inference);
 
-// `update` becomes the changes that it makes one by one.
-bool spell_out_updates(Loop& loop, const Inference& inference);
-
-// Likewise `update` and `|=` with a set that is written out, if no order can show, and a Counter's
-// `update` with such a dict of ints.
-bool spell_out_literals(Loop& loop, const Inference& inference);
+// `update`, `subtract`, `|=` and a Counter's `+=` become the changes that they make one by one.
+bool spell_out_merges(Loop& loop, const Inference& inference);
 
 // A loop over `enumerate`, `pairwise` or `combinations` of a list, or over the list without its
 // first item or zipped with that, goes over the list itself.
@@ -56,6 +59,9 @@ bool spell_out_walks(Loop& loop, const Inference& inference);
 
 // A loop over a set that never changes goes over a list of its items, in the driver's order.
 void fix_set_orders(Loop& loop);
+
+// Where the order of an intersection with such a set is needed, it is made member by member.
+void spell_out_intersections(Loop& loop);
 
 // CPython has short cuts for one set on both sides of an operator, which show in the result's
 // order. Where two copies could be of one held set, equal ones leave the record to the driver.
@@ -75,7 +81,7 @@ struct Use {
   size_t position = 0;
 
   bool is(Op op) const { return instruction->op == op && position == 0; }
-  bool calls(std::string_view methods) const;
+  bool calls(std::initializer_list<Operation> methods) const;
   bool tests_membership() const;
   bool takes_length() const;
   // The key of a subscript, a membership test or a method.

@@ -9,6 +9,7 @@
 #include "analysis/classify/cell_writer.h"
 #include "analysis/groups/closing.h"
 #include "analysis/groups/entries.h"
+#include "analysis/groups/growth.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "analysis/route/stages.h"
@@ -73,7 +74,8 @@ int64_t add_positions(Loop& loop, SinkIndex first, const Instruction& own) {
 
 class KeyedStage {
  public:
-  KeyedStage(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds)
+  // Without a `key`, the rows are a held dict's own.
+  KeyedStage(Loop loop, const LogRoute& route, std::optional<VariableIndex> key, bool wants_folds)
       : loop_(std::move(loop)), route_(route), key_(key), wants_folds_(wants_folds) {}
 
   Staged run() {
@@ -82,8 +84,10 @@ class KeyedStage {
     join_sides();
     if (loop_.reader) add_reader();
     if (const IndexSet refused = make_cells(); !refused.empty()) return {.refused = refused};
-    if (route_.way == LogRoute::Way::kByKey && entries_.empty() && loop_.sides.empty()) return {};
-    promote_key();
+    if (key_ && route_.way == LogRoute::Way::kByKey && entries_.empty() && loop_.sides.empty()) {
+      return {};
+    }
+    if (key_) promote_key();
     if (loop_.group) {
       simplify(loop_);
       if (!add_closing(loop_)) return {};
@@ -93,6 +97,13 @@ class KeyedStage {
     const IndexSet state = before.written - own_;
     simplify(loop_, state);
     const Inference inference(loop_);
+    if (is_in_order()) {
+      const auto is_sorted = [](const Output& output) { return output.order.has_value(); };
+      if (route_.format.grouping.by_identity && !std::ranges::all_of(route_.outputs, is_sorted)) {
+        return {};
+      }
+      return plan(inference, state, split_logging(loop_, inference, state, {}));
+    }
     Staged staged = plan(inference, state, split_logging(loop_, inference, state, state));
     if (!staged.plan || !wants_folds_ || route_.way != LogRoute::Way::kByKey) return staged;
     Staged folded = plan(inference, state, split_unordered(loop_, inference, state));
@@ -112,6 +123,9 @@ class KeyedStage {
     bool gives_length = false;
   };
 
+  // A reader that sorts the keys takes the entries as the stage completes them.
+  bool is_in_order() const { return loop_.reader && loop_.reader->sorts_keys; }
+
   Staged plan(const Inference& inference, IndexSet state, Split split) const {
     const IndexSet refused = check_cells(inference, split);
     if (!refused.empty() || !split.entangled.empty()) return {.refused = refused};
@@ -120,9 +134,11 @@ class KeyedStage {
       return !is_bounded_cell(loop_, inference, entry.cell.value);
     });
     const SinkIndex first = loop_.program.sinks.size();
-    plan.stride = add_positions(split.loop, first, position_);
+    if (!is_in_order()) {
+      plan.stride = add_positions(split.loop, first, position_);
+      plan.limited = reorder(split.loop, first);
+    }
     if (loop_.group) plan.results.assign(state.begin(), state.end());
-    plan.limited = reorder(split.loop, first);
     const Program& program = split.loop.program;
     for (const SinkIndex sink : plan.limited) {
       state = state - variables_in(program.functions[program.sinks[sink].handler]);
@@ -131,12 +147,13 @@ class KeyedStage {
     Basis basis{.arguments = settle(split.loop, own_, loop_.group ? IndexSet{} : own_),
                 .state = state,
                 .changed = changed_variables(inference),
-                .in_order = false,
+                .in_order = is_in_order(),
                 .was_folded = route_.way == LogRoute::Way::kThrough,
                 .grouping = route_.format.grouping};
     if (!add_logs(split, std::move(basis), plan).empty()) return {};
     if (!split.logged.empty()) plan.mode = Mode::kPartly;
     assemble(std::move(split.loop), {}, plan);
+    mark_growing_keys(plan);
     return plan.mode == Mode::kSequential ? Staged() : Staged{std::move(plan)};
   }
 
@@ -161,6 +178,8 @@ class KeyedStage {
   }
 
   IndexSet key_registers() const {
+    if (!key_)
+      return route_.format.grouping.by_identity ? IndexSet{} : leading_key_registers(loop_);
     IndexSet keys = reader_keys_;
     for (const Instruction* definition : sole_definitions(loop_.body())) {
       if (definition != nullptr && definition->op == Op::kLoad && definition->index == key_) {
@@ -171,6 +190,7 @@ class KeyedStage {
   }
 
   void remark(VariableIndex variable, std::string_view how) {
+    if (!key_) return;
     loop_.remarks.push_back({loop_.line, fmt::format("`{}` is {} one `{}` at a time, on records "
                                                      "that are regrouped by it",
                                                      loop_.name_of(variable), how,
@@ -351,7 +371,7 @@ class KeyedStage {
 
   Loop loop_;
   const LogRoute& route_;
-  const VariableIndex key_;
+  const std::optional<VariableIndex> key_;
   const bool wants_folds_;
   std::vector<Entry> entries_;
   std::vector<Log> logs_;
@@ -364,6 +384,33 @@ class KeyedStage {
 
 Staged plan_by_key(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds) {
   return KeyedStage(std::move(loop), route, key, wants_folds).run();
+}
+
+Plan plan_where_rows_lie(const Loop& loop, const HeldShape& source) {
+  const Inference inference(loop);
+  if (!held_as_wholes(loop, inference).empty()) return {};
+  LogRoute route{.way = LogRoute::Way::kByKey, .format = source.format};
+  for (const VariableIndex variable : inference.written) {
+    const VariableFacts& facts = loop.facts[variable];
+    const bool is_plain = !facts.held && !loop.homes[variable] && facts.leaders.count == 0 &&
+                          facts.value.kind() != Kind::kOrderedDict &&
+                          (kinds_of(facts.value.kind()) & (kDicts | kSets)) != 0;
+    if (is_plain && entries_of(facts.value).empty()) route.cells.insert(variable);
+  }
+  Staged staged = KeyedStage(loop, route, std::nullopt, true).run();
+  while (!staged.plan && staged.refused.intersects(route.cells)) {
+    route.cells = route.cells - staged.refused;
+    staged = KeyedStage(loop, route, std::nullopt, true).run();
+  }
+  // In order, folds would shrink the calls of inner loops, and those of every row.
+  if (!staged.plan || staged.plan->stride == kMaxCallsPerRow) return {};
+  const Program& program = staged.plan->program;
+  const auto moves_all = [&](const Log& log) {
+    const Function& handler = program.functions[program.sinks[log.sinks[0]].handler];
+    return !log.has_entries && log.has_call_per_row && !only_appends(handler, log.variables[0]);
+  };
+  const bool gains = std::ranges::none_of(staged.plan->logs, moves_all);
+  return gains ? std::move(*staged.plan) : Plan();
 }
 
 }  // namespace chunkwise::analysis

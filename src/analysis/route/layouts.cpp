@@ -19,6 +19,10 @@ bool has_kind(const Type& type, Kind kind) {
   return std::ranges::count(type.shapes, kind, &Shape::kind) != 0;
 }
 
+bool has_sort_keys(const Type& type) {
+  return is_totally_ordered(without_none(type)) && is_plain_type(type);
+}
+
 // What is likely, out of all that is possible. A wrong guess costs a round.
 Type likely(Type type) {
   const bool has_float = has_kind(type, Kind::kFloat) || has_kind(type, Kind::kDecimal);
@@ -235,8 +239,12 @@ void Layouts::add_calls(LogRoute& route, const std::vector<Call>& calls) const {
         packing = Packing{0};
         continue;
       }
-      if (i == call.key) output.group = {i, grouping, route.has_strays};
       packing = pack_once(schema, type, origin_of(i), FieldPackings(fields), fields, spare);
+      // Equal keys have the same sort key, which puts the groups in the order that a reader wants.
+      const bool is_sorted = loop_.reader && loop_.reader->sorts_keys && grouping.by_identity &&
+                             !packing->column && has_sort_keys(type_of(*packing, schema));
+      if (i == call.key && is_sorted) output.order = {*packing, 0};
+      if (i == call.key && !is_sorted) output.group = {i, grouping, route.has_strays};
       if (packing->column.value_or(0) != 0)
         schema.columns[*packing->column].name = call.arguments[i].name;
     }
@@ -285,8 +293,14 @@ LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
     if (auto base = base_of(variable)) calls.push_back(std::move(*base));
   }
   Argument key;
-  for (const Call& call : calls) {
+  for (Call& call : calls) {
     if (!call.key) continue;
+    // A field that may be None has mostly been tested for that before it is made a key.
+    Type& type = call.arguments[*call.key].type;
+    if (call.values.empty() && !call.base && !joined && type.shapes.size() > 1 &&
+        has_kind(type, Kind::kNone) && CW_OPTIMISE("keys_seldom_none")) {
+      std::erase_if(type.shapes, [](const Shape& shape) { return shape.kind == Kind::kNone; });
+    }
     widen(key.type, call.arguments[*call.key].type);
     if (key.name == "...") key.name = call.arguments[*call.key].name;
   }
@@ -305,13 +319,36 @@ LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
   return route;
 }
 
+std::optional<LogRoute> Layouts::as_members(const LogRoute& route) const {
+  LogRoute made = by_key(route, std::nullopt);
+  RowFormat& format = made.format;
+  if (format.grouping != Grouping{format.schema.columns[0].type, false} ||
+      format.schema.columns[0].nullable) {
+    return std::nullopt;
+  }
+  // The handlers are all alike, so the rows need no tag.
+  format.schema.columns.resize(2);
+  for (size_t i = 0; i < made.outputs.size(); ++i) {
+    Output& output = made.outputs[i];
+    output.tag_column.reset();
+    std::ranges::fill(output.arguments, std::nullopt);
+    output.arguments[*route.keys[i]] = Packing{0};
+  }
+  share_schema(made);
+  format.key = Packing{0};
+  made.way = LogRoute::Way::kHeld;
+  made.empty = Value::of_items(Kind::kSet, {});
+  made.whole_keys = made.has_members = true;
+  return made;
+}
+
 std::optional<LogRoute> Layouts::as_own_entries() const {
   const Call& call = calls_[0];
   const Schema& source = loop_.program.schema;
   const Grouping grouping = Grouping::for_keys(call.arguments[0].type);
   if (!basis_.in_order || source.key.size() != 1 || !call.arguments[0].is_leading_key ||
       grouping != Grouping{source.columns[source.key[0]].type, false} ||
-      holds_mutables(call.arguments[1].type) || loop_.cell_sinks.contains(call.sink)) {
+      holds_mutables(call.arguments.back().type) || loop_.cell_sinks.contains(call.sink)) {
     return std::nullopt;
   }
   LogRoute route{.way = LogRoute::Way::kHeld,
@@ -323,7 +360,9 @@ std::optional<LogRoute> Layouts::as_own_entries() const {
   format.schema.key.pop_back();
   std::vector<ColumnIndex> spare;
   format.key = Packing{0};
-  format.value = add_packing(format.schema, call.arguments[1].type, spare, &loop_.program);
+  if (call.arguments.size() > 1) {
+    format.value = add_packing(format.schema, call.arguments[1].type, spare, &loop_.program);
+  }
   add_output(route, call, {.arguments = {format.key, format.value}});
   share_schema(route);
   return route;

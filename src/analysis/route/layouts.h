@@ -25,6 +25,8 @@ class Layouts {
   // `route` has its keys and cells. With `joined`, the rows are grouped as that side is.
   LogRoute by_key(LogRoute route, std::optional<Grouping> joined) const;
   LogRoute as_entries() const;
+  // For a set that is only added to, at the route's keys. None unless they have a typed column.
+  std::optional<LogRoute> as_members(const LogRoute& route) const;
   // For one sink whose calls are a key, each with a group of its own, and a value. None unless the
   // key is the source's whole key, and the value is immutable.
   std::optional<LogRoute> as_own_entries() const;

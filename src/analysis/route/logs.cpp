@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -62,6 +63,22 @@ class Origins {
   const Function& function_;
   std::vector<const Instruction*> definitions_;
 };
+
+bool has_dense_folds(const Loop& loop, const Log& log) {
+  const VariableFacts& facts = loop.facts[log.variables[0]];
+  if (!log.is_folded || log.sinks.size() < 2 || log.variables.size() > 1 || loop.depth > 0 ||
+      log.variables[0] >= loop.given_variables || !(facts.may_hold || facts.is_large) ||
+      facts.held) {
+    return false;
+  }
+  const auto keys_of = [&](SinkIndex sink) { return loop.program.sinks[sink].keys; };
+  const uint32_t fewest_keys = keys_of(std::ranges::min(log.sinks, {}, keys_of));
+  return std::ranges::any_of(log.sinks, [&](SinkIndex index) {
+    const Sink& sink = loop.program.sinks[index];
+    return sink.fold == Fold::kAll || sink.keys > fewest_keys ||
+           needs_each_addend(sink, loop.program.functions[sink.handler]);
+  });
+}
 
 }  // namespace
 
@@ -185,6 +202,7 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
     log.may_hold = loop.facts[log.variables[0]].may_hold || is_held(log.variables[0]);
     log.is_large = loop.facts[log.variables[0]].is_large;
     log.must_stay |= log.is_large;
+    log.has_dense_folds = has_dense_folds(loop, log);
     if (variables.intersects(excluded)) log.sinks.clear();
     if (log.must_stay || !log.is_folded || std::ranges::all_of(variables, may_hold)) {
       logs.push_back(std::move(log));
@@ -220,9 +238,10 @@ Access access_of(const Function& handler, VariableIndex variable) {
       const Use use{&instruction, i};
       const bool has_key = use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
                            use.is(Op::kDeleteItem) ||
-                           use.calls("get setdefault pop add discard remove");
+                           use.calls({Operation::kGet, Operation::kSetDefault, Operation::kPop,
+                                      Operation::kAdd, Operation::kDiscard, Operation::kRemove});
       const auto parameter =
-          has_key || use.calls("append") ? origins.parameter(use.key()) : std::nullopt;
+          has_key || use.calls({Operation::kAppend}) ? origins.parameter(use.key()) : std::nullopt;
       if (!parameter) {
         access.has_others = true;
       } else if (!has_key) {
@@ -248,6 +267,22 @@ bool only_assigns(const Function& handler, VariableIndex dict) {
     ++assignments;
   }
   return assignments == 1;
+}
+
+std::optional<uint32_t> only_adds(const Function& handler, VariableIndex set) {
+  const Origins origins(handler);
+  std::optional<uint32_t> member;
+  for (const Instruction& step : handler.body) {
+    if (step.op == Op::kReturn) break;
+    if (step.op == Op::kMove || step.op == Op::kLoad || step.op == Op::kConstant) continue;
+    if (member || !Use{&step}.calls({Operation::kAdd}) ||
+        !origins.is_variable(step.arguments[0], set)) {
+      return std::nullopt;
+    }
+    member = origins.parameter(step.arguments[1]);
+    if (!member) break;
+  }
+  return member;
 }
 
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list) {

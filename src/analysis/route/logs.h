@@ -68,6 +68,9 @@ Access access_of(const Function& handler, VariableIndex variable);
 // Whether all that the handler does is `dict[first parameter] = second parameter`.
 bool only_assigns(const Function& handler, VariableIndex dict);
 
+// The parameter that the handler adds to `set`, if it does nothing else.
+std::optional<uint32_t> only_adds(const Function& handler, VariableIndex set);
+
 // The parameter that the handler appends to `list`, if it does nothing else.
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list);
 

@@ -7,8 +7,9 @@
 #include "analysis/route/layouts.h"
 #include "analysis/route/stages.h"
 #include "analysis/write/leaders.h"
+#include "base/optimisation.h"
 #include "program/compare.h"
-#include "program/sort_key.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -75,10 +76,14 @@ class Router {
   std::optional<Choice> as_own_entries() const {
     const VariableFacts& facts = loop_.facts[log_.variables[0]];
     const Sink& sink = loop_.program.sinks[log_.sinks[0]];
-    if (log_.sinks.size() > 1 || log_.variables.size() > 1 || sink.fold != Fold::kLast ||
-        sink.keys != 1 || sink.operands != 1 || !facts.may_hold || facts.held ||
-        facts.value.kind() != Kind::kDict || !entries_of(facts.value).empty() ||
-        !only_assigns(handler_of(log_.sinks[0]), log_.variables[0])) {
+    const Function& handler = handler_of(log_.sinks[0]);
+    const bool makes_entry =
+        is_set(facts.value) ? sink.fold == Fold::kFirst && sink.operands == 0 &&
+                                  only_adds(handler, log_.variables[0]) == 0U
+                            : facts.value.kind() == Kind::kDict && sink.fold == Fold::kLast &&
+                                  sink.operands == 1 && only_assigns(handler, log_.variables[0]);
+    if (log_.sinks.size() > 1 || log_.variables.size() > 1 || sink.keys != 1 || !makes_entry ||
+        !facts.may_hold || facts.held || !entries_of(facts.value).empty()) {
       return std::nullopt;
     }
     std::optional<LogRoute> route = layouts_.as_own_entries();
@@ -91,12 +96,12 @@ class Router {
     const auto groups = std::make_shared<const Groups>(std::move(*found));
     const Router inner(groups->basis, groups->log, seen_);
     const bool of_lists = inner.container_of(log_.variables[0]).kind() == Kind::kList;
+    std::optional<Choice> choice = of_lists ? inner.as_list() : inner.as_members();
+    const size_t most = of_lists ? kFewGroups : choice ? kMostSetsInTable : kFewRegroupedGroups;
     for (const auto& [sink, path] : groups->paths) {
-      if (layouts_.count_values(sink, path) > (of_lists ? kFewGroups : kFewRegroupedGroups)) {
-        return std::nullopt;
-      }
+      if (layouts_.count_values(sink, path) > most) return std::nullopt;
     }
-    std::optional<Choice> choice = of_lists ? inner.as_list() : inner.by_key();
+    if (!of_lists && !choice) choice = inner.by_key();
     if (!choice) return std::nullopt;
     choice->route.groups = groups;
     for (Output& output : choice->route.outputs) {
@@ -148,6 +153,18 @@ class Router {
       items.push_back(*item);
     }
     return Choice{layouts_.as_list(items)};
+  }
+
+  std::optional<Choice> as_members() const {
+    const VariableIndex set = log_.variables[0];
+    LogRoute wish;
+    for (const SinkIndex sink : log_.sinks) {
+      wish.keys.push_back(only_adds(handler_of(sink), set));
+      if (!wish.keys.back() || loop_.program.sinks[sink].fold != Fold::kFirst) return std::nullopt;
+    }
+    std::optional<LogRoute> route = layouts_.as_members(std::move(wish));
+    if (!route || !is_set(container_of(set)) || !CW_OPTIMISE("set_families")) return std::nullopt;
+    return Choice{std::move(*route)};
   }
 
   std::optional<Choice> through() const {
@@ -282,7 +299,12 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
   LogRoute& route = choice->route;
   if (route.way != LogRoute::Way::kByKey) return std::move(route);
   // Folds have shrunk a hot key's calls already, and adding floats is quicker than guessing a sum.
-  route.whole_keys = choice->stage->whole_keys || log.is_folded;
+  route.whole_keys = choice->stage->whole_keys || log.is_folded || log.has_dense_folds;
+  // An entry that is logged whole must be in one piece in the end, and there it may have a page
+  // file.
+  const auto has_whole_entries = [](const Log& own) { return own.has_entries && !own.has_lengths; };
+  route.may_split_hot_keys = choice->stage->program.keys_grow &&
+                             std::ranges::none_of(choice->stage->logs, has_whole_entries);
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
   return std::move(route);
 }

@@ -13,6 +13,10 @@ namespace analysis {
 struct Groups;
 }
 
+// Sets that share a table: how many there may be, and the bits of a position below a set's index.
+inline constexpr size_t kMostSetsInTable = 60;
+inline constexpr int kSetPositionBits = 40;
+
 struct LogRoute {
   enum class Way : uint8_t {
     kByKey,     // The rows are sorted by a key, then by position, and each key is replayed apart.
@@ -41,6 +45,7 @@ struct LogRoute {
   analysis::IndexSet cells;                   // The variables that are kept for one key at a time.
   bool has_strays = false;                    // As GroupColumn::is_lookup.
   bool whole_keys = false;                    // No key's state should be carried across a cut.
+  bool may_split_hot_keys = false;            // Unless it is so large that it is better split.
   bool is_at_leading_key = false;             // The calls come in the order of their groups.
   std::optional<VariableIndex> beside;        // A held variable with the same keys.
 
@@ -48,6 +53,7 @@ struct LogRoute {
 
   // If set, each of these has a table of its own, and all else here is about one of them.
   std::shared_ptr<const analysis::Groups> groups;
+  bool has_members = false;  // Unless they are sets. Then one table has a row for each addition.
 };
 
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.

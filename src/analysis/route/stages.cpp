@@ -50,6 +50,18 @@ void add_one(const Sink& sink, const Instruction& add_all, bool may_be_whole, Bu
   out.move(add_all.result, out.binary(sum, "+", add_all.arguments[1]));
 }
 
+// `sum` has just taken in a row of an Output::totals_decimals. If it too is that small and has no
+// more places, no sum on the way to it had more than 25 digits.
+void stop_unless_short(Register sum, Builder& out) {
+  // Native code compares floats quickest, and half the bound is far beyond their rounding.
+  const Register size = out.call("builtins.abs", {out.call("builtins.float", {sum})});
+  const Register bound = out.constant(Value::real(double(kDecimalTotalsBelow) / 2));
+  out.branch(out.compare(size, "<", bound), {}, [&] { out.stop(); });
+  const Register zero = out.binary(sum, "*", out.constant(Value::integer(0)));
+  const Register text = out.call("builtins.str", {zero});
+  out.branch(out.compare(out.constant(Value::str("E")), "in", text), [&] { out.stop(); });
+}
+
 class ReplayWriter {
  public:
   ReplayWriter(const Basis& basis, const LogRoute& route)
@@ -96,8 +108,10 @@ class ReplayWriter {
         sink.fold == Fold::kSum &&
         type_of(*output.arguments[sink.keys], output.schema) != type_of(Value::real(0));
     rewrite(handler, handler.body, [&](const Instruction& instruction, Builder& out) {
-      if (instruction.op == Op::kAddAll) add_one(sink, instruction, may_be_whole, out);
-      return instruction.op == Op::kAddAll;
+      if (instruction.op != Op::kAddAll) return false;
+      add_one(sink, instruction, may_be_whole, out);
+      if (output.totals_decimals) stop_unless_short(instruction.result, out);
+      return true;
     });
     const Register first = loop_.body().registers;
     loop_.body().registers += handler.registers;

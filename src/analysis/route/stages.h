@@ -29,4 +29,8 @@ Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purp
 // keyed_stage.cpp. `loop` replays a log, and loads each row's key from the variable `key`.
 Staged plan_by_key(Loop loop, const LogRoute& route, VariableIndex key, bool wants_folds);
 
+// keyed_stage.cpp. For a normalised loop over a source that `is_by_key`. It is sequential unless
+// that beats putting the source in order first.
+Plan plan_where_rows_lie(const Loop& loop, const HeldShape& source);
+
 }  // namespace chunkwise::analysis

@@ -88,13 +88,32 @@ void emit_ranked(SinkIndex index, const Sink& sink, Register rank, std::vector<R
   out.emit(index, std::move(all));
 }
 
-Register rank_of(const Sink& sink, const std::vector<Register>& arguments, Builder& out) {
+// By register: the first part of the tuple that it holds.
+std::map<Register, Register> first_parts(const Function& body) {
+  const auto definitions = sole_definitions(body);
+  std::map<Register, Register> parts;
+  for (const Instruction* step : definitions) {
+    if (step == nullptr || step->op != Op::kMakeTuple || step->arguments.empty()) continue;
+    if (definitions[step->arguments[0]] != nullptr) parts[step->result] = step->arguments[0];
+  }
+  return parts;
+}
+
+Register rank_of(const Sink& sink, const std::vector<Register>& arguments,
+                 const std::map<Register, Register>& firsts, Builder& out) {
   Register position = arguments.back();
   if (sink.fold == Fold::kLast) return position;
   if (sink.greatest != sink.later_wins) {
     position = out.value({.op = Op::kUnary, .arguments = {position}, .name = "-"});
   }
-  return out.value({.op = Op::kMakeTuple, .arguments = {arguments[sink.keys], position}});
+  // Native code turns most calls away by a rank's first part, if that is a scalar.
+  std::vector<Register> parts = {arguments[sink.keys], position};
+  Register lead = parts[0];
+  while (firsts.contains(lead)) {
+    lead = firsts.at(lead);
+  }
+  if (lead != parts[0]) parts.insert(parts.begin(), lead);
+  return out.value({.op = Op::kMakeTuple, .arguments = std::move(parts)});
 }
 
 }  // namespace
@@ -137,6 +156,7 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
     made.push_back(outcomes[index] = sinks.size());
     sinks.push_back(outcome(loop, old[index]));
   }
+  const std::map<Register, Register> firsts = first_parts(loop.body());
   rewrite(loop.body(), loop.body().body, [&](const Instruction& emit, Builder& out) {
     if (emit.op != Op::kEmit || std::ranges::count(made, emit.index) == 0) return false;
     const Sink& sink = old[emit.index];
@@ -148,7 +168,8 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
       arguments.back() = out.constant(Value::integer(INT64_MAX));
       out.emit(outcomes[emit.index], std::move(arguments));
     } else if (sink.fold != Fold::kFirst) {
-      emit_ranked(outcomes[emit.index], sink, rank_of(sink, arguments, out), arguments, out);
+      emit_ranked(outcomes[emit.index], sink, rank_of(sink, arguments, firsts, out), arguments,
+                  out);
     }
     return true;
   });

@@ -6,6 +6,7 @@
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -15,9 +16,10 @@ constexpr int kMostAttempts = 40;
 bool may_be_specialised(const Instruction& step) {
   constexpr std::array kOps = {Op::kForEach,    Op::kLoop, Op::kMakeList,     Op::kMakeDict,
                                Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName};
-  return std::ranges::count(kOps, step.op) > 0 || step.name.starts_with("bisect.bisect") ||
-         among(step.name, {"builtins.dict", "builtins.zip", "builtins.range", "builtins.enumerate",
-                           "math.dist"});
+  return std::ranges::count(kOps, step.op) > 0 ||
+         (step.name.has(kOfSequences) && step.name.has(kRanks) && !step.name.has(kChanges)) ||
+         among(step.name, {Operation::kDict, Operation::kZip, Operation::kRange,
+                           Operation::kEnumerate, Operation::kMathDist});
 }
 
 bool has_instruction(const Loop& loop, bool (*is_wanted)(const Instruction&)) {
@@ -67,6 +69,13 @@ void renumber_labels(Loop& loop, uint32_t first) {
   loop.labels = first + labels.size();
 }
 
+// Inference does not follow code that pieces cannot run. Specialising may have made some of it
+// runnable, and so may the rewrites that are still to come.
+IndexSet written_after_all(Loop loop) {
+  make_runnable(loop);
+  return Inference(loop).written;
+}
+
 void add_named_columns(const Value& value, const Schema& schema, IndexSet& columns) {
   const auto column = value.kind() == Kind::kStr ? schema.find(value.text()) : std::nullopt;
   if (column) columns.insert(*column);
@@ -98,13 +107,28 @@ std::optional<Specialised> specialise(const Loop& original) {
     drop_unused(result.body(), specialiser.fixed);
     renumber(result.body(), {});
     renumber_labels(result, loop.labels);
-    // The first inference does not follow code that pieces could not run before, but now can.
-    const IndexSet changed = Inference(result).written & specialiser.fixed;
-    if (subject.changing.merge(changed)) continue;
+    if (subject.changing.merge(written_after_all(result) & specialiser.fixed)) continue;
     if (!CW_OPTIMISE("specialising")) break;
     return Specialised{std::move(result), std::move(specialiser.fixed)};
   }
   return std::nullopt;
+}
+
+void make_runnable(Loop& loop) {
+  spell_out_field_names(loop);
+  fix_set_orders(loop);
+  spell_out_intersections(loop);
+}
+
+Loop as_runnable(Loop loop) {
+  const auto is_unsafe = [](const auto& entry) { return !entry.second.unsafe.empty(); };
+  fix_set_orders(loop);
+  if (std::ranges::none_of(Inference(loop).behaviours, is_unsafe)) return loop;
+  expose_loops(loop);
+  if (std::optional<Specialised> specialised = specialise(loop))
+    loop = std::move(specialised->loop);
+  make_runnable(loop);
+  return loop;
 }
 
 void spell_out_field_names(Loop& loop) {

@@ -20,4 +20,11 @@ std::optional<Specialised> specialise(const Loop& loop);
 // other name leaves the record to the driver.
 void spell_out_field_names(Loop& loop);
 
+// That, and the rewrites that give the order of a set to pieces.
+void make_runnable(Loop& loop);
+
+// Inference stops at a step that pieces cannot run, though a plan may find a way to. This is the
+// loop in which it sees all that a plan could run.
+Loop as_runnable(Loop loop);
+
 }  // namespace chunkwise::analysis

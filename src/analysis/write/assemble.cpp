@@ -5,10 +5,12 @@
 #include <algorithm>
 
 #include "analysis/groups/closing.h"
+#include "analysis/groups/growth.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "analysis/write/lengths.h"
+#include "program/operations.h"
 #include "program/set_order.h"
 
 namespace chunkwise::analysis {
@@ -93,7 +95,7 @@ bool is_read_by_key(const Loop& loop, const Inference& inference, VariableIndex 
   const HeldShape& shape = loop.facts[variable].sent->shape;
   return shape.format.key && shape.format.value && uses &&
          std::ranges::all_of(*uses, [](const Use& use) {
-           return use.tests_membership() || use.is(Op::kGetItem) || use.calls("get") ||
+           return use.tests_membership() || use.is(Op::kGetItem) || use.calls({Operation::kGet}) ||
                   use.takes_length() || use.is(Op::kForEach);
          });
 }
@@ -130,6 +132,7 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
     variable.role = per_key.contains(index)                                      ? Role::kPerKey
                     : carry.contains(index) || inference.written.contains(index) ? Role::kCarried
                                                                                  : Role::kConstant;
+    variable.grows = variable.role != Role::kConstant && grows(inference, index);
     const VariableFacts& facts = loop.facts[index];
     variable.type = facts.sent ? type_of_whole(facts.sent->shape) : type_of(facts.value);
     variable.is_read_by_key = facts.sent && is_read_by_key(loop, inference, index);
@@ -170,8 +173,8 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
   }
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     if (instruction.op != Op::kStop || instruction.name.empty()) return;
-    loop.remarks.push_back(
-        {instruction.line, "a record that gets here is run by the driver: " + instruction.name});
+    loop.remarks.push_back({instruction.line, "a record that gets here is run by the driver: " +
+                                                  instruction.name.text()});
   });
   for (VariableIndex i = 0; i < loop.facts.size(); ++i) {
     const auto is_sent = [&](const Program& program) {

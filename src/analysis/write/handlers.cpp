@@ -5,6 +5,7 @@
 #include "analysis/prove/folds.h"
 #include "analysis/write/writer.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -31,7 +32,7 @@ struct Draft {
 std::string describe(const Loop& loop, const Term* slot) {
   if (slot->form == Form::kRoot) return loop.name_of(slot->variable());
   const std::string parent = describe(loop, slot->parent());
-  if (slot->form == Form::kAttribute) return parent + "." + slot->code.name;
+  if (slot->form == Form::kAttribute) return parent + "." + slot->code.name.text();
   const Term* key = slot->parts[1];
   return parent + "[" +
          (key->form == Form::kConstant ? to_string(key->code.constant)
@@ -223,7 +224,9 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
   const Term* slot = update.slots[0];
   const Term* change = update.values[0];
   const VariableFacts& facts = terms.loop().facts[slot->variable()];
-  if (slot->form != Form::kRoot || !change->changes("append") || change->parts[0] != slot) return;
+  if (slot->form != Form::kRoot || !change->changes({Operation::kAppend}) ||
+      change->parts[0] != slot)
+    return;
   const Term* item = change->parts[1];
   if (facts.exact_sum_only) {
     handler.sink.fold = Fold::kExactSum;
@@ -246,7 +249,10 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
     handler.sink.fold = Fold::kBest;
     handler.sink.later_wins = true;
     draft.writer.parameter(terms.integer(0));
-    const Update bounded{.limit = Limit{.bound = terms.integer(facts.value.number())}};
+    // Asked of the deque, so that another length is the same program.
+    const Term* length =
+        terms.operation({.op = Op::kGetAttribute, .name = Operation::kMaxlen}, {slot});
+    const Update bounded{.limit = Limit{.bound = length}};
     handler.limit = write_limit(terms, bounded, draft.out.line);
   }
 }
@@ -300,7 +306,9 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
   }
   const Register first =
       update.operands.empty() ? kNoRegister : writer.parameter(update.operands[0]);
-  if (update.fold == Fold::kBest) writer.bind(update.operands[0], first);
+  // The score comes as a copy, which must not be stored in place of one of the job's own objects.
+  if (update.fold == Fold::kBest && terms.heap().mutable_reach(update.operands[0]->type).empty())
+    writer.bind(update.operands[0], first);
   // Sites that differ only in what they write can then share the sink.
   for (const Term* value : update.values) {
     const bool is_scalar = value->form == Form::kConstant && value->type.objects.empty();

@@ -99,7 +99,7 @@ class BoundFinder {
     const Term* field = terms_.input(test->arguments[swapped ? 1 : 0]);
     const Term* value = terms_.input(test->arguments[swapped ? 0 : 1]);
     if (!field->is(Op::kField) || !value->invariant) return;
-    std::string relation = swapped ? kMirrored.at(test->name) : test->name;
+    std::string relation = swapped ? kMirrored.at(test->name) : test->name.text();
     const std::vector<Abstract>& types = inference_.of(*test).arguments;
     if (!truth) {
       // With a NaN, `not a < b` is not `a >= b`.

@@ -127,13 +127,16 @@ class MomentReader {
 
   bool read_zone() {
     take(' ');
-    if (take_word("z") || take_word("utc") || take_word("gmt") || text_.empty()) return true;
+    if (text_.empty()) return true;
+    moment_.offset_minutes = 0;
+    if (take_word("z") || take_word("utc") || take_word("gmt")) return true;
     const int sign = take('+') ? 1 : take('-') ? -1 : 0;
     int hours = 0;
     int minutes = 0;
     if (sign == 0 || take_number(hours, 2) != 2) return false;
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
-    moment_.microseconds -= kMicrosecondsPerSecond * sign * (hours * 60 + minutes) * 60;
+    moment_.offset_minutes = sign * (hours * 60 + minutes);
+    moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;
   }
 

@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/time/time.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -24,27 +25,28 @@ Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example&
   return {ErrorCode::kInvalidInput, "{}", about(file, column, seen, remark)};
 }
 
-// Of two rival readings, the one that a file's other columns prove, if they prove exactly one.
-// Dates with dots have a custom of their own, and prove nothing about others.
-std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other,
-                                 bool dotted = false) {
-  std::set<Reading> proven;
-  for (const ColumnSurvey& column : survey.columns) {
-    if (column.fits(one) == column.fits(other)) continue;
-    const Reading reading = column.fits(one) ? one : other;
-    const bool is_number = one == kPoint;
-    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading))
-                  : !column.short_year && column.all_dotted == dotted) {
-      proven.insert(reading);
-    }
-  }
-  return proven.size() == 1 ? std::optional(*proven.begin()) : std::nullopt;
+// Whether some column is numbers under that decimal mark alone.
+bool shows_mark(const SurveyedFile& file, Reading mark) {
+  return std::ranges::any_of(file.survey.columns, [&](const ColumnSurvey& column) {
+    return column.fits(mark) && !column.fits(mark == kPoint ? kComma : kPoint) &&
+           column.has_fraction.at(static_cast<size_t>(mark));
+  });
 }
 
-bool has_month_first(const SurveyedFile& file) {
+// Whether anything in the file is written as where dots mark thousands.
+bool may_group_by_dots(const SurveyedFile& file) {
   return std::ranges::any_of(file.survey.columns, [](const ColumnSurvey& column) {
-    return column.fits(kMonthFirst) && !column.fits(kDayFirst) && !column.short_year;
+    if (column.values == 0) return false;
+    if (column.fits(kComma)) return !column.fits(kPoint) && !column.address;
+    return column.fits(kDayFirst) && column.has_dotted_date;
   });
+}
+
+// Whether 1.085 is just that, as programs write it. Any doubt goes to the user.
+bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column) {
+  if (column.has_comma || !column.currencies.empty() || may_group_by_dots(file)) return false;
+  const Header& header = file.rows.header();
+  return (header.dialect.delimiter == ',' && header.fields.size() > 1) || shows_mark(file, kPoint);
 }
 
 Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
@@ -91,6 +93,10 @@ std::string_view as_bool(std::string_view text) {
 }  // namespace
 
 void Spelling::apply(Cell& cell, Bytes& scratch) const {
+  if (cell.kind == Cell::Kind::kString && cuts_times) {
+    const auto moment = read_moment(cell.text, order);
+    if (moment && moment->year_first && moment->cut_short) cell.kind = Cell::Kind::kBare;
+  }
   if (cell.kind != Cell::Kind::kBare || (type == ColumnType::kStr && !is_date)) return;
   const std::string_view text = cell.text = trim(cell.text);
   if (type != ColumnType::kBytes && type != ColumnType::kStr && is_missing_marker(text)) {
@@ -200,7 +206,7 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
   if (!column.has_odd_groups.at(index) || options_.decimal_mark == "comma") return ColumnType::kInt;
   // Phone and tax numbers are grouped like this too, and then all of them are long.
   if (column.many_groups.count == column.values) return std::nullopt;
-  if (proven_in(file.survey, kPoint, kComma) != kComma) return std::nullopt;
+  if (!shows_mark(file, kComma) || shows_mark(file, kPoint)) return std::nullopt;
   return ColumnType::kInt;
 }
 
@@ -238,33 +244,26 @@ bool Inference::holds_dates(const ColumnSurvey& column) const {
 char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const {
   if (!column.fits(kText)) return '.';  // JSON.
   if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
-  std::optional<Reading> reading = likelier(column, kPoint, kComma);
-  if (is_either_number(column)) {
-    reading = proven_in(file.survey, kPoint, kComma);
-    if (!reading && !column.has_comma && file.rows.header().dialect.delimiter != ';') return '.';
-  }
-  if (reading) return reading == kPoint ? '.' : ',';
-  throw fault(file, column, column.two_numbers,
-              fmt::format(", and nothing shows whether that marks thousands or decimals; say "
-                          "--decimal point, --decimal comma or --type {}=str",
-                          column.name));
+  if (!is_either_number(column)) return likelier(column, kPoint, kComma) == kPoint ? '.' : ',';
+  if (is_plain_fraction(file, column)) return '.';
+  throw fault(
+      file, column, column.two_numbers,
+      fmt::format(", and nothing in the column shows whether that marks thousands or decimals; say "
+                  "--decimal point, --decimal comma or --type {}=str",
+                  column.name));
 }
 
 DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& column) const {
   std::optional<Reading> reading = likelier(column, kDayFirst, kMonthFirst);
   const bool unclear = column.fits(kDayFirst) && column.fits(kMonthFirst) && column.two_dates;
-  if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst, column.all_dotted);
-  // With dots the day comes first, unless the load has the month first elsewhere.
-  if (!reading && column.all_dotted && std::ranges::none_of(files_, has_month_first)) {
-    reading = kDayFirst;
-  }
-  if (column.short_year) reading.reset();
+  if (unclear || column.short_year) reading.reset();
   if (!options_.dates.empty()) reading = options_.dates == "dmy" ? kDayFirst : kMonthFirst;
   if (reading) return reading == kDayFirst ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
-  throw fault(file, column, column.short_year ? column.short_year : column.two_dates,
-              fmt::format(", and nothing shows whether the day or the month comes first; say "
-                          "--dates dmy, --dates mdy or --type {}=str",
-                          column.name));
+  throw fault(
+      file, column, column.short_year ? column.short_year : column.two_dates,
+      fmt::format(", and nothing in the column shows whether the day or the month comes first; say "
+                  "--dates dmy, --dates mdy or --type {}=str",
+                  column.name));
 }
 
 std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schema& schema) {
@@ -296,9 +295,18 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
   };
   if (is_number(type)) {
     spelling.decimal_mark = decimal_mark(file, column);
-    if (column.currencies.size() > 1 && !chosen) {
-      throw Error(ErrorCode::kInvalidInput, "{}: column '{}' has amounts in several currencies",
-                  file.rows.path().string(), column.name);
+    std::set<std::string_view> currencies;
+    for (const SurveyedFile& each : files_) {
+      if (const ColumnSurvey* same = each.survey.find(column.name)) {
+        currencies.insert(same->currencies.begin(), same->currencies.end());
+      }
+    }
+    if (currencies.size() > 1 && !chosen) {
+      throw Error(
+          ErrorCode::kInvalidInput,
+          "{0}: column '{1}' has amounts in several currencies ({2}); say --type {1}={3} to "
+          "drop their signs",
+          file.rows.path().string(), column.name, fmt::join(currencies, " "), name_of(type));
     }
     if (column.long_number && !chosen && type == ColumnType::kFloat) {
       throw fault(file, column, column.long_number,
@@ -308,21 +316,12 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
     }
     if (const Example* code = code_in(column);
         code != nullptr && !chosen && type != ColumnType::kDecimal) {
-      notes_.push_back(
-          about(file, column, *code,
-                fmt::format(", and the table keeps it as a number ({})", name_of(type))));
+      throw fault(file, column, *code,
+                  fmt::format(", which looks like a code that the table's {0} would not keep as "
+                              "written; say --type {1}={0} if it is a number",
+                              name_of(type), column.name));
     }
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
-    if (column.fits(kText) && is_either_number(column) && options_.decimal_mark.empty()) {
-      const bool point = spelling.decimal_mark == '.';
-      const bool thousands = point == column.has_comma;
-      notes_.push_back(about(
-          file, column, column.two_numbers,
-          fmt::format(", which is ambiguous, and is read with a decimal {}; if its {} mark {}, say "
-                      "--decimal {}",
-                      point ? "point" : "comma", column.has_comma ? "commas" : "dots",
-                      thousands ? "decimals" : "thousands", point ? "comma" : "point")));
-    }
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
   }
   spelling.is_date = type == ColumnType::kStr && !chosen && holds_dates(column) &&
@@ -334,10 +333,22 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
       throw fault(file, column, column.misfits(day_first ? kDayFirst : kMonthFirst),
                   ", which is not a date in that order");
     }
-    if (column.fine_time) {
-      notes_.push_back(about(file, column, column.fine_time,
-                             ", and a timestamp keeps no digits below a microsecond"));
+    const auto refuse_time = [&](const Example& seen, std::string_view cause, const char* fix) {
+      throw fault(file, column, seen,
+                  fmt::format(", {0}; say --type {1}=timestamp to {2}, or keep it as text with "
+                              "--type {1}=str",
+                              cause, column.name, fix));
+    };
+    if (column.fine_time && !chosen) {
+      refuse_time(column.fine_time, "and a timestamp keeps no digits below a microsecond",
+                  "drop them");
     }
+    if (column.off_utc && column.without_zone && !chosen) {
+      refuse_time(column.without_zone,
+                  fmt::format("which has no offset, unlike \"{}\"", column.off_utc.text),
+                  "take it for UTC");
+    }
+    spelling.cuts_times = bool(column.fine_time);
     if (column.two_dates) note(day_first ? "has the day first" : "has the month first");
     if (spelling.is_date) note("has dates, which are stored as text such as 2026-01-31");
   }

@@ -23,7 +23,8 @@ struct Spelling {
   ColumnType type = ColumnType::kStr;
   char decimal_mark = '.';
   DateOrder order = DateOrder::kDayFirst;
-  bool is_date = false;  // A str that is to be written as 2026-01-31.
+  bool is_date = false;     // A str that is to be written as 2026-01-31.
+  bool cuts_times = false;  // To microseconds, also in JSON, which RecordBuilder would refuse.
 
   // Rewrites a cell of delimited text as RecordBuilder reads it, or leaves it for that to refuse.
   void apply(Cell& cell, Bytes& scratch) const;

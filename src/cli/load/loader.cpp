@@ -88,11 +88,7 @@ class Loader {
       return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
                         describe(schema_.columns));
     }
-    const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
-                       rows_ * schema_.columns.size() <= kMostWriteFields;
-    absl::Cleanup undo = [this] { capture([&] { drop_empty_table(); }); };
-    const Json ack = small && (rows_ == 0 || !lines_are_in_key()) ? write() : bulk_load();
-    std::move(undo).Cancel();
+    const Json ack = exists_ ? add_records() : make_table();
     bar_.clear();
     note_repeated_keys();
     fmt::print("loaded {} records into {} at snapshot {}\n", sent_, options_.table,
@@ -235,7 +231,7 @@ class Loader {
             scratch = std::vector<Bytes>(spellings_[file].size() + 1),
             numbered = std::vector<Cell>()](std::span<Cell> row, uint64_t line) mutable {
       for (size_t i = 0; i < row.size(); ++i) {
-        if (row[i].kind != Cell::Kind::kBare) continue;
+        if (row[i].kind != Cell::Kind::kBare && row[i].kind != Cell::Kind::kString) continue;
         const bool in_place = i < spellings.size() && spellings[i].column == row[i].column;
         const auto spelling = in_place
                                   ? spellings.begin() + static_cast<ptrdiff_t>(i)
@@ -250,29 +246,52 @@ class Loader {
     };
   }
 
-  // As late as possible, so that a fault in a small file leaves no empty table behind.
-  void create_table() {
-    if (std::exchange(exists_, true)) return;
-    Json request = {{"name", options_.table}};
-    request.update(to_json(schema_));
-    Result<Json> made = capture([&] { return client_->post("/v1/tables", request); });
-    created_ = made.ok();
-    if (!created_) {
-      request["exist_ok"] = true;
-      client_->post("/v1/tables", request);
-    }
-    fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+  Json add_records() {
+    const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
+                       rows_ * schema_.columns.size() <= kMostWriteFields;
+    return small && (rows_ == 0 || !lines_are_in_key()) ? write() : bulk_load();
   }
 
-  void drop_empty_table() const {
-    if (!created_) return;
-    Json request = {{"limit", 1}};
-    do {
-      const Json page = client_->post(table_path(options_.table, "scan"), request);
-      if (!page["rows"].empty()) return;
-      request["resume"] = page["resume"];
-    } while (!request["resume"].is_null());
-    client_->send("DELETE", table_path(options_.table), "", kJsonType);
+  Json create_table(const std::string& option) const {
+    Json request = {{"name", options_.table}, {option, true}};
+    request.update(to_json(schema_));
+    return client_->post("/v1/tables", request);
+  }
+
+  // The table appears together with its records, or not at all.
+  Json make_table() {
+    Json ack;
+    if (rows_ == 0) {
+      create_table("exist_ok");
+      ack = write();
+    } else if (Result<Json> loaded = capture([&] { return load_pending_table(); })) {
+      ack = loaded.take();
+    } else {
+      if (loaded.error().code() != ErrorCode::kInvalidInput ||
+          !capture([&] { client_->get(table_path(options_.table)); })) {
+        loaded.take();
+      }
+      // Another load has made it meanwhile. This is refused unless the schemas are the same.
+      create_table("exist_ok");
+      sent_ = 0;
+      repeats_ = {};
+      return add_records();
+    }
+    bar_.clear();
+    fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+    return ack;
+  }
+
+  Json load_pending_table() {
+    table_ = create_table("pending")["name"];
+    const absl::Cleanup restore_name = [this] { table_ = options_.table; };
+    // If this fails too, the cluster drops it by itself after a while.
+    absl::Cleanup discard = [this] {
+      capture([&] { client_->send("DELETE", table_path(table_), "", kJsonType); });
+    };
+    Json ack = bulk_load();
+    std::move(discard).Cancel();
+    return ack;
   }
 
   Json write() {
@@ -288,14 +307,13 @@ class Loader {
       }
     }
     count(sorted_key_hashes(schema_, records.records()));
-    create_table();
     return client_->write(table_path(options_.table, "write"), pack(schema_, records.records()),
                           kPackedType);
   }
 
   Json bulk_load() {
-    create_table();
-    client_->send("POST", table_path(options_.table, fmt::format("presplit?bytes={}", bytes_)),
+    load_id_ = secure_random_number() | 1;
+    client_->send("POST", table_path(table_, fmt::format("presplit?bytes={}", bytes_)),
                   pack(schema_, sample_keys()), kPackedType);
     // If this fails too, the cluster drops the pages by itself after a while.
     absl::Cleanup abandon = [this] {
@@ -359,14 +377,14 @@ class Loader {
   }
 
   std::string load_path(std::string_view action, std::string_view parameters = "") const {
-    return fmt::format("{}?load={}{}", table_path(options_.table, action), load_id_, parameters);
+    return fmt::format("{}?load={}{}", table_path(table_, action), load_id_, parameters);
   }
 
   const Target& target_;
   const LoadOptions& options_;
   std::unique_ptr<ApiClient> client_;
   bool exists_ = false;
-  bool created_ = false;  // By this load.
+  std::string table_ = options_.table;  // Or its pending name.
   Schema schema_;
   std::vector<std::string> key_;
   ColumnNames names_;
@@ -377,7 +395,7 @@ class Loader {
   uint64_t sent_ = 0;
   uint64_t numbered_at_ = 0;  // The snapshot at which the table's last line was found.
   RepeatCounter repeats_;
-  uint64_t load_id_ = secure_random_number() | 1;
+  uint64_t load_id_ = 0;
   ProgressLine bar_;
 };
 

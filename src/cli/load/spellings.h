@@ -33,7 +33,8 @@ enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
 struct Moment {
   int64_t microseconds = 0;  // Since 1970. A time without an offset is UTC.
   bool has_time = false;
-  bool cut_short = false;  // It had digits below a microsecond, other than zeros.
+  bool cut_short = false;             // It had digits below a microsecond, other than zeros.
+  std::optional<int> offset_minutes;  // If it names a zone.
   bool year_first = false;
   bool dotted = false;      // As in 31.01.2026.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.

@@ -16,7 +16,7 @@ using Kind = Cell::Kind;
 
 constexpr size_t kMostSampled = 40'000;
 constexpr size_t kQuotedBytes = 60;
-constexpr std::string_view kMicrosecondTime = "2026-01-31T14:05:09.123456";
+constexpr size_t kDateSize = std::string_view("2026-01-31").size();
 // Every whole number of this many digits is a float exactly.
 constexpr size_t kExactFloatDigits = 15;
 constexpr size_t kLeastPhoneDigits = 7;
@@ -82,9 +82,8 @@ void ColumnSurvey::add(const Cell& cell, uint64_t line) {
     return;
   }
   if (cell.kind == Kind::kNested) nested.add(text, line);
-  if (cell.kind == Kind::kString && text.size() > kMicrosecondTime.size() && is_digit(text[0])) {
-    const auto moment = read_moment(text, DateOrder::kDayFirst);
-    if (moment && moment->cut_short) fine_time.add(text, line);
+  if (cell.kind == Kind::kString && text.size() >= kDateSize && text[4] == '-') {
+    if (const auto moment = read_moment(text, DateOrder::kDayFirst)) add_time(*moment, text, line);
   }
   for (const Reading reading : {Reading::kComma, Reading::kDayFirst, Reading::kMonthFirst}) {
     judge(reading, false, text, line);
@@ -126,6 +125,12 @@ void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64
   if (is_address(number)) address.add(text, line);
 }
 
+void ColumnSurvey::add_time(const Moment& moment, std::string_view text, uint64_t line) {
+  if (moment.cut_short) fine_time.add(text, line);
+  if (!moment.offset_minutes) without_zone.add(text, line);
+  if (moment.offset_minutes.value_or(0) != 0) off_utc.add(text, line);
+}
+
 void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   const auto day_first = read_moment(text, DateOrder::kDayFirst);
   const bool settled = day_first && day_first->year_first;
@@ -135,9 +140,9 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   const auto& moment = day_first ? day_first : month_first;
   if (!moment) return;
   has_time |= moment->has_time;
-  all_iso &= settled && text.size() >= std::string_view("2026-01-31").size() && text[4] == '-';
-  all_dotted &= moment->dotted || settled;
-  if (moment->cut_short) fine_time.add(text, line);
+  all_iso &= settled && text.size() >= kDateSize && text[4] == '-';
+  has_dotted_date |= moment->dotted;
+  add_time(*moment, text, line);
   if (moment->short_year) short_year.add(text, line);
   if (day_first && month_first && day_first->microseconds != month_first->microseconds) {
     two_dates.add(text, line);
@@ -151,7 +156,8 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
         &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested}) {
+        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested,
+        &ColumnSurvey::off_utc, &ColumnSurvey::without_zone}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -164,7 +170,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_comma |= later.has_comma;
   has_time |= later.has_time;
   all_iso &= later.all_iso;
-  all_dotted &= later.all_dotted;
+  has_dotted_date |= later.has_dotted_date;
   has_negative |= later.has_negative;
   currencies.insert(later.currencies.begin(), later.currencies.end());
 }

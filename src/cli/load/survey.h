@@ -46,6 +46,8 @@ struct ColumnSurvey {
   Example two_dates;
   Example short_year;
   Example fine_time;  // It has digits below a microsecond.
+  Example off_utc;    // A time with an offset other than zero.
+  Example without_zone;
   Example not_utf8;
   bool has_comma = false;
   bool has_negative = false;
@@ -53,7 +55,7 @@ struct ColumnSurvey {
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
   bool has_time = false;
   bool all_iso = true;
-  bool all_dotted = true;  // Of the dates that do not start with the year.
+  bool has_dotted_date = false;
   std::set<std::string_view> currencies;
 
  private:
@@ -61,6 +63,7 @@ struct ColumnSurvey {
   void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
   void add_number(std::string_view text, uint64_t line);
   void add_shape(const Number& number, std::string_view text, uint64_t line);
+  void add_time(const Moment& moment, std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
 
   std::array<Example, 6> misfits_;

@@ -4,6 +4,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/helpers.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -174,7 +175,7 @@ Wire emit_built_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref
 }
 
 Ref emit_ip_address(Flow& f, const Instruction& call, const Refs& arguments) {
-  if (!among(call.name, {"ipaddress.ip_address", "ipaddress.IPv4Address"}) ||
+  if (!among(call.name, {Operation::kIpaddressIpAddress, Operation::kIpaddressIPv4Address}) ||
       arguments.size() != 1 || !call.keywords.empty() || arguments[0]->invariant ||
       !arguments[0]->is(Tag::kStr | Tag::kNone) || !CW_OPTIMISE("ipv4_words")) {
     return nullptr;
@@ -183,6 +184,14 @@ Ref emit_ip_address(Flow& f, const Instruction& call, const Refs& arguments) {
   const Ref number =
       apply(f, operation(Op::kCallLibrary, kIpv4Number), {arguments[0], maker}, {Tag::kInt});
   return spread_built(f, BuiltForm::kIpv4, {number});
+}
+
+Ref emit_ip_attribute(Flow& f, const Name& name, Ref address) {
+  if (!has_form(address, BuiltForm::kIpv4) ||
+      !among(name, {Operation::kIsPrivate, Operation::kIsGlobal}))
+    return nullptr;
+  const Ref which = f.literal(Value::integer(name == Operation::kIsGlobal ? 1 : 0));
+  return apply(f, operation(Op::kCallLibrary, kIpv4Kind), {address->items[0], which}, {Tag::kBool});
 }
 
 Ref emit_in_network(Flow& f, Ref address, Ref network, Flow::Path otherwise) {

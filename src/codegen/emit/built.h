@@ -24,6 +24,7 @@ Wire zoned_difference(Flow& f, Ref left, Ref right);
 // These are null for what is not done inline.
 Wire emit_built_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
                       Flow::Path otherwise);
+Ref emit_ip_attribute(Flow& f, const Name& name, Ref address);
 Ref emit_ip_address(Flow& f, const Instruction& call, const Refs& arguments);
 Ref emit_in_network(Flow& f, Ref address, Ref network, Flow::Path otherwise);
 

@@ -10,6 +10,8 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
+#include "program/operations.h"
+#include "program/own_functions.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -44,12 +46,25 @@ bool is_poor_end(const Instruction& last) {
       return true;
     case Op::kCallMethod:
     case Op::kCallLibrary:
-      return last.name.starts_with("hashlib.") ||
+      return last.name.text().starts_with("hashlib.") ||
              std::ranges::any_of(std::array{"split", "partition", "findall", "finditer", "groups"},
-                                 [&](const char* end) { return last.name.ends_with(end); });
+                                 [&](const char* end) { return last.name.text().ends_with(end); });
     default:
       return last.op >= Op::kMakeTuple && last.op <= Op::kMakeFunction;
   }
+}
+
+// Equal values of the leading key come one after another.
+bool is_key(const Program& program, ColumnIndex column) {
+  const Column& type = program.schema.columns[column];
+  return column == program.schema.key.front() && type.type == ColumnType::kInt && !type.nullable;
+}
+
+// Arithmetic is quicker done again, and the vector loops can do it.
+bool is_slow(const Instruction& instruction) {
+  const OperationTraits* const traits = find_operation(instruction.op, instruction.name);
+  return traits != nullptr && (traits->yields == Yield::kHash || traits->yields == Yield::kBytes ||
+                               instruction.name == kSeededDraw);
 }
 
 class RunFinder {
@@ -83,26 +98,28 @@ class RunFinder {
   bool admit_column(ColumnIndex column) {
     const ColumnType type = f_.program.schema.columns[column].type;
     if (!column_) column_ = column;
-    return column_ == column && (type == ColumnType::kStr || type == ColumnType::kBytes);
+    return column_ == column &&
+           (type == ColumnType::kStr || type == ColumnType::kBytes || is_key(f_.program, column));
   }
 
   // Whether what it may hold at this point depends on nothing else.
   bool admit_register(Register r) {
     const Ref value = registers_[r];
     if (defined_.contains(r) || value == nullptr || value->invariant) return true;
+    if (f_.reads.leading_keys.contains(value->payload) && value->is(Tag::kInt))
+      return admit_column(f_.program.schema.key.front());
     const std::optional<TextRead> read = as_text_read(value->payload);
     return read && admit_column(column_of(*read));
   }
 
   // Looking among a few constants is done by codes, which is quicker than a table.
   bool is_work(const Instruction& instruction) const {
+    if (is_key(f_.program, *column_)) return is_slow(instruction);
     if (instruction.op == Op::kCompare) {
       const Register container = instruction.arguments[1];
       const bool is_few = literals_.contains(container) ||
                           (registers_[container] != nullptr && registers_[container]->spread);
-      return instruction.name.ends_with("in")
-                 ? !is_few
-                 : instruction.name[0] == '<' || instruction.name[0] == '>';
+      return instruction.name.has(kSearches) ? !is_few : instruction.name.has(kOrders);
     }
     return instruction.op == Op::kBinary || instruction.op == Op::kGetItem ||
            instruction.op == Op::kConcatenate || instruction.op == Op::kForEach ||
@@ -179,6 +196,37 @@ void store_entry(Flow& f, Ref value, Wire cell, ColumnIndex column, bool only_lo
   });
 }
 
+// The result for the last key lies in the kernel's stack frame, which no collection outlives.
+Ref emit_key_run(Flow& f, ColumnIndex column, Flow::Path compute) {
+  const Wire key = emit_field(f, column)->payload;
+  const Wire cell = f.hoist([&] {
+    const Wire words = f.CreateAlloca(f.getInt64Ty(), f.word(3));
+    f.CreateMemSet(words, f.getInt8(0), 3 * sizeof(int64_t), llvm::Align(8));
+    return words;
+  });
+  static_assert(static_cast<int>(Tag::kUnbound) == 0);
+  const Wire tag = f.load_word(cell);
+  const Wire is_new = f.CreateOr(f.CreateICmpEQ(tag, f.word(Tag::kUnbound)),
+                                 f.CreateICmpNE(key, f.load_word(cell, sizeof(Cell))));
+  std::optional<Tags> stored;
+  const auto fill = [&] {
+    f.entry_run = EntryRunState{column};
+    const auto end_run = llvm::make_scope_exit([&] { f.entry_run.reset(); });
+    const Ref value = compute();
+    if (f.entry_run->is_pure && !value->spread && value->is(kImmediates | Tag::kStr)) {
+      stored = value->tags();
+      f.store_cell(value, cell);
+      f.CreateStore(key, f.element(cell, f.word(1), sizeof(Cell)));
+    }
+    return value;
+  };
+  const auto recall = [&] {
+    if (!stored) f.give_up();
+    return f.make({*stored}, tag, f.load_word(cell, sizeof(int64_t)));
+  };
+  return f.choose(is_new, fill, recall);
+}
+
 }  // namespace
 
 std::optional<EntryRun> find_entry_run(Flow& f, std::span<const Instruction> code,
@@ -192,10 +240,13 @@ std::optional<EntryRun> find_entry_run(Flow& f, std::span<const Instruction> cod
     return std::nullopt;
   }
   std::optional<EntryRun> run = RunFinder(f, registers, liveness).find(code);
+  if (run && is_key(f.program, run->column))
+    return CW_OPTIMISE("once_for_each_key") ? run : std::nullopt;
   return run && CW_OPTIMISE("once_for_each_entry") ? run : std::nullopt;
 }
 
 Ref emit_entry_run(Flow& f, ColumnIndex column, Flow::Path compute) {
+  if (is_key(f.program, column)) return emit_key_run(f, column, compute);
   const size_t index = f.manifest.entry_tables.size();
   f.manifest.entry_tables.push_back(column);
   const Ref field = emit_field(f, column);
@@ -237,7 +288,7 @@ void watch_entry_run(Flow& f, const Instruction& instruction, const Refs& argume
   const bool reads_other_field = op == Op::kField && instruction.index != f.entry_run->column;
   if (reads_other_field || reaches_further(f.program, instruction)) f.entry_run->is_pure = false;
   const bool looks_up =
-      (op == Op::kGetItem || (op == Op::kCallMethod && instruction.name == "get")) &&
+      (op == Op::kGetItem || (op == Op::kCallMethod && instruction.name == Operation::kGet)) &&
       arguments[0]->is(kDicts - Tag::kDefaultDict);
   const bool makes_no_container = op == Op::kConstant || op == Op::kMove || op == Op::kField ||
                                   op == Op::kLoad || op == Op::kCompare;

@@ -1,6 +1,8 @@
 // Whatever depends only on one text field and on constants is computed once for each entry of the
 // column's dictionary: one operation, a chain of them, or a whole helper with its loops. The
 // results are in a table by code, which the vector loops can read too.
+//
+// A hash of the leading key is likewise computed only when the key changes.
 #pragma once
 
 #include <optional>

@@ -59,18 +59,12 @@ void restate_current_key(Flow& f) {
   }
 }
 
-void settle(Flow& f, std::span<const FunctionIndex> settlers) {
-  f.site = subsite(kRowLoop, UINT32_MAX - 1);
-  for (const FunctionIndex settler : settlers)
-    emit_function(f, settler, {});
-}
-
 struct BodyLoop : RowLoop {
   Wire position = nullptr;
   Wire selected = nullptr;
 };
 
-BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
+BodyLoop emit_row_loop(Flow& f) {
   load_variables(f);
   const Wire base = f.load_word(f.frame(), offsetof(Frame, base));
   const Wire selection = f.load_pointer(f.frame(), offsetof(Frame, selection));
@@ -87,7 +81,6 @@ BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
     }
     const auto leave = [&] {
       f.report_on_failure(f.word(0));  // No one row is at fault, and `position` may be past them.
-      settle(f, settlers);
       store_carry(f);
       store_addend_counts(f);
       f.CreateRet(position);
@@ -109,12 +102,12 @@ BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
   return loop;
 }
 
-void emit_body(Flow& f, const RewrittenProgram& rewritten) {
-  const BodyLoop loop = emit_row_loop(f, rewritten.settlers);
+void emit_body(Flow& f) {
+  const BodyLoop loop = emit_row_loop(f);
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = emit_filter(f, loop);
-  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter && !rewritten.scout) {
+  if (!emit_tally_loop(f, loop) && !f.manifest.has_filter) {
     loop.selected->replaceAllUsesWith(loop.position);
     emit_body_prefetch(f, loop, loop.position);
   }
@@ -134,16 +127,14 @@ void emit_ending(Flow& f, FunctionIndex function, bool changes_carry) {
   }
 }
 
-std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
-                                        const RewrittenProgram& rewritten, Knowledge& knowledge,
-                                        Manifest& manifest) {
-  const Program& program = rewritten.program;
+std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context, const Program& program,
+                                        Knowledge& knowledge, Manifest& manifest) {
   auto module = std::make_unique<llvm::Module>("piece", context);
   manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
   knowledge.key_indexes.clear();
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
-  emit_body(body, rewritten);
+  emit_body(body);
   if (program.finish) {
     Flow finish(*module, kFinishSymbol, program, knowledge, manifest);
     emit_ending(finish, *program.finish, false);
@@ -163,52 +154,17 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   return module;
 }
 
-// False if its types have grown, or it would spare no row.
-bool emit_scout_once(llvm::Module& module, const Scout& scout, Knowledge& knowledge,
-                     Manifest& manifest) {
-  knowledge.types.changed = false;
-  const std::vector<uint64_t> tags = manifest.variable_tags;
-  Flow f(module, kScoutSymbol, scout.program, knowledge, manifest);
-  const BodyLoop loop = emit_row_loop(f, {});
-  manifest.variable_tags = tags;
-  manifest.scout = scout.plan;
-  return !f.types.changed && loop.latch != nullptr &&
-         emit_scout_loop(f, loop, manifest.scout->lines);
-}
-
-// The loop can do without, so it is first tried on the side.
-void add_scout(llvm::Module& module, const Scout& scout, Manifest& manifest) {
-  Knowledge knowledge(scout.program);
-  bool works = false;
-  try {
-    for (int emission = 0; emission < kMaxEmissions && !works; ++emission) {
-      llvm::Module trial("trial", module.getContext());
-      Manifest copy = manifest;
-      works = emit_scout_once(trial, scout, knowledge, copy);
-      if (!knowledge.types.changed) break;
-    }
-  } catch (const DeadEnd&) {
-    return;
-  } catch (const Unsupported&) {
-    return;
-  }
-  if (works && !emit_scout_once(module, scout, knowledge, manifest))
-    throw Unsupported("the compiler made a mistake in a window");
-}
-
 }  // namespace
 
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
                                            Manifest& manifest) {
-  const RewrittenProgram rewritten = rewrite(program);
-  Knowledge knowledge(rewritten.program);
+  const Program rewritten = rewrite(program);
+  Knowledge knowledge(rewritten);
   try {
     if (program.sinks.size() > kMaxSinks) throw Unsupported("the loop updates too many things");
     for (int emission = 0; emission < kMaxEmissions; ++emission) {
       auto module = emit_once(context, rewritten, knowledge, manifest);
-      if (knowledge.types.changed) continue;
-      if (rewritten.scout) add_scout(*module, *rewritten.scout, manifest);
-      return module;
+      if (!knowledge.types.changed) return module;
     }
     throw Unsupported("the types of the loop's values keep growing");
   } catch (const DeadEnd&) {

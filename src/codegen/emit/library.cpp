@@ -6,6 +6,7 @@
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -53,6 +54,12 @@ std::optional<Tags> tags_of_class(Ref type) {
       {"builtins.tuple", kTuples},
       {"builtins.dict", kDicts},
       {"builtins.set", Tag::kSet},
+      {"builtins.frozenset", Tag::kFrozenSet},
+      {"collections.deque", Tag::kDeque},
+      {"collections.Counter", Tag::kCounter},
+      {"datetime.date", kInstants | Tag::kDate},
+      {"datetime.datetime", kInstants},
+      {"types.NoneType", Tag::kNone},
       {"decimal.Decimal", Tag::kDecimal}};
   if (type->is_spread(Tag::kTuple)) {
     Tags all;
@@ -68,39 +75,50 @@ std::optional<Tags> tags_of_class(Ref type) {
                                                             : std::nullopt;
 }
 
-Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs& arguments) {
+Ref builtin(Flow& f, const Instruction& call, const Refs& arguments) {
+  const Name& name = call.name;
   const size_t count = arguments.size();
-  if (name == "len" && count == 1) return length(f, call, arguments[0]);
-  if (among(name, {"abs", "float"}) && count == 1 && arguments[0]->tags().has(Tag::kDecimal) &&
+  if (name == Operation::kLen && count == 1) return length(f, call, arguments[0]);
+  if (among(name, {Operation::kAbs, Operation::kFloat}) && count == 1 &&
+      arguments[0]->tags().has(Tag::kDecimal) &&
       arguments[0]->is(Tag::kDecimal | kNumbers | Tag::kNone)) {
     return f.split(arguments[0], {Tag::kDecimal}, [&](Ref one) {
       return one->is(Tag::kDecimal) ? emit_decimal_unary(f, call, one)
                                     : emit_library_call(f, call, {one});
     });
   }
-  if (name == "bool" && count == 1) return emit_unary(f, "bool", arguments[0]);
-  if (name == "range" && count >= 1 && count <= 3) return make_range(f, arguments);
-  if (name == "pow" && count == 2) return emit_binary(f, "**", arguments[0], arguments[1]);
-  if (name == "list" && count == 0) return emit_list(f, {});
-  if (name == "int" && count == 0) return f.literal(Value::integer(0));
-  if (name == "float" && count == 0) return f.literal(Value::real(0));
-  if ((name == "min" || name == "max") && count >= 2)
-    return min_or_max(f, name == "max", arguments);
-  if (name == "divmod" && count == 2 && arguments[0]->is(kNumbers) && arguments[1]->is(kNumbers)) {
+  if (name == Operation::kBool && count == 1) return emit_unary(f, "bool", arguments[0]);
+  if (name == Operation::kRange && count >= 1 && count <= 3) return make_range(f, arguments);
+  if (name == Operation::kPow && count == 2)
+    return emit_binary(f, "**", arguments[0], arguments[1]);
+  if (name == Operation::kList && count == 0) return emit_list(f, {});
+  if (name == Operation::kInt && count == 0) return f.literal(Value::integer(0));
+  if (name == Operation::kFloat && count == 0) return f.literal(Value::real(0));
+  if ((name == Operation::kMin || name == Operation::kMax) && count >= 2)
+    return min_or_max(f, name == Operation::kMax, arguments);
+  if (name == Operation::kDivmod && count == 2 && arguments[0]->is(kNumbers | Tag::kDecimal) &&
+      arguments[1]->is(kNumbers | Tag::kDecimal)) {
     return f.aggregate({}, {emit_binary(f, "//", arguments[0], arguments[1]),
                             emit_binary(f, "%", arguments[0], arguments[1])});
   }
-  if (name == "isinstance" && count == 2 && arguments[0]->is(Tag::kException)) {
+  if (name == Operation::kIsInstance && count == 2 && arguments[0]->is(Tag::kException)) {
     return emit_exception_test(f, arguments[0], arguments[1]);
   }
-  if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
-    if (const auto tags = tags_of_class(arguments[1])) return emit_tag_test(f, arguments[0], *tags);
+  if (const auto tags = name == Operation::kIsInstance && count == 2 ? tags_of_class(arguments[1])
+                                                                     : std::nullopt) {
+    constexpr Tags kOfAnyClass = Tag::kObject | Tag::kBuilt;
+    if (!arguments[0]->tags().has(kOfAnyClass)) return emit_tag_test(f, arguments[0], *tags);
+    return f.split(arguments[0], {kOfAnyClass}, [&](Ref one) {
+      return one->tags().has(kOfAnyClass) ? apply(f, call, {one, arguments[1]})
+                                          : emit_tag_test(f, one, *tags);
+    });
   }
-  if (name == "getattr" && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
+  if (name == Operation::kGetattr && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
     return emit_get_attribute(f, operation(Op::kGetAttribute, arguments[1]->constant.text()),
                               arguments[0]);
   }
-  if (const Failure failure = failure_named(name); failure != Failure::kGiveUp) {
+  if (const Failure failure = failure_named(std::string_view(name).substr(kBuiltins.size()));
+      failure != Failure::kGiveUp) {
     return f.make({Tag::kException}, f.word(static_cast<int64_t>(failure)));
   }
   return nullptr;
@@ -112,7 +130,36 @@ Ref make_getter(Flow& f, const Instruction& call, const Refs& arguments) {
     if (!argument->constant.bound()) return nullptr;
     items.push_back(argument->constant);
   }
-  return f.literal(Value::of_text(Kind::kBuilt, call.name, std::move(items)));
+  return f.literal(Value::of_text(Kind::kBuilt, call.name.text(), std::move(items)));
+}
+
+// Its items are the data, and for BLAKE2 the digest's size, the key, the salt and the person.
+Ref make_hasher(Flow& f, const Instruction& call, const Refs& arguments) {
+  constexpr std::array<std::string_view, 4> kOptions = {"digest_size", "key", "salt", "person"};
+  const auto* hasher = std::ranges::find(kHashers, call.name.text());
+  if (hasher == kHashers.end() || arguments.size() != call.keywords.size() + 1) return nullptr;
+  Refs items = {arguments[0]};
+  if (hasher == &kHashers.back()) {
+    items.push_back(f.literal(Value::integer(64)));
+    items.resize(1 + kOptions.size(), f.literal(Value::of_text(Kind::kBytes, "")));
+  }
+  for (size_t i = 0; i < call.keywords.size(); ++i) {
+    const size_t place = 1 + (std::ranges::find(kOptions, call.keywords[i]) - kOptions.begin());
+    if (place < items.size()) {
+      items[place] = arguments[1 + i];
+    } else if (call.keywords[i] != "usedforsecurity" || !arguments[1 + i]->is(Tag::kBool)) {
+      return nullptr;
+    }
+  }
+  for (size_t i = 0; i < items.size(); ++i)
+    items[i] = f.expect(items[i], i == 1 ? Tag::kInt : Tag::kBytes);
+  if (items.size() > 1) {
+    // The constructor is what refuses these.
+    f.guard(f.CreateICmpULT(f.CreateSub(items[1]->payload, f.word(1)), f.word(64)));
+    for (size_t i = 2; i < items.size(); ++i)
+      f.guard(f.CreateICmpULE(f.size_of(items[i]), f.word(i == 2 ? 64 : 16)));
+  }
+  return f.aggregate({Tag::kHasher, hasher - kHashers.begin()}, std::move(items));
 }
 
 // [key(item) for item in items]
@@ -143,9 +190,10 @@ Ref emit_mapped(Flow& f, Ref function, Ref iterable) {
 
 Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto keyword = std::ranges::find(call.keywords, "key");
-  const bool picks = among(call.name, {"heapq.nlargest", "heapq.nsmallest"});
+  const bool picks = among(call.name, {Operation::kHeapqNlargest, Operation::kHeapqNsmallest});
   if (keyword == call.keywords.end() ||
-      !(picks || among(call.name, {"sort", "builtins.sorted", "builtins.min", "builtins.max"}))) {
+      !(picks || among(call.name,
+                       {Operation::kSort, Operation::kSorted, Operation::kMin, Operation::kMax}))) {
     return nullptr;
   }
   const size_t positional = arguments.size() - call.keywords.size();
@@ -163,7 +211,7 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
                 all[place]);
     return apply(f, keyed, all);
   }
-  if (call.name != "sort") {
+  if (call.name != Operation::kSort) {
     const Site site = std::exchange(f.site, subsite(f.site, 4));
     items = apply(f, operation(Op::kCallLibrary, "builtins.list"), {items});
     f.site = site;
@@ -173,25 +221,20 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
 }
 
 Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
-  const std::string_view name = call.name;
-  if ((name.starts_with("itertools.") && builtins_for(call).empty()) ||
-      among(name, {"builtins.map", "builtins.filter"})) {
-    throw Unsupported(call.name + " gives an iterator that native code cannot hold");
+  const Name& name = call.name;
+  if ((name.text().starts_with("itertools.") && builtins_for(call).empty()) ||
+      among(name, {Operation::kMap, Operation::kFilter})) {
+    throw Unsupported(call.name.text() + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);
   if (result == nullptr) result = emit_time_call(f, call, arguments);
+  if (result == nullptr) result = make_hasher(f, call, arguments);
   if (result == nullptr) result = emit_ip_address(f, call, arguments);
   if (result == nullptr) result = emit_decimal_rounding(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
-    if (name.starts_with(kBuiltins))
-      result = builtin(f, call, name.substr(kBuiltins.size()), arguments);
-    if (among(name, {"operator.itemgetter", "operator.attrgetter"}))
+    if (name.text().starts_with(kBuiltins)) result = builtin(f, call, arguments);
+    if (among(name, {Operation::kOperatorItemgetter, Operation::kOperatorAttrgetter}))
       result = make_getter(f, call, arguments);
-    const auto* hasher = std::ranges::find(kHashers, name);
-    if (hasher != kHashers.end() && arguments.size() == 1) {
-      result = f.aggregate({Tag::kHasher, hasher - kHashers.begin()},
-                           {f.expect(arguments[0], Tag::kBytes)});
-    }
     if (result == nullptr) result = emit_math(f, call, arguments);
   }
   return result != nullptr ? result : apply(f, call, arguments);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/optimisation.h"
 #include "codegen/emit/texts.h"
 
 namespace chunkwise::codegen {
@@ -29,7 +30,7 @@ class CarryTracer {
     for (llvm::PHINode& phi : loop_.head->phis()) {
       if (is_worth_tracing(phi)) left[&phi];
     }
-    if (left.empty() || paths_.order().size() > kMaxBlocks) return {};
+    if (left.empty() || paths_.order().size() > kMaxBlocks || !CW_OPTIMISE("row_before")) return {};
     // Rows with effects leave values too, so every path counts.
     for (llvm::BasicBlock* block : paths_.order()) {
       paths_.enter(lanes_, *block);

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/job.h"
 #include "codegen/abi.h"
 #include "codegen/emit/unsupported.h"
+#include "program/own_operators.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -14,7 +16,20 @@ constexpr size_t kMaxNodes = 4000;
 bool is_special(const std::string& method) {
   static const std::set<std::string> kHarmless = {"__init__", "__post_init__", "__repr__",
                                                   "__str__",  "__format__",    "__call__"};
+  if (method == "keys") return true;
   return method.starts_with("__") && method.ends_with("__") && !kHarmless.contains(method);
+}
+
+// One round a move only asks whether a register is bound.
+bool has_try(const Program& program) {
+  bool found = false;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      found |=
+          step.op == Op::kTry && (step.blocks[0].size() != 1 || step.blocks[0][0].op != Op::kMove);
+    });
+  }
+  return found;
 }
 
 // CPython runs a method that makes text, and does not see the machine's variables.
@@ -52,7 +67,14 @@ void TypeGraph::note_number(NodeId id, Tag tag, int64_t number) {
   if (tag == Tag::kFunction) return;
   const Class& type = program_.classes[number];
   for (const auto& [method, function] : type.methods) {
+    // Native code declines whatever would use such a record as a mapping.
+    if (program_.functions[function].name == kSecondTablesFile) continue;
     const bool makes_text = method == "__repr__" || method == "__str__" || method == "__format__";
+    const bool has_no_others = type.kind != ClassKind::kNamedTuple && type.kind != ClassKind::kEnum;
+    if (has_no_others &&
+        (is_own_operator(method) || (is_own_container_method(method) && !has_try(program_)))) {
+      continue;
+    }
     if (is_special(method) || (makes_text && may_read_state(program_, function)))
       throw Unsupported("class " + type.name + " defines " + method);
   }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/codec.h"
+#include "base/optimisation.h"
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/table.h"
 #include "program/value_head.h"
@@ -22,6 +23,8 @@ class BoxWriter {
   explicit BoxWriter(const Machine& machine) : machine_(machine) {}
 
   EncodedValue write_all(Cell cell) {
+    if (std::optional<Value> known = write_small(cell))
+      return {std::move(bytes_), std::move(*known)};
     Value specimen = write(cell, 0);
     if (may_share_) machine_.require_trees({&cell, 1});
     return {std::move(bytes_), std::move(specimen)};
@@ -33,6 +36,38 @@ class BoxWriter {
     std::vector<Value> items;
     std::vector<std::string> signatures;
   };
+
+  // An entry such as `[count, total]`, or an object of a few numbers, nearly always has the type of
+  // the one before. So they share a specimen. None, with nothing written, for any other value.
+  std::optional<Value> write_small(Cell cell) {
+    constexpr int64_t kMostItems = 16;
+    thread_local std::pair<std::string, Value> last;
+    const bool is_list = cell.tag == Tag::kList;
+    if (!is(cell, Tag::kList | Tag::kDict | Tag::kObject) || object_of(cell).size > kMostItems)
+      return std::nullopt;
+    absl::InlinedVector<Cell, 2 * kMostItems> parts;
+    if (is_list) {
+      parts.assign(sequence_of(cell).cells().begin(), sequence_of(cell).cells().end());
+    } else {
+      for_each_entry(table_of(cell), [&](Cell key, Cell value) {
+        parts.push_back(key);
+        parts.push_back(value);
+      });
+    }
+    if (!std::ranges::all_of(parts, [](Cell part) { return is(part, kScalars); }) ||
+        !CW_OPTIMISE("shared_specimens"))
+      return std::nullopt;
+    ValueHead{static_cast<Kind>(cell.tag), object_of(cell).number, {}, uint32_t(parts.size())}
+        .append_to(bytes_);
+    signature_ = bytes_;
+    for (size_t i = 0; i < parts.size(); ++i) {
+      write_flat(parts[i]);
+      sign_scalar(parts[i]);
+      if (cell.tag == Tag::kObject && i % 2 == 0) (signature_ += text_of(parts[i])) += ';';
+    }
+    if (last.first != signature_) last = {signature_, machine_.to_value(cell)};
+    return last.second;
+  }
 
   // Returns the specimen.
   Value write(Cell cell, int depth) {
@@ -191,12 +226,15 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
     }
     return cell;
   }
-  if ((kSets | kDicts).has(tag)) {
+  const bool is_instance = tag == Tag::kObject &&
+                           static_cast<uint64_t>(head.number) < classes.size() &&
+                           classes[head.number].kind != ClassKind::kEnum;
+  if (is_instance || (kSets | kDicts).has(tag)) {
     absl::InlinedVector<Cell, 16> items(head.items);
     for (Cell& item : items) {
       item = read(machine, bytes, depth + 1);
     }
-    return make_table(machine, tag, 0, items);
+    return make_table(machine, tag, is_instance ? head.number : 0, items);
   }
   Decoder decoder(whole);
   Value value;

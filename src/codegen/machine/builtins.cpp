@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -26,18 +27,22 @@ std::vector<Builtin> builtins_among(std::initializer_list<Family> families,
 
 std::vector<Builtin> builtins_for(const Instruction& operation) {
   return builtins_among(
-      {number_builtins, decimal_builtins, statistics_builtins, digest_builtins, item_builtins,
-       itertools_builtins, sequence_builtins, ordering_builtins, dict_builtins, set_builtins,
-       text_builtins, letter_builtins, format_builtins, pattern_builtins, match_builtins,
-       time_builtins, address_builtins, moment_builtins},
+      {number_builtins,    decimal_builtins,  statistics_builtins, digest_builtins,
+       byte_builtins,      long_int_builtins, own_builtins,        item_builtins,
+       itertools_builtins, sequence_builtins, ordering_builtins,   dict_builtins,
+       set_builtins,       text_builtins,     letter_builtins,     format_builtins,
+       pattern_builtins,   match_builtins,    time_builtins,       address_builtins,
+       moment_builtins},
       operation);
 }
 
 std::vector<Builtin> text_builtins_for(const Instruction& operation) {
   const bool only_parses =
       operation.op == Op::kCallLibrary
-          ? among(operation.name, {"builtins.int", "builtins.float", "builtins.len", kIpv4Number})
-          : operation.op == Op::kCallMethod && operation.name == "encode";
+          ? among(operation.name,
+                  {Operation::kInt, Operation::kFloat, Operation::kLen, Operation::kDecimal}) ||
+                operation.name == kIpv4Number
+          : operation.op == Op::kCallMethod && operation.name == Operation::kEncode;
   if (only_parses || operation.op == Op::kUnbox) return builtins_for(operation);
   return builtins_among(
       {text_builtins, letter_builtins, format_builtins, pattern_builtins, match_builtins},
@@ -47,7 +52,7 @@ std::vector<Builtin> text_builtins_for(const Instruction& operation) {
 bool library_can_evaluate(const Instruction& operation) {
   switch (operation.op) {
     case Op::kCompare:
-      return !operation.name.starts_with("is");  // Copies have no identity.
+      return !operation.name.has(kIdentifies);  // Copies have no identity.
     case Op::kCallLibrary:
       return std::ranges::find(operation.keywords, kKeysKeyword) == operation.keywords.end();
     case Op::kCallMethod:

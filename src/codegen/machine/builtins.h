@@ -15,8 +15,8 @@ struct BuiltinEntry {
   Builtin builtin;
 };
 
-inline constexpr std::array<std::string_view, 3> kHashers = {"hashlib.md5", "hashlib.sha1",
-                                                             "hashlib.sha256"};
+inline constexpr std::array<std::string_view, 5> kHashers = {
+    "hashlib.md5", "hashlib.sha1", "hashlib.sha256", "hashlib.sha512", "_blake2.blake2b"};
 
 // With this keyword, sorted, min, max and list.sort are given their keys as a list.
 inline constexpr std::string_view kKeysKeyword = "native keys";
@@ -30,11 +30,17 @@ inline constexpr std::string_view kZonedIsoFormat = "native isoformat";
 // The number of the address that a function of `ipaddress`, given second, makes of some text.
 inline constexpr std::string_view kIpv4Number = "native ipv4";
 
+// Whether the address with this number is private or, given 1, global.
+inline constexpr std::string_view kIpv4Kind = "native ipv4 kind";
+
 std::span<const BuiltinEntry> number_builtins();
 std::span<const BuiltinEntry> decimal_builtins();
 std::span<const BuiltinEntry> statistics_builtins();
 std::span<const BuiltinEntry> moment_builtins();
 std::span<const BuiltinEntry> digest_builtins();
+std::span<const BuiltinEntry> byte_builtins();
+std::span<const BuiltinEntry> long_int_builtins();
+std::span<const BuiltinEntry> own_builtins();
 std::span<const BuiltinEntry> pattern_builtins();
 std::span<const BuiltinEntry> match_builtins();
 std::span<const BuiltinEntry> item_builtins();
@@ -58,6 +64,7 @@ bool library_can_evaluate(const Instruction& operation);
 
 // Python's `left + right`, for builtins that add.
 Cell add(Machine& machine, Cell left, Cell right);
+Cell arithmetic_or_library(Machine& machine, const Instruction& operation, Cell left, Cell right);
 Cell subtract(Machine& machine, Cell left, Cell right);
 Cell decimal_arithmetic(const Call& call);
 // The way that a str names, or for None the context's. None unless the context is quiet.

@@ -8,6 +8,7 @@
 #include "codegen/machine/machine.h"
 #include "codegen/machine/operations/matches.h"
 #include "codegen/machine/table.h"
+#include "program/own_functions.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -59,6 +60,8 @@ Cell Machine::to_cell(const Value& value) {
   if (tag == Tag::kBuilt && is_small_range(value)) {
     return fill_sequence(*this, Tag::kRange, 0, value.items());
   }
+  if (const int64_t number = tag == Tag::kBuilt ? library_tuple_number(value.text()) : 0)
+    return fill_sequence(*this, Tag::kTuple, number, value.items());
   if (kAtoms.has(tag)) return heap_.atom(value);
   if (tag == Tag::kObject) return object_to_cell(value);
   if (kTables.has(tag)) return fill_table(*this, tag, 0, value.items());
@@ -116,8 +119,13 @@ Value Machine::to_value(Cell cell, int depth) const {
   std::vector<Value> items;
   const auto add = [&](Cell item) { items.push_back(to_value(item, depth + 1)); };
   const int64_t number = object_of(cell).number;
-  if (cell.tag == Tag::kTuple && number == kIsoCalendarDate) give_up();
+  if (cell.tag == Tag::kTuple && number > 0) {
+    std::ranges::for_each(sequence_of(cell).cells(), add);
+    return Value::of_text(Kind::kBuilt, std::string(kLibraryTuples.at(number - 1).maker),
+                          std::move(items));
+  }
   if (is(cell, kTables)) {
+    if (table_of(cell).probed != nullptr) give_up();
     // A set goes in the order of insertion, from which CPython builds the set that the job would.
     for_each_entry(table_of(cell), [&](Cell key, Cell value) {
       add(key);

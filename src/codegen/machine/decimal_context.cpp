@@ -1,6 +1,7 @@
 #include "codegen/machine/decimal_context.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "base/text.h"
 
@@ -23,6 +24,22 @@ std::optional<Rounding> rounding_named(std::string_view name) {
     if (each == name) return rounding;
   }
   return std::nullopt;
+}
+
+DecimalContext DecimalContext::parse(std::string_view text) {
+  std::istringstream words{std::string(text)};
+  std::vector<Value> settings;
+  std::string word;
+  for (const std::string_view name : {"prec", "rounding", "Emin", "Emax", "capitals", "clamp"}) {
+    words >> word;
+    settings.push_back(Value::str(std::string(name)));
+    settings.push_back(word.starts_with("ROUND") ? Value::str(word)
+                                                 : Value::integer(std::stoll(word)));
+  }
+  std::vector<Value> traps;
+  while (words >> word)
+    traps.push_back(Value::str(word));
+  return read(Value::tuple({Value::of_items(Kind::kDict, settings), Value::tuple(traps)}));
 }
 
 DecimalContext DecimalContext::read(const Value& context) {

@@ -26,6 +26,8 @@ std::optional<Rounding> rounding_named(std::string_view name);
 struct DecimalContext {
   // From current_decimal_context().
   static DecimalContext read(const Value& context);
+  // From the text that kInContext takes.
+  static DecimalContext parse(std::string_view text);
 
   int precision = 0;
   Rounding rounding = kRoundHalfEven;

@@ -7,6 +7,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
 #include "program/operations.h"
+#include "program/own_operators.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -40,6 +41,17 @@ int mutable_depth(Cell cell, int nesting = 0) {
   return inner + (is(cell, kMutables) ? 1 : 0);
 }
 
+// CPython would run the job's operator on a copy, and without the machine's variables.
+bool has_own_operators(const Program& program, const Value& value) {
+  const auto is_operator = [](const auto& method) {
+    return is_own_operator(method.first) || is_own_container_method(method.first);
+  };
+  return (value.kind() == Kind::kObject &&
+          std::ranges::any_of(program.classes.at(value.number()).methods, is_operator)) ||
+         std::ranges::any_of(value.items(),
+                             [&](const Value& item) { return has_own_operators(program, item); });
+}
+
 Cell try_builtins(std::span<const Builtin> builtins, const Call& call) {
   for (const Builtin builtin : builtins) {
     if (const Cell result = builtin(call); result.bound()) return result;
@@ -55,7 +67,7 @@ bool only_reads(const Call& call) {
   }
   if (operation.op == Op::kGetItem) return call[0].tag != Tag::kDefaultDict;
   return operation.op != Op::kCallLibrary || has_flag(operation, kOnlyReads) ||
-         operation.name.starts_with("builtins.str.");
+         operation.name.text().starts_with("builtins.str.");
 }
 
 }  // namespace
@@ -93,6 +105,7 @@ Cell Machine::ask_library(const Call& call) {
   for (const Cell argument : call.arguments) {
     depth = std::max(depth, mutable_depth(argument));
     values.push_back(to_value(argument));
+    if (!program_.classes.empty() && has_own_operators(program_, values.back())) give_up();
   }
   if (depth > 0 && !only_reads(call)) give_up();
   const std::optional<Value> value = library_.evaluate(call.operation, values);

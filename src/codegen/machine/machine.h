@@ -97,6 +97,12 @@ class Machine {
     if (!decimal_context_) decimal_context_ = DecimalContext::read(library_.decimal_context());
     return *decimal_context_;
   }
+  // Gives the one that it had.
+  DecimalContext swap_decimal_context(const DecimalContext& context) {
+    const DecimalContext before = decimal_context();
+    decimal_context_ = context;
+    return before;
+  }
   Characters characters{*this};
   Patterns patterns{*this};
 

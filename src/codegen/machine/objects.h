@@ -62,7 +62,7 @@ struct Sequence : Object {
   int64_t capacity() const { return limit - storage; }
 };
 
-// The number of a tuple that isocalendar() made. It is of a subclass, so it cannot become a Value.
+// The number of a tuple that isocalendar() made. It is of a subclass, so its Value is a kBuilt.
 inline constexpr int64_t kIsoCalendarDate = 1;
 
 // The encoded values of a dict, each decoded when it is first looked up. Until then its cell is a
@@ -73,6 +73,8 @@ class SealedValues {
   // Leaves the cell as it is if it cannot.
   virtual void open(Cell& value) noexcept = 0;
 };
+
+class ProbedTable;
 
 // A dict, a set or an object's attributes, in the order of insertion.
 struct Table : Object {
@@ -88,7 +90,8 @@ struct Table : Object {
   size_t first = 0;             // No live entry comes before this one.
   Cell factory;                 // A defaultdict's.
   SealedValues* sealed = nullptr;
-  bool in_python_order = true;  // False for a set that CPython might iterate differently.
+  ProbedTable* probed = nullptr;  // If set, it has the entries.
+  bool in_python_order = true;    // False for a set that CPython might iterate differently.
 
   // Of such a set: the size of CPython's table before the first entry came (set_layout.h), or:
   static constexpr uint64_t kUnknownLayout = 0;

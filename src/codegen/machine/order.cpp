@@ -50,6 +50,22 @@ bool same_dataclass(const Machine& machine, Cell left, Cell right) {
          machine.class_of(left).kind == ClassKind::kDataclass;
 }
 
+// Records are equal if their keys are, but a cell has only the columns that the loop reads.
+bool same_record(const Machine& machine, Cell left, Cell right) {
+  if (left == right) return true;
+  const Program& program = machine.program();
+  size_t equal_keys = 0;
+  for (size_t i = 0; i < program.record_columns.size(); ++i) {
+    const Cell one = sequence_of(left).items[i];
+    const Cell other = sequence_of(right).items[i];
+    if (one.tag != other.tag || !is(one, Tag::kInt | kTimes)) continue;
+    if (one.word != other.word) return false;
+    equal_keys += std::ranges::count(program.record_schema().key, program.record_columns[i]);
+  }
+  if (equal_keys != program.record_schema().key.size()) give_up();
+  return true;
+}
+
 bool same_family(Cell left, Cell right) {
   if (is(left, kTuples)) return is(right, kTuples);
   return is(left, kIndexables) && left.tag == right.tag;
@@ -117,7 +133,10 @@ bool truth(const Machine& machine, Cell cell) {
   if (const auto decimal = small_decimal(cell)) return decimal->coefficient != 0;
   if (is(cell, kSized)) return object_of(cell).size != 0;
   if (cell.tag == Tag::kView) return object_of(sequence_of(cell).items[0]).size != 0;
-  if (is(cell, Tag::kDecimal | Tag::kBuilt | Tag::kRange)) give_up();
+  if (is(cell, Tag::kDecimal | Tag::kBuilt | Tag::kRange) ||
+      (cell.tag == Tag::kObject && machine.class_of(cell).methods.contains("__len__"))) {
+    give_up();
+  }
   return true;
 }
 
@@ -132,6 +151,8 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
   if (machine.is_live_function(left) && machine.is_live_function(right)) {
     return object_of(left).number == object_of(right).number;
   }
+  if (left.tag == Tag::kRecord && right.tag == Tag::kRecord)
+    return same_record(machine, left, right);
   if (is(left, kForeign) || is(right, kForeign) || depth > kMaxNesting) give_up();
   if (same_family(left, right)) {
     return same_items(machine, sequence_of(left).cells(), sequence_of(right).cells(), depth);

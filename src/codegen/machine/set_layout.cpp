@@ -10,6 +10,8 @@ namespace {
 
 int64_t python_hash(Machine& machine, Cell member) {
   if (is(member, kIntegers)) return hash_of_int(member.word);
+  if (member.tag == Tag::kNone) return kHashOfNone;
+  if (member.tag == Tag::kStr && atom_of(member).is_ascii()) return hash_of_bytes(text_of(member));
   if (is(member, kTuples)) {
     TupleHash hash;
     for (const Cell item : sequence_of(member).cells()) {
@@ -18,7 +20,7 @@ int64_t python_hash(Machine& machine, Cell member) {
     return hash.finish();
   }
   static const Instruction kHash{.op = Op::kCallLibrary, .name = "builtins.hash"};
-  if (is(member, kCompounds | Tag::kNone)) give_up();
+  if (is(member, kCompounds)) give_up();
   return checked(machine.evaluate({machine, kHash, {&member, 1}})).word;
 }
 

@@ -6,6 +6,7 @@
 
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
+#include "codegen/machine/probed_table.h"
 #include "program/set_order.h"
 
 namespace chunkwise::codegen {
@@ -13,6 +14,8 @@ namespace {
 
 // Up to this many entries are searched one by one.
 constexpr size_t kSmallTable = 6;
+// In so many, a search seldom goes past its first slot, and most tables never grow again.
+constexpr size_t kLeastSlots = 128;
 
 uint64_t mix(int64_t word) {
   return static_cast<uint64_t>(word) * kHashMultiplier;
@@ -47,6 +50,13 @@ uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
   if (is(key, kTuples)) {
     for (const Cell item : sequence_of(key).cells())
       add(item);
+  } else if (key.tag == Tag::kRange) {
+    // Short ranges and those with steps may be equal though their bounds differ.
+    const std::span<const Cell> bounds = sequence_of(key).cells();
+    if (bounds[2].word != 1 || bounds[1].word <= bounds[0].word ||
+        bounds[1].word - 1 == bounds[0].word)
+      give_up();
+    std::ranges::for_each(bounds, add);
   } else if (key.tag == Tag::kFrozenSet) {
     for_each_entry(table_of(key),
                    [&](Cell item, Cell) { combined += hash(machine, item, depth + 1); });
@@ -70,6 +80,11 @@ size_t first_slot(const Table& table, uint64_t hash) {
 template <class Matches>
 Table::Entry* search(Table& table, uint64_t hash, Matches matches) {
   if (table.slots.empty()) {
+    // Where a key is cannot be predicted, but how many there are mostly can.
+    Table::Entry* last = nullptr;
+    for (Table::Entry& entry : table.entries)
+      last = __builtin_unpredictable(entry.hash == hash) ? &entry : last;
+    if (last == nullptr || matches(last->key)) return last;
     for (Table::Entry& entry : table.entries) {
       if (entry.hash == hash && matches(entry.key)) return &entry;
     }
@@ -114,7 +129,7 @@ void rebuild(Table& table) {
   table.first = 0;
   table.slots.clear();
   if (table.entries.size() < kSmallTable) return;
-  table.slots.resize(std::bit_ceil(table.entries.size() * 4));
+  table.slots.resize(std::max(kLeastSlots, std::bit_ceil(table.entries.size() * 4)));
   for (size_t place = 0; place < table.entries.size(); ++place)
     link(table, place);
 }
@@ -126,12 +141,17 @@ Table::Entry* find_entry(const Machine& machine, Table& table, Cell key) {
 }
 
 Cell* find(const Machine& machine, Table& table, Cell key) {
-  Cell* const value = value_in(table, find_entry(machine, table, key));
+  // An enum's member may equal a str, and a list cannot be a key.
+  if (table.probed != nullptr && !is(key, kImmediates | kExactWords)) give_up();
+  Cell* const value = table.probed != nullptr ? find_exact(table, key)
+                                              : value_in(table, find_entry(machine, table, key));
   if (value != nullptr && value->tag == Tag::kFailed) give_up();
   return value;
 }
 
 Cell* find_exact(Table& table, Cell key) noexcept {
+  if (table.probed != nullptr) [[unlikely]]
+    return key.tag == Tag::kStr ? table.probed->find(text_of(key)) : nullptr;
   Table::Entry* entry = search(table, mix(key.word), [key](Cell other) {
     // Mixing is one to one, so equal hashes mean equal words.
     if (other.tag == key.tag) return true;

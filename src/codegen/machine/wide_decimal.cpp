@@ -119,6 +119,10 @@ WideResult WideDecimal::of(Cell number) {
   return is(number, Tag::kDecimal | Tag::kBigInt) ? parse(atom_of(number).text) : std::nullopt;
 }
 
+int WideDecimal::digits() const {
+  return digits_of(size);
+}
+
 Cell WideDecimal::to_cell(Heap& heap) const {
   if (size <= kMaxCoefficient && (size != 0 || !negative)) {
     const auto coefficient = static_cast<int64_t>(size);

@@ -18,6 +18,7 @@ struct WideDecimal {
   // Of a Decimal, an int or a bool.
   static std::optional<WideDecimal> of(Cell number);
   Cell to_cell(Heap& heap) const;
+  int digits() const;  // None for zero.
   WideDecimal operator-() const { return {size, exponent, !negative}; }
 };
 

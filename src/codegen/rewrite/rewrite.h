@@ -2,35 +2,17 @@
 // outside a kernel, so the other engine and the driver keep the program as it was.
 #pragma once
 
-#include "codegen/abi.h"
+#include "program/program.h"
 
 namespace chunkwise::codegen {
-
-// A program whose filter finds the rows that a sliding window needs. It is never run.
-struct Scout {
-  Program program;
-  ScoutPlan plan;
-};
-
-struct RewrittenProgram {
-  Program program;
-  // They catch up on what the body has put off, and run before a kernel returns.
-  std::vector<FunctionIndex> settlers;
-  std::optional<Scout> scout;
-};
 
 // An empty container that one branch alone uses, as with `setdefault(key, [])`, is made there.
 void delay_empty_containers(Function& function);
 
-// Trims a sliding window only as far as its one test needs. See windows.cpp.
-void trim_windows_lazily(RewrittenProgram& rewritten);
-
-inline RewrittenProgram rewrite(const Program& program) {
-  RewrittenProgram rewritten{program};
-  for (Function& function : rewritten.program.functions)
+inline Program rewrite(Program program) {
+  for (Function& function : program.functions)
     delay_empty_containers(function);
-  trim_windows_lazily(rewritten);
-  return rewritten;
+  return program;
 }
 
 }  // namespace chunkwise::codegen

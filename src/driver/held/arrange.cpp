@@ -155,6 +155,8 @@ int64_t python_hash(const Packing& packing, const Schema& schema, const ColumnBa
   return py::hash(to_python(unpack(packing, schema, batch, row), definitions));
 }
 
+}  // namespace
+
 RecordBatch read_columns(const HeldCollection& held, std::span<const ColumnIndex> columns) {
   const Schema& schema = held.table->schema();
   RecordBatch rows = RecordBatch::with_columns(schema, columns);
@@ -166,8 +168,6 @@ RecordBatch read_columns(const HeldCollection& held, std::span<const ColumnIndex
   }
   return rows;
 }
-
-}  // namespace
 
 HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set) {
   GatherRequest request;
@@ -214,7 +214,7 @@ HeldCollection::Ptr sorted_list(const HeldCollection& list, const KeySet& keys, 
   const Packing& whole = *list.format.value;
   if (paired && whole.items.size() != 2) return nullptr;
   const Packing key = as_compared(paired ? whole.items[0] : whole, list);
-  if (!is_totally_ordered(type_of(key, list.format.schema))) return nullptr;
+  if (!is_totally_ordered(without_none(type_of(key, list.format.schema)))) return nullptr;
   Copier copier(list);
   Packing items = copier.copy(paired ? whole.items[1] : whole);
   copier.sort_by(key, reverse);

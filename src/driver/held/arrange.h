@@ -33,6 +33,9 @@ HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
 HeldCollection::Ptr uploaded_list(const py::list& items, TableLink& job,
                                   const RecordClass& records);
 
+// All of its rows, in the order of its table. `columns` rise.
+RecordBatch read_columns(const HeldCollection& held, std::span<const ColumnIndex> columns);
+
 // The same rows as a container like `empty`. A set takes only the keys.
 HeldCollection::Ptr retyped(const HeldCollection& held, py::handle empty);
 

@@ -1,5 +1,6 @@
 #include "driver/held/entry_stream.h"
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/loop_runner.h"
@@ -50,7 +51,13 @@ class EntryStream : public RecordStream {
       return read_real(asker, "the order of a loop over it");
     }
     if (first) {
-      source_.rows = view_.any_order ? source_.remote->in_any_order() : source_.remote->in_order();
+      using enum HeldSource::Reading;
+      if (!view_.any_order && source_.remote->lies_by_key() && CW_OPTIMISE("loops_by_key")) {
+        const bool has_positions = !is_any_set(view_.owner) && source_.remote->has_order();
+        source_.reading = has_positions ? kByKey : kInAnyOrder;
+      }
+      source_.rows = view_.any_order || source_.reading != kInOrder ? source_.remote->in_any_order()
+                                                                    : source_.remote->in_order();
     }
     source_.is_whole = first;
     if (source_.rows.keys.empty()) return end();
@@ -70,6 +77,7 @@ class EntryStream : public RecordStream {
     }
     require_unchanged();
     runner_.report_sequential(reason);
+    source_.put_in_order();
     reader_ = std::make_unique<EntryReader>(source_.rows.held, source_.rows.keys, kFirstPageRows);
     return read();
   }

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cpython/objects.h"
 #include "driver/pass/outlets.h"
+#include "frontend/hooks/table_object.h"
 #include "program/value_head.h"
 
 namespace chunkwise {
@@ -94,6 +95,12 @@ std::vector<Entry> read_entries(const HeldCollection& held) {
 
 }  // namespace
 
+void require_order(const HeldCollection& held) {
+  if (held.has_order) return;
+  CW_PROBE("an order was needed after all");
+  give_up_model(kAnyOrder);
+}
+
 HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
   HeldShape shape{.empty = to_value(held.specimen, definitions),
                   .key = type_in(held.format, held.format.key),
@@ -137,6 +144,7 @@ GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, con
 }
 
 HeldCollection::Ptr put_in_order(const HeldCollection::Ptr& held) {
+  require_order(*held);
   if (held->in_order) return held;
   CW_PROBE("a held collection was put in order");
   auto ordered = std::make_shared<HeldCollection>(*held);
@@ -187,6 +195,7 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy) {
 
 void fill(const HeldCollection& held, py::handle container) {
   CW_PROBE("a held collection was filled");
+  require_order(held);
   const CollectorPaused paused;
   const std::vector<Entry> entries = read_entries(held);
   PyObject* const raw = container.ptr();

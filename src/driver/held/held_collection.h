@@ -13,6 +13,9 @@
 
 namespace chunkwise {
 
+class SetFamily;
+struct StreamContext;
+
 struct HeldCollection {
   using Ptr = std::shared_ptr<const HeldCollection>;
 
@@ -20,6 +23,7 @@ struct HeldCollection {
   ScratchLink::Ptr table;
   RowFormat format;
   bool in_order = false;       // Positions rise with the table's key.
+  bool has_order = true;       // Else it was filled in any order, and its positions mean nothing.
   int64_t position_bound = 0;  // Above every position, and none is negative.
 
   py::object specimen;  // An empty container of the same type, and with the same factory.
@@ -29,6 +33,12 @@ struct HeldCollection {
 
   uint64_t size() const { return table->table().rows; }
 };
+
+// The name under which collections without an order are banned, like a model.
+inline constexpr const char* kAnyOrder = "<any order>";
+
+// Starts the job again if it has none.
+void require_order(const HeldCollection& held);
 
 // For VariableFacts::held and LoweredLoop::source. It lists the classes that it needs in
 // `definitions`, as to_value does.
@@ -66,9 +76,16 @@ struct Holding {
   // Afterwards: the values that were left held in dicts with a VariableFacts::held_depth. The
   // keys lead to an empty container.
   struct Group {
+    // Either a collection, or one set of a family.
+    struct Entries {
+      HeldCollection::Ptr collection;
+      std::shared_ptr<SetFamily> family;
+      size_t index = 0;
+    };
+
     VariableIndex variable = 0;
     py::tuple keys;
-    HeldCollection::Ptr held;
+    Entries held;
   };
   std::vector<Group> groups;
 
@@ -77,7 +94,11 @@ struct Holding {
   Sieves* sieves = nullptr;
   // Dicts whose loop gains by being put off (put_off_dicts.h) if they must be regrouped.
   std::vector<VariableIndex> better_put_off;
-  bool reads_again = false;  // The job seems to make more passes over its table.
+  std::optional<int64_t> source_position_bound;  // Set if the source is read by key.
+  const StreamContext* stream = nullptr;
+  int hot_keys_around = 0;      // Those that the pass is a part of (hot/hot_key.h).
+  bool may_plan_again = false;  // Once a variable proves large: PassFailed::Remedy::kPlanAsLarge.
+  bool reads_again = false;     // The job seems to make more passes over its table.
 };
 
 }  // namespace chunkwise

@@ -4,12 +4,16 @@
 
 #include "analysis/infer/inference.h"
 #include "analysis/normalize/normalize.h"
+#include "analysis/route/any_order.h"
 #include "analysis/route/sides.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
 #include "driver/result/results.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -47,10 +51,19 @@ std::optional<std::vector<const void*>> mutables_in(py::handle object, Definitio
 }  // namespace
 
 EntrySource HeldSource::for_lowering() const {
-  const auto shape = [held = rows.held](Definitions& definitions) {
-    return shape_of(*held, definitions);
+  const auto shape = [held = rows.held,
+                      by_key = reading == Reading::kByKey](Definitions& definitions) {
+    HeldShape made = shape_of(*held, definitions);
+    made.is_by_key = by_key;
+    return made;
   };
   return {owner, part, shape, write_back};
+}
+
+bool HeldSource::put_in_order() {
+  if (std::exchange(reading, Reading::kInOrder) == Reading::kInOrder) return false;
+  rows = remote->in_order();
+  return true;
 }
 
 HeldLoop::HeldLoop(const StreamContext& context, const Nest& nest, LiveLoop& loop,
@@ -77,6 +90,10 @@ bool HeldLoop::prepare() {
   if (fill(unusable, "a pass, after the driver's own use of it")) return true;
   if (is_optional()) guard_container();
   if (fill(tiny, "a pass, whose pieces can all have a copy")) return true;
+  if (source_ != nullptr && source_->reading == HeldSource::Reading::kInAnyOrder &&
+      !may_read_in_any_order()) {
+    return source_->put_in_order();
+  }
   if (source_ != nullptr) origins_.push_back({source_->owner, source_->remote});
   if (origins_.empty()) return false;
   trace_elements();
@@ -90,10 +107,28 @@ bool HeldLoop::prepare() {
              loop_.sets_entries || (origins_.back().changed && is_wanted_afterwards());
 }
 
-// The table's is that of the longest pass over it so far.
+// What it fills is then held without an order, if the job seems never to need one.
+bool HeldLoop::may_read_in_any_order() {
+  const std::optional<analysis::IndexSet> filled = disordered_by(loop_.lowered);
+  const auto may_lose_order = [&](VariableIndex index) {
+    const auto spot = loop_.spots.find(index);
+    return spot != loop_.spots.end() && spot->second.seems_unordered() &&
+           loop_.lowered.facts[index].may_hold && !current_run().banned.contains(kAnyOrder) &&
+           CW_OPTIMISE("collections_without_order");
+  };
+  if (!filled || !std::ranges::all_of(*filled, may_lose_order)) return false;
+  disordered_.assign(filled->begin(), filled->end());
+  for (const VariableIndex index : disordered_) {
+    loop_.lowered.facts[index].is_large = true;
+    loop_.lowered.facts[index].leaders = {};
+  }
+  return true;
+}
+
+// A table's is its rough size, or that of the longest pass so far.
 uint64_t HeldLoop::source_weight() const {
   if (source_ != nullptr) return source_->remote->weight();
-  uint64_t records = 0;
+  uint64_t records = context_.table.rough_size();
   for (const PassReceipt& receipt : context_.receipts) {
     if (receipt.source.empty()) records = std::max(records, receipt.records);
   }
@@ -120,7 +155,7 @@ void HeldLoop::guard_container() {
     }
     if (!is_it) continue;
     const auto uses = uses_of(loop, inference, index);
-    const auto appends = [](const analysis::Use& use) { return use.calls("append"); };
+    const auto appends = [](const analysis::Use& use) { return use.calls({Operation::kAppend}); };
     if (!own.is_queue || queue_ || !uses || !std::ranges::all_of(*uses, appends)) {
       throw LeftToDriver{kUsesItsItems};
     }
@@ -262,8 +297,12 @@ Holding HeldLoop::holding() const {
   Holding holding{.job = &context_.table,
                   .lessons = &context_.lessons,
                   .sieves = &context_.sieves,
+                  .stream = &context_,
                   .reads_again = source_ == nullptr && !nest_.empty() &&
                                  is_iterated_again(*nest_.front().loop)};
+  if (source_ != nullptr && source_->reading != HeldSource::Reading::kInOrder) {
+    holding.source_position_bound = source_->rows.held->position_bound;
+  }
   for (const Origin& origin : origins_) {
     if (origin.variable) holding.variables[*origin.variable] = origin.remote->whole();
   }
@@ -273,6 +312,11 @@ Holding HeldLoop::holding() const {
 void HeldLoop::commit(const Holding& holding, bool stopped) {
   if (stopped && source_ != nullptr && (source_->write_back || origins_.back().changed)) {
     give_up_holding(StandIn::of(source_->owner)->name(), "a loop that changes it was left early");
+  }
+  for (const VariableIndex index : disordered_) {
+    if (!holding.variables.contains(index) && py::len(loop_.places[index].get()) > 1) {
+      give_up_model(kAnyOrder);
+    }
   }
   const Holding before = this->holding();
   std::map<VariableIndex, Kinship> kin;
@@ -292,7 +336,9 @@ void HeldLoop::commit(const Holding& holding, bool stopped) {
     const std::string& name = old != before.variables.end()
                                   ? StandIn::of(loop_.stand_ins.at(index))->name()
                                   : loop_.spots.at(index).name();
-    const HeldRemote::Ptr remote = HeldRemote::make(context_, held, name, kin[index]);
+    const auto made = std::make_shared<HeldCollection>(*held);
+    made->has_order = std::ranges::count(disordered_, index) == 0;
+    const HeldRemote::Ptr remote = HeldRemote::make(context_, made, name, kin[index]);
     note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
     CW_PROBE("driver.held");
     if (old != before.variables.end()) {
@@ -329,13 +375,15 @@ void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kin
   for (const auto& [variable, keys, held] : holding.groups) {
     std::string name = loop_.spots.at(variable).name();
     py::object dict = loop_.places[variable].get();
+    HeldRemote::Ptr remote;
     for (size_t level = 0; level < keys.size(); ++level) {
       const py::object key = keys[level];
       name += fmt::format("[{}]", text_of(py::repr(key)));
       py::object value = dict[key];
       if (level + 1 == keys.size()) {
-        dict[key] =
-            StandIn::make(value, HeldRemote::make(context_, held, name, kin[variable]), name);
+        remote = held.family ? HeldRemote::make(context_, FamilySet{held.family, held.index})
+                             : HeldRemote::make(context_, held.collection, name, kin[variable]);
+        dict[key] = StandIn::make(value, remote, name);
       } else if (const StandIn* inner = StandIn::of(value)) {
         dict = py::reinterpret_borrow<py::object>(inner->original());
       } else {
@@ -343,7 +391,7 @@ void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kin
         dict = std::move(value);
       }
     }
-    note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
+    note_collection(name, fmt::format("stays in the cluster, with {} entries", *remote->size()));
     dicts.insert(variable);
   }
   for (const VariableIndex variable : dicts) {

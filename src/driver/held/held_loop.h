@@ -24,12 +24,17 @@ struct LeftToDriver {
 // What a loop over a held collection reads.
 struct HeldSource {
   EntrySource for_lowering() const;
+  // False if its rows were in order already.
+  bool put_in_order();
 
   py::object owner;
   EntryPart part = EntryPart::kKeys;
   HeldRemote::Ptr remote;
   HeldRows rows;          // Those that remain.
   bool is_whole = false;  // No entry has been given yet.
+  // Its rows are read as they lie: with their positions (HeldShape::is_by_key), or without.
+  enum class Reading : uint8_t { kInOrder, kByKey, kInAnyOrder };
+  Reading reading = Reading::kInOrder;
   bool write_back = false;
   DriversItems* own = nullptr;
 };
@@ -66,6 +71,7 @@ class HeldLoop {
   uint64_t source_weight() const;
   bool is_optional() const { return source_ != nullptr && source_->own != nullptr; }
   void guard_container();
+  bool may_read_in_any_order();
   bool expect_no_insertions();
   void trace_elements();
   bool settle(const Origin& origin);
@@ -83,6 +89,7 @@ class HeldLoop {
   HeldSource* source_;
   std::vector<Origin> origins_;
   std::string obstacle_;
+  std::vector<VariableIndex> disordered_;
   std::optional<VariableIndex> queue_;
   std::map<const void*, py::object> old_objects_;  // The receivers' mutable ones, at loop entry.
 };

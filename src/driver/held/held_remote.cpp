@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/set_clone.h"
 #include "driver/held/amend.h"
@@ -26,9 +27,12 @@ constexpr uint64_t kTinyBytesPerEntry = 8;
 
 // What may be sent to every piece by choice, for each entry of Holding::threshold.
 constexpr uint64_t kMostSentPerEntry = 256;
-// Every worker takes in all of a copy, but only its share of an exchange.
-constexpr uint64_t kRowsPerSentEntry = 16;
+// Every node takes in all of a copy, but only its share of an exchange. So an entry must spare
+// about a row for each node, up to this many.
+constexpr uint64_t kMostRowsPerSentEntry = 16;
+constexpr uint64_t kLeastRowsPerSentEntry = 6;
 constexpr uint64_t kLookupsWorthACopy = 4;
+constexpr uint64_t kLookupsWorthATuple = 128;
 constexpr uint64_t kBytesInAllWorkers = 1000;  // For one entry or item of a copy, on eight.
 constexpr uint64_t kBytesPerItem = 9;
 
@@ -62,7 +66,35 @@ Type type_in(const HeldCollection& held, const std::optional<Packing>& packing) 
 }  // namespace
 
 HeldRemote::HeldRemote(const StreamContext& context, HeldCollection::Ptr held)
-    : context_(context), rows_{std::move(held)}, size_(rows_.held->size()) {}
+    : context_(context),
+      rows_{std::move(held)},
+      size_(rows_.held->table ? rows_.held->size() : 0) {}
+
+HeldRemote::Ptr HeldRemote::promised(const StreamContext& context, HeldCollection specimen,
+                                     uint64_t size, Promise promise) {
+  const Ptr remote = make(context, std::make_shared<HeldCollection>(std::move(specimen)), "");
+  remote->size_ = size;
+  remote->promise_ = std::make_shared<Promise>(std::move(promise));
+  return remote;
+}
+
+HeldRemote::Ptr HeldRemote::make(const StreamContext& context, FamilySet set) {
+  return promised(context, set.family->specimen(), set.size(),
+                  {.make = [set] { return set.make_rows(); }, .set = set});
+}
+
+HeldRows& HeldRemote::rows() {
+  if (rows_.held->table) return rows_;
+  if (!promise_->made) promise_->made = std::exchange(promise_->make, nullptr)();
+  return rows_ = {retyped(*promise_->made, rows_.held->specimen)};
+}
+
+HeldRemote::Ptr HeldRemote::twin(HeldCollection::Ptr held) const {
+  const Ptr twin = relative(std::move(held));
+  twin->size_ = size_;
+  twin->promise_ = promise_;
+  return twin;
+}
 
 HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::Ptr held,
                                  const std::string& name, const Kinship& kin) {
@@ -83,7 +115,7 @@ HeldRemote::Ptr HeldRemote::relative(HeldCollection::Ptr held) const {
 }
 
 HeldCollection::Ptr HeldRemote::whole() {
-  const RowFormat& format = rows_.held->format;
+  const RowFormat& format = rows().held->format;
   if (is_list() &&
       (size_ != rows_.held->size() || format.schema.key != std::vector{format.position})) {
     rows_ = {ranked(*rows_.held, rows_.keys)};
@@ -93,7 +125,7 @@ HeldCollection::Ptr HeldRemote::whole() {
 }
 
 HeldRows HeldRemote::in_order() {
-  if (is_list()) return rows_;
+  if (rows(); is_list()) return rows_;
   HeldCollection::Ptr& ordered = *ordered_;
   if (!ordered && rows_.held->format.value) ordered = put_in_order(rows_.held);
   if (!ordered && rows_give_order()) ordered = in_set_order(rows_.held);
@@ -101,7 +133,13 @@ HeldRows HeldRemote::in_order() {
   return {ordered};
 }
 
+bool HeldRemote::lies_by_key() const {
+  return !is_list() &&
+         (rows_.held->format.value ? !rows_.held->in_order || !has_order() : !*ordered_);
+}
+
 uint64_t HeldRemote::bytes() const {
+  if (!rows_.held->table) return size_ * 2 * kBytesPerItem;
   const ScratchTable& table = rows_.held->table->table();
   return size_ == table.rows ? table.bytes : table.bytes / table.rows * size_;
 }
@@ -121,7 +159,7 @@ bool HeldRemote::order_fits_in_driver() const {
 
 bool HeldRemote::is_tiny() const {
   // To fill a set that operators made, the driver would build their operands.
-  return !build_ && bytes() < kTinyBytesPerEntry * Holding::threshold;
+  return !build_ && has_order() && bytes() < kTinyBytesPerEntry * Holding::threshold;
 }
 
 uint64_t HeldRemote::weight() const {
@@ -134,13 +172,20 @@ Sending HeldRemote::sending(uint64_t source_weight) const {
     return bytes() * kGrowthOfCopy < driver_memory / 2 ? Sending::kIfNeeded : Sending::kNever;
   }
   if (bytes() < always_sent_bytes) return Sending::kOverGathers;
-  // A join reads only the entries that are looked up.
+  // A join reads only the entries that are looked up, and a named tuple as plain columns.
+  const std::optional<Packing>& value = rows_.held->format.value;
+  const bool is_named = value && !value->column && value->whole.kind == Kind::kObject;
+  const uint64_t lookups = is_named ? kLookupsWorthATuple : kLookupsWorthACopy;
   if (weight() / kMostSentPerEntry >= Holding::threshold ||
-      weight() > driver_memory / kBytesInAllWorkers || source_weight < kLookupsWorthACopy * size_) {
+      weight() > driver_memory / kBytesInAllWorkers || source_weight < lookups * size_) {
     return Sending::kIfNeeded;
   }
-  return weight() * kRowsPerSentEntry <= source_weight ? Sending::kOverJoins
-                                                       : Sending::kOverGathers;
+  uint64_t nodes = 0;
+  for (const PassReceipt& receipt : context_.receipts) {
+    nodes = std::max<uint64_t>(nodes, receipt.statistics.nodes.size());
+  }
+  const uint64_t rows = std::clamp(nodes, kLeastRowsPerSentEntry, kMostRowsPerSentEntry);
+  return weight() * rows <= source_weight ? Sending::kOverJoins : Sending::kOverGathers;
 }
 
 // Its rows do not give the order of a set that they were not added to one by one.
@@ -152,7 +197,7 @@ void HeldRemote::succeed(const HeldRemote& before, const std::string& name) {
 }
 
 uint64_t HeldRemote::fill_cost() const {
-  return fits_in_driver() ? size_ + bytes() / kBytesPerUnitOfCost : UINT64_MAX;
+  return fits_in_driver() && has_order() ? size_ + bytes() / kBytesPerUnitOfCost : UINT64_MAX;
 }
 
 py::object HeldRemote::fill(py::handle collection) {
@@ -160,7 +205,9 @@ py::object HeldRemote::fill(py::handle collection) {
   // Trying would get the process ended, with no chance to say what for.
   if (size_ * kLeastBytesPerEntry + bytes() > driver_memory / 4 * 3) throw std::bad_alloc();
   kin_.lend_unwatched(outlet_);
-  chunkwise::fill(size_ == rows_.held->size() ? *rows_.held : *whole(), collection);
+  if (rows_.held->table || !promise_->set || !promise_->set->fill(collection)) {
+    chunkwise::fill(size_ == rows().held->size() ? *rows_.held : *whole(), collection);
+  }
   return py::reinterpret_borrow<py::object>(collection);
 }
 
@@ -170,6 +217,7 @@ void HeldRemote::rank() {
 
 void HeldRemote::rank_from_zero() {
   if (first_rank_ == 0) return;
+  rows();
   rows_ = {ranked(*rows_.held, rows_.keys)};
   first_rank_ = 0;
 }
@@ -178,7 +226,7 @@ void HeldRemote::rank_from_zero() {
 std::optional<std::vector<std::optional<Key>>> HeldRemote::row_keys(
     std::span<const py::object> keys) {
   if (is_list()) rank();
-  const HeldCollection& held = *rows_.held;
+  const HeldCollection& held = *rows().held;
   Definitions definitions{.records = held.records};
   std::vector<std::optional<Key>> rows;
   for (const py::object& key : keys) {
@@ -214,8 +262,26 @@ std::vector<py::object> HeldRemote::fetch_head(std::span<const py::object> index
   return items;
 }
 
+// Those of the first few indexes, or none.
+std::vector<py::object> HeldRemote::select(std::span<const py::object> indexes) {
+  Definitions definitions{.records = rows_.held->records};
+  std::vector<py::object> items;
+  for (const py::object& index : indexes) {
+    const auto place = index.cast<uint64_t>();
+    const uint64_t rank = promise_->is_reversed ? size_ - 1 - place : place;
+    Selection& selection = *promise_->selection;
+    const std::optional<Value> item = items.empty() ? selection.find(rank) : selection.known(rank);
+    if (!item) break;
+    items.push_back(to_python(*item, definitions));
+  }
+  return items;
+}
+
 std::optional<std::vector<py::object>> HeldRemote::fetch(std::span<const py::object> keys) {
-  if (is_list() && !first_rank_) {
+  if (promise_ && promise_->selection && !promise_->made) {
+    if (std::vector<py::object> items = select(keys); !items.empty()) return items;
+  }
+  if (rows(); is_list() && !first_rank_) {
     const auto last = std::ranges::max(keys, {}, [](auto& key) { return py::cast<uint64_t>(key); });
     if (last.cast<uint64_t>() < kHeadRows) return fetch_head(keys, last.cast<uint64_t>() + 1);
   }
@@ -240,7 +306,7 @@ HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& 
   std::vector<Overlay::Entry> changes = overlay.written;
   if (!is_intact()) std::ranges::copy(overlay.given, std::back_inserter(changes));
   if (changes.size() > kFewChanges + size_ / kCostOfChange && fits_in_driver()) return nullptr;
-  if (!is_tree(*rows_.held, overlay)) return nullptr;
+  if (!is_tree(*rows().held, overlay)) return nullptr;
   std::vector<py::object> keys;
   for (const Overlay::Entry& change : changes) {
     if (!is_list() || !change.is_new) keys.push_back(change.key);
@@ -294,9 +360,8 @@ Type HeldRemote::value_type() const {
 }
 
 HeldEntries::Ptr HeldRemote::copy(py::handle empty) {
-  const Ptr copy = relative(retyped(*rows_.held, empty));
+  const Ptr copy = twin(retyped(*rows_.held, empty));
   copy->rows_.keys = rows_.keys;
-  copy->size_ = size_;
   copy->first_rank_ = first_rank_;
   copy->build_ = build_;
   if (*ordered_ && !PySet_Check(empty.ptr())) *copy->ordered_ = retyped(**ordered_, empty);
@@ -311,9 +376,37 @@ HeldEntries::Ptr HeldRemote::copy_keys(py::handle empty) {
 }
 
 HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build) {
-  const Ptr set = relative(retyped(*rows_.held, py::set()));
+  const Ptr set = twin(retyped(*rows_.held, py::set()));
   set->build_ = once(std::move(build));
   return set;
+}
+
+std::optional<FamilySet> HeldRemote::in_family_of(const HeldRemote& other) {
+  if (promise_) return promise_->set;
+  if (!other.promise_ || !other.promise_->set) return std::nullopt;
+  std::shared_ptr<SetFamily> family = other.promise_->set->family->family_of(rows_.held);
+  return family ? std::optional(FamilySet{std::move(family), 0}) : std::nullopt;
+}
+
+HeldEntries::Ptr HeldRemote::combined(std::string_view operation, HeldEntries& right) {
+  auto& other = static_cast<HeldRemote&>(right);
+  const std::optional<FamilySet> one = in_family_of(other);
+  const std::optional<FamilySet> two = one ? other.in_family_of(*this) : std::nullopt;
+  std::optional<FamilySet> made = two ? combine(operation, *one, *two) : std::nullopt;
+  return made ? make(context_, std::move(*made)) : nullptr;
+}
+
+HeldEntries::Ptr HeldRemote::as_sorted(EntryPart part) {
+  if (is_list() || rows_.held->format.grouping.by_identity || !is_totally_ordered(key_type())) {
+    return nullptr;
+  }
+  const auto list = std::make_shared<HeldCollection>(*retyped(*rows().held, py::list()));
+  RowFormat& format = list->format;
+  format.value =
+      part == EntryPart::kKeys ? format.key : Packing{.items = {*format.key, *format.value}};
+  format.key.reset();
+  list->in_order = list->has_order = true;
+  return relative(list);
 }
 
 HeldEntries::Ptr HeldRemote::slice(uint64_t begin, uint64_t end) {
@@ -327,12 +420,26 @@ HeldEntries::Ptr HeldRemote::slice(uint64_t begin, uint64_t end) {
 }
 
 HeldEntries::Ptr HeldRemote::sorted(bool paired, bool reverse) {
-  HeldCollection::Ptr held = sorted_list(*rows_.held, rows_.keys, paired, reverse);
+  const HeldRows list = rows();
+  if (!paired && Selection::suits(*list.held) && CW_OPTIMISE("selection")) {
+    const auto sort = [list, reverse] {
+      HeldCollection::Ptr sorted = sorted_list(*list.held, list.keys, false, reverse);
+      if (!sorted) give_up_holding("a sorted list", "its items cannot be sorted there");
+      return sorted;
+    };
+    HeldCollection specimen = *retyped(*list.held, py::list());
+    specimen.table = nullptr;
+    return promised(context_, std::move(specimen), size_,
+                    {.make = sort,
+                     .selection = Selection(list.held, list.keys, size_),
+                     .is_reversed = reverse});
+  }
+  HeldCollection::Ptr held = sorted_list(*list.held, list.keys, paired, reverse);
   return held ? relative(std::move(held)) : nullptr;
 }
 
 HeldEntries::Ptr HeldRemote::reversed() {
-  const RowFormat& format = rows_.held->format;
+  const RowFormat& format = rows().held->format;
   if (format.schema.key != std::vector{format.position}) rank();
   return relative(reversed_list(*rows_.held, rows_.keys));
 }

@@ -3,6 +3,8 @@
 
 #include "driver/held/entry_reader.h"
 #include "driver/held/kinship.h"
+#include "driver/held/selection.h"
+#include "driver/held/set_family.h"
 #include "driver/table_stream.h"
 #include "frontend/remote/held_entries.h"
 
@@ -25,6 +27,7 @@ class HeldRemote final : public HeldEntries {
   // `kin` is that of the elements that it shares with other collections.
   static Ptr make(const StreamContext& context, HeldCollection::Ptr held, const std::string& name,
                   const Kinship& kin = {});
+  static Ptr make(const StreamContext& context, FamilySet set);
   // As HeldEntries::of.
   static Ptr of(py::handle object);
 
@@ -32,7 +35,10 @@ class HeldRemote final : public HeldEntries {
   HeldCollection::Ptr whole();
   // For a loop over it. A set that is in order is a list.
   HeldRows in_order();
-  HeldRows in_any_order() const { return rows_; }
+  HeldRows in_any_order() { return rows(); }
+  // Whether it is a dict or set that must be rearranged to be in order.
+  bool lies_by_key() const;
+  bool has_order() const { return rows_.held->has_order; }
 
   Kinship& kin() { return kin_; }
   Kinship::Outlet outlet() const { return outlet_; }
@@ -61,13 +67,33 @@ class HeldRemote final : public HeldEntries {
   HeldEntries::Ptr copy(py::handle empty) override;
   HeldEntries::Ptr copy_keys(py::handle empty) override;
   HeldEntries::Ptr as_set(std::function<py::object()> build) override;
+  HeldEntries::Ptr combined(std::string_view operation, HeldEntries& right) override;
+  HeldEntries::Ptr as_sorted(EntryPart part) override;
   HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
   HeldEntries::Ptr reversed() override;
   HeldEntries::Ptr zipped(std::span<const HeldEntries::Ptr> others) override;
 
  private:
+  // Rows that are made only once they are needed. Copies share them.
+  struct Promise {
+    std::function<HeldCollection::Ptr()> make;
+    HeldCollection::Ptr made;
+    // What can be told without them: of a set, or of a sorted list.
+    std::optional<FamilySet> set;
+    std::optional<Selection> selection;
+    bool is_reversed = false;
+  };
+
   HeldRemote(const StreamContext& context, HeldCollection::Ptr held);
+  // `specimen` has no table.
+  static Ptr promised(const StreamContext& context, HeldCollection specimen, uint64_t size,
+                      Promise promise);
+  HeldRows& rows();
+  // The same rows or promise, as `held` describes them.
+  Ptr twin(HeldCollection::Ptr held) const;
+  std::optional<FamilySet> in_family_of(const HeldRemote& other);
+  std::vector<py::object> select(std::span<const py::object> indexes);
 
   bool is_intact() override { return kin_.is_intact(outlet_); }
   bool take_back() override { return kin_.take_back(outlet_); }
@@ -86,7 +112,8 @@ class HeldRemote final : public HeldEntries {
   py::object lent(py::object value);
 
   const StreamContext& context_;
-  HeldRows rows_;
+  HeldRows rows_;  // Without a table, until rows() has kept the promise.
+  std::shared_ptr<Promise> promise_;
   uint64_t size_;
   // Set for a list whose positions have no gaps: that of its first item.
   std::optional<int64_t> first_rank_;

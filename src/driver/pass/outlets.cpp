@@ -1,10 +1,15 @@
 #include "driver/pass/outlets.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
+#include "analysis/route/logs.h"
 #include "base/codec.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "cpython/objects.h"
+#include "driver/hot/hot_key.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
 
@@ -15,6 +20,9 @@ namespace {
 // unless they are longer than this.
 constexpr size_t kListsWorthTables = 16;
 constexpr uint64_t kLongestListInARow = 50'000;
+// More sets than this share a table only if they are that large. Others may be a graph's.
+constexpr size_t kSetsOfAnySize = 12;
+constexpr uint64_t kLeastSetOfMany = 500;
 constexpr int kMaxAdaptations = 24;
 constexpr int64_t kMaxPosition = int64_t{1} << 62;
 // A call without a fold runs the analyst's own code, which takes this many times as long.
@@ -43,9 +51,85 @@ bool has_parts(const std::optional<Packing>& packing) {
   return packing && (packing->boxed || !packing->column);
 }
 
+// Whether it is folded by keys with many different texts, and its calls hold only scalars.
+bool has_many_texts(const Sink& sink, const Output& output, const Misfit& seen) {
+  const bool has_simple_fold = sink.fold == Fold::kSum || sink.fold == Fold::kLast ||
+                               (sink.fold == Fold::kFirst && !sink.limit);
+  const auto sighting = std::ranges::find(seen.sightings, output.sink, &CallSighting::sink);
+  bool has_boxes = false;
+  bool has_texts = false;
+  for (size_t i = 0; i < output.arguments.size(); ++i) {
+    if (!output.arguments[i]) continue;
+    const bool is_varied =
+        sighting == seen.sightings.end() ||
+        sighting->values.at(i) > std::min<uint64_t>(kFewGroups, Holding::threshold);
+    for_each_leaf(*output.arguments[i], [&](const Packing& leaf) {
+      const ColumnType type = output.schema.columns[*leaf.column].type;
+      has_boxes |= leaf.boxed.has_value();
+      has_texts |=
+          i < sink.keys && is_varied && (type == ColumnType::kStr || type == ColumnType::kBytes);
+    });
+  }
+  return has_simple_fold && has_texts && !has_boxes;
+}
+
+// Whether the job's context leaves sums of up to 25 digits as they are.
+bool adds_short_decimals_exactly() {
+  constexpr int64_t kDigits = 25;
+  const py::object context = library_object("decimal.getcontext")();
+  const auto setting = [&](const char* name) { return context.attr(name).cast<int64_t>(); };
+  return setting("prec") > kDigits && setting("Emax") > kDigits && setting("Emin") < -kDigits &&
+         setting("capitals") == 1 && context.attr("rounding").cast<std::string>() != "ROUND_FLOOR";
+}
+
+// One sink that interned a field's texts would undo what another has spared by folding in bulk.
+void spread_bulk(Program& program, const analysis::Arguments& arguments) {
+  const auto field_of = [&](SinkIndex sink) {
+    const bool has_key = program.sinks[sink].keys > 0 && sink < arguments.size();
+    return has_key ? program.schema.find(arguments[sink][0].name) : std::nullopt;
+  };
+  std::set<ColumnIndex> fields;
+  for (SinkIndex sink = 0; sink < program.sinks.size(); ++sink) {
+    if (program.sinks[sink].folds_in_bulk && field_of(sink)) fields.insert(*field_of(sink));
+  }
+  for (SinkIndex index = 0; index < program.sinks.size(); ++index) {
+    Sink& sink = program.sinks[index];
+    const bool counts = sink.fold == Fold::kSum && sink.operands == 1 &&
+                        !analysis::needs_each_addend(sink, program.functions[sink.handler]);
+    const bool lists_keys = sink.fold == Fold::kFirst && !sink.limit && sink.operands == 0;
+    const std::optional<ColumnIndex> field = field_of(index);
+    sink.folds_in_bulk |= (counts || lists_keys) && field && fields.contains(*field) &&
+                          is_text(program.schema.columns[*field].type);
+  }
+}
+
 ScratchId id_of(TableLink& table) {
   const auto* const scratch = dynamic_cast<ScratchLink*>(&table);
   return scratch != nullptr ? scratch->table().id : ScratchId();
+}
+
+// Dealing each row by a tuple's bytes costs more than a table for each of a few groups.
+bool has_typed_groups(const LogRoute& route, const Misfit& seen) {
+  const Output& output = route.outputs.front();
+  const auto sighting = std::ranges::find(seen.sightings, output.sink, &CallSighting::sink);
+  return sighting == seen.sightings.end() ||
+         !Grouping::for_keys(sighting->arguments.at(output.split_by.front())).by_identity;
+}
+
+// By the runs' samples.
+bool has_hot_key(const Schema& schema, std::span<const WrittenRun> runs) {
+  std::map<std::string_view, double> rows;
+  for (const WrittenRun& written : runs) {
+    for (const Key& key : written.run.sample) {
+      rows[leading_prefix(schema, key.bytes)] +=
+          double(written.run.rows) / double(written.run.sample.size());
+    }
+  }
+  if (rows.empty()) return false;
+  const double most = std::ranges::max(rows | std::views::values);
+  const auto is_near = [&](double each) { return 2 * each > most; };
+  return is_worth_splitting(static_cast<uint64_t>(most),
+                            std::ranges::count_if(rows | std::views::values, is_near));
 }
 
 // As the calls of a LogRoute::Base.
@@ -109,17 +193,69 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
 
 void Outlets::find_route(Outlet& outlet) {
   outlet.route = choose_route(plan_, *outlet.log, seen_);
+  if (outlet.route && outlet.is_forced) total_decimals(*outlet.log, *outlet.route);
   outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
   context_.has_regrouped |= outlet.route.has_value();
-  if (outlet.route && outlet.is_forced && outlet.route->way == LogRoute::Way::kByKey &&
-      !outlet.route->groups && outlet.route->cells == analysis::IndexSet(outlet.log->variables) &&
-      outlet.log->variables == context_.holding.better_put_off) {
+  const auto completes_entries = [&](const LogRoute& route) {
+    if (route.groups) return has_typed_groups(route, seen_) && CW_OPTIMISE("fused_few_groups");
+    return route.way == LogRoute::Way::kByKey &&
+           route.cells == analysis::IndexSet(outlet.log->variables);
+  };
+  if (outlet.route && outlet.is_forced &&
+      outlet.log->variables == context_.holding.better_put_off &&
+      completes_entries(*outlet.route)) {
     throw PassFailed{PassFailed::Remedy::kPutOff};
+  }
+  if (outlet.route && outlet.is_forced && outlet.route->way == LogRoute::Way::kByKey &&
+      !outlet.route->groups && outlet.log->has_dense_folds && !outlet.log->is_large &&
+      context_.holding.may_plan_again && CW_OPTIMISE("dense_folds_joined")) {
+    throw PassFailed{.remedy = PassFailed::Remedy::kPlanAsLarge, .large = outlet.log->variables[0]};
   }
   if (!outlet.route && outlet.log->must_stay) {
     throw CannotRegroup{"its state holds values that cannot be regrouped"};
   }
+}
+
+// Sums of Decimals then have a row for each portion of a group's addends, and not for each one.
+void Outlets::total_decimals(const Log& log, LogRoute& route) const {
+  if (!may_total_decimals_ || route.way != LogRoute::Way::kByKey || route.groups ||
+      route.cells != analysis::IndexSet(log.variables)) {
+    return;
+  }
+  for (Output& output : route.outputs) {
+    if (std::ranges::count(route.ordered_sums, output.sink) == 0 || output.keeps_ends) continue;
+    const std::optional<Packing>& addend = output.arguments[plan_.program.sinks[output.sink].keys];
+    output.totals_decimals = addend && addend->column &&
+                             output.schema.columns[*addend->column].type == ColumnType::kDecimal &&
+                             adds_short_decimals_exactly() && CW_OPTIMISE("decimal_totals");
+    if (output.totals_decimals) std::erase(route.ordered_sums, output.sink);
+  }
+}
+
+std::vector<const LogRoute*> Outlets::unfolded_routes() const {
+  std::vector<const LogRoute*> routes;
+  for (const Outlet& outlet : outlets_) {
+    if (outlet.route && outlet.is_forced && !outlet.log->is_folded && !outlet.log->must_stay) {
+      routes.push_back(&*outlet.route);
+    }
+  }
+  return routes;
+}
+
+bool Outlets::give_up_totals(SinkIndex failed) {
+  for (Outlet& outlet : outlets_) {
+    const auto has_failed = [&](const Output& output) {
+      return output.sink == failed && output.totals_decimals;
+    };
+    if (!outlet.route || std::ranges::none_of(outlet.route->outputs, has_failed)) continue;
+    CW_PROBE("Decimals were too long to be totalled in rows");
+    may_total_decimals_ = false;
+    find_route(outlet);
+    context_.holding.job->scratch()->drop_runs();
+    return true;
+  }
+  return false;
 }
 
 Program Outlets::program() const {
@@ -132,14 +268,46 @@ Program Outlets::program() const {
       sink.keep_displaced |= sink.fold == Fold::kBest && has_parts(output.arguments[sink.keys]);
       // Finding each call's group is wasted if they all become rows.
       const bool lists_all = std::ranges::count(outlet.route->ordered_sums, output.sink) != 0;
-      if (lists_all && outlet.is_forced && !output.keeps_ends) sink.fold = Fold::kAll;
+      if (!outlet.is_forced || output.keeps_ends) continue;
+      if (lists_all) sink.fold = Fold::kAll;
+      sink.folds_in_bulk = has_many_texts(sink, output, seen_) && CW_OPTIMISE("folds_in_bulk");
     }
   }
+  if (plan_.basis) spread_bulk(program, plan_.basis->arguments);
   return program;
 }
 
 bool Outlets::writes_rows() const {
   return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
+}
+
+bool Outlets::only_regroups() const {
+  size_t sinks = 0;
+  for (const Outlet& outlet : outlets_) {
+    const auto is_box = [](const Column& column) { return column.type == ColumnType::kBytes; };
+    if (!outlet.route || !outlet.is_forced || outlet.route->way != LogRoute::Way::kByKey ||
+        outlet.route->groups || !outlet.route->bases.empty() ||
+        std::ranges::any_of(outlet.route->format.schema.columns, is_box)) {
+      return false;
+    }
+    sinks += std::ranges::count(outlet.log->sinks, Fold::kAll,
+                                [&](SinkIndex sink) { return plan_.program.sinks[sink].fold; });
+  }
+  return sinks > 0 && sinks == plan_.program.sinks.size();
+}
+
+std::vector<GatheredLog> Outlets::reuse(std::span<const KeptStages::Table> tables) const {
+  std::vector<GatheredLog> logs;
+  for (const Outlet& outlet : outlets_) {
+    const KeptStages::Table& table = tables[logs.size()];
+    logs.push_back({.log = outlet.log,
+                    .route = *outlet.route,
+                    .table = table.rows,
+                    .position_bound = table.position_bound,
+                    .in_key_order = table.in_key_order});
+    logs.back().route.whole_keys = table.whole_keys;
+  }
+  return logs;
 }
 
 void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
@@ -249,6 +417,10 @@ std::vector<GatheredLog> Outlets::gather(Link& link) {
   }
   std::vector<GatheredLog> logs;
   for (const Outlet* outlet : leaving) {
+    if (outlet->route->has_members) {
+      logs.push_back(gather_sets(*outlet, runs_by_table(*outlet, link)));
+      continue;
+    }
     for (std::vector<WrittenRun>& runs : runs_by_table(*outlet, link)) {
       logs.push_back(gather(*outlet, std::move(runs)));
     }
@@ -265,7 +437,9 @@ std::vector<std::vector<WrittenRun>> Outlets::runs_by_table(const Outlet& outlet
     if (has_sink(*outlet.log, written.sink)) rows += written.run.rows;
   }
   const size_t most_tables =
-      std::clamp<size_t>(rows / kLongestListInARow, kListsWorthTables, kFewGroups);
+      outlet.route->has_members
+          ? std::clamp<size_t>(rows / kLeastSetOfMany, kSetsOfAnySize, kMostSetsInTable)
+          : std::clamp<size_t>(rows / kLongestListInARow, kListsWorthTables, kFewGroups);
   for (const WrittenRun& written : link.runs) {
     if (!has_sink(*outlet.log, written.sink)) continue;
     const size_t table = written.group.bound() ? groups.insert({&written.group, 1}) : 0;
@@ -309,11 +483,17 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   add(std::move(runs), own_bound);
   note_boxes(route, all);
 
+  if (route.may_split_hot_keys && has_hot_key(route.format.schema, all)) {
+    CW_PROBE("a regrouped key was found to be hot");
+    route.whole_keys = false;
+  }
+
   GatherRequest request{.schema = route.format.schema,
                         .position = route.format.position,
                         .beside = outlet.log->has_entries ? id_of(source_) : neighbour_of(route),
                         .whole_keys = route.whole_keys,
-                        .one_part = route.way == LogRoute::Way::kOneOwner};
+                        .one_part = route.way == LogRoute::Way::kOneOwner,
+                        .may_repeat = true};
   std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
   if (route.beside) {
     const ScratchTable& side = context_.holding.variables.at(*route.beside)->table->table();
@@ -329,6 +509,25 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   return gathered;
 }
 
+GatheredLog Outlets::gather_sets(const Outlet& outlet, std::vector<std::vector<WrittenRun>> sets) {
+  std::vector<Value> groups;
+  std::vector<WrittenRun> all;
+  int64_t bound = 0;
+  for (std::vector<WrittenRun>& runs : sets) {
+    for (WrittenRun& written : runs) {
+      bound = std::max<int64_t>(bound, written.run.first_position + written.ticks);
+      written.run.first_position += std::ssize(groups) << kSetPositionBits;
+      all.push_back(std::move(written));
+    }
+    groups.push_back(all.back().group);
+  }
+  if (bound >> kSetPositionBits != 0) throw CannotRegroup{"it makes too many changes"};
+  GatheredLog gathered = gather(outlet, std::move(all));
+  gathered.sets = std::move(groups);
+  gathered.position_bound = bound;
+  return gathered;
+}
+
 std::vector<WrittenRun> Outlets::write_base(const LogRoute::Base& base, int64_t& bound) {
   std::vector<WrittenRun> runs;
   try {
@@ -339,6 +538,7 @@ std::vector<WrittenRun> Outlets::write_base(const LogRoute::Base& base, int64_t&
                            *context_.holding.job->scratch());
     } else {
       const HeldCollection& held = *context_.holding.variables.at(base.variable);
+      require_order(held);
       bound = held.position_bound;
       runs = copy_rows(plan_copy(plan_, base.variable).program, base.output, *held.table,
                        context_.definitions, context_.receipt);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "analysis/route/routes.h"
+#include "driver/pass/kept_stages.h"
 #include "driver/pass/rounds.h"
 
 namespace chunkwise {
@@ -24,6 +25,7 @@ struct PassContext {
   bool has_regrouped = false;
   bool traces = false;    // Every plan is traced, to find the record behind a stop.
   bool stopping = false;  // The driver will go on with the loop.
+  bool seeks_local_keys = false;
 };
 
 // A log as a scratch table.
@@ -33,6 +35,7 @@ struct GatheredLog {
   ScratchLink::Ptr table;
   int64_t position_bound = 0;
   Value group;                // With LogRoute::groups: the tuple of the keys that lead to this one.
+  std::vector<Value> sets;    // With LogRoute::has_members: that tuple for each set, by its index.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
 
@@ -52,12 +55,22 @@ class Outlets {
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
 
+  // Those of the logs with no folds that have proved large.
+  std::vector<const LogRoute*> unfolded_routes() const;
+  // False unless it was a sum of Decimals that rows held as totals. They now will not.
+  bool give_up_totals(SinkIndex failed);
+
   // Drops the groups that the job will not see. False if the rounds must be run again, as they have
   // dropped some that it may.
   bool keep_leaders(Link& link);
 
   // Takes the logs that have left out of the pass's link. Throws Misfit and CannotRegroup.
   std::vector<GatheredLog> gather(Link& link);
+
+  // Whether each log leaves whole, as one table of unfolded calls with typed columns.
+  bool only_regroups() const;
+  // The logs of such a stage, from an earlier run of it.
+  std::vector<GatheredLog> reuse(std::span<const KeptStages::Table> tables) const;
 
  private:
   struct Outlet {
@@ -69,10 +82,13 @@ class Outlets {
   };
 
   void find_route(Outlet& outlet);
+
+  void total_decimals(const Log& log, LogRoute& route) const;
   void upload_rest(const Outlet& outlet, Link& link) const;
   void learn(const Misfit& misfit);
   std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;
   GatheredLog gather(const Outlet& outlet, std::vector<WrittenRun> runs);
+  GatheredLog gather_sets(const Outlet& outlet, std::vector<std::vector<WrittenRun>> sets);
   std::vector<WrittenRun> write_base(const LogRoute::Base& base, int64_t& bound);
   std::optional<ScratchId> neighbour_of(const LogRoute& route) const;
 
@@ -84,6 +100,7 @@ class Outlets {
   std::vector<Outlet> outlets_;
   Misfit seen_;
   int adaptations_ = 0;
+  bool may_total_decimals_ = context_.caution == Caution::kNone;
 };
 
 // Runs a program with no carry and one output over a table. Throws as Rounds does.

@@ -26,8 +26,17 @@ class Pass {
     if (strategy.stop) keys = keys.intersect(KeyInterval{{}, *strategy.stop});
     context_.traces = strategy.traces;
     context_.stopping = strategy.stop.has_value();
-    PassStage stage(plan_, table_, nullptr, variables_, context_);
-    stage.prepare(keys);
+    context_.seeks_local_keys =
+        context_.holding.may_plan_again && !strategy.local && !strategy.traces && !strategy.stop;
+    // Rows that come by key are read as those of a later stage are.
+    const std::optional<int64_t> bound = context_.holding.source_position_bound;
+    const GatheredLog by_key{.route = {.whole_keys = true}, .position_bound = bound.value_or(0)};
+    PassStage stage(plan_, table_, bound ? &by_key : nullptr, variables_, context_);
+    try {
+      stage.prepare(keys);
+    } catch (const Misfit&) {
+      throw CannotRegroup{"its folds have too many groups to be out of order"};
+    }
     const Link& link = stage.link();
     const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
     report(stage.records(), stage.verdict());
@@ -105,6 +114,7 @@ PassFailed current_failure() {
     if (error.matches(PyExc_MemoryError)) throw;
     return {.reason = "merging it raised " + error.type().attr("__name__").cast<std::string>()};
   } catch (const Error& error) {
+    if (error.code() == ErrorCode::kStale) return {.remedy = kAgain};
     // Pieces may run records that CPython never would, so their failure proves nothing.
     if (!is_over_a_limit(error.code())) throw;
     return {.reason = error.what()};
@@ -117,7 +127,10 @@ PassFailed current_failure() {
 
 // What is kept in the cluster is given up before any fold is.
 void try_cheaper_remedy(PassFailed& failure, const PassContext& context) {
-  if (failure.spoiled || failure.remedy != PassFailed::Remedy::kMoreCaution) return;
+  if (failure.spoiled || failure.remedy != PassFailed::Remedy::kMoreCaution ||
+      context.holding.source_position_bound) {
+    return;
+  }
   for (const auto& [variable, held] : context.holding.variables) {
     failure.fill.push_back(variable);
   }

@@ -129,10 +129,15 @@ RecordBatch fetch_records(TableLink& table, std::span<const Key> keys,
   std::vector<py::object> variables;
   Interpreter interpreter(program, definitions, variables);
   PassReceipt unused;
-  Link link = Rounds(program, {}, Caution::kNone, wanted, table, interpreter, definitions, unused)
-                  .run_fused({});
-  return renumbered(collect(program, output_for(table.schema(), columns), link, table).few,
-                    columns);
+  const Output output = output_for(table.schema(), columns);
+  RecordBatch rows = RecordBatch::with_all_columns(output.schema);
+  RowsInDriver writer(rows);
+  // Merging the pieces' rows on the way would only copy them.
+  Rounds rounds(program, {}, Caution::kNone, wanted, table, interpreter, definitions, unused);
+  for (Link& link : rounds.run_apart()) {
+    write_outputs(program, {&output, 1}, link.calls, writer);
+  }
+  return renumbered(std::move(rows), columns);
 } catch (const Error&) {
   // The job was only reading an attribute, and must not go on without it.
   note_interruption(std::current_exception());

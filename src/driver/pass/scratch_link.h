@@ -26,6 +26,9 @@ class ScratchLink final : public TableLink {
   // This source, which is the job's table with any sides, but with the records of `part`.
   Ptr narrowed_to(const ScratchLink& part, ColumnPlaces places) const;
 
+  // Whether it is a scratch table, read as it is.
+  bool is_alone() const { return source_.table && source_.sides.empty() && source_.places.empty(); }
+
   // Zeros for the job's own table.
   const ScratchTable& table() const { return table_; }
 

@@ -43,8 +43,10 @@ Program sifting_program(const Schema& schema, const Narrowing& narrowing,
   };
   for (const auto& [column, low, high] : narrowing.limits) {
     if (schema.columns[column].nullable) skip_if(column, "is", out.constant(Value::none()));
-    skip_past(column, "<", low);
-    skip_past(column, ">", high);
+    // A text is compared for equality by its dictionary code.
+    const bool is_one_text = low.kind() == Kind::kStr && low == high;
+    skip_past(column, is_one_text ? "!=" : "<", low);
+    if (!is_one_text) skip_past(column, ">", high);
   }
   std::vector<Register> fields;
   std::ranges::transform(columns, std::back_inserter(fields), field);

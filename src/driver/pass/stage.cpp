@@ -1,19 +1,33 @@
 #include "driver/pass/stage.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "analysis/route/groups.h"
 #include "base/codec.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
+#include "cpython/decimal_context.h"
+#include "driver/held/set_family.h"
+#include "driver/hot/hot_key.h"
 #include "driver/pass/copies.h"
+#include "driver/pass/local_keys.h"
 #include "driver/pass/replay.h"
+#include "driver/table_stream.h"
 
 namespace chunkwise {
 namespace {
 
 // Below this many records, work in one place is too little to call a pass partly parallel.
 constexpr uint64_t kNoticeableRecords = 100'000;
+constexpr size_t kLongestKeptValue = 1000;
+
+bool is_noticeable(uint64_t lane) {
+  return lane >= kNoticeableRecords / 10 && is_worth_splitting(lane, 1);
+}
 
 // Null if the plan has no sides.
 ScratchLink::Ptr join_sides(const Plan& plan, TableLink& table, const Holding& holding) {
@@ -104,6 +118,14 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
   const Narrowing narrowing = narrow(plan_, keys, interpreter_);
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
   Outlets outlets(plan_, table_, source_, context_);
+  const Bytes name = name_to_keep(outlets, narrowing);
+  if (const auto* kept = name.empty() ? nullptr : context_.holding.stream->kept_stages.find(name)) {
+    CW_PROBE("a regrouping was used again");
+    link_ = kept->link;
+    sifted_out_ = kept->sifted_out;
+    judge(0);
+    return outlets.reuse(kept->tables);
+  }
   if (may_sift()) context_.holding.sieves->count_pass(narrowing);
   while (true) {
     const ScratchLink::Ptr sifted = sift(narrowing, outlets);
@@ -114,6 +136,10 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     const bool reads_rest =
         narrowing.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
     outlets.configure(rounds.arguments(), reads_rest ? table.rough_size() : 0, sifted && joined_);
+    verdict_ = {};
+    rounds.split_key = [&](const HotKey& key) {
+      return split_hot_key({plan_, rounds, table, context_, verdict_.why_partly}, key);
+    };
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
@@ -121,15 +147,69 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
       if (!outlets.keep_leaders(link_)) continue;
       std::vector<GatheredLog> logs = outlets.gather(link_);
+      if (const uint64_t lane = rounds.longest_key_lane(); is_noticeable(lane)) {
+        verdict_.why_partly = fmt::format(
+            "the state of one `{}` cannot be split, so its {} records were streamed through one "
+            "piece after another",
+            plan_.program.schema.columns[plan_.program.schema.key[0]].name, lane);
+      }
       judge(rounds.serial_records());
+      if (!name.empty() && name == name_to_keep(outlets, narrowing)) offer_to_keep(name, logs);
       return logs;
     } catch (const Misfit& misfit) {
       for (const CallSighting& sighting : misfit.sightings) {
         if (std::ranges::count(plan_.limited, sighting.sink) != 0) throw;
       }
       outlets.adapt(misfit);
+      seek_local_keys(outlets, narrowing);
+    } catch (const FoldFailed& failed) {
+      if (!outlets.give_up_totals(failed.sink)) throw;
     }
   }
+}
+
+// Empty unless the stage's result depends on nothing but what the name holds.
+Bytes PassStage::name_to_keep(const Outlets& outlets, const Narrowing& narrowing) const {
+  const auto is_small = [](const Value& value) {
+    return value.items().size() <= kLongestKeptValue;
+  };
+  const auto* const scratch = dynamic_cast<const ScratchLink*>(&table_);
+  const bool is_plain_source = scratch != nullptr ? scratch->is_alone() : may_sift();
+  if (!is_first_ || !is_plain_source || context_.holding.stream == nullptr || context_.traces ||
+      !plan_.copies.empty() || !std::ranges::all_of(plan_.values, is_small) ||
+      !outlets.only_regroups() || !CW_OPTIMISE("kept_stages")) {
+    return {};
+  }
+  RoundArguments arguments{.decimal_context = current_decimal_context()};
+  arguments.inputs.sinks.resize(plan_.program.sinks.size());
+  outlets.configure(arguments, 0, false);
+  for (VariableIndex index = 0; index < plan_.values.size(); ++index) {
+    if (plan_.program.variables[index].role == Role::kDriver) continue;
+    arguments.inputs.values.push_back(plan_.values[index]);
+  }
+  return encode(plan_.program) + encode(arguments) + encode(narrowing.keys) +
+         encode(scratch != nullptr ? scratch->table().id : ScratchId());
+}
+
+void PassStage::offer_to_keep(Bytes name, std::span<const GatheredLog> logs) const {
+  if (link_.end == LinkEnd::kStop || logs.size() != plan_.logs.size()) return;
+  KeptStages::Stage stage{std::move(name), link_, sifted_out_};
+  for (const GatheredLog& log : logs) {
+    stage.tables.push_back({log.table, log.position_bound, log.in_key_order, log.route.whole_keys});
+  }
+  context_.holding.stream->kept_stages.offer(std::move(stage));
+}
+
+// Throws PassFailed if it finds any.
+void PassStage::seek_local_keys(const Outlets& outlets, const Narrowing& narrowing) {
+  const std::vector<const LogRoute*> routes = outlets.unfolded_routes();
+  if (!is_first_ || routes.empty() || !std::exchange(context_.seeks_local_keys, false)) return;
+  PassFailed found{PassFailed::Remedy::kPlanAsLocal};
+  for (const LogRoute* route : routes) {
+    if (!has_local_keys(plan_, *route, narrowing, table_, context_)) continue;
+    found.local.insert(found.local.end(), route->cells.begin(), route->cells.end());
+  }
+  if (!found.local.empty()) throw std::move(found);
 }
 
 bool PassStage::may_sift() const {
@@ -287,18 +367,25 @@ void PassStage::hold(const GatheredLog& gathered) {
     held->specimen = to_python(gathered.route.empty, context_.definitions);
   // The plan may have taken it for a plain dict. It is still empty.
   if (log.has_lengths) held->specimen = variables_[log.variables[0]].attr("copy")();
-  made_.push_back({&log, std::move(held), gathered.group});
+  made_.push_back({&log, std::move(held), gathered.group, gathered.sets});
 }
 
 void PassStage::hand_over(const Made& made) {
   const Log& log = *made.log;
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
+  if (!made.sets.empty()) {
+    const auto family = std::make_shared<SetFamily>(*made.collection, made.sets.size());
+    for (size_t index = 0; index < made.sets.size(); ++index) {
+      hand_over_group(variable, made.sets[index], py::set(), {.family = family, .index = index});
+    }
+    return;
+  }
   if (made.group.bound()) {
     py::list items;
     const bool is_long = made.collection->size() > Holding::threshold / kFewGroups;
     if (!is_long) fill(*made.collection, items);
-    return hand_over_group(variable, made.group, items, is_long ? made.collection : nullptr);
+    return hand_over_group(variable, made.group, items, {is_long ? made.collection : nullptr});
   }
   // It is there already, and can be filled at any time. Few entries may hold many items.
   const bool is_large = made.collection->table->table().bytes > Holding::threshold;
@@ -326,14 +413,14 @@ void PassStage::make_groups() {
 
 // `value` is empty if it is `held`.
 void PassStage::hand_over_group(VariableIndex variable, const Value& group, const py::object& value,
-                                HeldCollection::Ptr held) {
+                                Holding::Group::Entries held) {
   const py::tuple keys = to_python(group, context_.definitions);
   py::object dict = variables_[variable];
   for (size_t level = 0; level + 1 < keys.size(); ++level) {
     dict = dict[keys[level]];
   }
   dict[keys[keys.size() - 1]] = value;
-  if (!held) return;
+  if (!held.collection && !held.family) return;
   CW_PROBE("a value in a dict was held");
   context_.holding.groups.push_back({variable, keys, std::move(held)});
 }
@@ -347,7 +434,7 @@ void PassStage::commit_next(Next& next) {
     const py::object& value = next.stage->variables_[variable];
     if (next.group.bound()) {
       auto held = context_.holding.variables.extract(variable);
-      hand_over_group(variable, next.group, value, held ? std::move(held.mapped()) : nullptr);
+      hand_over_group(variable, next.group, value, {held ? std::move(held.mapped()) : nullptr});
     } else {
       variables_[variable] = value;
     }

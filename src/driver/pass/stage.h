@@ -54,9 +54,13 @@ class PassStage {
     const Log* log = nullptr;
     HeldCollection::Ptr collection;
     Value group;
+    std::vector<Value> sets;
   };
 
   std::vector<GatheredLog> run_rounds(const KeySet& keys);
+  Bytes name_to_keep(const Outlets& outlets, const Narrowing& narrowing) const;
+  void offer_to_keep(Bytes name, std::span<const GatheredLog> logs) const;
+  void seek_local_keys(const Outlets& outlets, const Narrowing& narrowing);
   bool may_sift() const;
   ScratchLink::Ptr sift(const Narrowing& narrowing, const Outlets& outlets);
   std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
@@ -69,7 +73,7 @@ class PassStage {
   void hand_over(const Made& made);
   void make_groups();
   void hand_over_group(VariableIndex variable, const Value& group, const py::object& value,
-                       HeldCollection::Ptr held);
+                       Holding::Group::Entries held);
   void commit_next(Next& next);
   void make_copies_for_handlers();
   void judge(uint64_t serial_records);

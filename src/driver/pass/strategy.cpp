@@ -29,6 +29,18 @@ void Strategy::learn(const PassFailed& failure) {
       *this = afresh;
       closes_groups = false;
       break;
+    case kPlanAsLarge:
+      CW_PROBE("a loop was planned again for a large variable");
+      large.push_back(failure.large);
+      traces = false;
+      stop.reset();
+      break;
+    case kPlanAsLocal:
+      CW_PROBE("a loop was planned again for local keys");
+      local = failure.local;
+      break;
+    case kAgain:
+      break;
     case kTrace:
       traces = true;
       break;

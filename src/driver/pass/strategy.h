@@ -20,9 +20,12 @@ struct PassFailed {
     kFill,             // Plan it again, with the held variables in `fill` brought to the driver.
     kNoRegrouping,     // Let all logs come to the driver.
     kLeaveGroupsOpen,  // A piece could not close one of its groups.
-    kPutOff,  // It was about to regroup its records for the dicts of Holding::better_put_off.
-    kTrace,   // A later stage has stopped, at a record that only a traced plan can name.
-    kStopAt,  // That record is `stop`, so all stages must end before it.
+    kPutOff,       // It was about to regroup its records for the dicts of Holding::better_put_off.
+    kPlanAsLarge,  // Likewise for the variable `large`, which has a better plan if that is known.
+    kPlanAsLocal,  // The variables in `local` have VariableFacts::is_local, and no others.
+    kAgain,        // A node was lost with rows that it had written.
+    kTrace,        // A later stage has stopped, at a record that only a traced plan can name.
+    kStopAt,       // That record is `stop`, so all stages must end before it.
   };
 
   Remedy remedy = Remedy::kMoreCaution;
@@ -33,6 +36,8 @@ struct PassFailed {
   std::string reason;
   std::vector<VariableIndex> fill;
   Key stop;
+  VariableIndex large = 0;
+  std::vector<VariableIndex> local;
 };
 
 struct Strategy {
@@ -48,6 +53,8 @@ struct Strategy {
   Lasting lasting;
   bool closes_groups = true;
   bool regroups = true;
+  std::vector<VariableIndex> large;
+  std::optional<std::vector<VariableIndex>> local;  // None until they have been looked for.
   bool traces = false;
   std::optional<Key> stop;
 };

@@ -1,6 +1,7 @@
 #include "driver/result/explain.h"
 
 #include <algorithm>
+#include <regex>
 
 #include "driver/result/results.h"
 
@@ -22,6 +23,17 @@ std::string summary(const PassReceipt& pass) {
 
 bool starts_definition(const std::string& line) {
   return !line.empty() && std::string_view(" \t)]}#").find(line.front()) == std::string_view::npos;
+}
+
+// Comprehensions and library functions are modelled as loops, with variables of their own.
+bool names_a_stranger(const std::string& note, const JobRequest& request) {
+  static const std::regex subject("^`(\\w+)[`[]");
+  std::smatch name;
+  if (!std::regex_search(note, name, subject)) return false;
+  const std::regex word(fmt::format("(^|[^\\w.]){}\\b", name.str(1)));
+  return std::ranges::none_of(request.sources, [&](const SourceUnit& unit) {
+    return unit.filename != kSecondTablesFile && std::regex_search(unit.text, word);
+  });
 }
 
 }  // namespace
@@ -77,7 +89,15 @@ std::string Explanation::render_file(const std::vector<std::string>& lines, cons
 std::string Explanation::render(const JobRequest& request, const JobOutcome& outcome) const {
   std::map<std::string, File> files = files_;
   files.try_emplace(request.sources.back().filename);
+  for (auto& [filename, lines] : files) {
+    for (auto& [number, line] : lines) {
+      for (std::string& note : line.notes) {
+        if (names_a_stranger(note, request)) note.insert(0, "inside Python's own code, ");
+      }
+    }
+  }
   for (auto pass = outcome.passes.rbegin(); pass != outcome.passes.rend(); ++pass) {
+    if (pass->mode.empty()) continue;  // A shared scan that was not run.
     std::vector<std::string>& notes = files[pass->filename][pass->line].notes;
     std::erase(notes, summary(*pass));
     notes.insert(notes.begin(), summary(*pass));

@@ -40,6 +40,7 @@ inline constexpr char kAppends = 'e';
 inline constexpr char kSetItems = 'u';
 inline constexpr char kAddItems = '\x90';
 
+inline constexpr char kGlobal = 'c';
 inline constexpr char kReduce = 'R';
 inline constexpr char kNewObject = '\x81';
 inline constexpr char kBuild = 'b';

@@ -135,9 +135,16 @@ std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& sen
     most = std::min(most * growth, width * kRowsAtOnce);
     for (std::span<const Value> rest = values; !rest.empty();) {
       const size_t count = std::min(rest.size(), width * kEntriesAtOnce);
-      part.bytes += pickle::kMark;
-      std::ranges::for_each(rest.first(count), [&](const Value& value) { pickler.write(value); });
-      part.bytes += is_dict ? pickle::kSetItems : pickle::kAppends;
+      const std::span<const Value> some = rest.first(count);
+      const auto is_record = [](const Value& value) { return value.kind() == Kind::kRecord; };
+      if (!is_dict && std::ranges::all_of(some, is_record) && client_takes_columns() &&
+          CW_OPTIMISE("records_as_columns")) {
+        pickler.add_records(some);
+      } else {
+        part.bytes += pickle::kMark;
+        std::ranges::for_each(some, [&](const Value& value) { pickler.write(value); });
+        part.bytes += is_dict ? pickle::kSetItems : pickle::kAppends;
+      }
       part.entries += count / width;
       rest = rest.subspan(count);
       send_if_full(part, send);

@@ -6,6 +6,7 @@
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "driver/result/pickle_opcodes.h"
+#include "driver/support.h"
 
 namespace chunkwise {
 namespace {
@@ -14,6 +15,7 @@ namespace chrono = std::chrono;
 using namespace pickle;
 
 constexpr size_t kMostSharedTexts = 4096;
+constexpr const char* kAddRecords = "add_records";
 
 bool is_named_tuple(py::handle type) {
   return PyType_FastSubclass(reinterpret_cast<PyTypeObject*>(type.ptr()),
@@ -28,6 +30,11 @@ void find_records(const Value& value, std::vector<const Value*>& records) {
 }
 
 }  // namespace
+
+bool client_takes_columns() {
+  PyObject* const support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
+  return support != nullptr && py::hasattr(support, kAddRecords);
+}
 
 bool pickles_plainly(py::handle type) {
   const py::handle object = reinterpret_cast<PyObject*>(&PyBaseObject_Type);
@@ -200,23 +207,50 @@ void ValuePickler::write_object(const Value& object) {
   out_ += {kTuple, kNewObject};
 }
 
+void ValuePickler::write_field(const Value& record, size_t number, ColumnIndex column) {
+  if (const Value& known = record.items()[column]; known.bound()) return write(known);
+  const ColumnType type = records_.schema().columns[column].type;
+  const Field field = fetched_->view.columns[column].field(type, fetched_->rows[number]);
+  const auto* const text = std::get_if<std::string_view>(&field);
+  if (text == nullptr || (type != ColumnType::kStr && type != ColumnType::kDecimal)) {
+    return write(Value::of_field(type, field));
+  }
+  type == ColumnType::kStr ? write_str(*text) : write_decimal(*text);
+}
+
 void ValuePickler::write_record(const Value& record) {
   recall(kNamespace);
   out_ += {kEmptyTuple, kNewObject, kMark};
   for (ColumnIndex column = 0; column < column_names_.size(); ++column) {
     recall(column_names_[column]);
-    if (const Value& known = record.items()[column]; known.bound()) {
-      write(known);
-      continue;
-    }
-    const ColumnType type = records_.schema().columns[column].type;
-    const Field field = fetched_->view.columns[column].field(type, fetched_->rows[next_record_]);
-    const auto* const text = std::get_if<std::string_view>(&field);
-    text != nullptr&& type == ColumnType::kStr ? write_str(*text)
-                                               : write(Value::of_field(type, field));
+    write_field(record, next_record_, column);
   }
   out_ += {kDict, kBuild};
   ++next_record_;
+}
+
+void ValuePickler::add_records(std::span<const Value> records) {
+  if (!list_place_) {
+    list_place_ = remember();
+    out_ += fmt::format("{}{}\n{}\n", kGlobal, kSupportModule, kAddRecords);
+    remember();
+    out_ += kPop;
+  }
+  recall(*list_place_ + 1);
+  out_ += kMark;
+  recall(*list_place_);
+  out_ += kMark;
+  std::ranges::for_each(column_names_, [&](uint32_t place) { recall(place); });
+  out_ += kTuple;
+  for (ColumnIndex column = 0; column < column_names_.size(); ++column) {
+    out_ += kMark;
+    for (size_t i = 0; i < records.size(); ++i) {
+      write_field(records[i], next_record_ + i, column);
+    }
+    out_ += kList;
+  }
+  out_ += {kTuple, kReduce, kPop};
+  next_record_ += records.size();
 }
 
 void ValuePickler::write(const Value& value) {

@@ -18,6 +18,9 @@ inline constexpr int kLongestSharedText = 32;
 // Whether pickle would rebuild the class's instances from their fields alone.
 bool pickles_plainly(py::handle type);
 
+// Whether the running job's client has `add_records` (python/chunkwise/packing/support.py).
+bool client_takes_columns();
+
 class ValuePickler {
  public:
   // The first places of the memo. The job's classes follow them.
@@ -44,6 +47,8 @@ class ValuePickler {
   // Fetches what the records inside these values lack. They are the next to be written, in order.
   void prepare(std::span<const Value> values);
   void write(const Value& value);
+  // Appends records to the list on the stack, a column at a time. Only if `client_takes_columns`.
+  void add_records(std::span<const Value> records);
   void write_str(std::string_view text);
 
   // Puts what was last written in the memo, and returns its place.
@@ -60,6 +65,7 @@ class ValuePickler {
   void write_time(Kind kind, int64_t number);
   void write_items(std::span<const Value> items, char closing);
   void write_object(const Value& object);
+  void write_field(const Value& record, size_t number, ColumnIndex column);
   void write_record(const Value& record);
 
   Bytes& out_;
@@ -70,6 +76,7 @@ class ValuePickler {
   std::vector<uint32_t> column_names_;  // Their places.
   std::shared_ptr<const RecordClass::Fetched> fetched_;
   size_t next_record_ = 0;
+  std::optional<uint32_t> list_place_;  // The next is that of the function which adds to it.
 };
 
 }  // namespace chunkwise

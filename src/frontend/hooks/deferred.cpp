@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "analysis/infer/inference.h"
+#include "analysis/specialise/specialise.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
@@ -61,7 +63,7 @@ py::object recomputing(py::object make, py::object source, py::object length,
 
 // Whether a change to one of the items could be told from a change to a copy.
 bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string& name) {
-  const analysis::Loop lowered(loop.lowered);
+  const analysis::Loop lowered = analysis::as_runnable(analysis::Loop(loop.lowered));
   const analysis::Inference inference(lowered);
   const auto items = std::ranges::find(loop.places, *Place::in_frame(nest.back().frame, name));
   if (items == loop.places.end()) return false;
@@ -262,6 +264,9 @@ bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
   }
   if (*waiting_inputs()) give_up_model(kDeferredLists);
   limit.set(py::none());
+  // The list will be whole, so it may stay in the cluster as any other does.
+  if (current_run().holding.code && CW_OPTIMISE("held_when_not_deferred"))
+    current_run().holding.code = nest.back().frame.attr("f_code");
   return true;
 }
 

@@ -5,12 +5,14 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/optimisation.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/deferred.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/shared_scan.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
@@ -18,6 +20,8 @@
 #include "frontend/remote/hooks.h"
 #include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
+#include "frontend/uses/heads.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -29,6 +33,7 @@ PyObject* hook_loop(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t
     static uint64_t serial = 0;
     CW_CHECK(count == 2);
     auto iterable = py::reinterpret_borrow<py::object>(without_shell(arguments[1]));
+    if (declines_source(iterable)) return py::object(py::tuple());
     if (!draws_on_table(iterable)) return iterable;
     return NativeType<LoopLink>::make(
         {py::iter(iterable), PyLong_AsSize_t(arguments[0]), ++serial});
@@ -45,6 +50,23 @@ PyObject* hook_offer(PyObject* /*module*/, PyObject* iterable) {
 
 PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
   return for_python([] { return std::move(current_run().offered); });
+}
+
+PyObject* hook_head(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return PyLong_FromLongLong(
+      end_of_head(PyUnicode_AsUTF8(arguments[0]), Stack(arguments + 1, count - 1)));
+}
+
+// Whether that function, cut off there, will run as a model that any exception makes unfaithful.
+PyObject* hook_takes_head(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&]() -> py::object {
+    CW_CHECK(count == 2);
+    const py::handle end = arguments[1];
+    return py::bool_(library_name(arguments[0]) == "builtins.sorted" &&
+                     PyLong_CheckExact(end.ptr()) && end > py::int_(0) &&
+                     !current_run().banned.contains("<sorted head>") &&
+                     CW_OPTIMISE("heads_of_lists"));
+  });
 }
 
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
@@ -137,9 +159,9 @@ class HookedCall {
     name_ = model_name(function, receiver_);
     const bool takes_iterator =
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
-    if ((name_ == "builtins.next" && !takes_iterator) ||
-        (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
-        (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
+    if ((name_ == Operation::kNext && !takes_iterator) ||
+        (name_ == Operation::kItertoolsIslice && takes_a_glimpse(arguments)) ||
+        (name_ == Operation::kZip && !zips_with_own_count(arguments))) {
       name_.clear();
     }
     std::tie(arguments_, keywords_) = unpack_call(arguments, names);
@@ -187,7 +209,7 @@ class HookedCall {
     const std::string result = held_as_.is_none() ? "a list" : held_as_.cast<std::string>();
     py::list arguments = arguments_.attr("copy")();
     arguments[0] = py::handle(without_shell(source.ptr()));
-    const py::object value = faithfully(name_ != "builtins.sorted", [&] {
+    const py::object value = faithfully(name_ != Operation::kSorted, [&] {
       return call_in_cluster(find(name_, receiver_ ? 1 : 0) != nullptr ? name_ : "", function_,
                              arguments, keywords_, result);
     });
@@ -213,14 +235,14 @@ class HookedCall {
     if (arguments_.size() != 1) return {};
     const py::object source = arguments_[0];
     if (use.ptr() == Py_Ellipsis && NativeType<Table>::is(source.ptr())) {
-      const bool copies = name_ == "builtins.list" && keywords_.empty();
+      const bool copies = name_ == Operation::kList && keywords_.empty();
       const bool same =
-          copies || (name_ == "builtins.sorted" && is_already_sorted(source, keywords_));
+          copies || (name_ == Operation::kSorted && is_already_sorted(source, keywords_));
       return same ? defer_copy(source) : py::object();
     }
     const bool cut_short = PyLong_CheckExact(use.ptr()) && use > py::int_(0);
     const Model* model =
-        cut_short && name_ == "builtins.sorted" ? find("<sorted head>", 1) : nullptr;
+        cut_short && name_ == Operation::kSorted ? find("<sorted head>", 1) : nullptr;
     if (model == nullptr) return {};
     name_ = "<sorted head>";
     arguments_.insert(0, use);
@@ -333,6 +355,8 @@ py::dict hooked_builtins() {
                              method("id", hook_id, METH_O),
                              method("<offer>", hook_offer, METH_O),
                              method("<take>", hook_take, METH_NOARGS),
+                             method("<head>", hook_head, METH_FASTCALL),
+                             method("<takes head>", hook_takes_head, METH_FASTCALL),
                              method("<defer>", hook_defer, METH_FASTCALL)};
   py::dict builtins = py::module_::import("builtins").attr("__dict__").attr("copy")();
   for (PyMethodDef& hook : hooks) {
@@ -340,6 +364,7 @@ py::dict hooked_builtins() {
   }
   add_stand_in_hooks(builtins);
   add_spread_hooks(builtins);
+  add_shared_scan_hooks(builtins);
   for (const char* collector : {"<list>", "<set>", "<dict>"}) {
     builtins[collector] = collector;
   }

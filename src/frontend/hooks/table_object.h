@@ -13,6 +13,7 @@ namespace chunkwise {
 
 class Spreader;
 class StandIn;
+struct SharedScans;
 
 // The call of a model whose result may be left in the cluster.
 struct HoldingCall {
@@ -50,6 +51,7 @@ struct TableRun {
   // Lists that have only their best items (shortlist.h), with what len() is to say.
   std::vector<std::pair<py::object, py::object>> true_lengths;
   std::shared_ptr<Spreader> spreader;
+  std::shared_ptr<SharedScans> shared_scans;
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.
   // The bans of the loops that were put off, and might yet prove to raise. None may be left at the

@@ -47,6 +47,13 @@ Inputs::Inputs(const LiveLoop& loop, Extent extent)
   outline_ = outline();
 }
 
+Inputs::Inputs(const LiveLoop& loop, std::span<const Place> variables) : Inputs(loop, kCodeOnly) {
+  for (const Place& place : variables) {
+    values_.emplace_back(place, to_value(place.get(), definitions_));
+  }
+  outline_ = outline();
+}
+
 bool Inputs::unchanged() {
   try {
     return decimal_context_ == current_decimal_context() &&

@@ -11,6 +11,9 @@ class Inputs {
 
   explicit Inputs(const LiveLoop& loop, Extent extent = kCodeAndValues);
 
+  // The code, and the values of only these variables.
+  Inputs(const LiveLoop& loop, std::span<const Place> variables);
+
   bool unchanged();
 
  private:

@@ -15,6 +15,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -138,6 +139,7 @@ std::optional<LiveLoop> Lowerer::run() {
     result_.lowered.grouper = {named("group"), named("current")};
   }
   describe_variables();
+  check_contexts();
   check_assumptions();
   if (!outdated_) check_receivers();
   if (outdated_) return std::nullopt;
@@ -384,7 +386,8 @@ bool LiveLoop::may_remove_keys() const {
   for (const Function& function : lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& step) {
       removes |= step.op == Op::kDeleteItem ||
-                 (step.op == Op::kCallMethod && among(step.name, {"pop", "popitem", "clear"}));
+                 (step.op == Op::kCallMethod &&
+                  among(step.name, {Operation::kPop, Operation::kPopItem, Operation::kClear}));
     });
   }
   return removes;

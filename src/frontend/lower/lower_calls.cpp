@@ -8,6 +8,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -59,6 +60,14 @@ bool takes_tuples(const Node& call) {
          makers.contains(last_name(arguments[0]->at("func")));
 }
 
+// `random.random` is a guard, and not a bound method as the module's other functions are.
+py::object shared_generator_behind(py::handle callee) {
+  const py::handle module = PyDict_GetItemString(PyImport_GetModuleDict(), "random");
+  if (!module || !py::getattr(module, "random", py::none()).is(callee)) return {};
+  py::object generator = module.attr("_inst");
+  return Place::is_seeded_generator(generator) ? generator : py::object();
+}
+
 const Node& root_of(const Node& expression) {
   const Node* node = &expression;
   while (node->kind == Syntax::kAttribute || node->kind == Syntax::kSubscript) {
@@ -96,6 +105,7 @@ Operand Lowerer::call_expression(const Node& node) {
   const std::string& name = function.word("attr");
   if (is_bare_super(function.at("value"))) return call_here(super_member(name));
   if (auto result = append_to_shortlist(node)) return *result;
+  if (auto result = draw_once(node)) return *result;
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
   if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {
@@ -125,11 +135,16 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
   if (auto result = call_of_time(callee, arguments)) return *result;
+  if (const py::object generator = shared_generator_behind(callee))
+    return call_generator(generator, "random", std::move(arguments));
   if (const auto name = library_name(callee)) {
     return call_library(*name, callee, std::move(arguments));
   }
   const py::object self = py::getattr(callee, "__self__", py::none());
   if (self.is_none()) return call_adapter(callee, std::move(arguments));
+  if (Place::is_seeded_generator(self))
+    return call_generator(self, name_for_people(callee), std::move(arguments));
+  if (Place::is_context(self)) return call_context(self, name_for_people(callee), arguments);
   if (is_output(self)) return call_output(self, callee, arguments);
   const Operand receiver = read_object(self, "self");
   if (PyMethod_Check(callee.ptr())) {
@@ -159,13 +174,19 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     return call(attribute(object, name, nullptr), arguments);
   };
   const auto otherwise = [&](const Operand& object) {
+    if (name == Operation::kSub && arguments.positional.size() == 2 && arguments.names.empty() &&
+        definition(arguments.positional[0]) != nullptr) {
+      const Operand& text = arguments.positional[1];
+      return call_helper("substitute", {emit(Op::kCallMethod, {object, text}, "finditer"),
+                                        arguments.positional[0], text});
+    }
     // A container takes the items as they come, which a list of them imitates unless the
     // generator looks at that container.
-    const bool takes_all = name == "extend" || name == "update";
+    const bool takes_all = name == Operation::kExtend || name == Operation::kUpdate;
     const bool lazy =
         arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
     Arguments given = arguments;
-    const bool loops = name == "update" && (lazy || takes_tuples(call_node));
+    const bool loops = name == Operation::kUpdate && (lazy || takes_tuples(call_node));
     if (const auto live = loops ? settled_value(object) : std::nullopt) {
       if (!lazy) {
         const Operand dict = Operand::live(library_object("builtins.dict"));
@@ -180,15 +201,22 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
       all.prepend(object);
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
     }
-    if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});
+    if (lazy && name == Operation::kExtend)
+      return call_helper("extend", {object, given.positional.front()});
     const Node& root = root_of(function);
     const bool blind =
         root.kind == Syntax::kName && !mentions(call_node.at("args"), root.word("id"));
-    if (lazy && (name == "join" || (takes_all && blind && out_->try_depth() == 0))) {
+    if (lazy && (name == Operation::kJoin || (takes_all && blind && out_->try_depth() == 0))) {
       given.positional.front() = call_helper("to_list", {given.positional.front()});
     }
     return call_builtin_method(object, name, std::move(given));
   };
+  if (name == "_replace" || name == "_asdict") {
+    return dispatch(receiver, name, &function, typed, [&](const Operand& other) {
+      return of_unknown_class(other,
+                              fmt::format("it calls `.{}()` of what may be no named tuple", name));
+    });
+  }
   if (arguments.positional.empty() || call_node.list("args").empty()) {
     return dispatch(receiver, name, &function, typed, [&](const Operand& object) {
       if (name == "timetuple" && arguments.names.empty()) return time_tuple(object);
@@ -205,15 +233,12 @@ Operand Lowerer::call_builtin_method(const Operand& receiver, const std::string&
 }
 
 Operand Lowerer::emit_call(Op op, const std::string& name, const Arguments& arguments) {
-  static const Names keyed = {
-      "builtins.sorted", "builtins.min",    "builtins.max",  "sort",
-      "heapq.nlargest",  "heapq.nsmallest", "bisect.bisect", "bisect.insort"};
+  if (auto result = emit_in_context(op, name, arguments)) return *result;
   Instruction instruction{.op = op, .arguments = regs(arguments.positional), .name = name};
   instruction.keywords = arguments.names;
   for (size_t i = 0; i < arguments.names.size(); ++i) {
     const Operand& value = arguments.values[i];
-    const bool is_key =
-        arguments.names[i] == "key" && (keyed.contains(name) || name.starts_with("bisect."));
+    const bool is_key = arguments.names[i] == "key" && instruction.name.has(kRanks);
     instruction.arguments.push_back(is_key ? sort_key(value) : reg(value));
   }
   return Operand::in(out_->value(std::move(instruction)));
@@ -314,6 +339,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
     out_->stop("");
     return Operand::none();
   }
+  if (function.object.is(Models::get().helper("next_word")))
+    return next_word(arguments.positional.at(0).object);
   if (assumptions_.groups_are_iterators && function.object.is(Models::get().helper("each"))) {
     return emit_call(Op::kCallLibrary, "builtins.iter", arguments);
   }

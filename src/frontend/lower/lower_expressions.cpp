@@ -8,6 +8,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -88,6 +89,8 @@ const std::string& Lowerer::symbol_of(const std::string& operation) {
 }
 
 Operand Lowerer::emit(Op op, const std::vector<Operand>& arguments, std::string name) {
+  if (auto result = context_ ? emit_in_context(op, name, {arguments}) : std::nullopt)
+    return *result;
   return Operand::in(
       out_->value({.op = op, .arguments = regs(arguments), .name = std::move(name)}));
 }
@@ -105,6 +108,7 @@ Operand Lowerer::expression(const Node& node) {
       return attribute(expression(node.at("value")), node.word("attr"), &node);
     case Syntax::kSubscript: {
       const Scoped site(call_site_, &node);
+      if (auto head = head_of_time_text(node)) return *head;
       const Operand container = expression(node.at("value"));
       return subscript(container, expression(node.at("slice")));
     }
@@ -192,7 +196,7 @@ Operand Lowerer::binary(const Node& node) {
                                     : side.form == Form::kTuple && side.node != nullptr;
   };
   if (!is_union_for_isinstance(node) || !is_class(sides[0])) {
-    return emit(Op::kBinary, sides, symbol_of(node.word("op")));
+    return arithmetic(Op::kBinary, node, sides[0], sides[1]);
   }
   if (is_constant(sides[1]) && sides[1].object.is_none())
     sides[1] = Operand::live(py::type::of(py::none()));
@@ -223,14 +227,16 @@ Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first
 Operand Lowerer::compare(const std::string& relation, const Operand& left, const Operand& right) {
   if (relation.starts_with("is")) {
     if (const auto same = known_identity(left, right)) {
-      return Operand::constant(py::bool_(*same == (relation == "is")));
+      return Operand::constant(py::bool_(*same == (relation == Operation::kIs)));
     }
   }
   const auto is_function = [](const Operand& side) {
     return side.form == Form::kLive && PyFunction_Check(side.object.ptr());
   };
-  if ((relation == "==" || relation == "!=") && is_function(left) && is_function(right)) {
-    return Operand::constant(py::bool_(left.object.is(right.object) == (relation == "==")));
+  if ((relation == Operation::kEqual || relation == Operation::kNotEqual) && is_function(left) &&
+      is_function(right)) {
+    return Operand::constant(
+        py::bool_(left.object.is(right.object) == (relation == Operation::kEqual)));
   }
   if (relation.ends_with("in")) return membership(relation, left, right);
   return emit(Op::kCompare, {left, right}, relation);

@@ -1,6 +1,7 @@
 // What the analysis is told of each variable: its value, its aliases and its later uses.
 #include <algorithm>
 
+#include "cpython/set_twins.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -8,6 +9,7 @@
 #include "frontend/lower/sharing.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
+#include "frontend/source/shared_scans.h"
 #include "frontend/uses/entry_uses.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/order_uses.h"
@@ -120,6 +122,7 @@ void Lowerer::describe_value(VariableIndex index) {
   VariableFacts& facts = result_.lowered.facts[index];
   facts.value = std::move(value);
   facts.opaque = std::move(opaque);
+  facts.has_twin = object && has_twin(object);
   // Its holders are the place and `object`.
   facts.elements_escape = !facts.opaque.empty() || result_.places[index].is_fixed() ||
                           has_other_holders(object.ptr(), 2, mutables);
@@ -202,8 +205,9 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
 void Lowerer::describe_model_lists() {
   for (VariableIndex index = 0; index < origins_.size(); ++index) {
     const Activation* frame = origins_[index].frame;
-    if (frame == nullptr || !Models::get().holds(*frame->function)) continue;
     const std::string name = program_.variables[index].name;
+    const bool is_of_scan = name.starts_with(kExactAddends);
+    if (!is_of_scan && (frame == nullptr || !Models::get().holds(*frame->function))) continue;
     std::optional<BestOnly> best;
     if (name == "greatest_pairs" || name == "least_pairs") {
       best = {variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr),
@@ -212,7 +216,7 @@ void Lowerer::describe_model_lists() {
     }
     result_.lowered.facts.resize(origins_.size());
     result_.lowered.facts[index].best_only = best;
-    result_.lowered.facts[index].exact_sum_only = name.starts_with("exact_");
+    result_.lowered.facts[index].exact_sum_only = is_of_scan || name.starts_with("exact_");
   }
 }
 

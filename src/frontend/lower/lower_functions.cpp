@@ -5,6 +5,7 @@
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -60,6 +61,7 @@ void Lowerer::define_function(FunctionIndex index, const std::string& name, uint
   const Scoped current(here_, &root);
   const Scoped site(call_site_, static_cast<const Node*>(nullptr));
   const Scoped callers(inlining_, {});
+  const Scoped context(context_, std::optional<Operand>());
   std::vector<Operand> arguments;
   while (arguments.size() < captures + parameters) {
     arguments.push_back(Operand::in(emitter.new_register()));
@@ -88,10 +90,11 @@ FunctionIndex Lowerer::function_of(const py::object& callable, const py::object&
 }
 
 // For a method without arguments that pieces can run only where it is inlined.
-FunctionIndex Lowerer::stopping_function(const std::string& name) {
+FunctionIndex Lowerer::stopping_function(const std::string& name, uint32_t parameters) {
   const FunctionIndex index = reserve_function({});
-  define_function(index, name, 0, 1, [&](const std::vector<Operand>&) -> Operand {
-    throw Unsupported{name + " outside a for statement"};
+  define_function(index, name, 0, parameters, [&](const std::vector<Operand>&) -> Operand {
+    throw Unsupported{name == "__iter__" ? name + " outside a for statement"
+                                         : "an object that is used as a mapping"};
   });
   return index;
 }
@@ -146,16 +149,19 @@ FunctionIndex Lowerer::function_value(const py::object& callable) {
 
 // `key=counts.get` is a function that captures `counts`.
 Operand Lowerer::key_function(const Node& node) {
-  if (node.kind != Syntax::kAttribute || node.word("attr") != "get") return expression(node);
+  if (node.kind != Syntax::kAttribute) return expression(node);
+  const std::string& name = node.word("attr");
+  if (!among(name, {Operation::kGet, Operation::kCount, Operation::kIndex}))
+    return expression(node);
   const Operand receiver = expression(node.at("value"));
-  if (receiver.form != Form::kRegister) return attribute(receiver, "get", &node);
+  if (receiver.form != Form::kRegister) return attribute(receiver, name, &node);
   const FunctionIndex index = reserve_function({});
-  define_function(index, "get", 1, 1, [&](std::vector<Operand> values) {
+  define_function(index, name, 1, 1, [&](std::vector<Operand> values) {
     const auto typed = [&](const Operand& object) {
-      return call(attribute(object, "get", nullptr), {{values[1]}});
+      return call(attribute(object, name, nullptr), {{values[1]}});
     };
-    return dispatch(values[0], "get", &node, typed, [&](const Operand& object) {
-      return call_builtin_method(object, "get", {{values[1]}});
+    return dispatch(values[0], name, &node, typed, [&](const Operand& object) {
+      return call_builtin_method(object, name, {{values[1]}});
     });
   });
   return Operand::in(

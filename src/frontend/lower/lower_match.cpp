@@ -49,7 +49,7 @@ void Lowerer::pattern(const Node& node, const Operand& subject, const Jump& mism
     case Syntax::kMatchClass:
       return class_pattern(node, subject, mismatch, captures);
     default:
-      throw Unsupported{"a mapping or starred pattern"};
+      throw Unsupported{"a mapping pattern"};
   }
 }
 
@@ -72,11 +72,12 @@ void Lowerer::alternatives(const Node& node, const Operand& subject, const Jump&
 void Lowerer::sequence_pattern(const Node& node, const Operand& subject, const Jump& mismatch,
                                Captures& captures) {
   const Nodes parts = node.list("patterns");
-  if (std::ranges::count(parts, Syntax::kMatchStar, &Node::kind) > 0) {
-    throw Unsupported{"a starred pattern"};
-  }
+  const auto count = std::ssize(parts);
+  const auto star = std::ranges::find(parts, Syntax::kMatchStar, &Node::kind) - parts.begin();
+  const auto number = [](ptrdiff_t n) { return Operand::constant(py::int_(n)); };
   if (subject.form == Form::kTuple) {
-    if (subject.items.size() != parts.size()) return out_->jump(mismatch);
+    const auto size = std::ssize(subject.items);
+    if (star == count ? size != count : size < count - 1) return out_->jump(mismatch);
   } else {
     const auto library = [](const char* name) { return Operand::live(library_object(name)); };
     const Operand usual = Operand::tuple({library("builtins.tuple"), library("builtins.list")});
@@ -85,10 +86,20 @@ void Lowerer::sequence_pattern(const Node& node, const Operand& subject, const J
       out_->stop("a sequence pattern met neither a tuple nor a list");
     });
     const Operand length = emit(Op::kCallLibrary, {subject}, "builtins.len");
-    require(compare("==", length, Operand::constant(py::int_(parts.size()))), mismatch);
+    require(star == count ? compare("==", length, number(count))
+                          : compare(">=", length, number(count - 1)),
+            mismatch);
   }
-  for (size_t i = 0; i < parts.size(); ++i) {
-    pattern(*parts[i], subscript(subject, Operand::constant(py::int_(i))), mismatch, captures);
+  for (ptrdiff_t i = 0; i < count; ++i) {
+    if (i != star) {
+      pattern(*parts[i], subscript(subject, number(i < star ? i : i - count)), mismatch, captures);
+    } else if (!parts[i]->word("name").empty()) {
+      const Operand end = i + 1 == count ? Operand::none() : number(i + 1 - count);
+      const Operand rest =
+          subscript(subject, emit(Op::kMakeSlice, {number(i), end, Operand::none()}));
+      captures.emplace_back(parts[i]->word("name"),
+                            emit(Op::kCallLibrary, {rest}, "builtins.list"));
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/own_operators.h"
 
 namespace chunkwise {
 namespace {
@@ -105,6 +106,11 @@ Place Lowerer::outer_place(const Activation& activation, const std::string& name
 }
 
 Operand Lowerer::read_name(const std::string& name) {
+  // CPython goes on to the other side's reflected operator.
+  if (name == "NotImplemented" && here_->function != nullptr &&
+      is_own_operator(here_->function->word("name"))) {
+    return out_->stop(""), Operand::none();
+  }
   const auto [activation, local] = find_local(name);
   if (local == nullptr) {
     const Place place = outer_place(*activation, name);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/job.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
@@ -11,6 +12,11 @@
 
 namespace chunkwise {
 namespace {
+
+// It is decided when `dataclass` writes __init__, whatever the class gains or loses later.
+bool calls_post_init(py::handle type) {
+  return type.attr("__init__").attr("__code__").attr("co_names").contains("__post_init__");
+}
 
 bool is_property(py::handle member) {
   return Py_IS_TYPE(member.ptr(), &PyProperty_Type);
@@ -82,6 +88,14 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
 }
 
 Operand Lowerer::live_attribute(const py::object& object, const std::string& name) {
+  if (Place::is_seeded_generator(object) || Place::is_context(object)) {
+    py::object method = py::getattr(object, name.c_str(), py::none());
+    const py::object function = py::getattr(method, "__func__", py::none());
+    if (py::getattr(method, "__self__", py::none()).is(object) &&
+        (function.is_none() || library_name(function) == "random.Random." + name)) {
+      return Operand::live(std::move(method));
+    }
+  }
   if (is_output(object) && name.starts_with("write")) {
     py::object method = py::getattr(object, name.c_str(), py::none());
     if (py::getattr(method, "__self__", py::none()).is(object)) return Operand::live(method);
@@ -310,7 +324,7 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
   }
   if (positions != arguments.positional.size() || keywords != arguments.names.size()) throw wrong();
   Operand object = make_object(type, std::move(names), values);
-  if (kind_of_class(type) == ClassKind::kDataclass && find_member(type, "__post_init__")) {
+  if (kind_of_class(type) == ClassKind::kDataclass && calls_post_init(type)) {
     call(attribute(object, "__post_init__", nullptr), {});
   }
   return object;
@@ -383,7 +397,13 @@ void Lowerer::add_members(uint32_t index) {
     if (is_enum && (!is_special(name) || name.starts_with("__new"))) continue;
     const auto member = find_member(type, name);
     if (!member || !is_job_class(member->owner)) continue;
-    if (!is_special(name)) {
+    if (is_of_second_table(member->value)) {
+      // Subscripts are inlined, so only the library would call it.
+      program_.classes[index].methods[name] =
+          stopping_function(kSecondTablesFile, name == "keys" ? 1 : 2);
+    } else if (name == "keys" && is_behaviour(member->value) && py::hasattr(type, "__getitem__")) {
+      program_.classes[index].methods[name] = stopping_function(name);  // dict() looks for it.
+    } else if (!is_special(name)) {
       if (is_literal(member->value) && !name.starts_with("_field")) {
         program_.classes[index].constants[name] = to_value(member->value, result_.definitions);
       }

@@ -2,7 +2,10 @@
 // conversions of named tuples and dataclasses.
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/uses/liveness.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
+#include "program/own_operators.h"
 
 namespace chunkwise {
 
@@ -20,6 +23,34 @@ Operand Lowerer::special_method(const Operand& receiver, const std::string& name
   };
   if (receiver.form == Form::kInstance) return typed(receiver);
   return dispatch(receiver, name, nullptr, typed, otherwise);
+}
+
+// Inlines the left side's own operator, where no reflected one could come before it.
+Operand Lowerer::arithmetic(Op op, const Node& node, const Operand& left, const Operand& right) {
+  const std::string& symbol = symbol_of(node.word("op"));
+  const auto plain = [&](const Operand& value) { return emit(op, {value, right}, symbol); };
+  const std::string_view stem = stem_of_operator(symbol);
+  if (stem.empty() || left.form != Form::kRegister || function_ != program_.body || context_)
+    return plain(left);
+  const Scoped site(call_site_, &node);
+  const auto inlined = [&](const std::string& name, const Typed& otherwise) {
+    return [&, name, otherwise](const Operand& value) {
+      const auto typed = [&](const Operand& object) {
+        const auto member = find_member(object.object, name);
+        const Node* const method = member ? definition(Operand::live(member->value)) : nullptr;
+        if (method == nullptr) return otherwise(object);
+        if (py::len(object.object.attr("__subclasses__")()) > 0) return plain(object);
+        Operand result = call_function(Operand::live(member->value), {{object, right}});
+        const Operand declined = Operand::live(library_object("builtins.NotImplemented"));
+        if (mentions(method->tree->nodes.front(), "NotImplemented") || source_.is_spread())
+          when(compare("is", result, declined), [&] { out_->stop(""); });
+        return result;
+      };
+      return dispatch(value, name, nullptr, typed, otherwise);
+    };
+  };
+  const Typed binary = inlined(fmt::format("__{}__", stem), plain);
+  return op == Op::kInPlace ? inlined(fmt::format("__i{}__", stem), binary)(left) : binary(left);
 }
 
 // What the job's `__iter__` returns; anything that lacks one is left as it is.
@@ -52,7 +83,7 @@ Operand Lowerer::membership(const std::string& relation, const Operand& item,
   return special_method(
       container, "__contains__", {item},
       [&](const Operand& result) {
-        return emit(Op::kUnary, {result}, relation == "in" ? "bool" : "not");
+        return emit(Op::kUnary, {result}, relation == Operation::kIn ? "bool" : "not");
       },
       [&](const Operand& plain) { return emit(Op::kCompare, {item, plain}, relation); });
 }

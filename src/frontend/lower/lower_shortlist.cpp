@@ -6,13 +6,14 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/shortlist.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 
 // The whole list is sorted later, so the pass must see all of it: it is empty, and held once.
 std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   const Node& receiver = call.at("func").at("value");
-  if (call.at("func").word("attr") != "append" || receiver.kind != Syntax::kName ||
+  if (call.at("func").word("attr") != Operation::kAppend || receiver.kind != Syntax::kName ||
       rest_ != nullptr || here_->loop == nullptr || here_->more_may_follow ||
       Models::get().holds(call) || current_run().banned.contains(kShortlists)) {
     return std::nullopt;
@@ -32,17 +33,20 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
     });
   };
   if (!shortlist || !std::ranges::all_of(shortlist->lengths, is_hooked)) return std::nullopt;
-  const Node& written = *shortlist->limit;
-  const Place limit = written.kind == Syntax::kConstant
-                          ? Place::fixed(written.constant)
-                          : *Place::in_frame(here_->frame, written.word("id"));
-  if (!PyLong_CheckExact(limit.get().ptr()) || limit.get() <= py::int_(0)) return std::nullopt;
+  std::vector<PyObject*> leaves;  // The tree and the frame keep them.
+  for (const Node* leaf : shortlist->head->leaves) {
+    leaves.push_back(leaf->kind == Syntax::kConstant
+                         ? leaf->constant.ptr()
+                         : Place::in_frame(here_->frame, leaf->word("id"))->get().ptr());
+  }
+  const int64_t end = end_of_head(shortlist->head->steps, leaves);
+  if (end == 0) return std::nullopt;
 
   Operand item = expression(call.at("args"));
-  // A variable that starts as None seldom is one here, but would make the keys seem unordered.
+  // A part that may be None seldom is one here, but would make the keys seem unordered.
   const bool is_key = shortlist->sorts_all && shortlist->key == nullptr;
   for (const Operand& part : is_key ? item.items : std::vector<Operand>()) {
-    if (part.form != Form::kRegister || !part.place) continue;
+    if (part.form != Form::kRegister) continue;
     when(compare("is", part, Operand::none()), [&] { out_->stop(""); });
   }
   if (item.form == Form::kTuple) item.reg = reg(item);
@@ -58,6 +62,8 @@ std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   }
   const py::object pairs = result_.shortlists.try_emplace(*local->place, py::list()).first->second;
   const VariableIndex index = variable(Place::fixed(pairs), name, nullptr);
+  // In a cell of its own, so that the program is the same whichever small ints are one object.
+  const Place limit = Place::in_cell(checked(PyCell_New(py::int_(end).ptr())));
   best_only_[index] = {variable(limit, "limit", nullptr), shortlist->greatest,
                        shortlist->sorts_all};
   return emit(Op::kCallMethod, {read_object(pairs, name), Operand::tuple({key, item})}, "append");

@@ -178,7 +178,7 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, uint32_t count) {
 void Lowerer::augmented_assignment(const Node& node) {
   const Node& target = node.at("target");
   const auto combined = [&](const Operand& before) {
-    return emit(Op::kInPlace, {before, expression(node.at("value"))}, symbol_of(node.word("op")));
+    return arithmetic(Op::kInPlace, node, before, expression(node.at("value")));
   };
   if (target.kind == Syntax::kName) {
     return write_name(target.word("id"), combined(read_name(target.word("id"))));

@@ -2,6 +2,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/top_counts.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -66,7 +67,7 @@ Leaders Lowerer::find_leaders(VariableIndex index) {
   caller.globals = caller.frame.attr("f_globals");
   caller.builtins = caller.frame.attr("f_builtins");
   const auto resolve = [&](const Node& callee) { return library_callee(caller, callee); };
-  if (resolve(call.at("func")) != "collections.Counter") return {};
+  if (resolve(call.at("func")) != Operation::kCounter) return {};
   return leaders_of(find_top_counts(call, resolve), dict, caller.frame);
 }
 

@@ -2,6 +2,7 @@
 #include "cpython/objects.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 
@@ -50,10 +51,15 @@ void Lowerer::try_except(const Node& node) {
 void Lowerer::with_statement(const Node& node) {
   const Node& item = node.at("items");
   const Node& manager = item.at("context_expr");
-  const bool is_plain = node.list("items").size() == 1 && item.child("optional_vars") == nullptr &&
-                        manager.kind == Syntax::kCall;
-  const Operand callee = is_plain ? expression(manager.at("func")) : Operand();
-  if (callee.form != Form::kLive || library_name(callee.object) != "contextlib.suppress" ||
+  const bool is_call = node.list("items").size() == 1 && manager.kind == Syntax::kCall;
+  const Operand callee = is_call ? expression(manager.at("func")) : Operand();
+  const std::string name =
+      callee.form == Form::kLive ? library_name(callee.object).value_or("") : "";
+  if (name == Operation::kDecimalLocalcontext) {
+    const Arguments arguments = arguments_of(manager);
+    if (arguments.starred.empty()) return with_context(node, arguments);
+  }
+  if (name != Operation::kContextlibSuppress || item.child("optional_vars") != nullptr ||
       !manager.list("keywords").empty() || manager.list("args").empty()) {
     throw Unsupported{"a with statement"};
   }

@@ -211,6 +211,7 @@ class Lowerer {
   Operand special_method(const Operand& receiver, const std::string& name,
                          const std::vector<Operand>& rest, const Typed& finish,
                          const Typed& otherwise);
+  Operand arithmetic(Op op, const Node& node, const Operand& left, const Operand& right);
   Operand own_iterator(const Operand& iterable, const Node& loop);
   Operand length(const Operand& container);
   Operand membership(const std::string& relation, const Operand& item, const Operand& container);
@@ -226,6 +227,24 @@ class Lowerer {
   Operand time_tuple(const Operand& moment);
   Operand field_of_struct_time(const Operand& parts, const std::string& name);
 
+  // lower_stand_ins.cpp: library objects that pieces cannot have, and what they do instead.
+  std::optional<Operand> call_stand_in(const std::string& name, const Arguments& arguments);
+  Operand call_generator(const py::object& generator, const std::string& method,
+                         Arguments arguments);
+  Operand next_word(const py::object& generator);
+  std::optional<Operand> draw_once(const Node& call);
+  std::optional<Operand> translation_table(const std::vector<Operand>& arguments);
+  std::optional<Operand> head_of_time_text(const Node& node);
+  std::optional<Operand> attribute_by_name(const std::vector<Operand>& arguments, bool sets);
+
+  // lower_contexts.cpp: Decimal arithmetic under another context than the job's.
+  void with_context(const Node& statement, const Arguments& arguments);
+  Operand call_context(const py::object& context, const std::string& method,
+                       const Arguments& arguments);
+  std::optional<Operand> emit_in_context(Op op, const Name& name, const Arguments& arguments);
+  Operand call_in_context(const Operand& context, const Name& name, Arguments arguments);
+  void check_contexts();
+
   // lower_library.cpp
   Operand call_library(const std::string& name, const py::object& callee, Arguments arguments);
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
@@ -237,6 +256,7 @@ class Lowerer {
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
   Operand of_dataclass(Operand object, const Typed& use);
+  Operand of_unknown_class(const Operand& object, const std::string& reason);
   bool may_read_ahead(const Operand& generator) const;
   bool may_group_ahead(const Arguments& arguments) const;
   Operand print(const Arguments& arguments);
@@ -250,7 +270,7 @@ class Lowerer {
                        uint32_t parameters,
                        const std::function<Operand(std::vector<Operand>)>& body);
   FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
-  FunctionIndex stopping_function(const std::string& name);
+  FunctionIndex stopping_function(const std::string& name, uint32_t parameters = 1);
   uint32_t arity_as_value(const py::object& callable) const;
   FunctionIndex function_value(const py::object& callable);
   Register make_closure(const Operand& closure, bool used_at_once);
@@ -301,6 +321,10 @@ class Lowerer {
 
   std::map<VariableIndex, BestOnly> best_only_;
   bool raise_reads_state_ = false;
+
+  std::optional<Operand> context_;  // That of the enclosing `with localcontext()`.
+  bool changes_context_ = false;
+  std::map<PyObject*, py::object> generator_states_;
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
   bool stops_for_code_ = false;     // Some statement was not lowered.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "program/operations.h"
+#include "program/own_operators.h"
 
 namespace chunkwise {
 namespace {
@@ -11,9 +13,10 @@ namespace {
 // and loops are inlined, and so followed.
 bool only_inspects(const Class& type) {
   return std::ranges::all_of(type.methods, [](const auto& method) {
-    return among(method.first, {"__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__",
+    return is_own_operator(method.first) ||
+           among(method.first, {"__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__",
                                 "__hash__", "__repr__", "__str__", "__bool__", "__len__",
-                                "__contains__", "__getitem__", "__setitem__", "__iter__"});
+                                "__contains__", "__getitem__", "__setitem__", "__iter__", "keys"});
   });
 }
 
@@ -318,26 +321,34 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
   }
 }
 
-void ClassFlow::visit_method(const std::string& name, Id result, const std::vector<Id>& arguments) {
+void ClassFlow::visit_method(const Name& name, Id result, const std::vector<Id>& arguments) {
   const Id receiver = arguments[0];
-  if (among(name, {"append", "appendleft", "add"}) && arguments.size() == 2) {
+  if (among(name, {Operation::kAppend, Operation::kAppendLeft, Operation::kAdd}) &&
+      arguments.size() == 2) {
     unite(items(receiver), arguments[1]);
     at(result).rest.none = true;
-  } else if (among(name, {"get", "setdefault", "pop", "popleft"})) {
+  } else if (among(name, {Operation::kGet, Operation::kSetDefault, Operation::kPop,
+                          Operation::kPopLeft})) {
     unite(result, items(receiver));
     if (arguments.size() > 1) unite(keys(receiver), arguments[1]);
     if (arguments.size() > 2) unite(result, arguments[2]);
-    if (arguments.size() == 2 && name != "pop") at(result).rest.none = true;
-  } else if (among(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith",
-                          "endswith", "isoformat", "strftime", "date"}) &&
+    if (arguments.size() == 2 && name != Operation::kPop) at(result).rest.none = true;
+  } else if (among(name, {Operation::kDiscard, Operation::kRemove, Operation::kClear,
+                          Operation::kLower, Operation::kUpper, Operation::kStrip,
+                          Operation::kStartsWith, Operation::kEndsWith, Operation::kIsoformat,
+                          Operation::kStrftime, Operation::kDate}) &&
              arguments.size() <= 2) {
     add_scalar(result);
     at(result).rest.none = true;
-  } else if (name == "values") {
+  } else if (const OperationTraits* traits = find_operation(Op::kCallMethod, name);
+             traits != nullptr && program_.classes.empty() &&
+             (traits->yields == Yield::kStrings || traits->yields == Yield::kOwnKind)) {
+    add_scalar(result);
+    at(result).ordered |= traits->yields == Yield::kStrings;
+  } else if (name == Operation::kValues) {
     at(result).rest.other = true;
     unite(items(result), items(receiver));
   } else {
-    lost_ = lost_ || name == "_replace" || name == "_asdict";
     unite(iterated(receiver), unknown_);
     lose_track(result, std::span(arguments).subspan(1));
   }
@@ -345,27 +356,33 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
 
 void ClassFlow::visit_library(const Instruction& call, Id result,
                               const std::vector<Id>& arguments) {
-  const std::string& name = call.name;
+  const Name& name = call.name;
   const bool has_keywords = !call.keywords.empty();
-  lost_ = lost_ || name.find("attr") != std::string::npos || name.starts_with("dataclasses.") ||
-          among(name, {"builtins.vars", "builtins.slice", "operator.methodcaller"});
-  if (among(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
-                   "builtins.repr", "builtins.print"})) {
+  lost_ = lost_ || name.text().find("attr") != std::string::npos ||
+          name.text().starts_with("dataclasses.") ||
+          among(name, {Operation::kVars, Operation::kSlice, Operation::kOperatorMethodcaller});
+  if (among(name, {Operation::kLen, Operation::kType, Operation::kIsInstance, Operation::kStr,
+                   Operation::kRepr, Operation::kPrint})) {
     add_scalar(result);
-  } else if (name.starts_with("math.") ||
-             among(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float",
-                          "builtins.bool"})) {
+  } else if (name.text().starts_with("math.") ||
+             among(name, {Operation::kAbs, Operation::kRound, Operation::kInt, Operation::kFloat,
+                          Operation::kBool})) {
     add_scalar(result);
-  } else if (name.starts_with("heapq.heap") && !arguments.empty()) {
+  } else if (among(name, {Operation::kHeapPush, Operation::kHeapPop, Operation::kHeapPushpop,
+                          Operation::kHeapReplace, Operation::kHeapify}) &&
+             !arguments.empty()) {
     unite(result, items(arguments[0]));
     if (arguments.size() > 1) unite(result, arguments[1]);
-  } else if (among(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 &&
+  } else if (among(name, {Operation::kMin, Operation::kMax}) && arguments.size() == 2 &&
              !has_keywords) {
     unite(result, arguments[0]);
     unite(result, arguments[1]);
-  } else if (among(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {
+  } else if (among(name, {Operation::kSet, Operation::kList}) && arguments.empty()) {
     at(result).rest.other = at(result).ordered = true;
-  } else if (name == "collections.defaultdict" && arguments.size() == 1) {
+  } else if (name == Operation::kSet && arguments.size() == 1 && !has_keywords) {
+    at(result).rest.other = at(result).ordered = true;
+    unite(items(result), iterated(arguments[0]));
+  } else if (name == Operation::kDefaultDict && arguments.size() == 1) {
     at(result).rest.other = true;
     unite(items(result), items(arguments[0]));
   } else {

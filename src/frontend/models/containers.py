@@ -47,6 +47,23 @@ def require_fixed(value: Any) -> None:
         require_fixed_part(value)
 
 
+def require_sole_of_kind(key: Any) -> None:
+    """A cache must not take it for another value that is equal, as 1 is to 1.0."""
+    if not (key is None or isinstance(key, (str, bytes))):
+        if not isinstance(key, datetime.date) or isinstance(key, datetime.datetime):
+            unfaithful()
+
+
+def require_int_or_sole_of_kind(key: Any) -> None:
+    if not isinstance(key, int) or isinstance(key, bool):
+        require_sole_of_kind(key)
+
+
+def require_comparable(key: Any) -> None:
+    if not isinstance(key, (int, float)):
+        require_sole_of_kind(key)
+
+
 def checked_length(result: Any) -> Any:
     """What len() makes of the result of `__len__`."""
     if not isinstance(result, int) or isinstance(result, bool) or not 0 <= result < 1 << 62:
@@ -185,6 +202,12 @@ def union(items: set[Any], iterable: Items, /) -> set[Any]:
 def update_counter(counts: Any, iterable: Items, /) -> None:
     for item in iterable:
         counts[item] += 1
+
+
+@model("collections.Counter.subtract", only="driver")
+def subtract_from_counter(counts: Any, iterable: Items, /) -> None:
+    for item in iterable:
+        counts[item] -= 1
 
 
 @model("builtins.str.join")

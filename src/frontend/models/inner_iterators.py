@@ -83,6 +83,15 @@ def all_pairs(first: Items, second: Items, /) -> Iterator[Any]:
             yield left, right
 
 
+def ordered_pairs(iterable: Items) -> Iterator[Any]:
+    """permutations(iterable, 2)"""
+    items = to_list(iterable)
+    for i in range(len(items)):
+        for j in range(len(items)):
+            if i != j:
+                yield items[i], items[j]
+
+
 @model("itertools.count", lazy=True, only="body")
 def counted(start: int = 0, step: int = 1) -> Iterator[int]:
     if not isinstance(start, int) or isinstance(start, bool) or not isinstance(step, int):

@@ -117,6 +117,20 @@ def stretch(iterable: Items, start: int | None, stop: int | None, /) -> Iterator
         yield item
 
 
+@model("itertools.islice", lazy=True)
+def every_nth(iterable: Items, start: int | None, stop: int | None, step: int, /) -> Iterator[Any]:
+    first = 0 if start is None else start
+    if not isinstance(first, int) or not isinstance(step, int) or first < 0 or step < 1:
+        unfaithful()
+    if stop is not None:  # The real one may stop reading sooner.
+        unfaithful()
+    index = 0
+    for item in iterable:
+        if index >= first and (index - first) % step == 0:
+            yield item
+        index += 1
+
+
 @model("itertools.pairwise", lazy=True)
 def pairwise(iterable: Items, /) -> Iterator[Any]:
     started = False

@@ -23,3 +23,11 @@ def plain_moment(moment: Any) -> Any:
 
 def day_of_year(moment: datetime.datetime) -> int:
     return moment.toordinal() - datetime.date(moment.year, 1, 1).toordinal() + 1
+
+
+def day_text(moment: datetime.datetime) -> str:
+    return moment.date().isoformat()
+
+
+def hour_text(moment: datetime.datetime, separator: str) -> str:
+    return f"{moment.date().isoformat()}{separator}{moment.hour:02}"

@@ -6,6 +6,7 @@
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -136,7 +137,7 @@ class CollectionFlow::Tracer {
     if ((reached[&value] & marks) == marks) return;
     if (follow(value, reached[&value] |= marks)) return;
     hooks[&value] = FlowHook::kReal;
-    uses.whole = true;
+    uses.whole = uses.ordered = true;
   }
 
   void pass_on(const Node& value, Marks marks) {
@@ -172,6 +173,7 @@ class CollectionFlow::Tracer {
 
   // Whether the stand-in serves this use itself.
   bool is_served(const Node& value, Marks marks) {
+    note_order(value);
     const Node& user = *value.parent;
     if (value.role == "test" || (user.kind == Syntax::kUnaryOp && user.word("op") == "Not")) {
       return uses.whole = true;
@@ -201,6 +203,21 @@ class CollectionFlow::Tracer {
         return value.role == "args" && (follow_update_call(user) || follow_into_library(user));
       default:
         return false;
+    }
+  }
+
+  void note_order(const Node& value) {
+    static const Names careless = {"len",   "bool", "sum",    "set", "Counter",
+                                   "items", "keys", "values", "get"};
+    const Node& user = *value.parent;
+    const Node* const call =
+        user.kind == Syntax::kGeneratorExp || user.kind == Syntax::kAttribute ? user.parent : &user;
+    if (call->kind == Syntax::kCall && (call != &user || value.role == "args")) {
+      uses.ordered |= !careless.contains(last_name(call->at("func")));
+      if (user.kind == Syntax::kGeneratorExp && unit_.may_be_stand_in(*call))
+        reach(*call, kStandIn);
+    } else if (value.role == "iter") {
+      uses.ordered |= user.kind != Syntax::kSetComp && user.kind != Syntax::kDictComp;
     }
   }
 
@@ -268,19 +285,21 @@ class CollectionFlow::Tracer {
     if (attribute.role != "func") {
       const bool is_keyword = call.type == "keyword" && call.parent->kind == Syntax::kCall;
       const std::string callee(is_keyword ? last_name(call.parent->at("func")) : "");
-      const bool is_key = (callee == "sort" || unit_.modelled_->contains(callee)) &&
+      const bool is_key = (callee == Operation::kSort || unit_.modelled_->contains(callee)) &&
                           !unit_.functions_.contains(callee) && call.word("arg") == "key";
-      return is_key && (name == "get" || name == "__getitem__") && (marks & kNests) == 0 &&
-             (uses.searched = true);
+      return is_key && (name == Operation::kGet || name == Operation::kGetItem) &&
+             (marks & kNests) == 0 && (uses.searched = true);
     }
     static const Names by_key = {"get", "setdefault", "add", "discard"};
     (by_key.contains(name) ? uses.searched : uses.whole) = true;
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
-    if (name == "get" || name == "setdefault" || name == "pop" || name == "__getitem__") {
+    if (name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop ||
+        name == Operation::kGetItem) {
       reach_element(call, marks);
     }
-    if (name == "items" || name == "values") follow_groups(call, name == "items", marks);
+    if (name == Operation::kItems || name == Operation::kValues)
+      follow_groups(call, name == Operation::kItems, marks);
     return true;
   }
 
@@ -376,6 +395,7 @@ class CollectionFlow::Tracer {
     const auto calls = calls_of(value.enclosing_scope());
     if (!calls) return false;
     uses.whole |= calls->empty();
+    uses.ordered |= calls->empty();
     if (marks != kFresh) hooks.try_emplace(&value, FlowHook::kGive);
     for (const Node* call : *calls) {
       pass_on(*call, marks);

@@ -18,6 +18,7 @@ namespace chunkwise {
 struct CollectionUses {
   bool searched = false;  // With `in` or get().
   bool whole = false;     // Anything else: a loop, its length, a use that needs the real thing.
+  bool ordered = false;   // A guess: something depends on its order, or on that of what it fills.
 };
 
 // What rewrite() puts around an expression; see remote/hooks.h.

@@ -32,6 +32,13 @@ class HeldEntries : public Remote {
   // The keys as a set. `build` makes the real one, which alone knows its order.
   virtual Ptr as_set(std::function<py::object()> build) = 0;
 
+  // The members that `&`, `|`, `-` or `^` gives for two sets, in no order. Null unless that needs
+  // no pass over them.
+  virtual Ptr combined(std::string_view operation, HeldEntries& right) = 0;
+
+  // The list of a dict's or set's keys or items, sorted. Null unless its rows lie in that order.
+  virtual Ptr as_sorted(EntryPart part) = 0;
+
   // These are for lists. With `paired` the items are (sort key, item). Null unless the sort keys
   // are totally ordered.
   virtual Ptr slice(uint64_t begin, uint64_t end) = 0;

@@ -24,6 +24,7 @@ struct StandInView {
   EntryPart part = EntryPart::kKeys;
   bool any_order = false;  // Only the models get such a one.
   py::object real;         // Once it has been needed, so that it is one object.
+  bool is_sorted = false;  // It stands for sorted() of the view, of a remote that `sorts_keys`.
 };
 
 // What the job has done to remote entries since they were made. A list's keys are its indexes.
@@ -51,7 +52,8 @@ class Remote {
 
   // For each key a new object with its value, or null if it is absent. A set gives any object, and
   // a list takes indexes in its range. The keys are distinct scalars or tuples of them; the first
-  // is needed and the others are guesses. None if the collection must be filled instead.
+  // is needed and the others are guesses. None if the collection must be filled instead. It may
+  // leave out the last of the guesses.
   virtual std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) = 0;
 
   // Makes the empty original what it would be in CPython, and returns it. If the job has never had
@@ -69,6 +71,8 @@ class Remote {
 
   // Whether loops over it can be passes, and the stream for one.
   virtual bool can_stream() const { return false; }
+  // Whether that stream can give the entries by key. It must then never be filled.
+  virtual bool sorts_keys() const { return false; }
   virtual std::unique_ptr<RecordStream> open(const StandInView& /*view*/) { return nullptr; }
 };
 

@@ -67,6 +67,12 @@ py::object gather_members(const char* model, const std::string& name, py::handle
 
 py::object members_of(std::string_view operation, const Members& left, const Members& right,
                       const std::string& name) {
+  const HeldEntries::Ptr one = HeldEntries::of(left.whole);
+  const HeldEntries::Ptr other = HeldEntries::of(right.whole);
+  HeldEntries::Ptr known = one && other ? one->combined(operation, *other) : nullptr;
+  if (one && py::len(right.whole) == 0 && operation != "BitAnd") known = one->copy(py::set());
+  if (other && py::len(left.whole) == 0 && operation == "BitOr") known = other->copy(py::set());
+  if (known) return StandIn::make(py::set(), std::move(known), name);
   // Only a held set can be a pass's source, and the driver adds its own members first.
   const bool swaps = operation == "BitOr" ? !right.is_held() : !left.is_held();
   if (swaps) return members_of(operation, right, left, name);

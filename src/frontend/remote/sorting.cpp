@@ -1,5 +1,6 @@
 #include "frontend/remote/sorting.h"
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/deferred.h"
@@ -7,6 +8,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
@@ -38,6 +40,23 @@ bool is_items_view(py::handle object) {
          NativeType<StandInView>::of(object.ptr()).part == EntryPart::kItems;
 }
 
+// Null unless the object is a dict's or set's keys or items, and no entry has to move for that.
+py::object sorted_by_key(py::handle object, const std::string& name) {
+  const StandIn* const owner = stand_in_behind(object);
+  if (owner == nullptr || !owner->remote() || is_held_list(object)) return {};
+  StandInView view = StandIn::of(object) != nullptr
+                         ? StandInView{py::reinterpret_borrow<py::object>(object)}
+                         : NativeType<StandInView>::of(object.ptr());
+  if (view.part == EntryPart::kValues || !CW_OPTIMISE("sorted_by_key")) return {};
+  if (owner->remote()->sorts_keys()) {
+    view.is_sorted = true;
+    return NativeType<StandInView>::make(std::move(view));
+  }
+  const HeldEntries::Ptr entries = HeldEntries::of(object);
+  HeldEntries::Ptr sorted = entries ? entries->as_sorted(view.part) : nullptr;
+  return sorted ? StandIn::make(py::list(), std::move(sorted), name) : py::object();
+}
+
 // The library's own code, for data that is sorted already.
 py::object without_its_sort(py::handle function) {
   const py::dict globals = py::handle(PyFunction_GET_GLOBALS(function.ptr())).attr("copy")();
@@ -67,6 +86,10 @@ std::optional<SortOptions> sort_options(const py::dict& keywords) {
 
 py::object sort_anywhere(py::handle iterable, py::object key, bool reverse,
                          const std::string& name) {
+  if (py::object sorted =
+          key.is_none() && !reverse ? sorted_by_key(iterable, name) : py::object()) {
+    return sorted;
+  }
   auto items = py::reinterpret_borrow<py::object>(iterable);
   if (key.is_none()) items = in_any_order_if_sortable(items);
   // Keys differ, so the values are never compared.
@@ -125,8 +148,8 @@ py::object in_any_order_if_sortable(py::handle stand_in) {
 }
 
 bool takes_ranks(const std::string& name) {
-  return name == "statistics.median" || name == "statistics.median_low" ||
-         name == "statistics.median_high" || name == "statistics.quantiles";
+  return name == Operation::kStatisticsMedian || name == Operation::kStatisticsMedianLow ||
+         name == Operation::kStatisticsMedianHigh || name == Operation::kStatisticsQuantiles;
 }
 
 py::object statistic_by_rank(py::handle function, py::handle data, const py::dict& keywords) {

@@ -87,6 +87,9 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
       spot.seems_whole_ |= std::ranges::none_of(run.source.units(), [&](const auto& unit) {
         return unit->flow.marks_of(spot.name_) != 0 && !unit->flow.uses_of(spot.name_).whole;
       });
+      spot.seems_ordered_ |= std::ranges::none_of(run.source.units(), [&](const auto& unit) {
+        return unit->flow.marks_of(spot.name_) != 0 && !unit->flow.uses_of(spot.name_).ordered;
+      });
       spot.depth_ = 0;
       continue;
     }
@@ -99,6 +102,7 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
       spot.uses_.searched |= uses.searched;
       spot.uses_.whole |= uses.whole || run.source.is_spread();
       spot.seems_whole_ |= uses.whole;
+      spot.seems_ordered_ |= uses.ordered;
       spot.depth_ = std::min(spot.depth_, CollectionFlow::depth_of(marks));
       known = true;
     }

@@ -24,6 +24,8 @@ class StandInSpot {
   const CollectionUses& uses() const { return uses_; }
   // A guess, which only chooses how it is kept.
   bool seems_only_looked_up() const { return !seems_whole_; }
+  // Likewise.
+  bool seems_unordered() const { return !seems_ordered_; }
   // How many levels of its values may be stand-ins too.
   size_t depth() const { return depth_; }
 
@@ -39,6 +41,7 @@ class StandInSpot {
   std::string name_;
   CollectionUses uses_;
   bool seems_whole_ = false;
+  bool seems_ordered_ = false;
   size_t depth_ = SIZE_MAX;
 };
 

@@ -155,7 +155,11 @@ void StandIn::prefetch(py::handle keys) {
   for (py::handle key : py::set(borrowed(keys))) {
     if (is_plain_key(key) && !known_.contains(key)) unknown.push_back(borrowed(key));
   }
-  if (remote_ && !unknown.empty()) fetch(unknown);
+  // However many fetches that takes, it is one trip.
+  for (; remote_ && !unknown.empty() && fetch(unknown); --trips_) {
+    std::erase_if(unknown, [&](const py::object& key) { return known_.contains(key); });
+    if (unknown.empty()) break;
+  }
 }
 
 // Fetches are paid for until they have cost what filling would have: at most twice the best.
@@ -169,7 +173,7 @@ bool StandIn::fetch(std::span<const py::object> keys) {
     return false;
   }
   CW_PROBE("frontend.stand_in_fetch");
-  for (size_t i = 0; i < keys.size(); ++i) {
+  for (size_t i = 0; i < values->size(); ++i) {
     known_[keys[i]] = (*values)[i] ? py::handle((*values)[i]) : absent();
   }
   return true;

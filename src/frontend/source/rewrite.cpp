@@ -6,6 +6,7 @@
 #include "frontend/remote/by_position.h"
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
+#include "frontend/uses/heads.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
 #include "frontend/uses/sequence_uses.h"
@@ -66,6 +67,24 @@ bool asks_identity(const Node& node) {
   return node.kind == Syntax::kCompare && node.words("ops").size() == 1 &&
          node.words("ops").front().starts_with("Is") && node.at("left").kind != Syntax::kConstant &&
          node.at("comparators").kind != Syntax::kConstant;
+}
+
+// Whether it is the list in sorted([...], ...), and nothing could tell if its items were made last.
+bool is_only_sorted(const Node& list) {
+  const Node& call = *list.parent;
+  const auto is_inert = [](const Node* keyword) {
+    const Node& value = keyword->at("value");
+    const bool is_bare_lambda = value.kind == Syntax::kLambda &&
+                                value.at("args").list("defaults").empty() &&
+                                value.at("args").list("kw_defaults").empty();
+    return (keyword->word("arg") == "key" || keyword->word("arg") == "reverse") &&
+           (value.kind == Syntax::kConstant || is_bare_lambda ||
+            (value.kind == Syntax::kName && is_untouched_parameter(value)));
+  };
+  return list.kind == Syntax::kListComp && !assigns_outside(list) && list.role == "args" &&
+         call.at("func").is_name("sorted") && call.list("args").size() == 1 &&
+         call.enclosing_scope().kind == Syntax::kFunctionDef && may_be_table(list) &&
+         std::ranges::all_of(call.list("keywords"), is_inert);
 }
 
 class Rewriter {
@@ -289,6 +308,16 @@ class Rewriter {
     if (goes_by_position(name) && is_started_at_once(call))
       return make("Constant", object, "started");
     if (name != "sorted" && name != "list") return make("Constant", object, py::none());
+    const bool only_read = use_as_sequence(call, modelled_) == SequenceUse::kOnlyRead;
+    const py::object whole =
+        make("Constant", object, only_read ? py::object(py::ellipsis()) : py::none());
+    const py::object end = end_of_use(object, call);
+    if (!end || !py::isinstance(end, ast_.attr("Call"))) return end ? end : whole;
+    return make("BoolOp", object, ast_.attr("Or")(), py::list(py::make_tuple(end, whole)));
+  }
+
+  // Where the part of the call's result that is read ends; null if that is not known beforehand.
+  py::object end_of_use(py::handle object, const Node& call) {
     const Node& result = only_use_of(call);
     const Node* slice = result.role == "value" && result.parent->word("ctx") == "Load"
                             ? result.parent->child("slice")
@@ -301,8 +330,15 @@ class Rewriter {
         (&result == &call || is_untouched_parameter(*end))) {
       return hook(end->word("id").c_str(), object);
     }
-    const bool only_read = use_as_sequence(call, modelled_) == SequenceUse::kOnlyRead;
-    return make("Constant", object, only_read ? py::object(py::ellipsis()) : py::none());
+    const std::optional<Head> head = head_of(result, call.enclosing_scope());
+    if (!head || !call.at("func").is_name("sorted")) return {};
+    const py::object asked = this->call("<head>", object, make("Constant", object, head->steps));
+    for (const Node* leaf : head->leaves) {
+      asked.attr("args").attr("append")(leaf->kind == Syntax::kName
+                                            ? hook(leaf->word("id").c_str(), object)
+                                            : make("Constant", object, leaf->constant));
+    }
+    return asked;
   }
 
   void hook_call(py::handle object, const Node& node) {
@@ -354,8 +390,16 @@ class Rewriter {
     const bool deferrable = node.kind == Syntax::kListComp && !assigns_outside(node) &&
                             node.enclosing_scope().kind != Syntax::kClassDef &&
                             use_as_sequence(node, modelled_) != SequenceUse::kOther;
-    return make("IfExp", object, offer,
-                deferrable ? deferred(object, node) : collected(object, node), object);
+    py::object gathered = deferrable ? deferred(object, node) : collected(object, node);
+    // Only a call that is told of the head turns an exception into a restart.
+    const bool is_told = is_only_sorted(node) && is_hooked_call(*node.parent, modelled_) &&
+                         flow_.hook_of(node.parent->at("func")) != FlowHook::kCallee;
+    if (const py::object end = is_told ? end_of_use(object, *node.parent) : py::object()) {
+      gathered = make(
+          "IfExp", object, call("<takes head>", object, hook("sorted", object), end),
+          make("GeneratorExp", object, object.attr("elt"), linked_clauses(object, node)), gathered);
+    }
+    return make("IfExp", object, offer, gathered, object);
   }
 
   py::object collected(py::handle object, const Node& node) {

@@ -7,6 +7,8 @@
 #include "base/schema.h"
 #include "frontend/hooks/models.h"
 #include "frontend/source/rewrite.h"
+#include "frontend/source/shared_scans.h"
+#include "frontend/uses/heads.h"
 #include "frontend/uses/queues.h"
 
 namespace chunkwise {
@@ -106,7 +108,7 @@ std::map<Header, const Node*> functions_in(Nodes statements) {
 }  // namespace
 
 std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
-                                                 const Names& modelled) {
+                                                 const Names& modelled, bool has_job) {
   const py::object make_module = py::module_::import("ast").attr("Module");
   py::list body;
   std::vector<size_t> firsts;  // Each part's first statement, and then the end.
@@ -120,10 +122,14 @@ std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& 
   auto unit = std::make_shared<CompiledUnit>();
   std::unordered_map<PyObject*, const Node*> origins;
   unit->tree = convert_syntax(module, origins);
-  if (!modelled.empty() && rewrite_queue_loops(origins)) {
+  const auto convert_again = [&] {
     origins.clear();
     unit->tree = convert_syntax(module, origins);
+  };
+  for (const auto normalise : {rewrite_queue_loops, join_sorted_heads}) {
+    if (!modelled.empty() && normalise(origins)) convert_again();
   }
+  if (has_job && share_scans(*unit->tree, origins)) convert_again();
   const Nodes statements = unit->tree->nodes.front().list("body");
   unit->tree->files[0] = parts.back().filename;
   for (size_t i = 0; i < parts.size(); ++i) {
@@ -160,8 +166,9 @@ void JobSource::compile(const std::vector<SourceUnit>& sources) {
     for (const size_t i : indexes) {
       parts.push_back(sources[i]);
     }
-    auto& unit = compiled[encode(parts)];
-    if (!unit) unit = compile_unit(parts, Models::get().last_names());
+    const bool has_job = name == sources.back().module;
+    auto& unit = compiled[encode(std::pair(parts, has_job))];
+    if (!unit) unit = compile_unit(parts, Models::get().last_names(), has_job);
     units_.push_back(unit);
     for (size_t i = 0; i < indexes.size(); ++i) {
       code_[indexes[i]] = unit->code[i];

@@ -36,9 +36,9 @@ struct NotPython {
   py::error_already_set error;
 };
 
-// Throws NotPython. `modelled` is as for rewrite().
+// Throws NotPython. `modelled` is as for rewrite(). No other unit calls into one that `has_job`.
 std::shared_ptr<const CompiledUnit> compile_unit(const std::vector<SourceUnit>& parts,
-                                                 const Names& modelled);
+                                                 const Names& modelled, bool has_job = false);
 
 // The units of one job.
 class JobSource {

@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -72,7 +73,7 @@ class Measures {
   }
 
   bool of_value(const Node& value) const {
-    return is_tested(value) || function_given(value) == "builtins.len";
+    return is_tested(value) || function_given(value) == Operation::kLen;
   }
 
   template <class Test>
@@ -98,8 +99,8 @@ class Measures {
   bool of_values(const Node& values) const {
     const Nodes arguments = values.parent->list("args");
     return of_target(target_for(values)) ||
-           (function_given(values) == "builtins.map" && arguments.size() == 2 &&
-            resolve_(*arguments[0]) == "builtins.len");
+           (function_given(values) == Operation::kMap && arguments.size() == 2 &&
+            resolve_(*arguments[0]) == Operation::kLen);
   }
 
   bool of_sort_key(const Node& function) const {
@@ -159,6 +160,10 @@ class LoopFinder {
     if (value.role != "args") return false;
     const Node& call = *value.parent;
     const std::string_view name = last_name(call.at("func"));
+    const bool has_keys = !is_view || method_of(value) != "values";
+    if (name == "sorted" && call.role == "iter" && has_keys && call.child("keywords") == nullptr) {
+      return found.sorts_keys = true;
+    }
     // What takes every entry whole gains nothing.
     if (name == "sorted" && !is_sliced(call)) {
       found.sorts = true;
@@ -170,6 +175,10 @@ class LoopFinder {
   // The name of the dict that the loop or comprehension goes through, if it is one of them.
   const Node* dict_of(const Node& loop) const {
     const Node* source = loop.child("iter");
+    if (source != nullptr && source->kind == Syntax::kCall &&
+        source->at("func").is_name("sorted")) {
+      source = source->child("args");
+    }
     if (source != nullptr && source->kind == Syntax::kCall &&
         source->at("func").kind == Syntax::kAttribute && method_of(*source) != "values") {
       source = source->at("func").child("value");

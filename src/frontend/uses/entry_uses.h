@@ -12,9 +12,10 @@ bool values_only_measured(const Node& loop, std::string_view name, const Resolve
 
 // A guess at how the dicts are read. A wrong one makes the job start again.
 struct EntryLoops {
-  int count = 0;         // Of loops over one of them, and of lengths taken.
-  bool sorts = false;    // One of those is a sort of all its values.
-  bool returns = false;  // The function does nothing with its one dict but return it.
+  int count = 0;            // Of loops over one of them, and of lengths taken.
+  bool sorts = false;       // One of those is a sort of all its values.
+  bool sorts_keys = false;  // One of those goes through sorted() of its keys or items.
+  bool returns = false;     // The function does nothing with its one dict but return it.
 };
 
 // None unless, after `line`, the function only goes through each dict or takes its length, and does

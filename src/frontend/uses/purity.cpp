@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "frontend/source/scopes.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -17,11 +18,21 @@ bool only_looks(const Node& use) {
   return user.kind == Syntax::kCompare || user.kind == Syntax::kBinOp || use.role == "iter";
 }
 
-// A literal, a display of immutable literals, or a compiled pattern.
+// A compiled pattern, or a number, a date or the like that is made of literals.
+bool makes_immutable(const Node& call) {
+  static const Names makers = {"compile", "Decimal",   "Fraction", "date",     "datetime",
+                               "time",    "timedelta", "ZoneInfo", "frozenset"};
+  return call.kind == Syntax::kCall && makers.contains(last_name(call.at("func"))) &&
+         std::ranges::all_of(call.tree->nodes, [&](const Node& node) {
+           return bound_name(node) != last_name(call.at("func")) || node.type == "alias";
+         });
+}
+
+// Such a value or a literal, or a display of those.
 bool is_flat_literal(const Node& value) {
-  if (value.kind == Syntax::kCall) return last_name(value.at("func")) == "compile";
   bool flat = true;
   walk(value, [&](const Node& node) {
+    if (makes_immutable(node)) return false;
     const bool container =
         node.kind == Syntax::kDict || node.kind == Syntax::kList || node.kind == Syntax::kSet;
     flat = flat && (node.kind == Syntax::kConstant || node.kind == Syntax::kTuple ||
@@ -49,14 +60,6 @@ class Purity {
  private:
   bool allows(const Node& node, const Node& function) {
     switch (node.kind) {
-      case Syntax::kList:
-      case Syntax::kSet:
-      case Syntax::kDict:
-      case Syntax::kListComp:
-      case Syntax::kSetComp:
-      case Syntax::kDictComp:
-        // Every caller would get the same one.
-        return only_looks(node);
       case Syntax::kAttribute:
       case Syntax::kSubscript:
         return node.word("ctx") == "Load";
@@ -71,7 +74,7 @@ class Purity {
 
   // Whether a name from outside the function always means the same.
   bool is_fixed(const Node& use, const Node* owner) {
-    static const Names impure = {"print", "list", "set", "dict", "bytearray", "setattr"};
+    static const Names impure = {"print", "setattr", "delattr"};
     const std::string& name = use.word("id");
     std::vector<const Node*> bindings;
     bool looked_at = true;
@@ -96,13 +99,33 @@ class Purity {
     if (binding.type == "alias") return true;
     const Node* value = binding.parent->child("value");
     return value != nullptr && is_flat_literal(*value) &&
-           (value->kind == Syntax::kConstant || looked_at);
+           (value->kind == Syntax::kConstant || makes_immutable(*value) || looked_at);
   }
 
   std::set<const Node*> visited_;
 };
 
 }  // namespace
+
+bool only_compares(const Node& function, const std::string& parameter) {
+  bool only = true;
+  for (const Node* statement : function.list("body")) {
+    walk(*statement, [&](const Node& node) {
+      if (!node.is_name(parameter)) return only;
+      const Node& user = *node.parent;
+      const bool is_key = node.role == "args" && user.child("args") == &node &&
+                          user.at("func").kind == Syntax::kAttribute &&
+                          user.at("func").word("attr") == Operation::kGet;
+      const auto asks_identity = [](const std::string& word) { return word.starts_with("Is"); };
+      const bool compares = user.kind == Syntax::kCompare &&
+                            (std::ranges::none_of(user.words("ops"), asks_identity) ||
+                             (user.list("comparators").size() == 1 &&
+                              user.at("comparators").constant.ptr() == Py_None));
+      return only = only && (is_key || compares || node.role == "test");
+    });
+  }
+  return only;
+}
 
 bool is_pure_function(const Node& function) {
   // The cache would be looked at, or would hold what was computed under another Decimal context.

@@ -8,4 +8,7 @@ namespace chunkwise {
 
 bool is_pure_function(const Node& function);
 
+// Whether the function does the same for all equal values of the parameter, such as 1 and 1.0.
+bool only_compares(const Node& function, const std::string& parameter);
+
 }  // namespace chunkwise

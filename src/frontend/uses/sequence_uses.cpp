@@ -189,10 +189,10 @@ Neighbours neighbours_zipped(const Node& call) {
 }
 
 bool is_started_at_once(const Node& iterator) {
-  static const Names consumers = {"list",   "tuple",  "set",    "frozenset", "dict",    "Counter",
-                                  "sum",    "any",    "all",    "next",      "sorted",  "join",
-                                  "extend", "update", "fsum",   "prod",      "mean",    "fmean",
-                                  "median", "stdev",  "pstdev", "mode",      "fromkeys"};
+  static const Names consumers = {
+      "list", "tuple", "set",    "frozenset", "dict",   "Counter", "sum",      "any",
+      "all",  "next",  "sorted", "join",      "extend", "update",  "subtract", "fsum",
+      "prod", "mean",  "fmean",  "median",    "stdev",  "pstdev",  "mode",     "fromkeys"};
   const Node& user = *iterator.parent;
   if (iterator.role == "iter")
     return user.kind != Syntax::kGeneratorExp || is_started_at_once(user);

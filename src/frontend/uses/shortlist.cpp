@@ -4,6 +4,7 @@
 
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -65,12 +66,6 @@ bool read_options(const Node& call, Shortlist& shortlist) {
   });
 }
 
-bool same_limit(const Node* left, const Node* right) {
-  if (left == nullptr || right == nullptr || left->kind != right->kind) return false;
-  return left->kind == Syntax::kConstant ? left->constant.equal(right->constant)
-                                         : left->is_name(right->word("id"));
-}
-
 std::optional<Shortlist> sorted_in_place(std::span<const Node* const> uses, const Node& function) {
   const Node* sort = method_statement(*uses.front(), "sort");
   Shortlist shortlist;
@@ -78,14 +73,14 @@ std::optional<Shortlist> sorted_in_place(std::span<const Node* const> uses, cons
       uses.size() < 2 || !read_options(*sort, shortlist)) {
     return std::nullopt;
   }
-  shortlist.limit = end_of_slice(*uses[1]);
+  shortlist.head = head_of(*uses[1], function);
   const bool alike = std::ranges::all_of(uses.subspan(1), [&](const Node* use) {
-    return same_limit(shortlist.limit, end_of_slice(*use));
+    return shortlist.head && shortlist.head == head_of(*use, function);
   });
   return alike ? std::optional(shortlist) : std::nullopt;
 }
 
-std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
+std::optional<Shortlist> selected(const Node& use, const Node& owner, const Resolver& resolve) {
   const Node& call = *use.parent;
   Shortlist shortlist;
   if (call.kind != Syntax::kCall || use.role != "args" || &use != call.list("args").back() ||
@@ -94,14 +89,15 @@ std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
   }
   const std::string function = resolve(call.at("func"));
   const size_t arguments = call.list("args").size();
-  if (function == "builtins.sorted" && arguments == 1) {
-    shortlist.limit = end_of_slice(call);
-  } else if ((function == "heapq.nlargest" || function == "heapq.nsmallest") && arguments == 2) {
-    shortlist.limit = call.child("args");
-    shortlist.greatest = function == "heapq.nlargest";
+  if (function == Operation::kSorted && arguments == 1) {
+    shortlist.head = head_of(call, owner);
+  } else if ((function == Operation::kHeapqNlargest || function == Operation::kHeapqNsmallest) &&
+             arguments == 2) {
+    shortlist.head = head_of_length(call.at("args"), owner);
+    shortlist.greatest = function == Operation::kHeapqNlargest;
     shortlist.sorts_all = false;
   }
-  return shortlist.limit != nullptr ? std::optional(shortlist) : std::nullopt;
+  return shortlist.head ? std::optional(shortlist) : std::nullopt;
 }
 
 // Whether it is len(use), where no pass could run it.
@@ -109,7 +105,7 @@ bool is_measured(const Node& use, const Resolver& resolve) {
   for (const Node* node = &use; node->kind != Syntax::kFunctionDef; node = node->parent) {
     if (node->is_loop() || node->scope) return false;
   }
-  return use.role == "args" && resolve(use.parent->at("func")) == "builtins.len";
+  return use.role == "args" && resolve(use.parent->at("func")) == Operation::kLen;
 }
 
 }  // namespace
@@ -139,14 +135,9 @@ std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& nam
   }
   if (uses.empty()) return std::nullopt;
   auto shortlist = sorted_in_place(uses, function);
-  if (!shortlist && uses.size() == 1) shortlist = selected(*uses.front(), resolve);
+  if (!shortlist && uses.size() == 1) shortlist = selected(*uses.front(), function, resolve);
   if (shortlist) shortlist->lengths = std::move(lengths);
-  if (!shortlist || shortlist->limit->kind == Syntax::kConstant) return shortlist;
-  const std::string& limit = shortlist->limit->word("id");
-  const bool steady = shortlist->limit->kind == Syntax::kName &&
-                      owner_of(limit, shortlist->limit->enclosing_scope()) == &function &&
-                      count_bindings(function, limit) == 0;
-  return steady ? shortlist : std::nullopt;
+  return shortlist;
 }
 
 }  // namespace chunkwise

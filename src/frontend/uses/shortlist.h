@@ -8,13 +8,14 @@
 
 #include <optional>
 
+#include "frontend/uses/heads.h"
 #include "frontend/uses/order_uses.h"
 
 namespace chunkwise {
 
 struct Shortlist {
-  const Node* limit = nullptr;  // A constant, or a parameter that is never assigned.
-  const Node* key = nullptr;    // A lambda that only picks its argument apart; or null.
+  std::optional<Head> head;
+  const Node* key = nullptr;  // A lambda that only picks its argument apart; or null.
   bool greatest = false;
   bool sorts_all = true;
   std::vector<const Node*> lengths;  // The calls of len(), which must count the other items too.

@@ -34,7 +34,8 @@ uint32_t usable_cores() {
 
 namespace {
 
-constexpr int kUpkeepNiceness = 3;  // Between the node's own and its workers'.
+// Ten above a worker, so that it has a tenth of a core that jobs want, and all of an idle one.
+constexpr int kUpkeepNiceness = 16;
 
 size_t cpu_threads(const IoSettings& settings) {
   return settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores());

@@ -32,12 +32,21 @@ std::optional<Field> parse_bool(std::string_view text) {
   return std::nullopt;
 }
 
+bool is_finer_than_microseconds(std::string_view time) {
+  constexpr size_t kDigits = 6;
+  const size_t point = time.find('.');
+  if (point == time.npos) return false;
+  time.remove_prefix(point + 1);
+  return take_digits(time).find_first_not_of('0', kDigits) != time.npos;
+}
+
 std::optional<Field> parse_timestamp(std::string_view text) {
   constexpr size_t kDateSize = std::string_view("2026-01-31").size();
   // The library would take any year, and words such as "infinite-future".
   if (text.size() < kDateSize || text[4] != '-' || !is_digit(text[0]) || text.starts_with("0000")) {
     return std::nullopt;
   }
+  if (is_finer_than_microseconds(text)) return std::nullopt;
   std::string spelling(text);
   if (spelling.size() > kDateSize && spelling[kDateSize] == ' ') spelling[kDateSize] = 'T';
   for (const char* format : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d"}) {
@@ -132,8 +141,10 @@ Field to_field(const Cell& cell, const Column& column, Bytes& scratch) {
   const bool blank = cell.kind == Kind::kNull || (cell.kind == Kind::kBare && cell.text.empty());
   if (blank && column.nullable) return {};
   if (const std::optional<Field> field = parse_cell(cell, column.type, scratch)) return *field;
-  throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}, not {}", column.name,
-              column.type_name(), describe(cell));
+  const bool fine = column.type == ColumnType::kTimestamp && is_finer_than_microseconds(cell.text);
+  throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}, not {}{}",
+              column.name, column.type_name(), describe(cell),
+              fine ? ", which is finer than a microsecond" : "");
 }
 
 void append_json(Bytes& out, ColumnType type, const Field& field) {

@@ -107,6 +107,9 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
                   "open it again",
                   wanted.name, wanted.parameter);
     }
+    if (!call.number("snapshot") && point.precedes(table)) {
+      point.snapshot = co_await call.context.store.snapshots().latest(call.deadline());
+    }
     wanted.id = table.id;
     wanted.schema = table.schema;
     point.second_tables.push_back(std::move(table));

@@ -28,7 +28,7 @@ Task<> add_tables(const ApiCall& call, Listing& listing) {
   const ClusterView& view = call.context.store.view();
   std::vector<std::pair<std::string, TableId>> by_name;
   for (const auto& [id, table] : view.layout().tables()) {
-    if (call.may_read(id)) by_name.emplace_back(table.name, id);
+    if (call.may_read(id) && !table.is_pending()) by_name.emplace_back(table.name, id);
   }
   std::ranges::sort(by_name);
   co_await listing.add("tables", std::move(by_name), [&](const auto& named) {
@@ -45,12 +45,20 @@ Task<HttpResponse> list_tables(ApiCall& call) {
 }
 
 Task<HttpResponse> create_table(ApiCall& call) {
-  const JsonObject body = call.json_body({"name", "columns", "key", "exist_ok"});
+  const JsonObject body = call.json_body({"name", "columns", "key", "exist_ok", "pending"});
   const std::string name = body.text("name");
   const bool exist_ok = body.flag("exist_ok", false);
   const Schema schema = schema_from_json(body.require("columns", Json::value_t::object),
                                          body.texts("key").value_or(std::vector<std::string>()));
   StoreNode& store = call.context.store;
+  if (body.flag("pending", false)) {
+    if ((co_await fresh_layout(call))->table_named(name) != nullptr) {
+      throw Error(ErrorCode::kInvalidInput, "there is already a table named '{}'", name);
+    }
+    const TableInfo pending = co_await store.client().create_pending_table(
+        TableId{call.context.env.random().nonzero()}, name, schema, call.deadline(), call.user);
+    co_return json_response(describe_table(store.view().layout(), pending));
+  }
   Result<TableInfo> created =
       co_await attempt(store.client().create_table(name, schema, call.deadline(), {}, call.user));
   if (!created && exist_ok && created.error().code() == ErrorCode::kInvalidInput) {
@@ -77,7 +85,9 @@ Task<HttpResponse> drop_table(ApiCall& call) {
   const TableInfo* table = (co_await fresh_layout(call))->table_named(call.subject);
   if (table == nullptr) co_return no_such_table(call.subject);
   const TableInfo allowed = co_await call.find_table();
-  co_await call.context.store.client().drop_table(allowed.id, call.deadline());
+  ClusterClient& client = call.context.store.client();
+  co_await (allowed.is_pending() ? client.discard_table(allowed.id, call.deadline())
+                                 : client.drop_table(allowed.id, call.deadline()));
   co_return json_response(Json::object());
 }
 

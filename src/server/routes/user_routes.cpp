@@ -119,7 +119,8 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
   }
   auto& rights = json["rights"].get_ref<Json::object_t&>();
   for (const auto& [id, right] : user.rights) {
-    if (const TableInfo* table = layout.table(id)) rights.emplace_back(table->name, name_of(right));
+    const TableInfo* table = layout.table(id);
+    if (table != nullptr && !table->is_pending()) rights.emplace_back(table->name, name_of(right));
   }
   for (const auto& [digest, label] : user.tokens) {
     json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)}, {"label", label}});

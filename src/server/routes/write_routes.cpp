@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
@@ -45,6 +47,7 @@ using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const Ta
 // was given a column, or dropped and made again. Then the action is refused, having done nothing,
 // and gets another go.
 Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
+  co_await call.reserve_for_records(call.request.body.size());
   const Body body(call);
   const TableInfo table = co_await call.find_table();
   Result<HttpResponse> response = co_await attempt(action(call, body, table));
@@ -92,6 +95,16 @@ Task<Epoch> doubt_failure(Task<Epoch> write) {
   }
 }
 
+// A node that takes a batch in, holds it and merges it has about twelve copies at the worst moment.
+void refuse_if_too_large(const WriteBatch& batch, const MemoryBudget& memory) {
+  const uint64_t most = memory.limit() / 15;
+  if (batch.byte_size() <= most) return;
+  throw Error(ErrorCode::kLimitExceeded,
+              "the batch takes {} MiB, and node_memory_bytes ({} MiB) allows {}; write less at a "
+              "time, use load, or raise it",
+              batch.byte_size() >> 20, memory.limit() >> 20, most >> 20);
+}
+
 template <Content kContent>
 Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const TableInfo& table) {
   const std::optional<BatchId> clients_id = clients_batch_id(call);
@@ -103,6 +116,7 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
         return std::pair(count, make_batch(schema, std::move(operations)));
       },
       Haste::kWrite);
+  refuse_if_too_large(batch, call.context.env.memory());
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   HttpResponse response = co_await call.acknowledge(
       doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),
@@ -119,9 +133,11 @@ uint64_t ranges_wanted(const ApiCall& call) {
   // Half full, so that they do not split at once; and for a load worth spreading, a whole number
   // for each node.
   const BalanceSettings& sizes = call.context.settings.balance;
-  const uint64_t nodes = std::max<size_t>(1, call.context.store.view().layout().nodes().size());
+  const auto all = std::views::values(call.context.store.view().layout().nodes());
+  const uint64_t nodes = std::max<int64_t>(1, std::ranges::count_if(all, &NodeInfo::takes_data));
   const uint64_t by_size = *bytes / std::max<uint64_t>(1, sizes.range_bytes / 2) + 1;
-  const uint64_t even = (by_size + nodes - 1) / nodes * nodes;
+  const uint64_t least = nodes > kCopies ? BalanceSettings::kRangesPerNode : 1;
+  const uint64_t even = std::max(least, (by_size + nodes - 1) / nodes) * nodes;
   return std::max(by_size, std::min(even, *bytes / std::max<uint64_t>(1, sizes.spread_bytes)));
 }
 
@@ -169,6 +185,16 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   co_return json_response({{"records", records}});
 }
 
+// By its id, as a repeat finds it under its published name.
+Task<HttpResponse> publish(const ApiCall& call, TableId id) {
+  StoreNode& store = call.context.store;
+  const TableInfo table = co_await store.client().find_table(id, call.deadline());
+  if (pending_name(published_name(table.name), id) != call.subject) throw table_dropped_error();
+  co_await call.check_right(table);
+  co_return co_await call.acknowledge(doubt_failure(store.publish_table(
+      {id, {load_id(call), call.required_number("pages", 1)}}, call.deadline())));
+}
+
 }  // namespace
 
 Task<HttpResponse> write(ApiCall& call) {
@@ -188,6 +214,7 @@ Task<HttpResponse> stage(ApiCall& call) {
 }
 
 Task<HttpResponse> commit(ApiCall& call) {
+  if (const auto id = pending_id(call.subject)) co_return co_await publish(call, *id);
   co_await call.find_table();
   std::optional<Epoch> after;
   if (const auto snapshot = call.number("first_after")) after = Epoch{*snapshot};

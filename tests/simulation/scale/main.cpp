@@ -34,6 +34,9 @@ int main(int argc, char** argv) {
   app.add_option("--patience", options.patience, "Seconds for the first attempt at a request");
   app.add_option("--longest-wait", options.longest_wait, "Fail if a request takes more seconds");
   app.add_option("--longest-phase", options.longest_phase, "Or if a start or a load does");
+  app.add_option("--rows", options.iteration.rows_per_range,
+                 "What an iteration shuffles from each range");
+  app.add_option("--broadcast-bytes", options.iteration.broadcast_bytes);
   app.add_flag("--by-method", options.by_method, "Say which messages they are");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);

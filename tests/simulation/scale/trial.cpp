@@ -35,6 +35,7 @@ const std::map<std::string, Trial::Phase>& Trial::phases() {
   static const std::map<std::string, Phase> kPhases{{"load", &Trial::load},
                                                     {"rest", &Trial::rest},
                                                     {"jobs", &Trial::run_jobs},
+                                                    {"iterate", &Trial::iterate},
                                                     {"writes", &Trial::write},
                                                     {"both", &Trial::run_both},
                                                     {"burst", &Trial::burst},
@@ -69,6 +70,7 @@ void Trial::give_core(Server& server) {
   if (options_.job_ms == 0) return;
   const double range_seconds = options_.job_ms / 1e3 * static_cast<double>(options_.nodes) /
                                static_cast<double>(scanned_ranges_);
+  server.tasks.spawn(core->pay_for_upkeep(server.env, server.store));
   server.executor.slot_count = 1;
   server.executor.time_per_record = {};
   server.executor.before_result = [this, &server, core, range_seconds](const Piece& piece) {
@@ -117,6 +119,14 @@ void Trial::rest() {
 
 void Trial::run_jobs() {
   measure_traffic("jobs", {.jobs = options_.rates.jobs, .in_flight = options_.rates.in_flight}, 3s);
+}
+
+void Trial::iterate() {
+  for (const char* name : {"an iteration, on new connections", "an iteration"}) {
+    Duration time{};
+    measure(name, [&] { time = options_.iteration.run(world_); });
+    fmt::print("  it took {:.2f} s\n", to_seconds(time));
+  }
 }
 
 void Trial::write() {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "simulation/scale/core.h"
+#include "simulation/scale/iteration.h"
 #include "simulation/scale/meter.h"
 #include "simulation/scale/traffic.h"
 
@@ -27,6 +28,7 @@ struct TrialOptions {
   double longest_wait = 60;
   double longest_phase = 120;
   bool by_method = false;
+  Iteration iteration;
 };
 
 class Trial {
@@ -43,6 +45,7 @@ class Trial {
   void load();
   void rest();
   void run_jobs();
+  void iterate();
   void write();
   void run_both();
   void burst();

@@ -1,4 +1,6 @@
 // IPv4 addresses, as `ipaddress` reads them.
+#include <algorithm>
+
 #include "codegen/machine/builtins.h"
 
 namespace chunkwise::codegen {
@@ -28,7 +30,26 @@ Cell ipv4_number(const Call& call) {
   return call.machine.call_library(call[1], {&text, 1});
 }
 
-constexpr BuiltinEntry kBuiltins[] = {{Op::kCallLibrary, kIpv4Number, ipv4_number}};
+// An attribute such as `is_private`, which follows from the first octets of most addresses. So
+// CPython is asked about few.
+Cell ipv4_kind(const Call& call) {
+  static const Instruction kMake{.op = Op::kCallLibrary, .name = "ipaddress.IPv4Address"};
+  static const std::array<Instruction, 2> kAttributes = {
+      {{.op = Op::kGetAttribute, .name = "is_private"},
+       {.op = Op::kGetAttribute, .name = "is_global"}}};
+  constexpr std::array kDividedFirsts = {100, 169, 172, 192, 198, 203, 255};
+  constexpr std::array kDividedSeconds = {0xc000, 0xc058, 0xc633, 0xcb00, 0xffff};
+  const int64_t address = call[0].word;
+  const int unused = std::ranges::count(kDividedFirsts, address >> 24) == 0    ? 24
+                     : std::ranges::count(kDividedSeconds, address >> 16) == 0 ? 16
+                                                                               : 0;
+  const Cell number = Cell::integer(address >> unused << unused);
+  const Cell first = checked(call.machine.evaluate({call.machine, kMake, {&number, 1}}));
+  return call.machine.evaluate({call.machine, kAttributes.at(call[1].word), {&first, 1}});
+}
+
+constexpr BuiltinEntry kBuiltins[] = {{Op::kCallLibrary, kIpv4Number, ipv4_number},
+                                      {Op::kCallLibrary, kIpv4Kind, ipv4_kind}};
 
 }  // namespace
 

@@ -60,7 +60,8 @@ Cell make_literal(const Call& call) {
 template <Tag kTag>
 Cell make(const Call& call) {
   const size_t source = kTag == Tag::kDefaultDict ? 1 : 0;
-  if (call.size() > source + 1 || (kTag == Tag::kCounter && !call.takes(0, 1))) give_up();
+  if (call.size() > source + 1 || (kTag == Tag::kCounter && call.size() > 0 && !call.takes(1)))
+    give_up();
   Machine& machine = call.machine;
   const Cell dict = machine.heap().table(kTag);
   if (kTag == Tag::kDefaultDict && call.size() > 0) {
@@ -130,8 +131,17 @@ Cell view(const Call& call) {
 }
 
 Cell update(const Call& call) {
-  if (!call.takes(2) || !is(call[0], kDicts) || call[1].tag == Tag::kNone) return kDeclined;
-  update_with(call.machine, call[0], call[1]);
+  const std::vector<std::string>& names = call.operation.keywords;
+
+  if (call.size() > 2 || !is(call[0], kDicts) || (call.size() == 2 && call[1].tag == Tag::kNone))
+    return kDeclined;
+  if (call.size() == 2) update_with(call.machine, call[0], call[1]);
+  if (names.empty()) return Cell::none();
+  const Cell named = call.machine.heap().table(Tag::kDict);
+  for (const std::string& name : names) {
+    insert(call.machine, table_of(named), call.machine.heap().str(name)) = call.keyword(name);
+  }
+  update_with(call.machine, call[0], named);
   return Cell::none();
 }
 
@@ -181,7 +191,27 @@ Cell most_common(const Call& call) {
   return list;
 }
 
+Cell from_keys(const Call& call) {
+  if (!call.takes(1, 2) || !is(call[0], kIndexables | kDicts | Tag::kRange | Tag::kStr))
+    return kDeclined;
+  const Cell dict = call.machine.heap().table(Tag::kDict);
+  for (const Cell key : items_of(call.machine, call[0])) {
+    insert(call.machine, table_of(dict), key) = call.size() == 2 ? call[1] : Cell::none();
+  }
+  return dict;
+}
+
+Cell unite(const Call& call) {
+  if (call[0].tag != Tag::kDict || call[1].tag != Tag::kDict) return kDeclined;
+  const Cell dict = call.machine.heap().table(Tag::kDict);
+  assign_all(call.machine, dict, call[0]);
+  assign_all(call.machine, dict, call[1]);
+  return dict;
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
+    {Op::kCallLibrary, "builtins.dict.fromkeys", from_keys},
+    {Op::kBinary, "|", unite},
     {Op::kMakeDict, "", make_literal},
     {Op::kCallLibrary, "builtins.dict", make<Tag::kDict>},
     {Op::kCallLibrary, "collections.defaultdict", make<Tag::kDefaultDict>},

@@ -3,6 +3,7 @@
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/text/format_spec.h"
+#include "codegen/machine/wide_decimal.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -30,6 +31,17 @@ bool append_by_spec(Buffer& out, Cell value, std::string_view text) {
   return spec && append_formatted(out, value, *spec);
 }
 
+// A Decimal with as many places as the specification asks for, if that can be made here.
+Cell rounded_for(const Call& call, Cell value, std::string_view text) {
+  if (value.tag != Tag::kDecimal) return value;
+  const std::optional<FormatSpec> spec = parse_format_spec(text);
+  const DecimalContext& context = call.machine.decimal_context();
+  const WideResult number = WideDecimal::of(value);
+  if (!spec || spec->type != 'f' || !spec->precision || !number || !context.is_quiet) return value;
+  const WideResult rounded = rescale(*number, -*spec->precision, context.rounding, 38);
+  return rounded ? rounded->to_cell(call.machine.heap()) : value;
+}
+
 Cell format(const Call& call) {
   if (!call.takes(1, 2) || (call.size() == 2 && call[1].tag != Tag::kStr)) return kDeclined;
   const std::string_view conversion =
@@ -37,25 +49,29 @@ Cell format(const Call& call) {
   const std::string_view spec = call.size() == 2 ? text_of(call[1]) : "";
   if (spec.empty() && (conversion.empty() || conversion == "s")) return plain_text(call);
   Buffer text;
-  return conversion.empty() && append_by_spec(text, call[0], spec) ? str_of(call, text) : kDeclined;
+  return conversion.empty() && append_by_spec(text, rounded_for(call, call[0], spec), spec)
+             ? str_of(call, text)
+             : kDeclined;
 }
 
 // Only {} and {:spec}.
 Cell format_method(const Call& call) {
-  if (call[0].tag != Tag::kStr || !call.operation.keywords.empty()) return kDeclined;
+  if (call[0].tag != Tag::kStr) return kDeclined;
   Buffer text;
   std::string_view rest = text_of(call[0]);
-  for (size_t next = 1, open = 0; (open = rest.find_first_of("{}")) != std::string_view::npos;
-       ++next) {
+  for (size_t next = 1, open = 0; (open = rest.find_first_of("{}")) != std::string_view::npos;) {
     const size_t close = rest.find_first_of("{}", open + 1);
     if (rest[open] != '{' || close == std::string_view::npos || rest[close] != '}')
       return kDeclined;
     text.append(rest.substr(0, open));
     const std::string_view field = rest.substr(open + 1, close - open - 1);
-    if (next >= call.size() || !(field.empty() || field[0] == ':') ||
-        !append_by_spec(text, call[next], field.substr(field.empty() ? 0 : 1))) {
+    const std::string_view name = field.substr(0, field.find(':'));
+    const Cell value = !name.empty()        ? call.keyword(name)
+                       : next < call.size() ? call[next++]
+                                            : Cell();
+    if (!value.bound() ||
+        !append_by_spec(text, value, field.substr(std::min(name.size() + 1, field.size()))))
       return kDeclined;
-    }
     rest.remove_prefix(close + 1);
   }
   text.append(rest);

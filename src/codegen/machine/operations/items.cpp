@@ -1,5 +1,6 @@
 // Subscripts, attributes, comparisons and iteration on cells of any type.
 #include <algorithm>
+#include <map>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/decimals.h"
@@ -7,6 +8,7 @@
 #include "codegen/machine/order.h"
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -109,16 +111,16 @@ Cell field_of_record(const Call& call) {
 }
 
 Cell get_attribute(const Call& call) {
-  const std::string& name = call.operation.name;
+  const Name& name = call.operation.name;
   if (call[0].tag == Tag::kRecord) return field_of_record(call);
-  if (call[0].tag == Tag::kDeque && name == "maxlen") {
+  if (call[0].tag == Tag::kDeque && name == Operation::kMaxlen) {
     const int64_t most = object_of(call[0]).number;
     return most < 0 ? Cell::none() : Cell::integer(most);
   }
   if (!is(call[0], Tag::kObject | Tag::kNamedTuple)) return kDeclined;
   const Class& type = call.machine.class_of(call[0]);
   if (call[0].tag == Tag::kNamedTuple) {
-    const int64_t position = std::ranges::find(type.fields, name) - type.fields.begin();
+    const int64_t position = std::ranges::find(type.fields, name.text()) - type.fields.begin();
     if (position < sequence_of(call[0]).size) return sequence_of(call[0]).items[position];
   } else if (const Cell* value = find_exact(table_of(call[0]), call.machine.heap().str(name))) {
     return *value;
@@ -128,10 +130,57 @@ Cell get_attribute(const Call& call) {
   return call.machine.to_cell(constant->second);
 }
 
+constexpr std::string_view kClassValue = "class";  // As in cpython/convert.h.
+
+bool is_class(Cell cell) {
+  return cell.tag == Tag::kBuilt && atom_of(cell).text == kClassValue;
+}
+
+Cell type_of_builtin(const Call& call) {
+  static const std::map<Tag, Value> kTypes = {
+      {Tag::kInt, Value::library("builtins.int")},
+      {Tag::kFloat, Value::library("builtins.float")},
+      {Tag::kBool, Value::library("builtins.bool")},
+      {Tag::kStr, Value::library("builtins.str")},
+      {Tag::kList, Value::library("builtins.list")},
+      {Tag::kSet, Value::library("builtins.set")},
+      {Tag::kDict, Value::library("builtins.dict")},
+      {Tag::kDeque, Value::library("collections.deque")},
+      {Tag::kCounter, Value::library("collections.Counter")},
+      {Tag::kDefaultDict, Value::library("collections.defaultdict")},
+      {Tag::kDecimal, Value::library("decimal.Decimal")},
+      {Tag::kTimestamp, Value::library("datetime.datetime")}};
+  const auto found = call.takes(1) ? kTypes.find(call[0].tag) : kTypes.end();
+  return found == kTypes.end() ? kDeclined : call.machine.to_cell(found->second);
+}
+
+Cell type_of_object(const Call& call) {
+  if (!call.takes(1) || !is(call[0], Tag::kObject | Tag::kNamedTuple)) return kDeclined;
+  return call.machine.to_cell(Value::of_text(Kind::kBuilt, std::string(kClassValue),
+                                             {Value::integer(object_of(call[0]).number)}));
+}
+
+bool descends(const Program& program, int64_t type, int64_t ancestor) {
+  return type == ancestor ||
+         std::ranges::any_of(program.classes.at(type).bases, [&](const Value& base) {
+           return base.kind() == Kind::kInt && descends(program, base.number(), ancestor);
+         });
+}
+
+// Of one of the job's classes.
+Cell is_instance(const Call& call) {
+  if (!call.takes(2) || !is_class(call[1])) return kDeclined;
+  if (!is(call[0], Tag::kObject | Tag::kNamedTuple))
+    return is(call[0], kImmediates | Tag::kStr | Tag::kDecimal) ? Cell::boolean(false) : kDeclined;
+  const int64_t wanted = call.machine.to_value(call[1]).items()[0].number();
+  return Cell::boolean(descends(call.machine.program(), object_of(call[0]).number, wanted));
+}
+
 bool identical(const Machine& machine, Cell left, Cell right) {
   if (left.tag != right.tag) return false;
   if (left.tag == Tag::kNone) return true;
   if (is(left, Tag::kBool | Tag::kLibrary | kMutables)) return left.word == right.word;
+  if (is_class(left) && is_class(right)) return left.word == right.word;
   if (equal(machine, left, right)) give_up();  // Whether CPython shares them is not modelled.
   if (left.tag == Tag::kFloat) same_item(machine, left, right);
   return false;
@@ -139,23 +188,29 @@ bool identical(const Machine& machine, Cell left, Cell right) {
 
 Cell compare(const Call& call) {
   Machine& machine = call.machine;
-  const std::string& name = call.operation.name;
-  if (name.starts_with("is"))
-    return Cell::boolean(identical(machine, call[0], call[1]) == (name == "is"));
+  const Name& name = call.operation.name;
+  if (name.has(kIdentifies))
+    return Cell::boolean(identical(machine, call[0], call[1]) == (name == Operation::kIs));
   constexpr Tags kForeign = Tag::kDecimal | Tag::kBigInt | Tag::kBuilt;
   if ((is(call[0], kForeign) || is(call[1], kForeign)) &&
-      !(name.ends_with("in") ? small_decimal(call[0]) && is(call[1], kCompounds)
-                             : compare_decimals(call[0], call[1]).has_value())) {
+      !(name.has(kSearches) ? small_decimal(call[0]) && is(call[1], kCompounds)
+                            : compare_decimals(call[0], call[1]).has_value())) {
     return kDeclined;
   }
-  if (name.ends_with("in")) {
+  if (name.has(kSearches)) {
+    if (call[1].tag == Tag::kRange && is(call[0], kIntegers) &&
+        sequence_of(call[1]).items[2].word == 1) {
+      const std::span<const Cell> bounds = sequence_of(call[1]).cells();
+      const bool is_inside = bounds[0].word <= call[0].word && call[0].word < bounds[1].word;
+      return Cell::boolean(is_inside == (name == Operation::kIn));
+    }
     if (is(call[1], Tag::kBytes | Tag::kRange)) return kDeclined;
-    return Cell::boolean(contains(machine, call[1], call[0]) == (name == "in"));
+    return Cell::boolean(contains(machine, call[1], call[0]) == (name == Operation::kIn));
   }
-  if (name == "==" || name == "!=")
-    return Cell::boolean(equal(machine, call[0], call[1]) == (name == "=="));
-  const bool strict = name.size() == 1;
-  const Relation relation = name[0] == '<'
+  if (name.has(kEquates))
+    return Cell::boolean(equal(machine, call[0], call[1]) == (name == Operation::kEqual));
+  const bool strict = among(name, {Operation::kLess, Operation::kGreater});
+  const Relation relation = among(name, {Operation::kLess, Operation::kLessOrEqual})
                                 ? (strict ? Relation::kLess : Relation::kLessEqual)
                                 : (strict ? Relation::kGreater : Relation::kGreaterEqual);
   return Cell::boolean(holds(machine, call[0], relation, call[1]));
@@ -215,7 +270,7 @@ Cell reversed(const Call& call) {
 
 Cell any_or_all(const Call& call) {
   if (!call.takes(1)) return kDeclined;
-  const bool decisive = call.operation.name == "builtins.any";
+  const bool decisive = call.operation.name == Operation::kAny;
   const Cell iterator = iterate(call.machine, call[0]);
   for (Cell item; (item = next_item(call.machine, iterator)).bound();) {
     if (truth(call.machine, item) == decisive) return Cell::boolean(decisive);
@@ -223,7 +278,28 @@ Cell any_or_all(const Call& call) {
   return Cell::boolean(!decisive);
 }
 
+// A copy of a set may have another order.
+bool has_sure_copy(Cell cell, int depth = 0) {
+  if (!is(cell, kCompounds)) return true;
+  if (depth > kMaxNesting || !is(cell, kIndexables | kTables)) return false;
+  if (is(cell, kSets)) return table_of(cell).size == 0;
+  const auto is_sure = [&](Cell part) { return has_sure_copy(part, depth + 1); };
+  if (is(cell, kIndexables)) return std::ranges::all_of(sequence_of(cell).cells(), is_sure);
+  bool all = true;
+  for_each_entry(table_of(cell),
+                 [&](Cell key, Cell value) { all &= is_sure(key) && is_sure(value); });
+  return all;
+}
+
+Cell deep_copy(const Call& call) {
+  return call.takes(1) && has_sure_copy(call[0]) ? call.machine.snapshot(call[0], true) : kDeclined;
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
+    {Op::kCallLibrary, "copy.deepcopy", deep_copy},
+    {Op::kCallLibrary, "builtins.type", type_of_object},
+    {Op::kCallLibrary, "builtins.type", type_of_builtin},
+    {Op::kCallLibrary, "builtins.isinstance", is_instance},
     {Op::kGetItem, "", get_item},
     {Op::kSetItem, "", set_item},
     {Op::kUnbox, "", unbox},

@@ -122,6 +122,30 @@ Cell normalize(const Call& call) {
   return machine.heap().loose_str({result.data(), result.size()});
 }
 
+// fnmatch, for a pattern without brackets.
+Cell matches_wildcards(const Call& call) {
+  if (!call.takes(2) || call[0].tag != Tag::kStr || call[1].tag != Tag::kStr ||
+      text_of(call[1]).find('[') != std::string_view::npos) {
+    return kDeclined;
+  }
+  std::string_view text = text_of(call[0]);
+  std::string_view pattern = text_of(call[1]);
+  // Where to go on if the last star must take one more character.
+  std::optional<std::pair<std::string_view, std::string_view>> again;
+  while (!text.empty()) {
+    const std::string_view wanted = pattern.empty() ? pattern : take_character(pattern);
+    if (wanted == "*") {
+      again = {text, pattern};
+    } else if (const std::string_view given = take_character(text);
+               wanted != given && wanted != "?") {
+      if (!again) return Cell::boolean(false);
+      take_character(again->first);
+      std::tie(text, pattern) = *again;
+    }
+  }
+  return Cell::boolean(pattern.find_first_not_of('*') == std::string_view::npos);
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallMethod, "lower", change_case<Casing::kLower>},
     {Op::kCallMethod, "casefold", change_case<Casing::kFold>},
@@ -139,6 +163,8 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallMethod, "isupper", all_cased_characters<Test::kUpper>},
     {Op::kCallMethod, "isascii", all_ascii},
     {Op::kCallLibrary, "builtins.ord", ordinal_of},
+    {Op::kCallLibrary, "fnmatch.fnmatch", matches_wildcards},
+    {Op::kCallLibrary, "fnmatch.fnmatchcase", matches_wildcards},
     {Op::kCallLibrary, "unicodedata.combining", combining_class},
     {Op::kCallLibrary, "unicodedata.normalize", normalize},
 };

@@ -3,6 +3,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -110,13 +111,28 @@ Cell named_groups(const Call& call, const MatchReader& match) {
 Cell place(const Call& call, const MatchReader& match) {
   const std::optional<int64_t> group = call.size() == 1 ? 0 : match.group_named_by(call[1]);
   if (!group || call.size() > 2) return kDeclined;
-  const std::string_view name = call.operation.name;
-  if (name != "span") return match.position(*group, name == "end" ? 1 : 0);
+  const Name& name = call.operation.name;
+  if (name != Operation::kSpan) return match.position(*group, name == Operation::kEnd ? 1 : 0);
   return call.machine.heap().sequence(
       Tag::kTuple, std::array{match.position(*group, 0), match.position(*group, 1)});
 }
 
+// Where several groups took part, it depends on which closed last.
+Cell last_group(const Call& call, const MatchReader& match) {
+  const Translation* pattern = match.translation();
+  std::optional<int64_t> only;
+  for (int64_t group = 1; group <= match.groups(); ++group) {
+    if (match.position(group, 0).word >= 0 && std::exchange(only, group)) return kDeclined;
+  }
+  if (pattern == nullptr) return kDeclined;
+  for (const auto& [name, number] : pattern->names) {
+    if (number == only) return call.machine.heap().str(name);
+  }
+  return Cell::none();
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
+    {Op::kGetAttribute, "lastgroup", on_match<last_group>},
     {Op::kGetItem, "", on_match<group>},
     {Op::kCallMethod, "group", on_match<group>},
     {Op::kCallMethod, "groups", on_match<groups>},

@@ -1,14 +1,18 @@
 // Arithmetic on cells whose types the compiler did not know.
 #include "codegen/machine/operations/numbers.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <charconv>
 #include <cmath>
 #include <numeric>
 
 #include "codegen/machine/builtins.h"
+#include "codegen/machine/decimals.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/order.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -29,33 +33,36 @@ Cell integer_power(int64_t base, int64_t exponent) {
   return Cell::integer(power);
 }
 
-Cell integer_arithmetic(std::string_view name, int64_t a, int64_t b) {
+Cell integer_arithmetic(const Name& name, int64_t a, int64_t b) {
   int64_t result = 0;
-  if (name == "+") return integer_unless(__builtin_add_overflow(a, b, &result), result);
-  if (name == "-") return integer_unless(__builtin_sub_overflow(a, b, &result), result);
-  if (name == "*") return integer_unless(__builtin_mul_overflow(a, b, &result), result);
-  if (name == "**") return integer_power(a, b);
-  if (name == "//" && b > 0) return Cell::integer(floor_divide(a, b));
-  if (name == "%" && b > 0) return Cell::integer(floor_modulo(a, b));
+  if (name == Operation::kPlus)
+    return integer_unless(__builtin_add_overflow(a, b, &result), result);
+  if (name == Operation::kMinus)
+    return integer_unless(__builtin_sub_overflow(a, b, &result), result);
+  if (name == Operation::kTimes)
+    return integer_unless(__builtin_mul_overflow(a, b, &result), result);
+  if (name == Operation::kPower) return integer_power(a, b);
+  if (name == Operation::kFloorDivide && b > 0) return Cell::integer(floor_divide(a, b));
+  if (name == Operation::kModulo && b > 0) return Cell::integer(floor_modulo(a, b));
   const auto exact = [](int64_t x) { return x >= -kExactInFloat && x <= kExactInFloat; };
-  if (name == "/" && b != 0 && exact(a) && exact(b)) {
+  if (name == Operation::kDivide && b != 0 && exact(a) && exact(b)) {
     return Cell::real(static_cast<double>(a) / static_cast<double>(b));
   }
   return kDeclined;
 }
 
-Cell float_arithmetic(std::string_view name, double a, double b) {
-  if (name == "+") return Cell::real(a + b);
-  if (name == "-") return Cell::real(a - b);
-  if (name == "*") return Cell::real(a * b);
-  if (name == "**" && std::isfinite(std::pow(a, b))) return Cell::real(std::pow(a, b));
+Cell float_arithmetic(const Name& name, double a, double b) {
+  if (name == Operation::kPlus) return Cell::real(a + b);
+  if (name == Operation::kMinus) return Cell::real(a - b);
+  if (name == Operation::kTimes) return Cell::real(a * b);
+  if (name == Operation::kPower && std::isfinite(std::pow(a, b))) return Cell::real(std::pow(a, b));
   if (b == 0) return kDeclined;
-  if (name == "/") return Cell::real(a / b);
-  if (name == "//") return Cell::real(float_floor_divide(a, b));
-  return name == "%" ? Cell::real(float_modulo(a, b)) : kDeclined;
+  if (name == Operation::kDivide) return Cell::real(a / b);
+  if (name == Operation::kFloorDivide) return Cell::real(float_floor_divide(a, b));
+  return name == Operation::kModulo ? Cell::real(float_modulo(a, b)) : kDeclined;
 }
 
-Cell arithmetic(std::string_view name, Cell left, Cell right) {
+Cell arithmetic(const Name& name, Cell left, Cell right) {
   if (!is(left, kNumbers) || !is(right, kNumbers)) return kDeclined;
   if (is(left, kIntegers) && is(right, kIntegers)) {
     return integer_arithmetic(name, left.word, right.word);
@@ -63,25 +70,34 @@ Cell arithmetic(std::string_view name, Cell left, Cell right) {
   return float_arithmetic(name, to_float(left), to_float(right));
 }
 
-Cell arithmetic_or_library(Machine& machine, const Instruction& operation, Cell left, Cell right) {
-  if (const Cell result = arithmetic(operation.name, left, right); result.bound()) return result;
-  const Cell operands[] = {left, right};
-  const Call call{machine, operation, operands};
-  const Cell decimal = decimal_arithmetic(call);
-  return decimal.bound() ? decimal : checked(machine.evaluate(call));
+// A quotient goes to the nearest microsecond, or the even one.
+Cell of_timedelta(const Name& name, Cell span, Cell other) {
+  if (int64_t sum = 0; name == Operation::kPlus && other.tag == Tag::kTimedelta &&
+                       !__builtin_add_overflow(span.word, other.word, &sum)) {
+    return {Tag::kTimedelta, sum};
+  }
+  if (name != Operation::kDivide || other.tag != Tag::kInt || other.word <= 0) return kDeclined;
+  const int64_t below = floor_divide(span.word, other.word);
+  const int64_t rest = floor_modulo(span.word, other.word);
+  const int64_t gap = other.word - rest;
+  return {Tag::kTimedelta, below + (rest > gap || (rest == gap && below % 2 != 0) ? 1 : 0)};
 }
 
 Cell binary(const Call& call) {
+  if (is(call[0], kInstants) && call[1].tag == call[0].tag &&
+      call.operation.name == Operation::kMinus)
+    return {Tag::kTimedelta, call[0].word - call[1].word};
+  if (call[0].tag == Tag::kTimedelta) return of_timedelta(call.operation.name, call[0], call[1]);
   return arithmetic(call.operation.name, call[0], call[1]);
 }
 
 Cell unary(const Call& call) {
-  const std::string& name = call.operation.name;
-  if (name == "not" || name == "bool") {
+  const Name& name = call.operation.name;
+  if (name.has(kTestsTruth)) {
     if (is(call[0], Tag::kDecimal | Tag::kBuilt | Tag::kRange)) return kDeclined;
-    return Cell::boolean(truth(call.machine, call[0]) == (name == "bool"));
+    return Cell::boolean(truth(call.machine, call[0]) == (name == Operation::kTruth));
   }
-  if (name != "-") return kDeclined;
+  if (name != Operation::kMinus) return kDeclined;
   if (call[0].tag == Tag::kFloat) return Cell::real(-call[0].as_float());
   return arithmetic("-", Cell::integer(0), call[0]);
 }
@@ -167,7 +183,7 @@ Cell bit_length(const Call& call) {
   if (!call.takes(1) || call[0].tag != Tag::kInt) return kDeclined;
   const auto word = static_cast<uint64_t>(call[0].word);
   const uint64_t size = call[0].word < 0 ? -word : word;
-  const bool count = call.operation.name == "bit_count";
+  const bool count = call.operation.name == Operation::kBitCount;
   return Cell::integer(count ? std::popcount(size) : static_cast<int64_t>(std::bit_width(size)));
 }
 
@@ -177,7 +193,72 @@ Cell is_integer(const Call& call) {
   return Cell::boolean(std::isfinite(value) && value == std::floor(value));
 }
 
+// None unless it is finite. A Decimal becomes a float, as the functions of `math` make it.
+std::optional<double> finite_float(Cell number) {
+  const std::optional<double> value = number.tag == Tag::kDecimal ? decimal_to_float(number)
+                                      : is(number, kNumbers)      ? std::optional(to_float(number))
+                                                                  : std::nullopt;
+  return value && std::isfinite(*value) ? value : std::nullopt;
+}
+
+Cell is_close(const Call& call) {
+  if (call.size() != 2 || !call.only_keywords({"rel_tol", "abs_tol"})) return kDeclined;
+  const auto tolerance = [&](std::string_view name, double otherwise) {
+    return call.keyword(name).bound() ? finite_float(call.keyword(name)) : otherwise;
+  };
+  const auto a = finite_float(call[0]);
+  const auto b = finite_float(call[1]);
+  const auto relative = tolerance("rel_tol", 1e-9);
+  const auto absolute = tolerance("abs_tol", 0);
+  if (!a || !b || !relative || !absolute || *relative < 0 || *absolute < 0) return kDeclined;
+  const double gap = std::fabs(*b - *a);
+  return Cell::boolean(*a == *b || gap <= std::fabs(*relative * *b) ||
+                       gap <= std::fabs(*relative * *a) || gap <= *absolute);
+}
+
+template <double (*kFunction)(double)>
+Cell of_positive_decimal(const Call& call) {
+  const auto value =
+      call.takes(1) && call[0].tag == Tag::kDecimal ? finite_float(call[0]) : std::nullopt;
+  return value > 0.0 ? Cell::real(kFunction(*value)) : kDeclined;
+}
+
+Cell split_fraction(const Call& call) {
+  const auto value = call.takes(1) ? finite_float(call[0]) : std::nullopt;
+  if (!value) return kDeclined;
+  double whole = 0;
+  const double fraction = std::modf(*value, &whole);
+  return call.machine.heap().sequence(Tag::kTuple,
+                                      std::array{Cell::real(fraction), Cell::real(whole)});
+}
+
+Cell product(const Call& call) {
+  if (!call.takes(1) || !is(call[0], kIndexables)) return kDeclined;
+  Cell total = Cell::integer(1);
+  for (const Cell item : sequence_of(call[0]).cells()) {
+    if (!is(total, kNumbers)) break;
+    total = arithmetic(Operation::kTimes, total, item);
+  }
+  return is(total, kNumbers) ? total : kDeclined;
+}
+
+template <char kBase>
+Cell in_base(const Call& call) {
+  if (!call.takes(1) || call[0].tag != Tag::kInt) return kDeclined;
+  return call.machine.heap().str(kBase == 'b' ? fmt::format("{:#b}", call[0].word)
+                                              : fmt::format("{:#x}", call[0].word));
+}
+
 constexpr BuiltinEntry kBuiltins[] = {
+    {Op::kCallLibrary, "math.isclose", is_close},
+    {Op::kCallLibrary, "math.log", of_positive_decimal<std::log>},
+    {Op::kCallLibrary, "math.log10", of_positive_decimal<std::log10>},
+    {Op::kCallLibrary, "math.log1p", of_positive_decimal<std::log1p>},
+    {Op::kCallLibrary, "math.sqrt", of_positive_decimal<std::sqrt>},
+    {Op::kCallLibrary, "math.modf", split_fraction},
+    {Op::kCallLibrary, "math.prod", product},
+    {Op::kCallLibrary, "builtins.bin", in_base<'b'>},
+    {Op::kCallLibrary, "builtins.hex", in_base<'x'>},
     {Op::kBinary, "", binary},
     {Op::kUnary, "", unary},
     {Op::kCallLibrary, "builtins.int", make_int},
@@ -196,6 +277,14 @@ constexpr BuiltinEntry kBuiltins[] = {
 
 std::span<const BuiltinEntry> number_builtins() {
   return kBuiltins;
+}
+
+Cell arithmetic_or_library(Machine& machine, const Instruction& operation, Cell left, Cell right) {
+  const Cell operands[] = {left, right};
+  const Call call{machine, operation, operands};
+  if (const Cell result = binary(call); result.bound()) return checked(result);
+  const Cell decimal = decimal_arithmetic(call);
+  return decimal.bound() ? decimal : checked(machine.evaluate(call));
 }
 
 Cell add(Machine& machine, Cell left, Cell right) {

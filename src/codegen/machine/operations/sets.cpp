@@ -6,6 +6,7 @@
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/set_layout.h"
 #include "codegen/machine/table.h"
+#include "program/operations.h"
 #include "program/set_order.h"
 
 namespace chunkwise::codegen {
@@ -94,18 +95,17 @@ Selection difference(const Call& call, Cell set, Cell other, bool in_place) {
           has_known_order(machine, copy) ? Table::kOnlyListed : Table::kUnknownLayout};
 }
 
-char symbol_of(std::string_view name) {
-  if (name == "union" || name == "update") return '|';
-  if (name.starts_with("intersection")) return '&';
-  if (name.starts_with("difference")) return '-';
-  return name.starts_with("symmetric") ? '^' : name[0];
+char symbol_of(const Name& name) {
+  if (among(name, {Operation::kUnion, Operation::kUpdate})) return '|';
+  if (among(name, {Operation::kIntersection, Operation::kIntersectionUpdate})) return '&';
+  if (among(name, {Operation::kDifference, Operation::kDifferenceUpdate})) return '-';
+  return name.has(kOfSets) ? '^' : name.text()[0];
 }
 
 Cell combine(const Call& call) {
   const bool method = call.operation.op == Op::kCallMethod;
   if (!call.takes(2) || !is(call[0], kSets) || !(method || is(call[1], kSets))) return kDeclined;
-  const bool in_place =
-      call.operation.op == Op::kInPlace || call.operation.name.ends_with("update");
+  const bool in_place = call.operation.op == Op::kInPlace || call.operation.name.has(kChanges);
   if (in_place && call[0].tag != Tag::kSet) return kDeclined;
   Machine& machine = call.machine;
   const char symbol = symbol_of(call.operation.name);
@@ -134,10 +134,11 @@ Cell combine(const Call& call) {
 Cell relate(const Call& call) {
   if (!call.takes(2) || !is(call[0], kSets)) return kDeclined;
   const Cell other = as_set(call.machine, call[1]);
-  const bool superset = call.operation.name == "issuperset";
+  const bool superset = call.operation.name == Operation::kIssuperset;
   const Cell part = superset ? other : call[0];
   const auto outside = std::ssize(select(call.machine, part, superset ? call[0] : other, false));
-  return Cell::boolean(outside == (call.operation.name == "isdisjoint" ? table_of(part).size : 0));
+  return Cell::boolean(outside ==
+                       (call.operation.name == Operation::kIsdisjoint ? table_of(part).size : 0));
 }
 
 Cell make_literal(const Call& call) {
@@ -162,8 +163,8 @@ Cell add_member(const Call& call) {
 Cell remove_member(const Call& call) {
   if (!call.takes(2) || call[0].tag != Tag::kSet) return kDeclined;
   const bool removed = erase(call.machine, table_of(call[0]), call[1]).has_value();
-  return removed || call.operation.name == "discard" ? Cell::none()
-                                                     : Cell::failed(Failure::kKeyError);
+  return removed || call.operation.name == Operation::kDiscard ? Cell::none()
+                                                               : Cell::failed(Failure::kKeyError);
 }
 
 Cell copy(const Call& call) {

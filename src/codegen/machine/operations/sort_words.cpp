@@ -1,6 +1,8 @@
 #include "codegen/machine/operations/sort_words.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <cmath>
 #include <optional>
 
@@ -27,7 +29,44 @@ std::optional<uint64_t> word_of(Cell cell, Cell first) {
   return decimal->coefficient ^ kSign;
 }
 
+// False unless there are more of them than ints in their range.
+bool sort_by_counting(std::span<int64_t> words) {
+  const auto [least, most] = std::ranges::minmax(words);
+  const uint64_t range = static_cast<uint64_t>(most) - static_cast<uint64_t>(least);
+  if (range >= words.size()) return false;
+  std::vector<size_t> counts(range + 1);
+  for (const int64_t word : words)
+    ++counts[word - least];
+  auto next = words.begin();
+  for (size_t step = 0; step <= range; ++step)
+    next = std::fill_n(next, counts[step], least + static_cast<int64_t>(step));
+  return true;
+}
+
 }  // namespace
+
+bool sort_numbers(std::span<Cell> items, bool descending) {
+  if (items.empty() || !is(items[0], kIntegers | kTimes | Tag::kFloat)) return false;
+  const Tag tag = items[0].tag;
+  // It turns a float's bits into an int of the same rank, and back.
+  const auto flip = [&](int64_t word) {
+    return tag == Tag::kFloat && word < 0 ? word ^ INT64_MAX : word;
+  };
+  boost::container::small_vector<int64_t, 64> words;
+  words.reserve(items.size());
+  for (const Cell item : items) {
+    const bool is_odd =
+        tag == Tag::kFloat && (std::isnan(item.as_float()) || item.word == INT64_MIN);
+    if (item.tag != tag || is_odd) return false;
+    words.push_back(flip(item.word));
+  }
+  if (!sort_by_counting({words.data(), words.size()}))
+    boost::sort::spreadsort::integer_sort(words.begin(), words.end());
+  for (size_t i = 0; i < items.size(); ++i) {
+    items[descending ? items.size() - 1 - i : i].word = flip(words[i]);
+  }
+  return true;
+}
 
 SortKeys sort_words(std::span<const Cell> keys, bool descending) {
   SortKeys found{std::vector<SortWords>(keys.size())};

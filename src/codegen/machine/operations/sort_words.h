@@ -22,4 +22,8 @@ struct SortKeys {
 
 SortKeys sort_words(std::span<const Cell> keys, bool descending);
 
+// False, with nothing changed, unless all are numbers or times of one sort, and equal ones the
+// same.
+bool sort_numbers(std::span<Cell> items, bool descending);
+
 }  // namespace chunkwise::codegen

@@ -23,6 +23,13 @@ struct ClockField {
 constexpr ClockField kClockFields[] = {
     {kMicrosPerHour, 24}, {kMicrosPerMinute, 60}, {kMicrosPerSecond, 60}, {1, kMicrosPerSecond}};
 
+// A job cannot change the locale.
+constexpr std::string_view kMonths[] = {"January",   "February", "March",    "April",
+                                        "May",       "June",     "July",     "August",
+                                        "September", "October",  "November", "December"};
+constexpr std::string_view kWeekdays[] = {"Sunday",   "Monday", "Tuesday", "Wednesday",
+                                          "Thursday", "Friday", "Saturday"};
+
 int64_t read(const ClockField& field, int64_t micros) {
   return floor_modulo(floor_divide(micros, field.unit), field.count);
 }
@@ -42,13 +49,6 @@ Cell iso_calendar(const Call& call) {
   return call.machine.heap().sequence(Tag::kTuple, parts, kIsoCalendarDate);
 }
 
-Cell iso_calendar_field(const Call& call) {
-  static constexpr std::array<std::string_view, 3> kNames = {"year", "week", "weekday"};
-  if (call[0].tag != Tag::kTuple || object_of(call[0]).number != kIsoCalendarDate) return kDeclined;
-  const auto* name = std::ranges::find(kNames, call.operation.name);
-  return name == kNames.end() ? kDeclined : sequence_of(call[0]).items[name - kNames.begin()];
-}
-
 std::chrono::year_month_day date_of(Cell moment) {
   const int64_t day =
       moment.tag == Tag::kDate ? moment.word : floor_divide(moment.word, kMicrosPerDay);
@@ -61,7 +61,7 @@ void append_digits(Text& text, int64_t number, int digits) {
     *--digit = static_cast<char>('0' + number % 10);
 }
 
-// False if it has a directive that is not just digits, or a character that C might change.
+// False if it has a directive that is not listed here, or a character that C might change.
 bool append_formatted(Text& text, Cell moment, std::string_view pattern) {
   const auto [hour, minute, second, micros] = kClockFields;
   const std::chrono::year_month_day date = date_of(moment);
@@ -97,6 +97,21 @@ bool append_formatted(Text& text, Cell moment, std::string_view pattern) {
       case 'f':
         append_digits(text, read(micros, clock), 6);
         break;
+      case 'I':
+        append_digits(text, (read(hour, clock) + 11) % 12 + 1, 2);
+        break;
+      case 'p':
+        text.append(std::string_view(read(hour, clock) < 12 ? "AM" : "PM"));
+        break;
+      case 'b':
+      case 'B':
+        text.append(kMonths[unsigned{date.month()} - 1].substr(0, pattern[at] == 'b' ? 3 : 9));
+        break;
+      case 'a':
+      case 'A':
+        text.append(kWeekdays[std::chrono::weekday(date).c_encoding()].substr(
+            0, pattern[at] == 'a' ? 3 : 9));
+        break;
       default:
         return false;
     }
@@ -121,6 +136,19 @@ Cell iso_format(const Call& call) {
   if (!call.takes(1) || !is(call[0], kInstants | Tag::kDate)) return kDeclined;
   Text text;
   append_iso(text, call[0], call.operation.op == Op::kCallMethod ? 'T' : ' ');
+  return str_of(call, text);
+}
+
+Cell iso_format_to_unit(const Call& call) {
+  const Cell unit = call.keyword("timespec");
+  if (call.size() != 1 || call.arguments.size() != 2 || unit.tag != Tag::kStr ||
+      !is(call[0], kInstants))
+    return kDeclined;
+  const bool has_seconds = atom_of(unit).text == "seconds";
+  if (!has_seconds && atom_of(unit).text != "minutes") return kDeclined;
+  Text text;
+  append_formatted(text, call[0], has_seconds ? "%Y-%m-%dT%H:%M:%S" : "%Y-%m-%dT%H:%M");
+  if (call[0].tag == Tag::kTimestamp) text.append(std::string_view("+00:00"));
   return str_of(call, text);
 }
 
@@ -154,8 +182,9 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kCallLibrary, "builtins.str", iso_format},
     {Op::kCallLibrary, kZonedIsoFormat, zoned_iso_format},
     {Op::kCallMethod, "isoformat", iso_format},
+    {Op::kCallMethod, "isoformat", iso_format_to_unit},
     {Op::kCallMethod, "isocalendar", iso_calendar},
-    {Op::kGetAttribute, "", iso_calendar_field},
+
 };
 
 }  // namespace

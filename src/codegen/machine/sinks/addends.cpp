@@ -12,9 +12,6 @@
 namespace chunkwise::codegen {
 namespace {
 
-// A magnitude is a bound, so its own rounding must not lower it.
-constexpr double kRoundingAllowance = 1 + 1e-6;
-
 CW_VECTOR_CLONES double bound_on_sizes(const int64_t* words, size_t count) {
   uint64_t size_bits = 0;
   uint64_t sizes = 0;

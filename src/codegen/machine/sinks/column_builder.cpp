@@ -1,11 +1,16 @@
 #include "codegen/machine/sinks/column_builder.h"
 
 #include <algorithm>
+#include <array>
 
+#include "base/choose.h"
+#include "codegen/abi.h"
 #include "codegen/machine/boxes.h"
 
 namespace chunkwise::codegen {
 namespace {
+
+constexpr size_t kMostCodesAtOnce = 512;
 
 // Whether it is a record, or a short tuple of scalars and of such things.
 bool has_plain_items(Cell cell, int depth = 0) {
@@ -28,6 +33,11 @@ Whole whole_of(const Program& program, Tag tag, int64_t number) {
 
 size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count) {
   size_t alike = 0;
+  if (flat_.kind == Kind::kDecimal) {
+    while (alike < count && cells[alike * stride].tag == Tag::kDecimal &&
+           !is_object(cells[alike * stride]))
+      ++alike;
+  }
   while (alike < count && cells[alike * stride].tag == packed_)
     ++alike;
   flat_.words.resize(flat_.size() + alike);
@@ -35,6 +45,34 @@ size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count)
   for (size_t i = 0; i < alike; ++i)
     words[i] = cells[i * stride].word;
   return alike;
+}
+
+size_t ColumnBuilder::push_codes(const Cell* cells, size_t stride, size_t count, Kind kind,
+                                 const ColumnView& dictionary, uint64_t version) {
+  if (flat_.kind != kind && !admit(kind)) return 0;
+  const auto field = static_cast<uint64_t>(cells->word >> kFieldCodeBits);
+  if (std::exchange(dictionary_, {field, version}) != TextName{field, version})
+    entry_of_code_.assign(dictionary.dictionary_size, 0);
+  std::array<uint32_t, kMostCodesAtOnce> words;  // NOLINT(*-member-init): it is written first.
+  uint32_t* const entry_of_code = entry_of_code_.data();
+  const uint32_t known = std::max<size_t>(flat_.offsets.size(), 1) - 1;
+  std::array<uint32_t, kMostCodesAtOnce + 1> codes;  // NOLINT(*-member-init): it is written first.
+  uint32_t added = 0;
+  size_t row = 0;
+  // It has no branch on the codes, which would be mispredicted.
+  for (; row < std::min(count, kMostCodesAtOnce); ++row) {
+    const Cell cell = cells[row * stride];
+    if (cell.tag != kFieldTag || static_cast<uint64_t>(cell.word >> kFieldCodeBits) != field) break;
+    const uint32_t code = codes[added] = static_cast<uint32_t>(cell.word);
+    const uint32_t entry = entry_of_code[code];
+    const uint32_t is_new = entry == 0 ? 1 : 0;
+    added += is_new;
+    words[row] = (entry_of_code[code] = choose(is_new, known + added, entry)) - 1;
+  }
+  flat_.words.insert(flat_.words.end(), words.data(), words.data() + row);
+  flat_.add_entries({dictionary.offsets, dictionary.dictionary_size + size_t{1}}, dictionary.text,
+                    {codes.data(), added});
+  return row;
 }
 
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
@@ -58,6 +96,7 @@ bool ColumnBuilder::admit(Kind kind) {
   if (!(flat_.size() > 0 || is_empty()) || !flat_.takes(kind)) return box_all(), false;
   if (kind == Kind::kNone) return true;
   flat_.kind = kind;
+  flat_.words.reserve(usual_size_ + usual_size_ / 4);
   if (has_entries(kind)) recent_.resize(size_t{1} << kRecentBits);
   if (kImmediates.has(static_cast<Tag>(kind))) packed_ = static_cast<Tag>(kind);
   return true;
@@ -104,6 +143,8 @@ ValueColumn ColumnBuilder::take() {
   if (flat_.size() == 0) return {};
   packed_ = Tag::kFailed;
   forget_texts();
+  dictionary_ = {};
+  usual_size_ = flat_.size();
   if (!flat_.nones.empty()) flat_.nones.resize(flat_.size());
   return ValueColumn::of_scalars(std::exchange(flat_, {}));
 }

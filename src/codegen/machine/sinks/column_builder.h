@@ -23,6 +23,11 @@ class ColumnBuilder {
   // returns how many that was.
   size_t push_words(const Cell* cells, size_t stride, size_t count);
 
+  // Likewise for as long as they are staged codes of one text field. Its `dictionary` is another
+  // whenever `version` is.
+  size_t push_codes(const Cell* cells, size_t stride, size_t count, Kind kind,
+                    const ColumnView& dictionary, uint64_t version);
+
   // Tells a text from others without reading it, until forget_texts().
   struct TextName {
     uint64_t place = 0;
@@ -67,6 +72,9 @@ class ColumnBuilder {
   Scalars flat_;               // Its `nones` may stop short.
   Tag packed_ = Tag::kFailed;  // That of flat_, if a cell's word is all that it keeps.
   std::vector<Recent> recent_;
+  TextName dictionary_;                  // The field and version that `entry_of_code_` is about.
+  std::vector<uint32_t> entry_of_code_;  // Plus one; zero if it has none.
+  size_t usual_size_ = 0;                // Of the last column that was taken.
   std::vector<ColumnBuilder> items_;
   Whole whole_;  // Of items_.
   std::vector<Value> values_;

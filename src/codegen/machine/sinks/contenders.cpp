@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/decimal_word.h"
+#include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -63,6 +64,7 @@ void Contenders::note_lead(uint32_t group, Cell lead) {
 Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
                        std::span<const Cell> arguments) {
   const Cell operand = arguments[sink_.keys];
+  if (operand.tag == Tag::kObject && is_outranked(group, operand)) return {};
   const Cell model = waiting_.empty() ? operand : arguments_[sink_.keys];
   if (!direct_ && (sink_.keep_displaced || !plainly_alike(operand, model, true))) {
     flush(collector);
@@ -75,9 +77,22 @@ Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
   for (const Cell argument : arguments)
     arguments_.push_back(machine_.snapshot(argument));
   if (direct_) flush(collector);
-  note_lead(group, lead_of(operand));
+  note_lead(group, operand.tag == Tag::kObject ? lead_of_object(operand) : lead_of(operand));
   if (waiting_.size() > next_drop_) drop_displaced();
-  return threshold(group);
+  return ranked_class_ ? Cell() : threshold(group);
+}
+
+// A dataclass with an order goes by its first field, among those of its own class.
+Cell Contenders::lead_of_object(Cell object) {
+  const Class& type = machine_.class_of(object);
+  if (type.kind != ClassKind::kDataclass || !type.order || type.fields.empty()) return {};
+  if (!ranked_class_) ranked_class_ = object_of(object).number;
+  const Cell first = compared_fields(machine_, object).front();
+  return ranked_class_ == object_of(object).number && !is(first, kTuples) ? lead_of(first) : Cell();
+}
+
+bool Contenders::is_outranked(uint32_t group, Cell object) {
+  return group < leads_.size() && is_better_lead(sink_, threshold(group), lead_of_object(object));
 }
 
 void Contenders::drop_displaced() {
@@ -111,6 +126,7 @@ void Contenders::flush(Collector& collector) {
 
 void Contenders::clear() {
   direct_ = false;
+  ranked_class_.reset();
   leads_.clear();
   waiting_.clear();
   arguments_.clear();

@@ -5,6 +5,7 @@
 // whose operand is not plain.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,12 +43,15 @@ class Contenders {
 
   Cell threshold(uint32_t group) const;
   void note_lead(uint32_t group, Cell lead);
+  Cell lead_of_object(Cell object);
+  bool is_outranked(uint32_t group, Cell object);
   void drop_displaced();
 
   Machine& machine_;
   const Sink& sink_;
   const uint64_t limit_;
   bool direct_ = false;
+  std::optional<int64_t> ranked_class_;
   size_t next_drop_ = 0;
   std::vector<std::vector<Cell>> leads_;  // Each group's best, as a heap with the worst on top.
   std::vector<Waiting> waiting_;

@@ -10,6 +10,7 @@ namespace {
 
 // They stay in the first-level cache until they are flushed.
 constexpr size_t kStagedCells = 1024;
+constexpr size_t kCallsFoldedAtOnce = 2048;
 
 // Whether keys that miss the sink's key index are sure to be new.
 bool has_distinct_words(const Manifest& manifest, SinkIndex sink) {
@@ -61,6 +62,7 @@ void NativeSink::clear() {
   if (strategy_ == Strategy::kCollector || strategy_ == Strategy::kBestFew) {
     collector_.emplace(sink_, index_, options_, machine_.program().classes);
   }
+  if (sink_.folds_in_bulk) bulk_.emplace(sink_, index_, options_, machine_.program().classes);
   for (ColumnBuilder& column : columns_)
     column.take();
   ticks_.clear();
@@ -117,19 +119,38 @@ void NativeSink::flush() {
   for (size_t row = 0; uint64_t& tick : std::span(ticks_).last(count))
     tick = cells[row++ * stride].word;
   for (size_t i = 0; i < columns_.size(); ++i) {
-    for (size_t row = columns_[i].push_words(cells + 1 + i, stride, count); row < count; ++row)
-      push_staged(columns_[i], cells[row * stride + 1 + i]);
+    for (size_t row = 0; row < count;)
+      row += push_staged(columns_[i], cells + row * stride + 1 + i, stride, count - row);
   }
 }
 
-inline void NativeSink::push_staged(ColumnBuilder& column, Cell cell) {
-  if (cell.tag != kFieldTag) return column.push_back(machine_, cell);
-  const auto field = static_cast<ColumnIndex>(cell.word >> kFieldCodeBits);
+inline size_t NativeSink::push_staged(ColumnBuilder& column, const Cell* cells, size_t stride,
+                                      size_t count) {
+  // Runs of like cells are pushed at once, unless they are broken too often to pay for that.
+  const bool is_run =
+      count > 2 && cells[stride].tag == cells->tag && cells[2 * stride].tag == cells->tag;
+  if (cells->tag != kFieldTag) {
+    const size_t pushed = is_run ? column.push_words(cells, stride, count) : 0;
+    return pushed > 0 ? pushed : (column.push_back(machine_, *cells), 1);
+  }
+  const auto field = static_cast<ColumnIndex>(cells->word >> kFieldCodeBits);
+  const ColumnView& dictionary = frame_.columns[field];
   const bool is_str = machine_.program().schema.columns[field].type == ColumnType::kStr;
+  const Kind kind = is_str ? Kind::kStr : Kind::kBytes;
   // An atom's name has no version, and a dictionary's is never zero.
-  column.push_text(is_str ? Kind::kStr : Kind::kBytes,
-                   {static_cast<uint64_t>(cell.word), dictionaries_.changes(field)},
-                   [&] { return frame_.columns[field].entry(static_cast<uint32_t>(cell.word)); });
+  const uint64_t version = dictionaries_.changes(field);
+  const size_t pushed =
+      is_run ? column.push_codes(cells, stride, count, kind, dictionary, version) : 0;
+  if (pushed > 0) return pushed;
+  column.push_text(kind, {static_cast<uint64_t>(cells->word), version},
+                   [&] { return dictionary.entry(static_cast<uint32_t>(cells->word)); });
+  return 1;
+}
+
+void NativeSink::settle() {
+  flush();
+  addends_.settle();
+  if (bulk_ && ticks_.size() >= kCallsFoldedAtOnce) bulk_->emit_all(take_listed());
 }
 
 uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
@@ -235,24 +256,28 @@ std::vector<ValueColumn> NativeSink::take_keys() {
   return keys;
 }
 
+CallTable NativeSink::take_listed() {
+  flush();
+  CallTable table{.ticks = ticks_, .keys = take_keys()};
+  ticks_.clear();
+  std::span operands = std::span(columns_).subspan(key_cells_);
+  const bool are_states = strategy_ == Strategy::kLast || strategy_ == Strategy::kBestOne;
+  for (size_t i = 0; are_states && i < operands.size(); ++i) {
+    for (uint32_t group = 0; group < state_.groups; ++group)
+      operands[i].push_back(machine_, state_of(group).last(operands.size())[i]);
+  }
+  for (const Form& form : forms_.subspan(sink_.keys))
+    table.operands.push_back(take_column(form, operands));
+  if (strategy_ == Strategy::kSum) addends_.fill(table);
+  return table;
+}
+
 CallTable NativeSink::take() {
-  CallTable table;
-  if (collector_) {
-    contenders_.flush(*collector_);
-    table = collector_->take();
-  } else {
-    flush();
-    table.ticks = ticks_;
-    table.keys = take_keys();
-    std::span operands = std::span(columns_).subspan(key_cells_);
-    const bool are_states = strategy_ == Strategy::kLast || strategy_ == Strategy::kBestOne;
-    for (size_t i = 0; are_states && i < operands.size(); ++i) {
-      for (uint32_t group = 0; group < state_.groups; ++group)
-        operands[i].push_back(machine_, state_of(group).last(operands.size())[i]);
-    }
-    for (const Form& form : forms_.subspan(sink_.keys))
-      table.operands.push_back(take_column(form, operands));
-    if (strategy_ == Strategy::kSum) addends_.fill(table);
+  if (collector_) contenders_.flush(*collector_);
+  CallTable table = collector_ ? collector_->take() : take_listed();
+  if (bulk_) {
+    bulk_->emit_all(std::move(table));
+    table = bulk_->take();
   }
   clear();
   return table;

@@ -30,13 +30,18 @@ class NativeSink {
   void keep(std::span<const Cell> arguments);
   // Takes in the staged calls, whose batch must still be the current one.
   void flush();
+  // Between kernels: flushes, and deals with the calls and addends that have been listed.
+  void settle();
   // kBest: a call that is not plainly worse than its group's best.
   void offer(uint32_t group, std::span<const Cell> arguments);
   Addends& addends() { return addends_; }
   // Keeps alive the atoms whose addresses a key index holds. False if the keys cannot be indexed.
   bool pin(std::span<const Cell> keys);
 
-  uint64_t least_calls() const { return collector_ ? collector_->least_size() : ticks_.size(); }
+  uint64_t least_calls() const {
+    const std::optional<Collector>& folded = bulk_ ? bulk_ : collector_;
+    return folded ? folded->least_size() : ticks_.size();
+  }
   CallTable take();
   void clear();
   void prepare_sweep();
@@ -45,7 +50,9 @@ class NativeSink {
   void collect(std::span<const Cell> arguments);
   void hand_over_to_collector();
   std::vector<ValueColumn> take_keys();
-  void push_staged(ColumnBuilder& column, Cell cell);
+  // Returns how many it has pushed, which is at least one.
+  size_t push_staged(ColumnBuilder& column, const Cell* cells, size_t stride, size_t count);
+  CallTable take_listed();
   // These two use up the front of their second argument.
   Value make_value(const Form& form, std::span<const Cell>& cells) const;
   ValueColumn take_column(const Form& form, std::span<ColumnBuilder>& columns) const;
@@ -66,6 +73,7 @@ class NativeSink {
 
   std::optional<GroupIndex> groups_;  // Unless words tell keys apart.
   std::optional<Collector> collector_;
+  std::optional<Collector> bulk_;  // If it folds in bulk: the calls before the listed ones.
   std::vector<uint64_t> ticks_;
   std::vector<ColumnBuilder> columns_;  // By cell: keys, then operands.
   std::vector<Cell> staged_;

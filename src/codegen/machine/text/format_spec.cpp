@@ -46,6 +46,14 @@ void append_padded(fmt::memory_buffer& out, std::string_view sign, std::string_v
 
 // Without its sign.
 bool append_digits(fmt::memory_buffer& out, Cell value, const FormatSpec& spec) {
+  if (value.tag == Tag::kDecimal) {
+    if (is_object(value) || spec.type != 'f' || spec.zeros ||
+        spec.precision.value_or(-exponent_of(value.word)) != -exponent_of(value.word)) {
+      return false;
+    }
+    const int64_t size = std::abs(coefficient_of(value.word));
+    return append_plain(out, pack_decimal({size, exponent_of(value.word)}));
+  }
   if (value.tag == Tag::kInt && spec.type != 'f' && spec.type != '%') {
     const uint64_t magnitude = value.word < 0 ? -static_cast<uint64_t>(value.word) : value.word;
     if (spec.precision) return false;
@@ -98,8 +106,17 @@ bool append_plain(fmt::memory_buffer& out, Cell value) {
     // In this range neither fmt nor Python uses an exponent.
     const double number = value.as_float();
     if (!(std::fabs(number) >= 1e-4 && std::fabs(number) < 1e15)) return false;
-    fmt::format_to(std::back_inserter(out), "{}{}", number,
-                   number == std::trunc(number) ? ".0" : "");
+    // No shorter text than one of 15 digits or fewer gives the same float.
+    const double cents = std::nearbyint(number * 100);
+    if (cents / 100 == number && std::fabs(cents) < 1e15) {
+      std::array<char, kMaxPlainDecimalBytes> text{};
+      const auto whole = static_cast<int64_t>(cents);
+      const int64_t word = whole % 10 == 0 ? decimal_word(whole / 10, -1) : decimal_word(whole, -2);
+      out.append(text.data(), write_plain_decimal(word, text.data()));
+    } else {
+      fmt::format_to(std::back_inserter(out), "{}{}", number,
+                     number == std::trunc(number) ? ".0" : "");
+    }
   } else if (value.tag == Tag::kDecimal && !is_object(value)) {
     // Outside these it may have an exponent, and the context says whether that is a capital.
     if (exponent_of(value.word) > 0 || exponent_of(value.word) < -6) return false;

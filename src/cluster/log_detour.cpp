@@ -1,0 +1,109 @@
+#include "cluster/log_detour.h"
+
+#include "base/probe.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr Duration kSlack = 500ms;
+constexpr Duration kLongestFeedQueue = 10s;
+
+}  // namespace
+
+struct LogDetour::PassCall {
+  static constexpr std::string_view kMethod = "cluster.pass_call";
+  static constexpr bool kCancellable = true;
+  using Reply = raft::PassedAnswer;
+
+  raft::Call call;
+  Duration::rep hold = 0;
+  Hop hop = Hop::kRelay;  // What the sender takes the receiver for.
+
+  CW_FIELDS(call, hold, hop)
+};
+
+struct LogDetour::PassFeed {
+  static constexpr std::string_view kMethod = "cluster.pass_feed";
+  static constexpr bool kCancellable = true;
+  using Reply = std::optional<Feed>;  // None if those epochs have been trimmed.
+
+  ReadFeed request;
+  Duration::rep timeout = 0;
+
+  CW_FIELDS(request, timeout)
+};
+
+LogDetour::LogDetour(Env& env, const ClusterView& view, LogClient& log, const LogMember& member,
+                     MemberLink& members, PeerHealth& health, const ClusterSettings& settings)
+    : env_(env),
+      view_(view),
+      log_(log),
+      member_(member),
+      members_(members),
+      health_(health),
+      settings_(settings),
+      service_(env.rpc(), Priority::kUrgent) {
+  log.take_detour(*this);
+  service_.serve<PassCall>([this](PassCall request) {
+    return log_.pass_on(std::move(request.call), /*may_detour=*/next().hop > request.hop,
+                        env_.now() + Duration(request.hold));
+  });
+  service_.serve<PassFeed>([this](PassFeed request) { return pass_feed(std::move(request)); });
+}
+
+LogDetour::Step LogDetour::next() const {
+  if (!sponsor_.empty()) return {Hop::kSponsor, {sponsor_}};
+  if (!view_.has_relays() || !view_.self() ||
+      std::ranges::count(member_.voters(), env_.address()) > 0) {
+    return {};
+  }
+  std::vector<Address> peers = health_.relays();
+  if (peers.front() != env_.address()) return {Hop::kRelay, std::move(peers)};
+  peers = followers();
+  return {peers.empty() ? Hop::kLeader : Hop::kFollower, std::move(peers)};
+}
+
+std::vector<Address> LogDetour::followers() const {
+  std::vector<Address> followers;
+  if (view_.layout().cells().size() <= settings_.direct_nodes) return followers;
+  for (const NodeId id : view_.layout().dedicated()) {
+    const Address& address = view_.address_of(id);
+    if (address != log_.leader() && health_.state(address) < PeerState::kSilent) {
+      followers.push_back(address);
+    }
+  }
+  health_.rank(followers);
+  followers.resize(std::min<size_t>(followers.size(), 2));
+  return followers;
+}
+
+Task<raft::PassedAnswer> LogDetour::send(raft::Call call, Duration hold) {
+  Step step = next();
+  CW_PROBE("cluster.call_passed");
+  if (step.hop == Hop::kFollower) CW_PROBE("cluster.call_passed_to_follower");
+  auto reply = co_await attempt(health_.call(
+      std::move(step.peers), PassCall{std::move(call), hold.count(), step.hop}, hold + kSlack));
+  if (!reply && is_silence(reply.error()) && step.hop == Hop::kSponsor) sponsor_.clear();
+  co_return reply.take();
+}
+
+Task<Feed> LogDetour::read_feed(ReadFeed request, Duration timeout) {
+  Step step = next();
+  if (step.hop > Hop::kRelay) co_return co_await members_.call(std::move(request), timeout);
+  CW_PROBE("cluster.feed_passed");
+  const Epoch after = request.after;
+  std::optional<Feed> feed =
+      co_await health_.call(std::move(step.peers), PassFeed{std::move(request), timeout.count()},
+                            timeout + kLongestFeedQueue);
+  if (!feed) throw Error(ErrorCode::kStale, "the epochs after {} have been trimmed", after);
+  co_return std::move(*feed);
+}
+
+Task<std::optional<Feed>> LogDetour::pass_feed(PassFeed request) {
+  const Semaphore::Permit turn = co_await feed_turn_.acquire();
+  auto feed = co_await attempt(members_.call(request.request, Duration(request.timeout)));
+  if (!feed && feed.error().code() == ErrorCode::kStale) co_return std::nullopt;
+  co_return feed.take();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,110 @@
+#include "exchange/job_scratch.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+// Runs are retained on the chance of a loss only if this many times their size is free.
+constexpr uint64_t kRoomPerRetainedByte = 4;
+
+bool have_same_types(const Schema& left, const Schema& right) {
+  const auto type_of = [](const Column& column) { return std::pair(column.type, column.nullable); };
+  return left.key == right.key &&
+         std::ranges::equal(left.columns, right.columns, {}, type_of, type_of);
+}
+
+}  // namespace
+
+SegmentPtr Parts::at(const Key& key) const {
+  const auto next = parts_.upper_bound(key);
+  if (next == parts_.begin()) return nullptr;
+  const SegmentPtr& part = std::prev(next)->second;
+  return part->label().keys.contains(key) ? part : nullptr;
+}
+
+void Parts::add(const SegmentPtr& part) {
+  const KeyInterval& keys = part->label().keys;
+  if (const SegmentPtr old = at(keys.begin); old && old->label().keys.contains(keys)) return;
+  auto next = parts_.lower_bound(keys.begin);
+  while (next != parts_.end() && keys.contains(next->second->label().keys)) {
+    next = parts_.erase(next);
+  }
+  parts_[keys.begin] = part;
+}
+
+bool JobScratch::is_busy() const {
+  return std::ranges::any_of(tables_,
+                             [](const auto& table) { return !table.second->tasks.empty(); });
+}
+
+void JobScratch::follow(const Inventory& inventory) {
+  if (inventory.version <= inventory_.version) return;
+  inventory_ = inventory;
+  has_news_ = true;
+  std::erase_if(runs_,
+                [&](const auto& run) { return !inventory_.keeps_runs_of(run.second.generation); });
+  std::erase_if(tables_, [&](const auto& table) {
+    return !std::ranges::binary_search(inventory_.tables, table.first);
+  });
+}
+
+const std::shared_ptr<JobScratch::Table>& JobScratch::table(ScratchId id) {
+  if (!std::ranges::binary_search(inventory_.tables, id)) {
+    throw Error(ErrorCode::kScratchLost, "the job has dropped its scratch table {}", id);
+  }
+  std::shared_ptr<Table>& table = tables_[id];
+  if (!table) table = std::make_shared<Table>();
+  return table;
+}
+
+void JobScratch::begin_run(RunId id, uint64_t generation, Schema schema) {
+  if (inventory_.keeps_runs_of(generation)) runs_[id] = {generation, std::move(schema)};
+}
+
+void JobScratch::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles) {
+  const auto found = runs_.find(id);
+  if (found == runs_.end()) return;
+  if (!have_same_types(found->second.schema, schema)) {
+    throw Error(ErrorCode::kInvalidInput, "the parts of a run do not have one schema");
+  }
+  std::ranges::move(bundles, std::back_inserter(found->second.bundles));
+}
+
+bool JobScratch::has(const Step& step, const Input& input) {
+  const auto& retained = table(step.table)->retained;
+  return std::ranges::all_of(input.runs, [&](const RowRun& run) {
+    return runs_.contains(run.id) || retained.contains(run.id);
+  });
+}
+
+std::vector<Bundle> JobScratch::take_run(const RowRun& run, const Step& step, const Input& input) {
+  if (auto retained = table(step.table)->retained.extract(run.id)) {
+    return std::move(retained.mapped());
+  }
+  auto written = runs_.extract(run.id);
+  if (!written) throw lost_on(self_, "it does not have a run that it wrote");
+  if (!have_same_types(written.mapped().schema, step.schema)) {
+    throw Error(ErrorCode::kInvalidInput, "a run does not have the schema of its table");
+  }
+  for (Bundle& bundle : written.mapped().bundles) {
+    if (input.position) bundle.move = {*input.position, run.first_position};
+  }
+  return std::move(written.mapped().bundles);
+}
+
+std::vector<Bundle> JobScratch::take(const Step& step, const Input& input) {
+  const bool retains =
+      input.retention == Retention::kAlways ||
+      (input.retention == Retention::kIfRoom &&
+       spill_store_.has_room(account_, kRoomPerRetainedByte * bytes_of(input.runs)));
+  std::vector<Bundle> all;
+  for (const RowRun& run : input.runs) {
+    for (Bundle& bundle : take_run(run, step, input)) {
+      if (retains)
+        table(step.table)->retained[run.id].push_back({bundle.parcel.share(), bundle.move});
+      all.push_back(std::move(bundle));
+    }
+  }
+  return all;
+}
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,84 @@
+// Where a node keeps jobs' rows: in memory up to an allowance for each job and one for all of them
+// while the node has room, and beyond that in files, which are never synced. What it hands out may
+// be used and destroyed on any thread. The spill_store itself is for the node's thread only.
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "base/packed_rows.h"
+#include "io/env.h"
+
+namespace chunkwise::exchange {
+
+// Bytes in memory.
+using Account = std::shared_ptr<std::atomic<uint64_t>>;
+
+// Rows on the spill_store.
+class StoredRows {
+ public:
+  // Without its bytes, if they were spilled.
+  const PackedRows& rows() const { return *rows_; }
+  uint64_t bytes() const { return rows_->plain_bytes; }
+  // Throws kScratchLost if its file has gone bad.
+  PackedRows take() &&;
+  // The same rows, which each of the two may take.
+  StoredRows share();
+
+ private:
+  friend class SpillStore;
+
+  std::shared_ptr<PackedRows> rows_;
+  bool is_shared_ = false;
+  std::shared_ptr<void> charge_;
+  // If it was spilled:
+  ImagePtr file_;
+  size_t offset_ = 0;
+  size_t packed_bytes_ = 0;
+  uint64_t checksum_ = 0;
+};
+
+class SpillStore {
+ public:
+  SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance);
+
+  // In memory.
+  bool has_room(const Account& job, uint64_t bytes) const;
+
+  // These throw kLimitExceeded if the disk has no room, or kCrowdedOut if other jobs have it.
+  Task<std::vector<StoredRows>> keep(Account job, std::vector<PackedRows> batches);
+  // The image can be handed to a worker.
+  Task<ImagePtr> keep(Account job, Bytes bytes);
+
+  // Removes the files that nothing uses any more.
+  void sweep();
+
+  uint64_t resident_bytes() const { return *resident_; }
+
+ private:
+  struct File {
+    std::string name;
+    uint64_t bytes = 0;
+    std::weak_ptr<void> use;
+    Account job;
+  };
+
+  // Null if there is no room in memory.
+  std::shared_ptr<void> charge(const Account& job, uint64_t bytes);
+  Task<ImagePtr> spill(Account job, Bytes bytes);
+  Error no_room(const Account& job, uint64_t free_bytes) const;
+  Task<> remove_leftovers();
+
+  Env& env_;
+  uint64_t job_allowance_;
+  uint64_t node_allowance_;
+  Account resident_ = std::make_shared<std::atomic<uint64_t>>();
+  Account shared_images_ = std::make_shared<std::atomic<uint64_t>>();
+  std::string prefix_;
+  uint64_t last_file_ = 0;
+  uint64_t spilled_ = 0;
+  std::list<File> files_;
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::exchange
