@@ -61,6 +61,7 @@ class Attempt:
     unanswered_before: bool  # An earlier attempt may have been carried out.
     silent: str | None = None  # The last node that gave this request no answer.
     label: str | None = None  # CALL.NUMBER, by which a node knows what an earlier attempt left.
+    waited: float = 0.0  # Seconds that earlier attempts took.
 
 
 class NodeFailure(Exception):
@@ -166,8 +167,9 @@ class Transport:
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
             address = self._choose(tried)
+            waited = timeout - remaining if cause else 0.0
             attempt = Attempt(
-                address, min(share, remaining), remaining, unanswered, silent, next(labels)
+                address, min(share, remaining), remaining, unanswered, silent, next(labels), waited
             )
             started = time.monotonic()
             try:
@@ -247,6 +249,8 @@ class Transport:
             headers["Chunkwise-Seen"] = seen
         if attempt.label:
             headers.setdefault("Chunkwise-Attempt", attempt.label)
+        if attempt.waited > 0:
+            headers["Chunkwise-Waited"] = f"{attempt.waited:.6f}"
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
         response = None

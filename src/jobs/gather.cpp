@@ -17,6 +17,8 @@ constexpr double kLateFactor = 1.35;
 constexpr Duration kLateMargin = 15ms;
 // Among fewer nodes, the middle one says too little of the others.
 constexpr size_t kCrowd = 6;
+// An obstacle has gone if it is not met again within this, and twice the time that meeting it took.
+constexpr Duration kObstacleLifetime = 2s;
 // Work that gets its worker killed this often is taken to be the cause.
 constexpr int kMostLostWorkers = 4;
 
@@ -115,12 +117,16 @@ class Gathering {
     back_off();
     if (route_.obstacle == nullptr) {
       // A head stays for its open requests, and one to a silent node may never end.
-      if (is_hopeful())
-        std::erase_if(unwanted_.failed, [&](NodeId node) { return lagged_.erase(node) > 0; });
+      // Those to holders that lag do not count, or two could keep each other going for ever.
+      const auto keeps_head = [&](const Request& request) {
+        return is_hopeful(request) && !lagged_.contains(request.node);
+      };
+      if (std::ranges::any_of(requests_, keeps_head))
+        std::erase_if(unwanted_.failed, [&](NodeId node) { return lagged_.contains(node); });
       return;
     }
     if (gaps(true).empty()) return;
-    *route_.obstacle = {refusal_of(keys), env_.now()};
+    note_obstacle(refusal_of(keys), 0s);
     unwanted_.failed.clear();
   }
 
@@ -129,12 +135,18 @@ class Gathering {
     backoff_ = std::min(2 * backoff_, kLongestBackoff);
   }
 
+  bool is_needed(const Request& request) const {
+    return std::ranges::any_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); });
+  }
+
   // Whether a request is open that may yet bring something new.
   bool is_hopeful() const {
-    return std::ranges::any_of(requests_, [&](const Request& request) {
-      if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
-      return std::ranges::any_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); });
-    });
+    return std::ranges::any_of(requests_, [&](const Request& each) { return is_hopeful(each); });
+  }
+
+  bool is_hopeful(const Request& request) const {
+    if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
+    return is_needed(request);
   }
 
   void receive(Request& request, Result<Answer> reply) {
@@ -144,9 +156,7 @@ class Gathering {
     } else {
       fail(request, reply.error());
     }
-    if (std::ranges::none_of(request.runs, [&](const auto& run) { return ledger_.lacks(run); })) {
-      return;
-    }
+    if (!is_needed(request)) return;
     // A head that refuses has already tried every holder, so asking again at once would spin.
     route_.obstacle != nullptr&& reply.ok() ? back_off() : plan_now();
   }
@@ -174,11 +184,14 @@ class Gathering {
       hand_on(std::move(baton));
     }
     if (stop) leave_unread(*stop);
+    if (auto* known = route_.obstacle; known && *known && !ledger_.lacks((*known)->refusal.keys)) {
+      known->reset();
+    }
     if (order_.round->page_records == 0) charge_.resize(ledger_.bytes());
     std::erase_if(answer.refusals, [&](const Refusal& refusal) {
       return request.recalled && refusal.code == ErrorCode::kOverloaded;
     });
-    if (!answer.refusals.empty()) note(request.node, std::move(answer.refusals.front()));
+    if (!answer.refusals.empty()) note(request, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
       late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
     }
@@ -225,10 +238,11 @@ class Gathering {
   void fail(const Request& request, const Error& error) {
     if (!is_transient(error.code())) throw error;
     if (error.code() == ErrorCode::kUnreachable) peers_.lost(request.node);
-    note(request.node, {request.runs.front(), ErrorCode::kUnavailable, error.what()});
+    note(request, {request.runs.front(), ErrorCode::kUnavailable, error.what()});
   }
 
-  void note(NodeId node, Refusal refusal) {
+  void note(const Request& request, Refusal refusal) {
+    const NodeId node = request.node;
     CW_PROBE("jobs.refused");
     unwanted_.failed.insert(node);
     if (refusal.code == ErrorCode::kTimeout) {
@@ -241,8 +255,20 @@ class Gathering {
     if (refusal.code == ErrorCode::kSnapshotExpired && order_.round->snapshot < view_.retention()) {
       throw snapshot_expired_error(order_.round->snapshot, view_.retention());
     }
-    if (route_.obstacle != nullptr) *route_.obstacle = {refusal, env_.now()};
+    if (route_.obstacle != nullptr) note_obstacle(refusal, env_.now() - request.sent);
     last_refusal_ = std::move(refusal);
+  }
+
+  // The oldest is kept for as long as it lasts.
+  void note_obstacle(Refusal refusal, Duration took) {
+    std::optional<Obstacle>& known = *route_.obstacle;
+    const Time now = env_.now();
+    const Time gone = now + kObstacleLifetime + 2 * took;
+    if (!known || now >= known->gone) {
+      known = {std::move(refusal), now, now, gone};
+    } else if (known->refusal.keys.overlaps(refusal.keys)) {
+      known = {std::move(refusal), known->since, now, std::max(gone, known->gone)};
+    }
   }
 
   // This happens once a round, so that a share is not passed around.

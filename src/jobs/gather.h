@@ -16,10 +16,12 @@ namespace chunkwise::jobs {
 // Runs of keys, by the node to ask. Keys that are left out have nobody just now.
 using Assignments = std::map<NodeId, std::vector<KeyInterval>>;
 
-// The latest keys that a round could get from nobody.
+// Keys that are still missing, and were refused from `since` until `seen`.
 struct Obstacle {
   Refusal refusal;
+  Time since;
   Time seen;
+  Time gone;  // Unless it is met again by then.
 };
 
 struct Unwanted {

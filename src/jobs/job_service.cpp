@@ -32,20 +32,26 @@ std::string describe_pace(const JobProgress& progress, const Costs& costs) {
   return text;
 }
 
+// As the client gave it.
+std::string describe_timeout(const ReadPoint& point) {
+  const std::string whole =
+      fmt::format("{:.3g} s", to_seconds(point.waited + point.deadline - point.started));
+  if (point.waited == Duration{}) return whole;
+  return fmt::format("{} ({:.3g} s of it went to attempts that failed)", whole,
+                     to_seconds(point.waited));
+}
+
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
   if (!point.progress->started) {
-    return {
-        ErrorCode::kLimitExceeded,
-        "the job on table {} was still waiting for other jobs at its timeout of {:.3g} s; give it "
-        "a longer one, or send fewer at once",
-        point.table.name, to_seconds(point.deadline - point.started)};
+    return {ErrorCode::kLimitExceeded,
+            "the job on table {} was still waiting for other jobs at its timeout of {}; give it "
+            "a longer one, or send fewer at once",
+            point.table.name, describe_timeout(point)};
   }
-  return {
-      ErrorCode::kLimitExceeded,
-      "the job on table {} did not finish within its timeout of {:.3g} s; give it a longer one{}",
-      point.table.name, to_seconds(point.deadline - point.started),
-      describe_pace(*point.progress, costs)};
+  return {ErrorCode::kLimitExceeded,
+          "the job on table {} did not finish within its timeout of {}; give it a longer one{}",
+          point.table.name, describe_timeout(point), describe_pace(*point.progress, costs)};
 }
 
 Error killed_error(const Address& node) {
@@ -185,7 +191,7 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
     CW_PROBE("jobs.client_met_silence");
     parts_->context.peers.lost(silent->id);
   }
-  ReadPoint point{.started = parts_->context.env.now()};
+  ReadPoint point{.started = parts_->context.env.now(), .waited = options.waited};
   point.deadline = point.started + std::min(options.timeout, kLongestTimeout);
   const Time opened_by =
       point.started + std::min(point.deadline - point.started, options.start_timeout);

@@ -19,7 +19,8 @@ struct ReadOptions {
   Stamp seen;                     // The newest that the client has seen.
   Duration timeout = 10min;
   Duration start_timeout = Duration::max();  // For `open` alone.
-  Address silent;  // A node that has just left the client without an answer.
+  Duration waited{};  // What the client's earlier attempts took, before `timeout` began.
+  Address silent;     // A node that has just left the client without an answer.
 };
 
 // A table at a snapshot, which stays readable while this lives.
@@ -29,6 +30,7 @@ struct ReadPoint {
   Snapshot snapshot;
   Time started;
   Time deadline;
+  Duration waited{};  // As in ReadOptions.
   std::shared_ptr<JobProgress> progress = std::make_shared<JobProgress>();
   // Gets the parts of a job's large value, and the job waits for it. The outcome has only the
   // end of such a value.

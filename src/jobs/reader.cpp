@@ -9,8 +9,9 @@
 namespace chunkwise::jobs {
 namespace {
 
-// An obstacle that has not been met again for this long has gone.
-constexpr Duration kObstacleLifetime = 2s;
+// Busy nodes refuse now and then. Keys are blamed for a timeout once they have been refused for
+// this long, or for a quarter of the timeout.
+constexpr Duration kLastingObstacle = 2s;
 
 // A node's heads have its own place in their cells. So it talks to one node of each, which talks to
 // it in turn, where random heads would in time connect every node to every other.
@@ -230,8 +231,10 @@ std::optional<Error> Reader::obstacle() const {
       return view.no_majority_error(*range);
     }
   }
-  const bool recent = obstacle_ && context_.env.now() - obstacle_->seen < kObstacleLifetime;
+  const bool recent = obstacle_ && context_.env.now() < obstacle_->gone;
   if (!recent || view.layout().table(reading_table_) == nullptr) return std::nullopt;
+  const Duration lasting = std::min(kLastingObstacle, (point_.deadline - point_.started) / 4);
+  if (obstacle_->seen - obstacle_->since < lasting) return std::nullopt;
   const Range& range = view.layout().range_at(reading_table_, obstacle_->refusal.keys.begin);
   return Error(ErrorCode::kUnavailable,
                "{} could not be read before the timeout ({}); check its nodes and try again",

@@ -56,7 +56,7 @@ class Reader final : public JobLink {
     space_.emplace(context_.depot);
   }
 
-  // If a call was lately waiting for a range, the kUnavailable that names it.
+  // If a call has been waiting for a range, the kUnavailable that names it.
   std::optional<Error> obstacle() const;
 
   double plan_seconds() const { return plan_seconds_; }

@@ -145,6 +145,9 @@ Task<ReadPoint> ApiCall::open_table() const {
                       .timeout = timeout_,
                       .silent = Address(request.header("chunkwise-silent"))};
   if (const auto snapshot = number("snapshot")) options.snapshot = Epoch{*snapshot};
+  if (const std::string waited(request.header("chunkwise-waited")); !waited.empty()) {
+    options.waited = parse_timeout(waited);
+  }
   if (const auto found = parameters_.find("start_timeout"); found != parameters_.end()) {
     options.start_timeout = parse_timeout(found->second);
   }

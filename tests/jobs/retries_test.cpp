@@ -98,6 +98,21 @@ TEST(Retries, HoldersThatLaggedAreAskedAgainWhileTheThirdIsSilent) {
   EXPECT_LT(job.time, 1s);
 }
 
+TEST(Retries, AHeadGivesUpWhenAllHoldersLag) {
+  JobCluster cluster({.nodes = 3, .ranges = 6});
+  warm(cluster);
+  for (size_t i = 0; i < 3; ++i) {
+    cluster.node(i).executor.before_result = [&, i](const Piece&) -> Task<> {
+      co_await cluster.machine(i).env().sleep(300ms + i * 70ms);
+      throw Error(ErrorCode::kTimeout, "it lags");
+    };
+  }
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}, {.timeout = 10s}));
+  const JobFailure failure = job.report.outcome.failure.value();
+  EXPECT_EQ(failure.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(failure.message, HasSubstr("it lags"));
+}
+
 TEST(Retries, BusyNodesAreNotHedged) {
   JobCluster cluster({.ranges = 20});
   cluster.set_time_per_record(200us);
@@ -176,6 +191,38 @@ TEST(Retries, ARangeWithoutAMajorityIsNamedWhileOthersWorkAndItRecovers) {
   cluster.simulator.run_for(2s);
   cluster.machine(victims[0]).resume();
   cluster.check(cluster.wait(waiting));
+}
+
+// Every piece is refused until `until`, and from then on takes longer than the job has.
+JobFailure time_out_after_refusals(Duration until, ReadOptions options) {
+  JobCluster cluster({});
+  warm(cluster);
+  const Time end = cluster.simulator.now() + until;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.before_result = [&, i](const Piece&) -> Task<> {
+      if (cluster.simulator.now() < end) throw Error(ErrorCode::kUnavailable, "not now");
+      co_await cluster.machine(i).env().sleep(1h);
+    };
+  }
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}, options));
+  return job.report.outcome.failure.value();
+}
+
+TEST(Retries, APassingRefusalIsNotBlamedForATimeout) {
+  EXPECT_EQ(time_out_after_refusals(200ms, {.timeout = 1500ms}).code, ErrorCode::kLimitExceeded);
+}
+
+TEST(Retries, ALastingRefusalIsBlamedForATimeout) {
+  for (const Duration timeout : {1500ms, 20'000ms}) {
+    const JobFailure failure = time_out_after_refusals(1h, {.timeout = timeout});
+    EXPECT_EQ(failure.code, ErrorCode::kUnavailable);
+    EXPECT_THAT(failure.message, HasSubstr("not now"));
+  }
+}
+
+TEST(Retries, ASecondAttemptNamesTheWholeTimeout) {
+  EXPECT_THAT(time_out_after_refusals(0s, {.timeout = 4s, .waited = 6s}).message,
+              HasSubstr("its timeout of 10 s (6 s of it went to attempts that failed)"));
 }
 
 TEST(Retries, AGetThatRunsOutOfTimeIsUnavailable) {

@@ -4,6 +4,7 @@ import http.server
 import json
 import pickle
 import threading
+import time
 import urllib.parse
 
 import chunkwise
@@ -32,6 +33,7 @@ def scripted():
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
             query = dict(urllib.parse.parse_qsl(self.path.partition("?")[2]))
+            query["waited"] = self.headers["Chunkwise-Waited"]
             requests.append({**query, "node": self.server, "seen": self.headers["Chunkwise-Seen"]})
             reply = replies.pop(0) if len(replies) > 1 else replies[0]
             if reply != HANG_UP:
@@ -39,7 +41,8 @@ def scripted():
                 for name, value in reply[1].items():
                     self.send_header(name, value)
                 self.end_headers()
-                self.wfile.write(reply[2])
+                for part in reply[2:]:  # A number is a pause.
+                    self.wfile.write(part) if isinstance(part, bytes) else time.sleep(part)
 
     nodes = [http.server.HTTPServer(("127.0.0.1", 0), Node) for _ in range(2)]
     for node in nodes:
@@ -94,6 +97,19 @@ def test_a_job_whose_node_dies_is_resubmitted_at_its_snapshot(scripted):
     table, requests = scripted((200, started, b"  "), (200, started, answer))
     assert table.run(len) == 42
     assert [request.get("snapshot") for request in requests] == [None, "7"]
+
+
+STARTED = {"Chunkwise-Snapshot": "7", "Chunkwise-Job": "1"}
+ANSWER = b'{"receipt": {}}\n' + pickle.dumps(42)
+
+
+def test_a_second_attempt_says_how_much_of_the_timeout_is_gone(scripted):
+    table, requests = scripted((200, STARTED, b" ", 0.2), (200, STARTED, ANSWER))
+    assert table.submit(len, timeout=10).result() == 42
+    assert requests[0]["waited"] is None
+    waited, left = float(requests[1]["waited"]), float(requests[1]["timeout"])
+    assert waited > 0.2
+    assert waited + left == pytest.approx(10, abs=0.002)
 
 
 def parts(pickled, size=7):
