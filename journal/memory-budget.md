@@ -98,3 +98,58 @@ as merging multiplies them. With a sixteenth, the most was 1,087.
 
 Forty clients with a short histogram got 334 to 353 answers a second before and 301 to 393 after, with a p99 of 0.21 to 0.23 s and
 0.24 to 0.36 s (three runs each, in turn). Other changes came between the two builds, so the worse p99 is not pinned on this one.
+
+## Large records and results
+
+A `get` reserved 1 MiB and was charged its true size only once it had the record, and after a second's wait it gave even that back. Holders
+reserved nothing. A record may have many fields of 16 MiB, so a burst took a node to twice its budget.
+
+| option | why not, or why |
+|---|---|
+| reserve the largest legal record | a few `get`s at a time, when nearly all need 100 bytes |
+| ask for the size first | a second round trip for every read |
+| **say how much room there is, and get the page or its size** | small reads cost what they did. A large record is read twice |
+
+A read that is slow, as when its range is down, asks again with almost no room, so it can wait without holding memory or overrunning it.
+
+The holder judges a read by its blocks' footers. It has a share of its own: in the clients' share, a request that holds memory would wait for
+its own node's holder. It keeps a sent page's memory until the asker says that it has arrived, since many askers' replies would
+otherwise pile up in its sockets' queues. Waiting for those queues to drain was not built: one paused peer would stop all large reads.
+
+Four copies made one scan fill a small `request_memory_bytes`. That showed that users who hold nothing were served oldest first, so one
+user's twenty unread scans kept another out for 40 s. They now take turns.
+
+Results that are not streamed were collected without any bound on their sum. Now all but the oldest wait.
+
+Four nodes of 1,024 MiB, and 32 requests at once for a record of 60 MiB, or a result of 100 MiB. One run each, on a busy machine:
+
+| the most that a node used, MiB | before | after |
+|---|--:|--:|
+| `get` | 1,939 | 389 |
+| `scan`, as JSON | 2,422 | 637 |
+| `export` | 1,959 | 448 |
+| a job's result | 916 | 902, most of it in drivers |
+
+So the results' bound gained nothing here: it is for results that finish faster than they are read.
+
+The bursts of reads take two to three times as long, though the later runs had four cores and the earlier ones the whole machine.
+
+## Bursts of writes
+
+32 writes of that record at once took a node to 1,775 MiB. The first guess was the bound on intake, but with `intake_bytes` at 32 MiB 24 at once still
+reached 1,945. Batches of only 4 MiB passed the budget too, and there were two causes. The most that any of four nodes of 1,024 MiB used, one run each:
+
+| | 200 of 4 MiB, 32 at once | 16 of 60 MiB at once |
+|---|--:|--:|
+| before | 1,496 MiB, 3.8 s | 1,515 MiB, 8.3 s |
+| the allocator keeps no freed memory | 795, 7.5 s | 1,593, 11 s |
+| the same, with less in intake and in a delivery | 685, 6.2 s | |
+| it keeps none from a quarter of the budget; credit is bounded by memory; a body reserves four copies | 632, 5.5 s | 956, 16 s |
+
+- For middling batches it was freed memory, which the allocator kept for 2 s and the node looked at five times a second.
+- Keeping it for 50 ms still gave 1,115 MiB. Keeping none from a third of the budget made a 70 MiB result hold the event loop for 12 to 58 ms, against 4 to 7.
+  Freeing blocks from 256 KiB on another thread made that worse (19 to 45 ms). So it is kept for 50 ms from a quarter, and not at all from half.
+  That alone gave 1,171 and 1,125 MiB, and with write buffers of a sixteenth in place of an eighth 704 to 830. Huge batches then reached 1,218, as a compaction builds its segment in memory.
+- For huge ones it was live. Each node could send one chunk of any size ahead of its credit, and the window grew with the rate of delivery, so
+  one holder took in the batches of all. The last row's three changes were not measured apart.
+- One batch at a time still takes about twelve times its size while an earlier one is merged. Streaming it through was not built; larger batches are refused.

@@ -112,16 +112,19 @@ struct PageRequest {
   bool scattered = false;
   Source source;
   std::vector<ColumnBounds> bounds;  // Records outside them may be left out.
+  // If not 0, a page of more bytes is not sent, and only its size is. Not for scattered keys.
+  uint64_t room = 0;
 
-  CW_FIELDS(keys, columns, max_records, scattered, source, bounds)
+  CW_FIELDS(keys, columns, max_records, scattered, source, bounds, room)
 };
 
 // Every record of the request's keys before `resume`. It may be empty and still not be the last.
 struct Page {
   RecordBatch records;
   std::optional<Key> resume;  // None: there is no more.
+  uint64_t room_needed = 0;   // If the next records were left out for want of room.
 
-  CW_FIELDS(records, resume)
+  CW_FIELDS(records, resume, room_needed)
 };
 
 // One table at one snapshot, as a driver sees it. Calls block, and throw Error.

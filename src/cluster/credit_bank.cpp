@@ -60,6 +60,7 @@ void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
     window_ = std::max({kOpeningBytes, kOpeningBytesEachNode * state_.layout().nodes().size(),
                         static_cast<uint64_t>(2 * in_span)});
   }
+  window_ = std::min(window_, settings_.most_undelivered_bytes);
 }
 
 void CreditBank::count_new_chunks(Time now) {
@@ -115,7 +116,8 @@ double CreditBank::delivery_rate(Duration over, Time now) const {
 }
 
 uint64_t CreditBank::grant(const AskCredit& ask, Time now) {
-  const bool is_full = outstanding_ >= window_;
+  const bool is_too_much = outstanding_ + ask.least > settings_.most_undelivered_bytes;
+  const bool is_full = outstanding_ >= window_ || (is_too_much && outstanding_ > window_ / 4);
   if (is_full && (ask.least > kSmallWrite || outstanding_ >= window_ + window_ / 4)) {
     CW_PROBE("cluster.credit_withheld");
     return 0;

@@ -21,6 +21,8 @@ struct ClusterSettings {
   Duration scrub_interval = 24h;
   Duration rehome_after = 10s;
   Duration load_timeout = 30min;
+  // Follows from node_memory_bytes, as all that is on its way may be for one range.
+  uint64_t most_undelivered_bytes = UINT64_MAX;
 
   Duration suspect_after() const { return 5 * heartbeat_interval; }
   // What nodes write between two flushes grows with their number.

@@ -11,6 +11,7 @@ constexpr Duration kSlack = 200ms;
 // A large chunk lets smaller ones pass for this long.
 constexpr Duration kLaterEachByte{500};
 constexpr Duration kLatest = 2s;
+constexpr uint64_t kMostOnTrust = 2 << 20;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ Error Credits::refusal() {
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {
-  if (env_.now() < std::exchange(trusted_until_, {})) {
+  if (bytes <= kMostOnTrust && env_.now() < std::exchange(trusted_until_, {})) {
     tasks_.spawn([this, bytes, deadline]() -> Task<> { co_await pay(bytes, deadline); });
     co_return;
   }

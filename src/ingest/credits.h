@@ -14,7 +14,7 @@ class Credits {
   Credits(Env& env, MemberLink& members, PeerHealth& health);
 
   // For a chunk of this size. Throws kUnavailable at the deadline.
-  // While credit comes at once, one chunk at a time goes ahead and is paid for afterwards.
+  // While credit comes at once, one small chunk at a time goes ahead and is paid for afterwards.
   Task<> take(uint64_t bytes, Time deadline);
   // What a write is told that has waited for credit until its deadline.
   static Error refusal();

@@ -28,6 +28,7 @@ struct Round {
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
   uint64_t page_bytes = 0;  // About the most in one.
+  uint64_t page_room = 0;   // As PageRequest::room.
   // How much earlier its job began.
   int64_t seniority_nanoseconds = 0;
   JobId job;
@@ -36,8 +37,8 @@ struct Round {
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
   CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
-            keep_cuts, merge, is_paged, relay, page_records, page_bytes, seniority_nanoseconds, job,
-            number)
+            keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room,
+            seniority_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;
@@ -93,8 +94,9 @@ struct Answer {
   double plan_seconds = 0;
   double backlog_seconds = 0;  // Of predicted work, waiting for a holder's workers.
   bool lacks_program = false;  // Then it did nothing.
+  uint64_t receipt = 0;        // If not 0, the holder waits for a PagesArrived that names it.
 
-  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds, lacks_program)
+  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds, lacks_program, receipt)
 };
 
 struct RunInCell {
@@ -125,6 +127,16 @@ struct Recall {
   uint64_t ticket = 0;
 
   CW_FIELDS(ticket)
+};
+
+// Those pages no longer take their holder's memory.
+struct PagesArrived {
+  static constexpr std::string_view kMethod = "jobs.pages_arrived";
+  using Reply = Empty;
+
+  uint64_t receipt = 0;
+
+  CW_FIELDS(receipt)
 };
 
 // Where a range can be cut, and the cost from each such key to the next.

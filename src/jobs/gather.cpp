@@ -164,6 +164,10 @@ class Gathering {
   void plan_now() { plan_at_ = env_.now(); }
 
   void accept(const Request& request, Answer answer) {
+    const NodeInfo* holder = view_.layout().node(request.node);
+    if (answer.receipt != 0 && holder != nullptr) {
+      env_.rpc().notify(holder->address, PagesArrived{answer.receipt});
+    }
     peers_.heard(request.node, answer.backlog_seconds);
     durations_.push_back(env_.now() - request.sent);
     answer_.dropped += answer.dropped;

@@ -154,6 +154,10 @@ HolderRole::HolderRole(Context& context)
     recall(call.ticket);
     return Empty{};
   });
+  service_.serve<PagesArrived>([this](PagesArrived call) {
+    page_memory_.release(call.receipt);
+    return Empty{};
+  });
   service_.serve<DescribeRanges>([this](DescribeRanges call) { return describe(std::move(call)); });
 }
 
@@ -260,6 +264,8 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
                         std::ranges::all_of(wanted, [&](const PagePart& part) {
                           return starts_in_small_blocks(part, round.page_records);
                         });
+  MemoryBudget::Reservation memory =
+      co_await page_memory_.reserve(in_place ? 0 : memory_to_read(round, wanted));
   auto read = [round = order.round, wanted = std::move(wanted)]() mutable {
     return read_page_parts(*round, std::move(wanted));
   };
@@ -269,13 +275,17 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
   } else {
     pages = co_await context_.env.offload(std::move(read));
   }
+  uint64_t bytes = 0;
   for (size_t i = 0; i < pages.size(); ++i) {
     if (pages[i].ok()) {
+      bytes += pages[i]->size();
       answer.tiles.push_back({.partial = {.interval = intervals[i], .body = pages[i].take()}});
     } else {
       answer.refusals.push_back(refuse(round, intervals[i], pages[i].error()));
     }
   }
+  memory.resize(bytes);
+  answer.receipt = page_memory_.keep(std::move(memory));
 }
 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,

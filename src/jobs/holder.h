@@ -4,6 +4,7 @@
 
 #include "jobs/context.h"
 #include "jobs/kept_results.h"
+#include "jobs/page_memory.h"
 #include "jobs/piece_count.h"
 #include "jobs/piece_queue.h"
 #include "jobs/pieces.h"
@@ -41,6 +42,7 @@ class HolderRole {
   Context& context_;
   PieceQueue queue_;
   KeptResults kept_;
+  PageMemory page_memory_{context_.env};
   uint64_t rounds_ = 0;
   std::multimap<uint64_t, bool> recalled_;  // By the ticket of each order that is here.
   Service service_;

@@ -19,7 +19,40 @@ Page read_part(const Round& round, PagePart part, uint64_t max_records, size_t m
   return read_page(*open_views({part.view}, {}, std::move(part.sides)), schema, request, max_bytes);
 }
 
+// A block's own columns are followed by two hidden ones.
+uint64_t decoded_bytes(const Block& block, std::span<const ColumnIndex> columns) {
+  uint64_t bytes = 0;
+  for (const ColumnIndex column : columns) {
+    bytes += block.records * sizeof(int64_t);
+    if (column + size_t{2} < block.columns.size()) bytes += block.columns[column].text_bytes;
+  }
+  return bytes;
+}
+
 }  // namespace
+
+uint64_t memory_to_read(const Round& round, std::span<const PagePart> parts) {
+  // As records, as an encoded page, and in a message.
+  constexpr uint64_t kCopiesOfPage = 3;
+  uint64_t largest = 0;
+  uint64_t all = 0;
+  for (const PagePart& part : parts) {
+    if (part.keys.empty()) continue;
+    const KeyInterval span{part.keys.intervals().front().begin, part.keys.intervals().back().end};
+    for (const Layer& layer : part.view.layers) {
+      const std::span<const Block> blocks = layer.segment->blocks();
+      const KeyInterval keys = span.intersect(layer.keys);
+      if (blocks.empty() || keys.empty()) continue;
+      for (const Block& block : blocks.subspan(layer.segment->find_block(keys.begin.bytes))) {
+        if (keys.end && block.first_key >= *keys.end) break;
+        const uint64_t bytes = decoded_bytes(block, round.code.columns);
+        largest = std::max(largest, bytes);
+        all += bytes;
+      }
+    }
+  }
+  return kCopiesOfPage * std::min(all, largest + round.page_bytes);
+}
 
 std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PagePart> parts) {
   std::vector<Result<Bytes>> pages;
@@ -27,13 +60,18 @@ std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PageP
   size_t bytes = 0;
   for (PagePart& part : parts) {
     pages.push_back(capture([&] {
+      const Key begin = part.view.keys.begin;
       if (records >= round.page_records || bytes >= round.page_bytes) {
-        return encode(Page{.resume = part.view.keys.begin});
+        return encode(Page{.resume = begin});
       }
       const Page page =
           read_part(round, std::move(part), round.page_records - records, round.page_bytes - bytes);
       records += page.records.size;
       bytes += page.records.byte_size();
+      if (round.page_room > 0 && bytes > round.page_room) {
+        records = round.page_records;
+        return encode(Page{.resume = begin, .room_needed = bytes});
+      }
       return encode(page);
     }));
   }
@@ -49,7 +87,8 @@ Page join_pages(const Round& round, const Schema& schema, const KeySet& keys,
     if (page.resume || page.records.byte_size() >= round.page_bytes) break;
     const Page next = decode<Page>(tile.partial.body);
     if (page.records.size + next.records.size > round.page_records) break;
-    page.records.append(next.records.view(schema), 0, next.records.size);
+    if (next.records.size > 0) page.records.append(next.records.view(schema), 0, next.records.size);
+    page.room_needed = next.room_needed;
     page.resume = next.resume;
     end = tile.partial.interval.end;
   }

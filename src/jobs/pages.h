@@ -12,6 +12,9 @@ struct PagePart {
   std::vector<SideViews> sides;
 };
 
+// About the most that reading and sending these parts takes, judging by their blocks' sizes.
+uint64_t memory_to_read(const Round& round, std::span<const PagePart> parts);
+
 // An encoded Page for each part. Those after the round's `page_records` are left unread.
 std::vector<Result<Bytes>> read_page_parts(const Round& round, std::vector<PagePart> parts);
 

@@ -201,6 +201,7 @@ Task<Page> Reader::read_page(PageRequest request) {
        .keep_cuts = true,
        .page_records = max_records,
        .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
+       .page_room = request.room,
        .source = std::move(source)},
       keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/probe.h"
+#include "storage/scanner.h"
+
 namespace chunkwise {
 namespace {
 
@@ -11,10 +14,13 @@ constexpr double kMaxTimeoutSeconds = 30 * 86'400;
 constexpr size_t kMaxShortJsonBytes = 1 << 20;
 constexpr size_t kMaxShortJsonValues = 20'000;
 constexpr size_t kMaxLongJsonValues = 2'000'000;
-// What a page is taken to need until it is there, with its copy in the response.
-constexpr uint64_t kLikelyPageBytes = 16 << 20;
-constexpr uint64_t kLikelyRecordBytes = 1 << 20;
+// What a page is taken to need, until its holder says that it needs more.
+constexpr uint64_t kLikelyPageBytes = kPageBytes + kPageBytes / 4;
+constexpr uint64_t kLikelyRecordBytes = 512 << 10;
+// It is a message, then records, then a response, which JSON makes longer.
+constexpr uint64_t kCopiesOfPage = 4;
 constexpr Duration kPromptRead = 1s;
+constexpr uint64_t kPromptBytes = 16 << 20;  // Each of which adds as much time again.
 
 using TextPair = std::pair<std::string, std::string>;
 
@@ -156,20 +162,47 @@ Task<ReadPoint> ApiCall::open_table() const {
   co_return point;
 }
 
-Task<Page> ApiCall::read_page(const ReadPoint& point, PageRequest page) const {
-  const uint64_t records = std::min(page.max_records, kLikelyPageBytes / kLikelyRecordBytes);
-  const uint64_t before = client.held();
-  co_await client.reserve(before + records * kLikelyRecordBytes, deadline());
-  Completions<Page> read;
-  read.add(context.jobs.read_page(point, std::move(page)));
-  auto done = co_await read.next_within(kPromptRead);
-  if (!done) {
-    // Reads that wait for a range which is down must leave the memory to others.
-    client.hold(before);
-    done = co_await read.next();
+Task<> ApiCall::reserve_response(uint64_t bytes) const {
+  const uint64_t limit = context.env.memory().limit();
+  if (bytes > limit / 4 * 3) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "sending these records needs {} MiB of memory, and node_memory_bytes is {} MiB; "
+                "read fewer columns, or raise it",
+                bytes >> 20, limit >> 20);
   }
-  client.hold(before + 2 * done->result.value().records.byte_size());
-  co_return done->result.take();
+  co_await client.reserve(bytes, deadline());
+}
+
+Task<> ApiCall::reserve_for_records(uint64_t bytes) const {
+  constexpr uint64_t kCopies = 4;  // As they came, as columns, sorted, and in a chunk.
+  return client.reserve(kCopies * bytes, deadline());
+}
+
+Task<Page> ApiCall::read_page(const ReadPoint& point, PageRequest page) const {
+  const uint64_t before = client.held();
+  page.room =
+      std::min(page.max_records, kLikelyPageBytes / kLikelyRecordBytes) * kLikelyRecordBytes;
+  for (Duration patience = kPromptRead; true;) {
+    co_await reserve_response(before + kCopiesOfPage * page.room);
+    std::optional<Page> read =
+        co_await within(patience * static_cast<int64_t>(1 + page.room / kPromptBytes),
+                        context.jobs.read_page(point, page));
+    if (!read) {
+      // Reads that wait for a range which is down must leave the memory to others.
+      client.hold(before);
+      patience *= 2;
+      page.room = kSmallMessageBytes / kCopiesOfPage;
+      read = co_await context.jobs.read_page(point, page);
+    }
+    if (read->room_needed == 0) {
+      client.hold(before + kCopiesOfPage * read->records.byte_size());
+      co_return std::move(*read);
+    }
+    CW_PROBE("server.page_needed_room");
+    client.hold(before);
+    // Another replica may end the page elsewhere.
+    page.room = read->room_needed + read->room_needed / 16;
+  }
 }
 
 Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {

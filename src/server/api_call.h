@@ -65,6 +65,10 @@ class ApiCall {
   Task<TableInfo> find_table() const;
   // The table at the snapshot that the client asked for.
   Task<ReadPoint> open_table() const;
+  // Waits until the client holds `bytes` in all. Throws kLimitExceeded if it never can.
+  Task<> reserve_response(uint64_t bytes) const;
+  // Waits for the memory that writing so many bytes of records takes.
+  Task<> reserve_for_records(uint64_t bytes) const;
   // Reads a page when there is memory for it.
   Task<Page> read_page(const ReadPoint& point, PageRequest page) const;
   // Runs `write`, which gives an epoch, and answers with it. First it checks, as reads do, that

@@ -43,7 +43,8 @@ void ClientPool::Client::identify(const std::string& user) {
 Task<> ClientPool::Client::reserve(uint64_t bytes, Time deadline) {
   if (bytes <= std::max(held(), kSmallMessageBytes)) co_return;
   if (held() == 0) first_asked_ = pool_.env_.now();
-  if (pool_.waiters_.empty() && pool_.fits(bytes - held())) co_return set_held(bytes);
+  const bool alone = pool_.held_ == held();
+  if (pool_.waiters_.empty() && (alone || pool_.fits(bytes - held()))) co_return set_held(bytes);
 
   CW_PROBE("server.waited_for_memory");
   wanted_ = bytes;
@@ -115,10 +116,12 @@ bool ClientPool::fits(uint64_t more) const {
          budget.reserved() + more <= budget.reservable();
 }
 
-// Users who hold least go first, and of one user's requests the oldest, so that it can finish.
+// Users who hold least go first, and those who hold alike take turns. Of one user's requests the
+// oldest goes first, so that it can finish.
 void ClientPool::grant() {
   std::ranges::sort(waiters_, {}, [](const Client* waiter) {
-    return std::pair(waiter->account_->second.bytes, waiter->first_asked_);
+    const Account& account = waiter->account_->second;
+    return std::tuple(account.bytes, account.last_granted, waiter->first_asked_);
   });
   uint64_t held_by_waiters = 0;
   for (const Client* waiter : waiters_) {
@@ -135,6 +138,7 @@ void ClientPool::grant() {
     }
     held_by_waiters -= waiter->held();
     waiter->set_held(waiter->wanted_);
+    waiter->account_->second.last_granted = env_.now();
     waiter->granted_.wake_all();
     return true;
   });

@@ -18,6 +18,7 @@ class ClientPool {
   struct Account {
     uint64_t bytes = 0;
     size_t connections = 0;
+    Time last_granted;  // To one that had waited.
   };
   using Accounts = std::map<std::string, Account>;
 

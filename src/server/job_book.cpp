@@ -1,5 +1,6 @@
 #include "server/job_book.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 
 #include "base/probe.h"
@@ -14,6 +15,7 @@ constexpr size_t kMostOnShelf = 1000;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
 constexpr Duration kReplyWait = 250ms;
+constexpr Duration kCollectInterval = 20ms;
 constexpr size_t kMostCauseBytes = 500;
 constexpr size_t kMostParameterBytesShown = 10'000;
 constexpr int64_t kRankOfRunning = int64_t{1} << 60;
@@ -101,13 +103,34 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
   return job;
 }
 
+// The oldest goes on, so one always finishes; but not while finished ones have yet to be sent.
+Task<> JobBook::wait_to_collect(Age age, uint64_t bytes) {
+  collecting_[age] = bytes;
+  const MemoryBudget& memory = env_.memory();
+  while (true) {
+    uint64_t all = 0;
+    for (const auto& [other, held] : collecting_) {
+      all += held;
+    }
+    if (all <= memory.reservable() / 2) co_return;
+    if (collecting_.begin()->first == age && memory.reserved() <= memory.reservable()) co_return;
+    CW_PROBE("server.result_waited_for_memory");
+    co_await env_.sleep(kCollectInterval);
+  }
+}
+
 Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   JobReport report;
   ValueParts parts;
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
+  const Age age{job.started, job.summary.id};
+  const absl::Cleanup collected = [&] { collecting_.erase(age); };
   point.take_part = [&](ResultPart part) -> Task<> {
-    if (!send) co_return keep_part(parts.kept, std::move(part), most_result_bytes_);
+    if (!send) {
+      keep_part(parts.kept, std::move(part), most_result_bytes_);
+      co_return co_await wait_to_collect(age, parts.kept.size());
+    }
     if (!part.bytes.empty()) last_sent = {false, part.total_entries, part.total_entries};
     if (part.bytes.empty() && part.first) last_sent.reset();
     co_await send(std::move(part));
@@ -302,8 +325,9 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
     co_return ReplyPart{.progress = *job->progress};
   }
   const uint64_t offset = std::min<uint64_t>(request.offset, job->reply.size());
-  co_return ReplyPart{job->reply.read(offset, kReplyPartBytes),
-                      job->reply.size() - offset <= kReplyPartBytes};
+  // The asker has no memory set aside while it waits for the job to end.
+  const uint64_t most = offset == 0 ? kSmallMessageBytes : kReplyPartBytes;
+  co_return ReplyPart{job->reply.read(offset, most), job->reply.size() - offset <= most};
 }
 
 }  // namespace chunkwise

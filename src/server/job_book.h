@@ -68,6 +68,10 @@ class JobBook {
     uint64_t bytes = 0;
   };
 
+  using Age = std::pair<Time, JobId>;
+
+  // For a job whose result has `bytes` so far, and is not sent as it comes.
+  Task<> wait_to_collect(Age age, uint64_t bytes);
   Task<> drive(JobEntry& job, ReadPoint point);
   void finish(JobEntry& job, JobReport report, Rope reply);
   uint64_t kept_bytes() const;
@@ -90,7 +94,8 @@ class JobBook {
   Metrics& metrics_;
   uint64_t most_kept_bytes_;
   uint64_t most_result_bytes_;
-  uint64_t request_bytes_ = 0;  // Reserved by jobs that have yet to end.
+  uint64_t request_bytes_ = 0;          // Reserved by jobs that have yet to end.
+  std::map<Age, uint64_t> collecting_;  // The bytes of results that are not yet whole.
   std::map<JobId, JobPtr> all_;
   std::map<JobId, JobPtr> running_;
   Shelf recent_;

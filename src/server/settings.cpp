@@ -23,9 +23,12 @@ void fit_to_memory(ServerSettings& values) {
   job = std::max<uint64_t>(job, 1 << 20);
   values.worker.job_memory_bytes = job;
   cap(values.jobs.reused_result_bytes, node / 8);
-  cap(values.store.storage.memory_bytes, node / 8);
+  cap(values.store.storage.memory_bytes, node / 16);
   cap(values.store.ingest.chunk_cache_bytes, node / 16);
   cap(values.store.ingest.relay_cache_bytes, node / 32);
+  cap(values.store.ingest.intake_bytes, node / 16);
+  cap(values.store.ingest.delivery_bytes, node / 64);
+  cap(values.store.cluster.most_undelivered_bytes, node / 16);
 }
 
 }  // namespace

@@ -12,11 +12,10 @@
 
 namespace chunkwise::worker {
 
-void keep_freed_memory([[maybe_unused]] bool briefly) {
+void keep_freed_memory([[maybe_unused]] std::chrono::milliseconds time) {
 #if !__has_feature(address_sanitizer)
-  const long milliseconds = briefly ? 50 : 2000;
-  mi_option_set(mi_option_decommit_delay, milliseconds);
-  mi_option_set(mi_option_segment_decommit_delay, milliseconds);
+  mi_option_set(mi_option_decommit_delay, time.count());
+  mi_option_set(mi_option_segment_decommit_delay, time.count());
 #endif
 }
 

@@ -1,15 +1,18 @@
 // The allocator's settings. It is mimalloc, except under the sanitizers, which bring their own.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 
 #include "io/image.h"
 
 namespace chunkwise::worker {
 
-// Keeps freed memory from one job to the next, which saves faulting it in again, or only `briefly`.
+// From one job to the next, which saves faulting it in again.
+inline constexpr std::chrono::milliseconds kUsualKeeping{2000};
+
 // Call it first before any thread starts.
-void keep_freed_memory(bool briefly = false);
+void keep_freed_memory(std::chrono::milliseconds time = kUsualKeeping);
 // Gives back to the system what is kept for no thread in particular.
 void release_freed_memory();
 

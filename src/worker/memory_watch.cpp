@@ -84,7 +84,7 @@ Error MemoryWatch::crowded_out() const {
 
 Task<> MemoryWatch::watch() {
   while (true) {
-    if (jobs_.empty()) co_await within(kIdleInterval, job_came_.wait());
+    if (is_quiet()) co_await within(kIdleInterval, job_came_.wait());
     co_await env_.sleep(env_.memory().is_tight() ? kCheckInterval / 2 : kCheckInterval);
     if (env_.now() - looked_around_ >= kIdleInterval) {
       looked_around_ = env_.now();
@@ -92,14 +92,25 @@ Task<> MemoryWatch::watch() {
     }
     check_jobs();
     check_node();
+    keep_freed_memory(time_to_keep_freed());
   }
+}
+
+// Large writes free memory as fast as they take it. Keeping none makes every free a system call.
+std::chrono::milliseconds MemoryWatch::time_to_keep_freed() const {
+  const MemoryBudget& budget = env_.memory();
+  if (own_bytes_ > budget.limit() / 2) return 0ms;
+  return own_bytes_ > budget.limit() / 4 || budget.is_tight() ? 50ms : kUsualKeeping;
+}
+
+bool MemoryWatch::is_quiet() const {
+  return jobs_.empty() && env_.memory().reserved() == 0 && time_to_keep_freed() == kUsualKeeping;
 }
 
 // On another thread, as giving a gigabyte back to the system takes a good part of a second.
 Task<> MemoryWatch::release_when_tight() {
   while (true) {
     co_await env_.sleep(kIdleInterval);
-    keep_freed_memory(env_.memory().is_tight());
     if (env_.memory().is_tight()) co_await env_.offload(release_freed_memory, Haste::kWrite);
   }
 }
@@ -123,8 +134,9 @@ void MemoryWatch::measure(Job& job) const {
 }
 
 uint64_t MemoryWatch::measure_node() {
-  const uint64_t bytes = private_bytes_in(own_sizes_) + shared_image_bytes() +
-                         spares_.shared_bytes() + nursery_.resident_bytes();
+  own_bytes_ = private_bytes_in(own_sizes_);
+  const uint64_t bytes =
+      own_bytes_ + shared_image_bytes() + spares_.shared_bytes() + nursery_.resident_bytes();
   env_.memory().note_use(bytes);
   return bytes;
 }

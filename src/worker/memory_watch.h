@@ -81,6 +81,8 @@ class MemoryWatch {
 
   Task<> watch();
   Task<> release_when_tight();
+  std::chrono::milliseconds time_to_keep_freed() const;
+  bool is_quiet() const;
   void measure(Job& job) const;
   uint64_t measure_node();
   bool is_large(const Job& job) const;
@@ -95,6 +97,7 @@ class MemoryWatch {
   uint64_t job_limit_;
   Spares spares_;
   Descriptor own_sizes_;
+  uint64_t own_bytes_ = 0;
   std::map<exchange::SpaceId, Job> jobs_;
   Signal job_came_;
   Time looked_around_;

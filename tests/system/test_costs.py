@@ -1,11 +1,13 @@
 """A receipt says what a record cost, and which lines called CPython or allocated."""
 
 import ipaddress
+import itertools
 
 import chunkwise
 import pytest
 
 RECORDS = 5_000
+_firsts = itertools.count(0, RECORDS)
 
 
 def private_share(records):
@@ -24,7 +26,9 @@ def never_ends(records):
 
 @pytest.fixture
 def ids(table):
-    return table({"id": "int"}, "id", [{"id": i} for i in range(RECORDS)])
+    """New ones for each test, since a worker remembers what CPython said of earlier ones."""
+    first = next(_firsts)
+    return table({"id": "int"}, "id", [{"id": first + i} for i in range(RECORDS)])
 
 
 def line_of(offset):

@@ -1,14 +1,19 @@
 """No job, and no number of them, takes a node past node_memory_bytes. They wait, or are told."""
 
 import contextlib
+import http.client
+import json
+import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from ledgers import probe
+from ledgers import probe, transport_to
 from local_cluster import children, wait_until
 
 import chunkwise
+from chunkwise.transport import Request
 
 BUDGET_MIB = 512
 
@@ -105,6 +110,101 @@ def test_one_huge_entry_does_not_swell_the_node(cluster):
     table = numbers_in(cluster, 100_000)
     with staying_within_budget(cluster):
         assert table.run(longest_group) == longest_group(table.scan())
+
+
+def in_a_burst(cluster, count, path, body):
+    """The sizes of the answers to requests that go to all nodes at once."""
+
+    def ask(number):
+        with contextlib.closing(transport_to(cluster, number % len(cluster.nodes))) as transport:
+            request = Request("POST", path, json.dumps(body).encode(), {"timeout": 300})
+            return len(transport.call(request, 300, 300)[0])
+
+    with ThreadPoolExecutor(count) as pool:
+        return list(pool.map(ask, range(count)))
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_bursts_of_reads_of_a_huge_record_wait_for_memory(start_cluster, nodes):
+    cluster = start_cluster(nodes, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    data = os.urandom(16 << 20)
+    table.load([{"id": 1, "data": data}])
+    with staying_within_budget(cluster):
+        for verb, body in ("get", {"key": [1]}), ("scan", {}), ("export", {"id": table.id}):
+            assert min(in_a_burst(cluster, 24, f"/v1/tables/t/{verb}", body)) > len(data)
+    assert table.get(1).data == data
+
+
+@pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
+def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
+    cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    data = os.urandom(mib << 20)
+
+    def write(number):
+        with cluster.connect() as db:
+            db.table("t").write([{"id": number, "data": data}], timeout=300)
+
+    with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
+        list(pool.map(write, range(batches)))
+    assert [record.id for record in table.scan(["id"])] == list(range(batches))
+
+
+def test_a_batch_that_can_never_fit_is_refused(cluster):
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    rows = [{"id": n, "data": os.urandom(10 << 20)} for n in range(4)]
+    with pytest.raises(chunkwise.LimitExceeded, match="takes 40 MiB, and node_memory_bytes"):
+        table.write(rows)
+    assert list(table.scan(["id"])) == []
+    table.load(rows)
+    assert table.get(3).data == rows[3]["data"]
+
+
+def test_a_record_that_can_never_be_sent_is_refused(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    table = cluster.connect().create_table(
+        "t", {"id": "int"} | dict.fromkeys("abcd", "bytes"), "id"
+    )
+    table.load([{"id": 1} | dict.fromkeys("abcd", bytes(13 << 20))])
+    with pytest.raises(chunkwise.LimitExceeded, match="node_memory_bytes is 256 MiB"):
+        table.get(1)
+    assert [record.id for record in table.scan(["id"])] == [1]
+
+
+def test_the_escapes_of_json_count(cluster):
+    table = cluster.connect().create_table("t", {"id": "int", "a": "str", "b": "str"}, "id")
+    table.load([{"id": n, "a": "\0" * (n << 20), "b": "\0" * (n << 20)} for n in (2, 16)])
+    with staying_within_budget(cluster):
+        assert min(in_a_burst(cluster, 8, "/v1/tables/t/get", {"key": [2]})) > 24 << 20
+        with pytest.raises(chunkwise.LimitExceeded, match="node_memory_bytes is 512 MiB"):
+            in_a_burst(cluster, 1, "/v1/tables/t/get", {"key": [16]})
+
+
+def test_a_burst_of_large_results_stays_within_the_budget(cluster):
+    numbers_in(cluster, 2)
+    job = {"source": "def f(t): return ['x' * (1 << 16)] * 640", "function": "f"}
+    with staying_within_budget(cluster):
+        assert min(in_a_burst(cluster, 16, "/v1/tables/numbers/jobs", job)) > 40 << 20
+
+
+def test_a_large_result_waits_until_earlier_ones_have_been_sent(cluster):
+    source = "def f(t): return [str(n).ljust(1 << 16) for n in range(70 * 16)]"
+    job = {"source": source, "function": "f", "result_format": "pickle"}
+    numbers_in(cluster, 2)
+    path = "/v1/tables/numbers/jobs"
+    with ThreadPoolExecutor(1) as pool:
+        with contextlib.ExitStack() as connections:
+            for mib in 70, 140:
+                unread = http.client.HTTPConnection(cluster.nodes[0]["address"])
+                connections.callback(unread.close)
+                token = {"Authorization": f"Bearer {cluster.token}"}
+                unread.request("POST", path, json.dumps(job), token)
+                wait_until(lambda: cluster.metrics(0)["client_memory_bytes"] > mib << 20)
+            later = pool.submit(in_a_burst, cluster, 1, path, job)
+            wait_until(lambda: probe(cluster, "server.result_waited_for_memory") > 0)
+            assert not later.done()
+        assert later.result()[0] > 70 << 20
 
 
 def test_a_short_job_passes_its_own_users_heavy_ones(start_cluster):

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kExportBytes = size_t{24} << 20;
 constexpr uint64_t kExportRecords = kMaxWriteRecords / 4;
+constexpr size_t kMostPlainBytes = 2 * kMaxWriteBytes;
 constexpr int kCompressionLevel = 1;
 
 Key parse_key(const std::string& token) {
@@ -143,9 +144,11 @@ Task<HttpResponse> import_page(ApiCall& call) {
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
   const TableInfo table = co_await call.find_table();
+  auto size = capture([&] { return decompressed_size(call.request.body, kMostPlainBytes); });
+  if (size) co_await call.reserve_for_records(*size);
   RecordBatch page = co_await call.context.env.offload(
       [schema = table.schema, body = std::move(call.request.body)] {
-        auto plain = capture([&] { return decompress(body, 2 * kMaxWriteBytes); });
+        auto plain = capture([&] { return decompress(body, kMostPlainBytes); });
         if (!plain) throw Error(ErrorCode::kInvalidInput, "the page is damaged");
         return unpack(schema, *plain).records;
       });

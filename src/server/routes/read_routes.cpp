@@ -56,6 +56,17 @@ bool wants_packed(const ApiCall& call) {
   return call.request.header("accept") == kPackedType;
 }
 
+// What JSON adds to control characters, twice over, as a text is copied when it grows.
+uint64_t escape_bytes(const RecordBatch& records) {
+  constexpr uint64_t kBytesPerEscape = 10;
+  uint64_t escapes = 0;
+  for (const ColumnData& column : records.columns) {
+    if (column.type != ColumnType::kStr) continue;
+    escapes += std::ranges::count_if(column.text, [](unsigned char c) { return c < ' '; });
+  }
+  return escapes * kBytesPerEscape;
+}
+
 Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Page page) {
   const bool packed = wants_packed(call);
   HttpResponse response = response_for(point, packed ? kPackedType : kJsonType);
@@ -64,12 +75,19 @@ Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Pag
     resume = response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(page.resume->bytes);
   }
   const size_t size = page.records.byte_size();
-  response.body =
-      co_await call.compute(size, [packed, resume, records = std::move(page.records),
-                                   schema = point.table.schema, snapshot = point.snapshot.epoch] {
-        if (packed) return pack(schema, records);
-        return fmt::format("{{\"snapshot\":{},\"rows\":{},\"resume\":{}}}\n", snapshot,
-                           records_to_json(schema, records), to_text(resume));
+  const auto records = std::make_shared<const RecordBatch>(std::move(page.records));
+  if (!packed) {
+    const uint64_t escapes = co_await call.compute(size, [=] { return escape_bytes(*records); });
+    if (escapes > size) co_await call.reserve_response(call.client.held() + escapes);
+  }
+  response.long_body = co_await call.compute(
+      size,
+      [packed, resume, records, schema = point.table.schema, snapshot = point.snapshot.epoch] {
+        if (packed) return Rope(pack(schema, *records));
+        Rope text(fmt::format("{{\"snapshot\":{},\"rows\":", snapshot));
+        text.append(records_to_json(schema, *records));
+        text.append(fmt::format(",\"resume\":{}}}\n", to_text(resume)));
+        return text;
       });
   co_return response;
 }

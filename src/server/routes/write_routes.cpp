@@ -45,6 +45,7 @@ using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const Ta
 // was given a column, or dropped and made again. Then the action is refused, having done nothing,
 // and gets another go.
 Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
+  co_await call.reserve_for_records(call.request.body.size());
   const Body body(call);
   const TableInfo table = co_await call.find_table();
   Result<HttpResponse> response = co_await attempt(action(call, body, table));
@@ -92,6 +93,16 @@ Task<Epoch> doubt_failure(Task<Epoch> write) {
   }
 }
 
+// A node that takes a batch in, holds it and merges it has about twelve copies at the worst moment.
+void refuse_if_too_large(const WriteBatch& batch, const MemoryBudget& memory) {
+  const uint64_t most = memory.limit() / 15;
+  if (batch.byte_size() <= most) return;
+  throw Error(ErrorCode::kLimitExceeded,
+              "the batch takes {} MiB, and node_memory_bytes ({} MiB) allows {}; write less at a "
+              "time, use load, or raise it",
+              batch.byte_size() >> 20, memory.limit() >> 20, most >> 20);
+}
+
 template <Content kContent>
 Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const TableInfo& table) {
   const std::optional<BatchId> clients_id = clients_batch_id(call);
@@ -103,6 +114,7 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
         return std::pair(count, make_batch(schema, std::move(operations)));
       },
       Haste::kWrite);
+  refuse_if_too_large(batch, call.context.env.memory());
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   HttpResponse response = co_await call.acknowledge(
       doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),
