@@ -36,12 +36,16 @@ size_t written_out_bytes(const Column& column, const ColumnData& data, size_t si
 void check_byte_count(const Schema& schema, const RecordBatch& records) {
   size_t bytes = 0;
   std::vector<bool> given(schema.columns.size());
+  // A lone record's Nones do not count, so one that was stored still fits when columns are added.
+  const bool is_lone = records.size == 1;
   for (const ColumnData& data : records.columns) {
-    bytes += written_out_bytes(schema.columns[data.index], data, records.size);
+    const size_t own = written_out_bytes(schema.columns[data.index], data, records.size);
+    const bool is_blank = is_lone && data.nullable && data.nulls[0] != 0 && own <= sizeof(int64_t);
+    bytes += is_blank ? 0 : own;
     given[data.index] = true;
   }
   for (const ColumnIndex index : schema.all_columns()) {
-    if (!given[index]) bytes += records.size * value_width(schema.columns[index].type);
+    if (!given[index] && !is_lone) bytes += records.size * value_width(schema.columns[index].type);
   }
   if (bytes > kMaxWriteBytes) {
     throw Error(ErrorCode::kInvalidInput,

@@ -2,13 +2,17 @@
 // with their checksums and is written last. docs/backup.md has the format.
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
 #include <atomic>
 #include <future>
 
 #include "base/checksum.h"
 #include "cli/commands.h"
+#include "cli/restore_limits.h"
 #include "io/posix.h"
+#include "server/api/backup_page.h"
 
 namespace chunkwise {
 namespace {
@@ -117,9 +121,11 @@ Json read_listing(const fs::path& folder) {
 void load_table(const Target& target, ApiClient& client, const fs::path& folder,
                 const Json& table) {
   const std::string name = table.at("name");
-  client.post(table_path(name, "cut"), {{"cuts", table.at("cuts")}});
+  client.post(table_path(name, "cut"), {{"cuts", thin_cuts(table.at("cuts"))}});
   const uint64_t load = secure_random_number() | 1;
   const std::vector<SavedPage> pages = pages_of(table);
+  const Schema schema = schema_from_json(table.at("columns"), table.at("key"));
+  std::atomic<size_t> sent = 0;
   in_parallel(target, pages.size(), [&](ApiClient& own, size_t number) {
     const fs::path file = folder / pages[number].file;
     std::optional<Bytes> bytes = posix::read_file(file);
@@ -127,10 +133,12 @@ void load_table(const Target& target, ApiClient& client, const fs::path& folder,
       throw Error(ErrorCode::kInvalidInput, "{} is {}, so nothing was restored", file.string(),
                   bytes ? "damaged" : "missing");
     }
-    own.send("POST", table_path(name, fmt::format("import?load={}&page={}", load, number)),
-             std::move(*bytes), "application/zstd");
+    split_page(schema, std::move(*bytes), [&](Bytes page) {
+      own.send("POST", table_path(name, fmt::format("import?load={}&page={}", load, sent++)),
+               std::move(page), kBackupPageType);
+    });
   });
-  client.commit(table_path(name, fmt::format("commit?load={}&pages={}", load, pages.size())));
+  client.commit(table_path(name, fmt::format("commit?load={}&pages={}", load, sent.load())));
 }
 
 std::vector<Json> choose_tables(const Json& backup, const std::vector<std::string>& names) {
@@ -161,6 +169,11 @@ void report_restored(const Json& table) {
 void back_up(const Target& target, const fs::path& folder) {
   Json backup = target.connect()->post("/v1/backup", Json::object());
   if (fs::create_directories(folder)) posix::sync_folder(folder / "..");
+  const Descriptor lock = posix::open(folder, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw Error(ErrorCode::kInvalidInput, "another backup is writing to {}; name a new folder",
+                folder.string());
+  }
   if (!fs::is_empty(folder)) {
     throw Error(ErrorCode::kInvalidInput, "{} is not empty; name a new folder", folder.string());
   }
@@ -203,9 +216,11 @@ void restore(const Target& target, const fs::path& folder, const std::vector<std
   std::move(undo).Cancel();
   std::ranges::for_each(tables, report_restored);
   if (!names.empty() || backup.at("users").empty()) return;
-  const Json users = client->post("/v1/import-users", {{"users", backup.at("users")}});
-  fmt::print("restored {} users; give each a new token with `chunkwise token add`\n",
-             to_text(users.at("added")));
+  uint64_t added = 0;
+  for (const Json& users : split_users(backup.at("users"))) {
+    added += client->post("/v1/import-users", {{"users", users}}).at("added").get<uint64_t>();
+  }
+  fmt::print("restored {} users; give each a new token with `chunkwise token add`\n", added);
 }
 
 }  // namespace chunkwise

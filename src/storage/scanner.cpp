@@ -178,14 +178,20 @@ Page read_page(RecordSource& source, const Schema& schema, const PageRequest& re
   RecordBatch& records = page.records;
   const uint64_t max_records = std::max<uint64_t>(request.max_records, 1);
   while (const ColumnBatch* batch = cursor->next()) {
+    size_t text_bytes = 0;
+    for (const ColumnView& column : batch->columns) {
+      if (column.dictionary_size > 0) text_bytes += column.offsets[column.dictionary_size];
+    }
+    // Among so much text, any record may be huge.
+    const size_t step = text_bytes > kPageBytes ? 1 : kRecordsBetweenSizeChecks;
     for (size_t row = 0; row < batch->size;) {
       if (records.size == max_records || (records.size > 0 && records.byte_size() >= max_bytes)) {
         page.resume = cursor->key_at(row);
         return page;
       }
       // Steps start small, as the records may be huge.
-      const size_t count = std::min({batch->size - row, max_records - records.size,
-                                     records.size + 1, kRecordsBetweenSizeChecks});
+      const size_t count =
+          std::min({batch->size - row, max_records - records.size, records.size + 1, step});
       records.append(*batch, row, row + count);
       row += count;
     }

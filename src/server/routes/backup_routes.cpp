@@ -4,7 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/compression.h"
-#include "server/api/packed.h"
+#include "server/api/backup_page.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -13,7 +13,6 @@ namespace {
 constexpr size_t kExportBytes = size_t{24} << 20;
 constexpr uint64_t kExportRecords = kMaxWriteRecords / 4;
 constexpr size_t kMostPlainBytes = 2 * kMaxWriteBytes;
-constexpr int kCompressionLevel = 1;
 
 Key parse_key(const std::string& token) {
   Key key;
@@ -36,7 +35,7 @@ Bytes as_one_page(const Schema& schema, std::vector<RecordBatch> pages) {
   for (const RecordBatch& page : std::span(pages).subspan(1)) {
     pages.front().append(page.view(schema), 0, page.size);
   }
-  return compress(pack(schema, pages.front()), kCompressionLevel);
+  return encode_backup_page(schema, pages.front());
 }
 
 using TableIds = std::map<std::string, TableId>;
@@ -108,15 +107,26 @@ Task<HttpResponse> export_page(ApiCall& call) {
   std::vector<RecordBatch> pages;
   uint64_t records = 0;
   size_t bytes = 0;
-  while (from && bytes < kExportBytes && records < kExportRecords) {
-    Page page = co_await call.read_page(
-        point, {KeySet(KeyInterval{*from, before}), columns, kExportRecords});
+  PageRoom room;
+  bool is_full = false;
+  while (from && !is_full && bytes < kExportBytes && records < kExportRecords) {
+    PageRequest request{KeySet(KeyInterval{*from, before}), columns, kExportRecords};
+    const uint64_t held = call.client.held();
+    Page page = co_await call.read_page(point, request);
+    request.max_records = room.take(page.records);
+    if (request.max_records < page.records.size) {
+      is_full = true;
+      page = {};
+      call.client.hold(held);
+      if (request.max_records == 0) break;
+      page = co_await call.read_page(point, request);
+    }
     records += page.records.size;
     bytes += page.records.byte_size();
     pages.push_back(std::move(page.records));
     from = std::move(page.resume);
   }
-  HttpResponse response = response_for(point, "application/zstd");
+  HttpResponse response = response_for(point, kBackupPageType);
   response.headers["chunkwise-records"] = fmt::to_string(records);
   if (from) response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(from->bytes);
   response.body = co_await call.compute(bytes, [schema, pages = std::move(pages)]() mutable {
@@ -148,9 +158,7 @@ Task<HttpResponse> import_page(ApiCall& call) {
   if (size) co_await call.reserve_for_records(*size);
   RecordBatch page = co_await call.context.env.offload(
       [schema = table.schema, body = std::move(call.request.body)] {
-        auto plain = capture([&] { return decompress(body, kMostPlainBytes); });
-        if (!plain) throw Error(ErrorCode::kInvalidInput, "the page is damaged");
-        return unpack(schema, *plain).records;
+        return decode_backup_page(schema, body, kMostPlainBytes);
       });
   const uint64_t records = page.size;
   co_await store.stage_load(load, table.id, number, std::move(page), call.deadline());

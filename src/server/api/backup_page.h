@@ -1,0 +1,27 @@
+// A page of a backup: packed records in one zstd frame. Thread-safe.
+#pragma once
+
+#include "base/record_batch.h"
+
+namespace chunkwise {
+
+inline constexpr std::string_view kBackupPageType = "application/zstd";
+
+// What a page may still take and be sure to load. It counts each field written out, as a load does,
+// however often the page repeats it.
+class PageRoom {
+ public:
+  // Takes as many of the records from `begin` on as fit, and returns how many. An empty page takes
+  // a record of any size.
+  size_t take(const RecordBatch& records, size_t begin = 0);
+
+ private:
+  size_t records_ = 0;
+  size_t bytes_ = 0;
+};
+
+Bytes encode_backup_page(const Schema& schema, const RecordBatch& records);
+// Throws kInvalidInput, also if it has over `most_bytes` when it is decompressed.
+RecordBatch decode_backup_page(const Schema& schema, std::string_view page, size_t most_bytes);
+
+}  // namespace chunkwise

@@ -1,0 +1,99 @@
+"""Whatever a backup wrote can be restored."""
+
+import contextlib
+import fcntl
+import json
+import os
+from pathlib import Path
+
+import pytest
+from ledgers import transport_to
+
+from chunkwise.transport import Request
+
+MIB = 1 << 20
+TEXTS = [f"merchant {n} ".ljust(1 << 16, ".") for n in range(3)]
+REPEATS = 2_500  # So 156 MiB written out, which is more than one batch may have.
+
+
+def repeating():
+    return ({"id": n, "about": TEXTS[n % 3]} for n in range(REPEATS))
+
+
+def summary(records):
+    return [(record.id, len(record.about), record.about[:10]) for record in records]
+
+
+SUMMARY = [(n, 1 << 16, f"merchant {n % 3}") for n in range(REPEATS)]
+
+
+def post(cluster, path, body, **query):
+    body = body if isinstance(body, bytes) else json.dumps(body).encode()
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        transport.call(Request("POST", path, body, query), 120, 120)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, node_memory_bytes="3G")
+
+
+def restored(cluster, name, folder):
+    cluster.command("backup", folder / "backup")
+    db = cluster.connect()
+    db.drop_table(name)
+    cluster.command("restore", folder / "backup")
+    return db.table(name)
+
+
+def test_repeated_text_is_restored_from_pages_that_load_as_they_are(cluster, tmp_path):
+    db = cluster.connect()
+    db.create_table("t", {"id": "int", "about": "str"}, "id").load(repeating())
+    assert restored(cluster, "t", tmp_path).run(summary) == SUMMARY
+
+    copy = db.create_table("copy", {"id": "int", "about": "str"}, "id")
+    pages = sorted((tmp_path / "backup").glob("*.zst"))
+    for number, page in enumerate(pages):
+        post(cluster, "/v1/tables/copy/import", page.read_bytes(), load=7, page=number)
+    post(cluster, "/v1/tables/copy/commit", b"", load=7, pages=len(pages))
+    assert copy.run(summary) == SUMMARY
+
+
+def test_an_earlier_release_s_page_of_repeated_text_is_restored(cluster):
+    cluster.command("restore", Path(__file__).parent / "stored_backups" / "0.2-repeated-text")
+    assert cluster.connect().table("t").run(summary) == SUMMARY
+
+
+def test_the_largest_record_is_restored_after_others_and_with_an_added_column(cluster, tmp_path):
+    names = [f"c{n}" for n in range(8)]
+    table = cluster.connect().create_table("t", {"k": "int"} | dict.fromkeys(names, "bytes?"), "k")
+    table.write([{"k": n, "c0": os.urandom(MIB)} for n in range(20)])
+    largest = {name: os.urandom(16 * MIB - 5) for name in names}  # With its key and codes, 128 MiB.
+    table.write([{"k": 100} | largest], timeout=120)
+    table.add_column("later", "decimal?")
+    table = restored(cluster, "t", tmp_path)
+    assert [record.k for record in table.scan(["k"])] == [*range(20), 100]
+    record = table.get(100)
+    assert all(record[name] == largest[name] for name in names) and record.later is None
+
+
+def test_a_table_with_more_cuts_than_a_request_takes_is_restored(cluster, tmp_path):
+    cluster.stall_limit = 1
+    table = cluster.connect().create_table("t", {"k": "str"}, "k")
+    keys = [{"k": f"{n:06}".ljust(4000, "x")} for n in range(3300)]
+    post(cluster, "/v1/tables/t/presplit", keys, ranges=3300)
+    table.write(keys[::300])
+    assert [dict(record.items()) for record in restored(cluster, "t", tmp_path).scan()] == keys[
+        ::300
+    ]
+
+
+def test_a_backup_does_not_share_its_folder(cluster, tmp_path):
+    other_backup = os.open(tmp_path, os.O_RDONLY)
+    try:
+        fcntl.flock(other_backup, fcntl.LOCK_EX)
+        refused = cluster.command("backup", tmp_path, check=False)
+    finally:
+        os.close(other_backup)
+    assert refused.returncode != 0 and "another backup is writing" in refused.stderr
+    assert not list(tmp_path.iterdir())
