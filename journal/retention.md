@@ -39,3 +39,28 @@ the other three units, looked at 4,096 records, and ran only when the rule was s
 
 Blocks whose statistics rule that interval out are not read, so a healthy table costs a walk over its block index. I first
 chose 10^8 seconds (1973) as the limit, but `YYYYMMDDHHMM` taken for milliseconds lies in 1976.
+
+## The write between the check and the expiry
+
+The check read one snapshot and the expiry took everything up to its own, later, epoch. A `YYYYMMDD` acknowledged in between was
+deleted unseen. These were reasoned about, and the last was built.
+
+| option | why not |
+|---|---|
+| refuse the expiry if the table was written since the check | a table that is written all the time never expires |
+| check each write against the rule | it costs the write path, and a write checked before the rule was set can commit after it |
+| a lower limit on each expiry | it closes the race for this one check, and would have to grow with each new one |
+| **the expiry carries the checked snapshot, and spares later writes** | |
+
+Merges give settled versions epoch 0, so the log refuses an expiry whose snapshot is below the retention epoch: a later write might
+have lost its epoch on some replicas. The saved state went to format 2. An expiry of format 1 has no snapshot and keeps its meaning.
+The simulator now expires from a snapshot that lags the commit. It found my one mistake (seed 255): a bulk layer's rows all have epoch 0,
+so a load between the check and the expiry was still deleted. Layers are now chosen by the checked snapshot too.
+
+## Counts from another year
+
+Seconds since 2001 read as 1996, and no single value tells the two apart. I first meant to ask for one recent time as a witness, but
+one true time would hide a second writer's counts, and a stale table would never empty. The later origins in use (1980, 1990, 2000,
+2001, 2010, 2015) all make a fresh count look at least ten years old. So the limit of 1980 became nine years ago, and the rule
+stores the year from which its owner vouches for older times. An old stored rule pauses rather than guess. Earlier origins
+(1900, 1601) give times in the future, and lose nothing. Zero and less stay "long ago", as released: they are that in every unit.

@@ -207,12 +207,19 @@ class Table(TableParameter):
         self.columns = self._transport.get_json(self._path)["columns"]
 
     def set_retention(
-        self, column: str, keep: timedelta | float, *, unit: str | None = None
+        self,
+        column: str,
+        keep: timedelta | float,
+        *,
+        unit: str | None = None,
+        oldest_year: int | None = None,
     ) -> None:
         """Records go once `column` is older than `keep` (seconds, if a number). For an int column,
-        `unit` is "s", "ms", "us" or "ns" since 1970."""
+        `unit` is "s", "ms", "us" or "ns" since 1970, and `oldest_year` is needed if its times go
+        back over nine years."""
         seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
         members = {"column": column, "keep_seconds": math.ceil(seconds), "unit": unit}
+        members["oldest_year"] = oldest_year
         self._transport.change("POST", f"{self._path}/retention", members)
 
     def clear_retention(self) -> None:

@@ -29,6 +29,7 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
   explicit Encoder(Bytes& out, size_t most = SIZE_MAX)
       : OutputArchive(this), out_(out), most_(most) {}
 
+  static constexpr uint32_t format() { return kFieldsFormat; }
   void write(const void* data, size_t size) {
     if (size > out_.capacity() - out_.size()) [[unlikely]]
       grow(size);
@@ -52,6 +53,8 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
  public:
   explicit Decoder(std::string_view in) : InputArchive(this), in_(in) {}
 
+  uint32_t format() const { return format_; }
+  void set_format(uint32_t format) { format_ = format; }
   void require(size_t size) const {
     if (size > in_.size()) throw Error(ErrorCode::kCorrupt, "a message ends too early");
   }
@@ -78,6 +81,7 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   static constexpr int kMaxDepth = 200;
   std::string_view in_;
   int depth_ = 0;
+  uint32_t format_ = kFieldsFormat;
 };
 
 template <class T>
@@ -145,9 +149,10 @@ std::optional<Bytes> encode_if_short(const T& value, size_t most) {
 }
 
 template <class T>
-T decode(std::string_view bytes) {
+T decode(std::string_view bytes, uint32_t format = kFieldsFormat) {
   T value{};
   Decoder decoder(bytes);
+  decoder.set_format(format);
   try {
     decoder(value);
   } catch (const cereal::Exception& error) {

@@ -78,6 +78,7 @@ struct TableOptions {
   std::string type;
   std::string keep;
   std::string unit;
+  uint32_t oldest_year = 0;
 };
 
 void list_tables(const Target& target, bool as_json);

@@ -215,6 +215,8 @@ class CommandLine {
     retention.add_option("--keep", table_.keep, "Such as 90d or 12h; or forever")->required();
     retention.add_option("--column", table_.column, "The column with a record's time");
     retention.add_option("--unit", table_.unit, "For an int column: s, ms, us or ns since 1970");
+    retention.add_option("--oldest-year", table_.oldest_year,
+                         "If an int's times go back over 9 years");
   }
 
   CLI::App& add_user_command(CLI::App* parent, const std::string& name, const std::string& help,

@@ -18,7 +18,11 @@ Duration parse_age(const std::string& text) {
   Settings parser;
   parser.add("--keep", age, "");
   parser.apply("--keep=" + (in_days ? text.substr(0, text.size() - 1) + "h" : text));
-  return in_days ? 24 * age : age;
+  if (!in_days) return age;
+  if (age > Duration::max() / 24) {
+    throw Error(ErrorCode::kInvalidInput, "--keep {} is too long; give --keep forever", text);
+  }
+  return 24 * age;
 }
 
 }  // namespace
@@ -75,6 +79,7 @@ void set_retention(const Target& target, const TableOptions& options) {
   }
   Json rule = {{"column", options.column}, {"keep_seconds", parse_age(options.keep) / 1s}};
   if (!options.unit.empty()) rule["unit"] = options.unit;
+  if (options.oldest_year != 0) rule["oldest_year"] = options.oldest_year;
   target.connect()->post(path, rule);
   fmt::print("{} drops records when {} is over {} old\n", options.name, options.column,
              options.keep);

@@ -13,9 +13,13 @@ Command decode_named(std::string_view name, std::string_view fields) {
                 kProtocol, name);
   } else {
     using Candidate = std::variant_alternative_t<kIndex, Command>;
-    if (name != Candidate::kName) return decode_named<kIndex + 1>(name, fields);
+    // A command that has grown since format 1 is named NAME.2, and was named NAME.
+    if (name != Candidate::kName &&
+        name != Candidate::kName.substr(0, Candidate::kName.find('.'))) {
+      return decode_named<kIndex + 1>(name, fields);
+    }
     try {
-      return decode<Candidate>(fields);
+      return decode<Candidate>(fields, name == Candidate::kName ? kFieldsFormat : 1);
     } catch (const Error& error) {
       throw Error(
           ErrorCode::kInvalidInput,

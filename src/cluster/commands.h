@@ -95,7 +95,7 @@ struct AddColumn {
 
 // Refused unless the table's rule was set in the epoch `replaces`, or is `rule` already.
 struct SetRetention {
-  static constexpr std::string_view kName = "SetRetention";
+  static constexpr std::string_view kName = "SetRetention.2";
   TableId table;
   std::optional<RetentionRule> rule;
   Epoch replaces;
@@ -103,16 +103,17 @@ struct SetRetention {
   CW_FIELDS(table, rule, replaces)
 };
 
-// Deletes the records whose time is below `before`, if the table still has this rule and its last
-// expiry is still that of the epoch `after`.
+// Deletes the records written through `checked` whose time is below `before`, if the table still
+// has this rule and its last expiry is still that of the epoch `after`.
 struct ExpireRecords {
-  static constexpr std::string_view kName = "ExpireRecords";
+  static constexpr std::string_view kName = "ExpireRecords.2";
   TableId table;
   RetentionRule rule;
   int64_t before = 0;
   Epoch after;
+  std::optional<Epoch> checked;  // None in format 1, which took all that was written.
 
-  CW_FIELDS(table, rule, before, after)
+  CW_GROWN_FIELDS((table, rule, before, after), checked)
 };
 
 // The children keep the holders.

@@ -52,17 +52,20 @@ Task<> Expirer::expire() {
     const std::optional<ExpireRecords> command = due(table, now);
     if (!command) continue;
     busy_.insert(table.id);
-    tasks_.spawn(expire_table(table, *command));
+    tasks_.spawn(expire_table(table, *command, now));
   }
 }
 
-Task<> Expirer::expire_table(TableInfo table, ExpireRecords command) {
-  Result<> checked = co_await attempt(check_(table));
+Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now) {
+  Result<Epoch> checked = co_await attempt(check_(table, now));
   if (!checked) {
     spdlog::warn("no records of table {} expire for now: {}", table.name, checked.error().what());
     co_await env_.sleep(std::max<Duration>(settings_.snapshot_retention / 4, 1s));
-  } else if (co_await attempt(client_.submit(command, env_.now() + kCallTimeout))) {
-    CW_PROBE("cluster.records_expired");
+  } else {
+    command.checked = *checked;
+    if (co_await attempt(client_.submit(command, env_.now() + kCallTimeout))) {
+      CW_PROBE("cluster.records_expired");
+    }
   }
   busy_.erase(table.id);
 }

@@ -12,8 +12,9 @@ namespace chunkwise {
 class Expirer {
  public:
   using Calendar = std::function<int64_t()>;  // Seconds since 1970.
-  // Comes before each expiry, and throws if the table's records do not fit its rule.
-  using Check = std::function<Task<>(TableInfo)>;
+  // Comes before each expiry, and throws if the table's records do not fit its rule at that time of
+  // day. It gives the snapshot that it read, and the expiry spares all that was written later.
+  using Check = std::function<Task<Epoch>(TableInfo, int64_t)>;
 
   Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
           const ClusterSettings& settings, Calendar calendar, Check check);
@@ -23,7 +24,7 @@ class Expirer {
 
   Task<> expire_forever();
   Task<> expire();
-  Task<> expire_table(TableInfo table, ExpireRecords command);
+  Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
   Task<int64_t> agreed_time();
   std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
 

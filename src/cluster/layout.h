@@ -71,9 +71,10 @@ struct RetentionRule {
   ColumnIndex column = 0;
   uint64_t keep_seconds = 0;
   uint64_t units_per_second = 1;  // The column counts them from 1970.
+  uint32_t oldest_year = 0;       // From which on the user vouches for its times, if any.
 
   bool operator==(const RetentionRule&) const = default;
-  CW_FIELDS(column, keep_seconds, units_per_second)
+  CW_GROWN_FIELDS((column, keep_seconds, units_per_second), oldest_year)
 };
 
 struct TableInfo {

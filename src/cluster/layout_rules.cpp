@@ -196,11 +196,16 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
       expire.after == epoch) {
     throw Error(ErrorCode::kStale, "the retention of {} has changed", table.name);
   }
+  // Merges forget the epochs of what was written before the oldest snapshot.
+  const Epoch oldest = std::max(retention, expire.after);
+  if (expire.checked && (*expire.checked < oldest || *expire.checked >= epoch)) {
+    throw Error(ErrorCode::kStale, "{} must be checked at a recent snapshot", table.name);
+  }
   table.expiries = without_outdone(table.expiries, retention);
   if (table.expiries.size() >= kMaxExpiries) {
     throw Error(ErrorCode::kStale, "old snapshots of {} are still being read", table.name);
   }
-  table.expiries.push_back({epoch, expire.rule.column, expire.before});
+  table.expiries.push_back({epoch, expire.rule.column, expire.before, expire.checked});
   return {.tables = {std::move(table)}};
 }
 

@@ -6,11 +6,6 @@
 #include "base/probe.h"
 
 namespace chunkwise {
-namespace {
-
-constexpr uint32_t kStateFormat = 1;
-
-}  // namespace
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
   return {ErrorCode::kSnapshotExpired,
@@ -44,7 +39,7 @@ Bytes ClusterState::query(std::string_view question) const {
 Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
-  encoder(kStateFormat, layout_.as_change(), writes_);
+  encoder(kFieldsFormat, layout_.as_change(), writes_);
   return saved;
 }
 
@@ -52,11 +47,12 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   Decoder decoder(saved);
   uint32_t format = 0;
   decoder(format);
-  if (format != kStateFormat) {
+  if (format == 0 || format > kFieldsFormat) {
     throw Error(ErrorCode::kInternal,
-                "the commit log's state has format {}, and this build reads format {}; upgrade it",
-                format, kStateFormat);
+                "the commit log's state has format {}, and this build reads up to {}; upgrade it",
+                format, kFieldsFormat);
   }
+  decoder.set_format(format);
   LayoutChange whole;
   writes_ = {};
   decoder(whole, writes_);

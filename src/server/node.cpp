@@ -67,10 +67,11 @@ class Node {
   }
 
  private:
-  Task<> check_retention(TableInfo table) {
-    ReadPoint point = co_await jobs_.open(table.name, {});
+  Task<Epoch> check_retention(TableInfo table, int64_t now) {
+    const ReadPoint point = co_await jobs_.open(table.name, {});
     if (point.table.id != table.id) throw table_dropped_error();
-    co_await check_no_time_is_too_early(jobs_, std::move(point), *table.retention);
+    co_await check_no_time_is_too_early(jobs_, point, *table.retention, now);
+    co_return point.snapshot.epoch;
   }
 
   RealEnv& env_;

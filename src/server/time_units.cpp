@@ -10,6 +10,9 @@ constexpr uint64_t kPageRecords = 65'536;
 // The years 1980 and 2100. YYYYMMDDHHMM, taken for milliseconds, lies in 1976.
 constexpr int64_t kFirstLikelySecond = 315'532'800;
 constexpr int64_t kLastLikelySecond = 4'102'444'800;
+// Of the later origins in use, GPS's of 1980 is the nearest: its counts look ten years too old. A
+// year of that is left for times that lie ahead.
+constexpr int64_t kTrustedAgeSeconds = int64_t{9} * 365 * 86'400;
 
 // Taken for seconds, YYYYMMDDHH lies in 2033 and 2034.
 bool spells_an_hour(int64_t time) {
@@ -40,6 +43,22 @@ Error wrong_unit(const Column& column, const RetentionRule& rule, int64_t time,
               : "correct or delete those records, or use a timestamp column"};
 }
 
+Error other_origin(const Column& column, int64_t time, int64_t second) {
+  return {ErrorCode::kInvalidInput,
+          "column '{0}' has values such as {1}, which lies in {2} if it counts from 1970, but may "
+          "count from a later year, so the retention rule might delete it whatever its age; if the "
+          "times do go back that far, set the rule with the first one's year, as in "
+          "--oldest-year {2} (oldest_year={2})",
+          column.name, time, (absl::CivilSecond() + second).year()};
+}
+
+int64_t first_trusted_second(const RetentionRule& rule, int64_t now) {
+  const int64_t age = std::max(kTrustedAgeSeconds, static_cast<int64_t>(rule.keep_seconds));
+  const int64_t first = std::max(kFirstLikelySecond, now - age);
+  if (rule.oldest_year == 0) return first;
+  return std::min<int64_t>(first, absl::CivilSecond(rule.oldest_year) - absl::CivilSecond());
+}
+
 // Gives `visit` the column's positive values until it returns false. Zero and less mean "long ago"
 // in every unit.
 Task<> visit_times(JobService& jobs, const ReadPoint& point, PageRequest request,
@@ -66,15 +85,19 @@ ColumnBounds between(const Schema& schema, ColumnIndex column, int64_t low, int6
 
 }  // namespace
 
-Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRule rule) {
+Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRule rule,
+                                  int64_t now) {
   const Column& column = point.table.schema.columns.at(rule.column);
   if (column.type != ColumnType::kInt) co_return;
-  const int64_t first = kFirstLikelySecond * static_cast<int64_t>(rule.units_per_second);
+  const auto units = static_cast<int64_t>(rule.units_per_second);
+  const int64_t first = first_trusted_second(rule, now) * units;
+  if (first <= 1) co_return;
   PageRequest request{KeySet::all(), {rule.column}, kPageRecords};
   request.bounds = {between(point.table.schema, rule.column, 1, first - 1)};
   co_await visit_times(jobs, point, std::move(request), [&](int64_t time) {
-    if (time < first) throw wrong_unit(column, rule, time, "delete them whatever their age");
-    return true;
+    if (time >= first) return true;
+    if (time / units >= kFirstLikelySecond) throw other_origin(column, time, time / units);
+    throw wrong_unit(column, rule, time, "delete them whatever their age");
   });
 }
 

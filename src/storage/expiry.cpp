@@ -32,7 +32,7 @@ Expiries expiries_at(Expiries expiries, Epoch snapshot) {
 }
 
 std::span<const Expiry> expiries_after(const Expiries& expiries, Epoch epoch) {
-  return {std::ranges::upper_bound(expiries, epoch, {}, &Expiry::epoch), expiries.end()};
+  return {std::ranges::upper_bound(expiries, epoch, {}, &Expiry::last_write), expiries.end()};
 }
 
 std::vector<uint8_t> expired_rows(const Segment& segment, size_t block,
@@ -46,7 +46,7 @@ std::vector<uint8_t> expired_rows(const Segment& segment, size_t block,
     reader.open(segment, block, expiry.column, segment.label().schema.columns[expiry.column]);
     const ColumnView values = reader.read(0, expired.size());
     for (size_t row = 0; row < expired.size(); ++row) {
-      if (expiry.matches(values, row) && index.epoch(row) <= expiry.epoch) expired[row] = 1;
+      if (expiry.matches(values, row) && index.epoch(row) <= expiry.last_write()) expired[row] = 1;
     }
   }
   return expired;

@@ -7,13 +7,15 @@
 
 namespace chunkwise {
 
-// It deletes the records written through `epoch` whose `column`, an int or a timestamp, is below
-// `before`. None is below nothing.
+// From `epoch` on, it deletes the records written through `last_write()` whose `column`, an int or
+// a timestamp, is below `before`. None is below nothing.
 struct Expiry {
   Epoch epoch;
   ColumnIndex column = 0;
   int64_t before = 0;
+  std::optional<Epoch> checked;  // The snapshot at which the column was found to hold times.
 
+  Epoch last_write() const { return checked.value_or(epoch); }
   bool matches(const ColumnView& values, size_t row) const {
     return values.values != nullptr && (values.nulls == nullptr || values.nulls[row] == 0) &&
            static_cast<const int64_t*>(values.values)[row] < before;
@@ -21,10 +23,10 @@ struct Expiry {
   // False if the block's statistics show that none of its records matches.
   bool may_match(const Segment& segment, size_t block) const;
 
-  CW_FIELDS(epoch, column, before)
+  CW_GROWN_FIELDS((epoch, column, before), checked)
 };
 
-// By rising epoch.
+// By rising epoch, which is also the order of their last writes.
 using Expiries = std::vector<Expiry>;
 
 // Leaves out each one that another, committed through `epoch`, does the work of.
@@ -33,7 +35,8 @@ Expiries without_outdone(const Expiries& expiries, Epoch epoch);
 // Those that count at `snapshot`.
 Expiries expiries_at(Expiries expiries, Epoch snapshot);
 
-// Those that can reach a layer of the epochs after `epoch`.
+// Those that can reach a layer of the epochs after `epoch`. For a bulk layer this alone decides,
+// as its rows have epoch 0.
 std::span<const Expiry> expiries_after(const Expiries& expiries, Epoch epoch);
 
 // A byte for each row of the block: 1 if one of `expiries` deletes it. Throws kCorrupt.

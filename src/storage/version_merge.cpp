@@ -182,7 +182,7 @@ class VersionFilter {
     for (const Expiry& expiry : rules_.expiries) {
       if (!expiry.matches(version.batch.columns[expiry.column], version.row)) continue;
       may_expire = true;
-      is_delete |= version.epoch <= expiry.epoch && expiry.epoch <= rules_.horizon;
+      is_delete |= version.epoch <= expiry.last_write() && expiry.epoch <= rules_.horizon;
     }
     const bool settled = rules_.bottom && version.epoch <= rules_.horizon;
     if (settled && is_delete) return;

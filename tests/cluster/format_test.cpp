@@ -25,7 +25,7 @@ std::vector<Command> history() {
   const auto chunk = [&](uint64_t id, ChunkKind kind) {
     return ChunkInfo{ChunkId{id}, kind, 31, 32, Epoch{99}, {node}, {{kTable, {Key{"a"}, cut}}}};
   };
-  const RetentionRule rule{1, 60, 1000};
+  const RetentionRule rule{1, 60, 1000, 2001};
   const UserInfo user{"ann", false, {{"digest", "label"}}, {{kTable, Right::kWrite}}, Right::kRead};
   return {
       JoinNode{"n1", "rack", Incarnation{11}, {}, 32, 1},
@@ -36,7 +36,7 @@ std::vector<Command> history() {
       MoveRange{RangeId{5}, Epoch{5}, {NodeId{9}}, {}},
       AddColumn{kTable, {"at", ColumnType::kInt, true}},
       SetRetention{kTable, rule, {}},
-      ExpireRecords{kTable, rule, 5000, {}},
+      ExpireRecords{kTable, rule, 5000, {}, Epoch{7}},
       Trim{{}, Epoch{2}, Epoch{9}},
       CommitChunk{
           chunk(21, ChunkKind::kBatches), witnesses, {{kTable, {WriterId{5}, 6, Epoch{7}}}}, 10},
@@ -79,13 +79,44 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
     EXPECT_EQ(result.refusal.has_value(), std::holds_alternative<RemoveNode>(command))
         << name_of(command) << ": " << result.reason;
   }
-  // A command that is newer than the saved state below.
-  const Command newer = CommitNextLoad{{LoadId{8}, 1}, Epoch{7}};
-  names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
+  // Commands that are newer than the saved state below.
+  for (const Command& newer : std::vector<Command>{CommitNextLoad{{LoadId{8}, 1}, Epoch{7}}}) {
+    names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
+  }
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
   ClusterState restored;
-  restored.restore({state.horizon().epoch}, stored("state, format 1", state.save()));
+  restored.restore({state.horizon().epoch}, stored("state, format 2", state.save()));
   EXPECT_EQ(restored.save(), state.save());
+}
+
+TEST(Formats, RetentionOfFormat1KeepsItsMeaning) {
+  const auto old = [](std::string_view name) {
+    return absl::HexStringToBytes(std::string(kStored.find(name)->second));
+  };
+  ClusterState state;
+  for (const Command& command : history()) {
+    const Bytes bytes = old(name_of(command).substr(0, name_of(command).find('.')));
+    state.apply({state.horizon().epoch.next()}, {&bytes, 1});
+  }
+  ClusterState restored;
+  restored.restore({state.horizon().epoch}, old("state, format 1"));
+  EXPECT_EQ(restored.save(), state.save());
+  const TableInfo& table = *restored.layout().table(kTable);
+  EXPECT_EQ(table.retention, (RetentionRule{1, 60, 1000}));
+  EXPECT_EQ(table.expiries.at(0).last_write(), Epoch{9});
+}
+
+TEST(Formats, AnExpiryNeedsItsCheckedSnapshot) {
+  ClusterState state;
+  const auto run = [&](const Command& command) {
+    const Bytes bytes = encode_command(command);
+    return decode<CommandResult>(state.apply({state.horizon().epoch.next()}, {&bytes, 1}).front());
+  };
+  std::ranges::for_each(history(), run);
+  const RetentionRule rule = *state.layout().table(kTable)->retention;
+  const Epoch oldest = state.horizon().retention;
+  EXPECT_TRUE(run(ExpireRecords{kTable, rule, 6000, Epoch{9}, Epoch{oldest.value - 1}}).refusal);
+  EXPECT_FALSE(run(ExpireRecords{kTable, rule, 6000, Epoch{9}, oldest}).refusal);
 }
 
 // LogMember stops the node on this. A refusal would leave it with a state of its own.

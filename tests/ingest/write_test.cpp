@@ -370,10 +370,16 @@ TEST_F(Writes, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   start(3);
   create_table();
   int64_t time = 1000;
+  Duration check_takes = 0s;
   const auto expirer = on(0, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
     co_return std::make_shared<Expirer>(
         machine(0).env(), store.member(), store.view(), store.client(), settings.cluster,
-        [&] { return time; }, [](TableInfo) -> Task<> { co_return; });
+        [&] { return time; },
+        [&](TableInfo, int64_t) -> Task<Epoch> {
+          const Epoch checked = store.view().epoch();
+          co_await machine(0).env().sleep(check_takes);
+          co_return checked;
+        });
   });
   const Epoch written = write(1, {{1, 100}, {2, 950}, {3, 990}});
   on(1, [&](StoreNode& store, Time deadline) {
@@ -393,6 +399,20 @@ TEST_F(Writes, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   time = 2000;
   simulator.run_for(5min);
   EXPECT_EQ(node(2).replicas().replicas().front()->records(), 0);
+
+  // What is written while the check runs waits for the next one, also once it has been merged.
+  write(1, {{5, 1950}, {6, 1950}});
+  check_takes = 6s;
+  time = 3000;
+  simulator.run_for(3s);
+  write(1, {{6, 7}, {7, 7}});
+  simulator.run_for(6s);
+  expect_everywhere(node(0).view().epoch(), {{6, 7}, {7, 7}});
+  simulator.run_for(5min);
+  expect_everywhere(node(0).view().epoch(), {{6, 7}, {7, 7}});
+  time = 4000;
+  simulator.run_for(10s);
+  expect_everywhere(node(0).view().epoch(), {});
 }
 
 }  // namespace

@@ -67,19 +67,35 @@ def test_a_column_that_does_not_count_in_the_unit_is_refused(table, unit, value)
         made.set_retention("at", timedelta(days=90), unit=unit)
 
 
-def test_a_rule_pauses_while_it_would_delete_what_is_not_a_time(start_cluster):
+@pytest.mark.parametrize("unit, per_second", [("s", 1), ("ns", 10**9)])
+@pytest.mark.parametrize("origin", [1980, 2001, 2010])
+def test_a_count_from_another_year_is_not_taken_for_old(table, origin, unit, per_second):
+    count = SECOND - int(datetime(origin, 1, 6, tzinfo=timezone.utc).timestamp())
+    rows = [{"id": 1, "at": SECOND * per_second}, {"id": 2, "at": count * per_second}]
+    made = table({"id": "int", "at": "int"}, "id", rows)
+    year = datetime.fromtimestamp(count, timezone.utc).year
+    with pytest.raises(chunkwise.InvalidInput, match=f"{count * per_second}.*--oldest-year {year}"):
+        made.set_retention("at", timedelta(days=90), unit=unit)
+    with pytest.raises(chunkwise.InvalidInput, match="may count from a later year"):
+        made.set_retention("at", timedelta(days=90), unit=unit, oldest_year=year + 1)
+    made.set_retention("at", timedelta(days=90), unit=unit, oldest_year=year)
+    wait_until(lambda: [record.id for record in made.scan()] == [1])
+
+
+@pytest.mark.parametrize("value", [20260131, 820_000_000])
+def test_a_rule_pauses_while_it_would_delete_what_is_not_a_time(start_cluster, value):
     cluster = start_cluster(1, snapshot_retention="4s")
     db = cluster.connect()
     odd, witness = (db.create_table(n, {"id": "int", "at": "int"}, "id") for n in ("odd", "w"))
     for made in odd, witness:
         made.set_retention("at", 60, unit="s")
     recent = [{"id": i, "at": SECOND + 86_400} for i in range(2, 20_000)]
-    odd.write([{"id": 1, "at": SECOND - 3600}, *recent, {"id": 20_000, "at": 20260131}])
+    odd.write([{"id": 1, "at": SECOND - 3600}, *recent, {"id": 20_000, "at": value}])
     for _ in range(2):
         witness.write([{"id": 1, "at": SECOND - 3600}])
         wait_until(lambda: witness.get(1) is None)
     assert odd.get(1) and odd.get(20_000)
-    assert "such as 20260131" in cluster.command("describe", "odd").stdout
+    assert f"such as {value}" in cluster.command("describe", "odd").stdout
     odd.delete([20_000])
     wait_until(lambda: odd.get(1) is None)
 
@@ -99,3 +115,9 @@ def test_a_saved_result_loses_no_entry_to_its_key(db, table, value, repeating, d
         source.save(job, {"value": value}, to=name, key=repeating)
     assert source.save(job, {"value": value}, to=name, key=distinct) == 3
     assert len(list(db.table(name).scan())) == 3
+
+
+def test_an_age_that_overflows_is_refused(shared_cluster, table):
+    made = table({"at": "timestamp"}, "at")
+    words = ["retention", made.name, "--column=at", "--keep=213504d"]
+    assert "too long" in shared_cluster.command(*words, check=False).stderr

@@ -1,5 +1,7 @@
 // Changes to a table's description: new columns, and retention.
 
+#include <ctime>
+
 #include "server/routes/routes.h"
 #include "server/time_units.h"
 
@@ -37,6 +39,7 @@ Json describe_retention(const TableInfo& table) {
     json["unit"] =
         std::ranges::find(kTimeUnits, rule.units_per_second, &TimeUnit::per_second)->name;
   }
+  if (rule.oldest_year != 0) json["oldest_year"] = rule.oldest_year;
   if (table.last_expiry() > table.retention_set) {
     json["last_expiry"] = {{"snapshot", table.last_expiry().value},
                            {"before_second", table.expiries.back().before /
@@ -54,18 +57,23 @@ Task<HttpResponse> add_column(ApiCall& call) {
 }
 
 Task<HttpResponse> set_retention(ApiCall& call) {
-  const JsonObject body = call.json_body({"column", "keep_seconds", "unit"});
+  const JsonObject body = call.json_body({"column", "keep_seconds", "unit", "oldest_year"});
   const uint64_t keep = body.count("keep_seconds", 0);
   if (keep == 0 || keep > kMaxKeepSeconds) {
     throw Error(ErrorCode::kInvalidInput, "give 'keep_seconds', from 1 to {}", kMaxKeepSeconds);
   }
+  const uint64_t year = body.count("oldest_year", 0);
+  if (year != 0 && (year < 1970 || year > 2100)) {
+    throw Error(ErrorCode::kInvalidInput, "'oldest_year' must be from 1970 to 2100");
+  }
   const TableInfo table = co_await current_table(call);
   const ColumnIndex column = table.schema.index_of(body.text("column"));
   const RetentionRule rule{column, keep,
-                           units_per_second(table.schema.columns[column], body.text("unit", ""))};
+                           units_per_second(table.schema.columns[column], body.text("unit", "")),
+                           static_cast<uint32_t>(year)};
   if (table.schema.columns[column].type == ColumnType::kInt) {
     const ReadPoint point = co_await call.open_table();
-    co_await check_no_time_is_too_early(call.context.jobs, point, rule);
+    co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
     co_await check_some_time_is_likely(call.context.jobs, point, rule);
   }
   co_await call.context.store.client().set_retention(table.id, rule, call.deadline());
@@ -76,8 +84,8 @@ Task<HttpResponse> show_retention(ApiCall& call) {
   const ReadPoint point = co_await call.open_table();
   Json json = describe_retention(point.table);
   if (const std::optional<RetentionRule>& rule = point.table.retention) {
-    const Result<> checked =
-        co_await attempt(check_no_time_is_too_early(call.context.jobs, point, *rule));
+    const Result<> checked = co_await attempt(
+        check_no_time_is_too_early(call.context.jobs, point, *rule, std::time(nullptr)));
     if (!checked) json["paused"] = checked.error().what();
   }
   co_return json_response(json);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <set>
 
 #include "base/probe.h"
 #include "cluster/member_link.h"
@@ -249,19 +250,28 @@ Task<> Clients::expire() {
   for (Epoch last; !stopping_; co_await rest_for(random_.between(0s, 4s))) {
     const int64_t before = random_.below(world_.model.fresh_value() * 5 / 4 + 1);
     const ExpireRecords command{world_.table, {.column = 2}, before, last};
-    auto commit = [command](Server& server, Time deadline) -> Task<Epoch> {
+    const auto sent = std::make_shared<std::set<Epoch>>();
+    auto commit = [command, sent](Server& server, Time deadline) -> Task<Expiries> {
       ClusterClient& client = server.store.client();
+      ExpireRecords checked = command;
+      checked.checked = server.store.view().epoch();
+      sent->insert(*checked.checked);
       co_await client.set_retention(command.table, command.rule, deadline);
-      co_await attempt(client.submit(command, deadline));
+      co_await attempt(client.submit(checked, deadline));
       co_await client.refresh(deadline);
-      co_return (co_await client.find_table(command.table, deadline)).last_expiry();
+      co_return (co_await client.find_table(command.table, deadline)).expiries;
     };
-    while (last == command.after) {
-      if (auto epoch = co_await attempt(world_.call(any_machine(), 1s, commit))) last = *epoch;
+    Expiries known;
+    while (known.empty() || known.back().epoch == last) {
+      if (auto found = co_await attempt(world_.call(any_machine(), 1s, commit))) known = *found;
       co_await pause();
     }
     CW_PROBE("client.records_expired");
-    world_.model.add_purge({last, before});
+    if (!sent->contains(known.back().last_write())) {
+      throw Violation("an expiry reaches a snapshot that was not checked");
+    }
+    last = known.back().epoch;
+    world_.model.add_purge({last, before, known.back().last_write()});
   }
 }
 

@@ -80,7 +80,7 @@ class Checker {
 
   bool is_purged(const Value& value, Epoch written, Epoch snapshot) const {
     return value && std::ranges::any_of(purges_, [&](const Purge& purge) {
-             return written <= purge.epoch && purge.epoch <= snapshot && *value < purge.before;
+             return written <= purge.checked && purge.epoch <= snapshot && *value < purge.before;
            });
   }
 

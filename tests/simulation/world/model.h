@@ -31,10 +31,11 @@ struct Batch {
   Epoch floor;  // If it is written at all, then in a later epoch.
 };
 
-// It deleted the values below `before` that were written through `epoch`.
+// At `epoch` it deleted the values below `before` that were written through `checked`.
 struct Purge {
   Epoch epoch;
   int64_t before = 0;
+  Epoch checked;
 };
 
 // All the records with keys in [begin, end), as somebody was given them.
