@@ -4,6 +4,7 @@
 
 #include <string_view>
 
+#include "base/stamp.h"
 #include "cluster/chunk.h"
 #include "cluster/layout.h"
 #include "cluster/table_keys.h"
@@ -28,8 +29,9 @@ struct Feed {
   Horizon horizon;
   std::vector<LayoutChange> changes;
   std::vector<CommittedChunk> chunks;
+  Stamp history;  // At or after the horizon. See LogClient::follow.
 
-  CW_FIELDS(horizon, changes, chunks)
+  CW_FIELDS(horizon, changes, chunks, history)
 };
 
 // Waits up to `wait_ms` for an epoch after `after`. Throws kStale if `after` has been trimmed, and
@@ -54,8 +56,9 @@ inline constexpr Epoch kLastEpoch{UINT64_MAX};
 struct WholeLayout {
   Horizon horizon;
   LayoutChange layout;
+  Stamp history;
 
-  CW_FIELDS(horizon, layout)
+  CW_FIELDS(horizon, layout, history)
 };
 
 struct ReadLayout {

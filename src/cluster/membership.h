@@ -23,8 +23,9 @@ class Membership {
   Membership(Env& env, Neighbours neighbours, const ClusterSettings& settings)
       : env_(env), node_(neighbours), settings_(settings) {}
 
-  // These try until they succeed.
-  Task<> join();
+  // These try until they succeed. `held` are the stamps of the node's stored data. It halts, before
+  // it joins, if the log lacks one.
+  Task<> join(std::vector<Stamp> held = {});
   // Replaces the view's layout with a newer one, for a node that is behind the trim epoch.
   Task<> reload_layout(Epoch at_least);
 
@@ -32,8 +33,10 @@ class Membership {
   Task<> stay_joined();
 
  private:
-  Task<Epoch> try_join();
-  Task<> join_by(Address sponsor);
+  Task<Epoch> try_join(std::span<const Stamp> held);
+  Task<> join_by(Address sponsor, std::span<const Stamp> held);
+  Task<> require_history(std::span<const Stamp> held, Time deadline);
+  Task<> adopt(WholeLayout whole);
 
   Env& env_;
   Neighbours node_;

@@ -44,6 +44,7 @@ Task<Feed> Overseer::on_read_feed(ReadFeed request) {
                 request.after);
   }
   Feed feed = state_.read_feed(request);
+  feed.history = member_.applied();
   size_t items = feed.chunks.size();
   for (const LayoutChange& change : feed.changes) {
     items += count_items(change);
@@ -58,7 +59,7 @@ Task<WholeLayout> Overseer::on_read_layout(ReadLayout request) {
                 request.at_least);
   }
   co_await wait_to_send(state_.layout().nodes().size() + state_.layout().ranges().size());
-  co_return WholeLayout{state_.horizon(), state_.layout().as_change()};
+  co_return WholeLayout{state_.horizon(), state_.layout().as_change(), member_.applied()};
 }
 
 // Every cell asks for a large epoch at the same moment, and the log's heartbeats must get through.

@@ -12,10 +12,18 @@ constexpr int kBeatsHeldAfterPrepare = 8;
 
 }  // namespace
 
+struct ReplicaCopier::OpenedCopy {
+  uint64_t id = 0;
+  ReplicaState state;
+  Stamp history;
+
+  CW_FIELDS(id, state, history)
+};
+
 // Opens the peer's replica that holds the first of `keys`.
 struct ReplicaCopier::OpenCopy {
   static constexpr std::string_view kMethod = "cluster.open_copy";
-  using Reply = std::pair<uint64_t, ReplicaState>;
+  using Reply = OpenedCopy;
 
   TableId table;
   KeyInterval keys;
@@ -46,10 +54,11 @@ struct ReplicaCopier::CloseCopy {
   CW_FIELDS(id, corrupt)
 };
 
-ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, ReplicaHost& host,
-                             const ClusterSettings& settings)
+ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, LogClient& log, ReplicaStore& store,
+                             ReplicaHost& host, const ClusterSettings& settings)
     : env_(env),
       view_(view),
+      log_(log),
       store_(store),
       host_(host),
       settings_(settings),
@@ -190,7 +199,8 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
 }
 
 Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
-  auto [id, state] = co_await env_.rpc().call(peer, request, 2s);
+  auto [id, state, history] = co_await env_.rpc().call(peer, request, 2s);
+  co_await log_.follow(history);
   state.label.keys = state.label.keys.intersect(request.keys);
   auto fetch = [this, peer, id](size_t layer, uint64_t offset, uint64_t size) -> Task<Bytes> {
     Bytes piece = co_await env_.rpc().call(peer, ReadCopy{id, layer, offset, size}, kReadTimeout);
@@ -204,7 +214,7 @@ Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
   CW_PROBE("cluster.replica_copied");
 }
 
-std::pair<uint64_t, ReplicaState> ReplicaCopier::on_open(const OpenCopy& request) {
+ReplicaCopier::OpenedCopy ReplicaCopier::on_open(const OpenCopy& request) {
   const std::vector<ReplicaPtr> replicas = host_.replicas_in(request.table, request.keys);
   if (replicas.empty() || !replicas[0]->keys().contains(request.keys.begin) ||
       replicas[0]->complete() < request.at_least) {
@@ -216,7 +226,7 @@ std::pair<uint64_t, ReplicaState> ReplicaCopier::on_open(const OpenCopy& request
   const uint64_t id = env_.random().nonzero();
   const Export& opened = exports_[id] = {replicas[0]->export_state(), env_.now()};
   tasks_.spawn(expire_export(id));
-  return {id, opened.state};
+  return {id, opened.state, log_.seen()};
 }
 
 Bytes ReplicaCopier::on_read(const ReadCopy& request) {

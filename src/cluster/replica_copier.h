@@ -5,15 +5,17 @@
 
 #include "cluster/replica_calls.h"
 #include "cluster/replica_host.h"
+#include "log/client.h"
 
 namespace chunkwise {
 
 class ReplicaCopier {
  public:
-  ReplicaCopier(Env& env, ClusterView& view, ReplicaStore& store, ReplicaHost& host,
+  ReplicaCopier(Env& env, ClusterView& view, LogClient& log, ReplicaStore& store, ReplicaHost& host,
                 const ClusterSettings& settings);
 
  private:
+  struct OpenedCopy;
   struct OpenCopy;
   struct ReadCopy;
   struct CloseCopy;
@@ -32,13 +34,14 @@ class ReplicaCopier {
   Task<> fill_gaps(Range range);
   Task<> copy_from(Address peer, OpenCopy request);
 
-  std::pair<uint64_t, ReplicaState> on_open(const OpenCopy& request);
+  OpenedCopy on_open(const OpenCopy& request);
   Bytes on_read(const ReadCopy& request);
   void on_close(const CloseCopy& request);
   Task<> expire_export(uint64_t id);
 
   Env& env_;
   ClusterView& view_;
+  LogClient& log_;
   ReplicaStore& store_;
   ReplicaHost& host_;
   const ClusterSettings& settings_;

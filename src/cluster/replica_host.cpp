@@ -7,6 +7,7 @@ namespace {
 
 // One takes about 10 µs.
 constexpr size_t kRangesInOneTurn = 256;
+constexpr Duration kBetweenFileChecks = 10s;
 
 }  // namespace
 
@@ -17,11 +18,12 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
       store_(store),
       settings_(settings),
       listening_(view.listen([this](const LayoutChange* change) { note(change); })) {
+  // A manifest of format 1 names no history, so this is all that can be checked of it.
   for (const ReplicaPtr& replica : store_.replicas()) {
     if (replica->complete() <= view_.epoch()) continue;
     env_.halt(fmt::format(
         "this node has data through epoch {}, but the commit log ends at {}: the log has lost "
-        "history. Restore the folders of its members, or empty this node's to accept the loss",
+        "history. Restore the folders of its members, or move this node's aside to accept the loss",
         replica->complete(), view_.epoch()));
   }
   note(nullptr);
@@ -29,6 +31,7 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
   tasks_.spawn(settle_forever());
   tasks_.spawn(sync_forever());
   tasks_.spawn(scrub_forever());
+  tasks_.spawn(check_files_forever());
 }
 
 // Without a change, the whole layout is new.
@@ -436,6 +439,32 @@ void ReplicaHost::suspect_damage(TableId table, const KeyInterval& keys) {
     if (std::ranges::count(to_scrub_, replica) == 0) to_scrub_.push_back(replica);
   }
   scrub_wanted_.notify();
+}
+
+Task<> ReplicaHost::check_files_forever() {
+  const Epoch joined = view_.epoch();
+  for (Time staged_scrubbed = env_.now(); true;) {
+    co_await env_.sleep(std::min(settings_.scrub_interval, kBetweenFileChecks));
+    release_remnants(joined);
+    if (!co_await attempt(store_.check_files())) disk_failing_ = true;
+    if (env_.now() - staged_scrubbed < settings_.scrub_interval) continue;
+    staged_scrubbed = env_.now();
+    if (!co_await store_.scrub_staged()) damage_found_.notify();
+  }
+}
+
+// They hold nothing after the epoch at which the node joined.
+void ReplicaHost::release_remnants(Epoch joined) {
+  if (!store_.has_remnants()) return;
+  TableKeys::Intervals lacking;
+  const auto is_behind = [&](const ReplicaPtr& replica) { return replica->complete() < joined; };
+  for (const Range* range : view_.layout().ranges_on(view_.self())) {
+    if (!missing(range->table, range->keys).empty() ||
+        std::ranges::any_of(replicas_in(range->table, range->keys), is_behind)) {
+      lacking[range->table].push_back(range->keys);
+    }
+  }
+  store_.keep_remnants_of(TableKeys(std::move(lacking)).tables());
 }
 
 Task<> ReplicaHost::scrub_forever() {

@@ -109,6 +109,8 @@ class ReplicaHost {
   Task<> settle_forever();
   Task<> sync_forever();
   Task<> scrub_forever();
+  Task<> check_files_forever();
+  void release_remnants(Epoch joined);
 
   Env& env_;
   ClusterView& view_;

@@ -1,11 +1,14 @@
 #include "ingest/chunk_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/feed.h"
 #include "ingest/offload.h"
+#include "io/reread.h"
 
 namespace chunkwise {
 namespace {
@@ -32,6 +35,18 @@ std::string file_name(uint64_t number) {
   return fmt::format("{}/{:010}", kFolder, number);
 }
 
+// The first place from `offset` on where a header may start, or the end.
+Task<uint64_t> find_header(Env& env, std::string name, uint64_t offset, uint64_t size) {
+  constexpr uint64_t kStep = 32 << 10;
+  const Bytes mark = encode(kFormat);
+  for (; offset < size; offset += kStep) {
+    auto piece = co_await attempt(env.disk().read(name, offset, kStep + mark.size()));
+    const size_t at = piece && *piece ? (*piece)->find(mark) : Bytes::npos;
+    if (at != Bytes::npos) co_return offset + at;
+  }
+  co_return size;
+}
+
 }  // namespace
 
 Task<> ChunkFiles::open() {
@@ -40,24 +55,36 @@ Task<> ChunkFiles::open() {
     std::from_chars(file.name.data() + kFolder.size() + 1, file.name.data() + file.name.size(),
                     number);
     if (file.name != file_name(number)) continue;
-    files_.insert(number);
     newest_file_ = std::max(newest_file_, number);
-    co_await recover(number, file.size);
+    if (co_await recover(number, file.size)) {
+      files_.insert(number);
+    } else {
+      // It is not removed, since a later start may read what this one could not.
+      CW_PROBE("ingest.file_unreadable");
+      spdlog::warn("not all of {} can be read, so its writes must be copied again", file.name);
+    }
   }
   start_file();
   tasks_.spawn(write_forever());
 }
 
-Task<> ChunkFiles::recover(uint64_t file, uint64_t size) {
+Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
+  const std::string name = file_name(file);
   // A process that was killed may have left chunks that read back but are not yet durable.
-  co_await env_.disk().sync(file_name(file));
+  if (!co_await reread(env_, [&] { return env_.disk().sync(name); })) co_return false;
+  bool readable = true;
   for (uint64_t offset = 0; offset + sizeof(Header) <= size;) {
-    const auto bytes = co_await env_.disk().read(file_name(file), offset, sizeof(Header)).take();
-    if (!bytes || bytes->size() != sizeof(Header)) break;
-    const auto header = decode<Header>(*bytes);
-    if (header.own_checksum != header.compute_checksum()) break;
+    auto bytes =
+        co_await reread(env_, [&] { return env_.disk().read(name, offset, sizeof(Header)); });
+    readable = readable && bytes.ok();
+    const bool is_there = bytes && *bytes && (*bytes)->size() == sizeof(Header);
+    const Header header = is_there ? decode<Header>(**bytes) : Header{};
+    if (header.own_checksum != header.compute_checksum()) {
+      offset = co_await find_header(env_, name, offset + 1, size);
+      continue;
+    }
     if (header.format != kFormat) {
-      env_.halt(fmt::format("{} was written by another version of Chunkwise", file_name(file)));
+      env_.halt(fmt::format("{} was written by another version of Chunkwise", name));
     }
     offset += sizeof(Header);
     if (offset + header.size > size) break;
@@ -65,6 +92,7 @@ Task<> ChunkFiles::recover(uint64_t file, uint64_t size) {
                           header.expiry, false,  env_.now()};
     offset += header.size;
   }
+  co_return readable;
 }
 
 void ChunkFiles::Group::add(Bytes bytes) {

@@ -64,7 +64,8 @@ class ChunkFiles {
     void add(Bytes bytes);
   };
 
-  Task<> recover(uint64_t file, uint64_t size);
+  // False if a part of it could not be read.
+  Task<bool> recover(uint64_t file, uint64_t size);
   Task<> write_forever();
   Task<> write(Group& group);
   void start_file();

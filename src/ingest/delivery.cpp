@@ -6,6 +6,7 @@ namespace chunkwise {
 
 Delivery Delivery::outline(Feed feed, const TableKeys& keys) {
   Delivery delivery{feed.horizon, std::move(feed.changes)};
+  delivery.history = feed.history;
   for (const CommittedChunk& chunk : feed.chunks) {
     for (const NodeId holder : chunk.info.holders) {
       delivery.committed[holder].push_back(chunk.ref());
@@ -72,6 +73,7 @@ void Delivery::merge_slices() {
 
 void Delivery::append(const Delivery& round, Epoch after, NodeId node, const TableKeys& keys) {
   horizon = round.horizon;
+  history = round.history;
   std::ranges::copy_if(round.changes, std::back_inserter(changes),
                        [&](const LayoutChange& change) { return change.epoch > after; });
   for (const DeliveredWrite& write : round.writes) {

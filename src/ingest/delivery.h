@@ -20,6 +20,7 @@ struct Delivery {
   std::vector<LayoutChange> changes;
   std::vector<DeliveredWrite> writes;                 // In commit order.
   std::map<NodeId, std::vector<ChunkRef>> committed;  // The chunks that each node holds.
+  Stamp history;                                      // As in a Feed.
 
   // With every chunk named, and none fetched.
   static Delivery outline(Feed feed, const TableKeys& keys);
@@ -32,7 +33,7 @@ struct Delivery {
   // Adds the part of `round` that is after `after` and concerns `node` and its `keys`.
   void append(const Delivery& round, Epoch after, NodeId node, const TableKeys& keys);
 
-  CW_FIELDS(horizon, changes, writes, committed)
+  CW_FIELDS(horizon, changes, writes, committed, history)
 };
 
 }  // namespace chunkwise

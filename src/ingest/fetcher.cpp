@@ -214,6 +214,7 @@ Task<Feed> Fetcher::call_for_feed(ReadFeed request, bool as_relay) {
                                         : route_.read_feed(std::move(request), timeout));
   if (feed) feeds_timed_out_ = 0;
   if (!feed && feed.error().code() == ErrorCode::kTimeout) ++feeds_timed_out_;
+  if (feed) co_await log_.follow(feed->history);
   co_return feed.take();
 }
 
@@ -233,7 +234,7 @@ Task<std::optional<Feed>> Fetcher::read_feed_from_follower(Epoch after) {
   const Address follower = followers[seat % followers.size()];
   auto feed = co_await attempt(
       env_.rpc().call(follower, feed_request(after, kLastEpoch, kWait), 2 * kWait));
-  if (feed && feed->horizon.epoch > after) {
+  if (feed && feed->horizon.epoch > after && co_await attempt(log_.follow(feed->history))) {
     CW_PROBE("ingest.feed_from_follower");
     co_return feed.take();
   }

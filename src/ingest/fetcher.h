@@ -14,10 +14,11 @@ class ChunkHolder;
 
 class Fetcher {
  public:
-  Fetcher(Env& env, const ClusterView& view, MemberLink& members, LogRoute& route,
+  Fetcher(Env& env, const ClusterView& view, LogClient& log, MemberLink& members, LogRoute& route,
           PeerHealth& health, const IngestSettings& settings)
       : env_(env),
         view_(view),
+        log_(log),
         members_(members),
         route_(route),
         health_(health),
@@ -51,6 +52,7 @@ class Fetcher {
 
   Env& env_;
   const ClusterView& view_;
+  LogClient& log_;
   MemberLink& members_;
   LogRoute& route_;
   PeerHealth& health_;

@@ -27,7 +27,7 @@ struct StoreNode::Parts {
         : host(node.env, node.view, *node.store, node.settings.cluster),
           holder(node.env, node.view, node.log, *node.files, *node.store, node.offers,
                  host.damage_found(), node.settings.ingest),
-          copier(node.env, node.view, *node.store, host, node.settings.cluster),
+          copier(node.env, node.view, node.log, *node.store, host, node.settings.cluster),
           heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
                      [this, &node] {
                        NodeReport report = host.report();
@@ -63,6 +63,10 @@ struct StoreNode::Parts {
 
   Task<> start(bool found);
   Task<> open_disk();
+  Task<> scrub_log_forever();
+  std::string trouble() const {
+    return disk_trouble.empty() ? "waits for the commit log: " + log.trouble() : disk_trouble;
+  }
   Task<> wait_until_joined(Time deadline);
 
   Env& env;
@@ -80,13 +84,14 @@ struct StoreNode::Parts {
   Overseer overseer{env, member, state, client, settings.cluster};
   LogAnnouncer announcer;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
-  Fetcher fetcher{env, view, members, route, health, settings.ingest};
+  Fetcher fetcher{env, view, log, members, route, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
   Intake intake{env, {view, log, client, members, health}, settings.cluster, settings.ingest};
   BulkLoader loader{env, view, log, client, intake, health, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::optional<Joined> joined;
+  std::string disk_trouble;
   Promise<> ready;
   TaskGroup tasks;
 };
@@ -97,10 +102,13 @@ Task<> StoreNode::Parts::start(bool found) {
   }
   for (Result<> opened; !(opened = co_await attempt(open_disk()));) {
     if (opened.error().code() != ErrorCode::kDiskFailure) env.halt(opened.error().what());
-    spdlog::warn("{} cannot open its data: {}", env.address(), opened.error().what());
+    disk_trouble = fmt::format("cannot open its data: {}", opened.error().what());
+    spdlog::warn("{} {}", env.address(), disk_trouble);
     co_await env.sleep(1s);
   }
-  co_await membership.join();
+  disk_trouble.clear();
+  co_await membership.join(store->histories());
+  store->take_history_from([this] { return log.seen(); });
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
   ready.set();
@@ -112,23 +120,34 @@ Task<> StoreNode::Parts::open_disk() {
   co_await store.emplace(env, settings.storage).open();
 }
 
+Task<> StoreNode::Parts::scrub_log_forever() {
+  while (true) {
+    co_await env.sleep(settings.cluster.scrub_interval);
+    member.rewrite_files();
+  }
+}
+
 Task<> StoreNode::Parts::wait_until_joined(Time deadline) {
   if (joined || co_await until(deadline, ready.future())) co_return;
-  throw Error(ErrorCode::kUnavailable,
-              "{} has not yet joined the cluster; check that the commit log has a leader",
-              env.address());
+  throw Error(ErrorCode::kUnavailable, "{} has not yet joined the cluster, and {}", env.address(),
+              trouble());
 }
 
 StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found)
     : parts_(std::make_unique<Parts>(env, seeds, std::move(settings))) {
   parts_->member.refer_to(parts_->log);
   parts_->tasks.spawn(parts_->start(found));
+  parts_->tasks.spawn(parts_->scrub_log_forever());
 }
 
 StoreNode::~StoreNode() = default;
 
 Task<> StoreNode::ready() {
   return as_task(parts_->ready.future());
+}
+
+std::string StoreNode::trouble() const {
+  return parts_->trouble();
 }
 
 Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {

@@ -39,6 +39,8 @@ class StoreNode {
 
   // Waits until the node has joined and opened its replicas. Everything may be called earlier.
   Task<> ready();
+  // What it waits for until then.
+  std::string trouble() const;
 
   // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kUnavailable (this
   // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node. Afterwards

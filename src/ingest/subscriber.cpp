@@ -155,6 +155,7 @@ Task<Subscriber::Arrival> Subscriber::from_relays(const Position& position) {
   const uint64_t bytes = unpacked_size(*packed);
   Delivery delivery = co_await offload_if_large(
       env_, bytes, [packed = std::move(*packed)] { return decode<Delivery>(unsqueeze(packed)); });
+  co_await node_.log.follow(delivery.history);
   co_return Arrival{std::move(delivery)};
 }
 

@@ -50,7 +50,7 @@ class Disk {
   // future to save a copy.
   virtual Future<std::optional<Bytes>> read(std::string name, uint64_t offset = 0,
                                             uint64_t size = kToEnd) = 0;
-  // The file must not be written to again. The image outlives its removal or replacement.
+  // The file must not be given other bytes. The image outlives its removal or replacement.
   virtual Future<ImagePtr> map(std::string name) = 0;
   // The files in and below `folder`, sorted by name; none if it is missing. "" is all of them.
   virtual Future<std::vector<FileInfo>> list(std::string folder) = 0;

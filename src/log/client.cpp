@@ -8,6 +8,7 @@
 #include "log/joined_calls.h"
 #include "log/landmark.h"
 #include "log/leader_finder.h"
+#include "log/quorum.h"
 
 namespace chunkwise {
 
@@ -30,9 +31,9 @@ bool is_bare_read(const raft::Propose& /*propose*/) {
 Error lost_history(const Answer& answer) {
   return {ErrorCode::kInternal,
           "the commit log has lost history: epoch {} was seen before, and the log, now at epoch "
-          "{}, {}. Its disks went back, so acknowledged writes may be gone. Put the newer disks "
-          "back, or accept the loss and start again with fresh clients and empty folders on the "
-          "nodes that report this",
+          "{}, {}. Acknowledged writes may be gone. Put the newer disks of its members back. Or "
+          "accept the loss: connect clients anew, and move aside the folders of the nodes that "
+          "report this, which may hold the only copy of those writes",
           answer.missing->epoch, answer.reply.stamp.epoch,
           answer.missing->epoch > answer.reply.stamp.epoch ? "lacks it" : "has a different one"};
 }
@@ -53,7 +54,17 @@ class LogClient::Impl {
   bool shares_leader(Stamp stamp) const { return raft::tag_of(stamp) == raft::tag_of(seen_); }
 
   void note(Stamp stamp) {
-    if (stamp.epoch > seen_.epoch) seen_ = stamp;
+    if (stamp.epoch <= seen_.epoch) return;
+    seen_ = stamp;
+    if (landmark_ != nullptr) landmark_->note(stamp);
+  }
+
+  // One leader writes one history.
+  Task<> follow(Stamp stamp) {
+    const Time deadline = env_.now() + kLongestHold * settings_.election_timeout;
+    if (!shares_leader(stamp)) co_await read_index(deadline);
+    if (shares_leader(stamp)) co_return note(stamp);
+    co_await verify(stamp, deadline);
   }
 
   bool seems_up() const {
@@ -208,13 +219,16 @@ class LogClient::Impl {
     }
   }
 
-  // One that has other voters and lacks the landmark. This node is not at fault, so it does not
-  // halt. False if it met none.
+  // One that lacks the landmark and has other voters, so few that one old disk explains it. This
+  // node is not at fault, so it does not halt. False if it met none.
   Task<bool> wait_out_second_history() {
     for (bool met = false;; met = true) {
       const Stamp landmark = landmark_->stamp();
       const Answer answer = co_await ask_by_any_route(raft::Read{landmark}, nullptr);
-      if (!answer.missing || answer.members == landmark_->voters()) co_return met;
+      if (!answer.missing || answer.members == landmark_->voters() ||
+          !raft::Tally(answer.members.size()).needs_witnesses()) {
+        co_return met;
+      }
       CW_PROBE("log.stray_leader_met");
       const Address leader = finder_.leader();
       if (!leader.empty()) env_.rpc().notify(leader, raft::Disown{landmark});
@@ -369,8 +383,8 @@ Stamp LogClient::seen() const {
 bool LogClient::shares_leader(Stamp stamp) const {
   return impl_->shares_leader(stamp);
 }
-void LogClient::note(Stamp stamp) {
-  impl_->note(stamp);
+Task<> LogClient::follow(Stamp stamp) {
+  return impl_->follow(stamp);
 }
 bool LogClient::seems_up() const {
   return impl_->seems_up();

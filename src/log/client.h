@@ -52,6 +52,11 @@ class LogClient {
   // in the same way, and halt the node if it fails.
   Task<> verify(Stamp seen, Time deadline);
 
+  // Call it before using anything that another node took from the log, with the stamp that it came
+  // with. Afterwards seen() covers that stamp. It asks the log only if the leader has changed, and
+  // throws as `verify` does if the stamp is of another history.
+  Task<> follow(Stamp stamp);
+
   // Keeps the node's landmark up to date. Until a log that has it answers, the calls above wait.
   void steer_by(raft::Landmark& landmark);
   // From now on the calls above go where `detour` says. It must live for as long as any is made.
@@ -62,9 +67,8 @@ class LogClient {
   // others, and otherwise kUnavailable.
   Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline);
 
-  // The newest stamp that this client has seen, and a way to tell it of one that another node has.
+  // The newest stamp that this client has seen.
   Stamp seen() const;
-  void note(Stamp stamp);
   // Tells it that the log has just been seen to commit, which saves its next command a round trip.
   void note_progress();
   // Whether it has been seen to work just now.

@@ -1,6 +1,6 @@
-// The newest voters that this node knows to be committed, with a stamp that proves it. Every node
-// keeps one on disk, member or not, so that after a restart it still knows a log that has gone back
-// to earlier voters from the real one. For the node's thread only.
+// The newest stamp that this node knows to be committed, and the newest voters. Every node keeps
+// one on disk, member or not and at most a second old, so that after a restart it still knows a log
+// that has gone back from the real one. For the node's thread only.
 #pragma once
 
 #include "io/env.h"
@@ -20,8 +20,12 @@ class Landmark {
   Stamp stamp() const { return stamp_; }
   const std::vector<Address>& voters() const { return voters_; }
 
-  // These were the voters at `stamp`, which is committed.
-  void note(Stamp stamp, std::vector<Address> voters);
+  // `stamp` is committed, in the same history as the landmark. `voters` are those at it, or none.
+  void note(Stamp stamp, std::vector<Address> voters = {});
+  // Writes its file again.
+  void rewrite() {
+    if (stamp_.epoch) changed_.notify();
+  }
   // An operator has accepted that it may be lost.
   void forget();
 
@@ -31,8 +35,10 @@ class Landmark {
   Env& env_;
   Stamp stamp_;
   std::vector<Address> voters_;
+  Epoch voters_known_at_;
   Watch<bool> loaded_;
   Signal changed_;
+  Signal urgent_;
   TaskGroup tasks_;
 };
 

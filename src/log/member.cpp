@@ -42,6 +42,13 @@ class LogMember::Impl {
     return status;
   }
 
+  void rewrite_files() {
+    if (!raft_) return;
+    raft_->rewrite();
+    landmark_.rewrite();
+    work_.notify();
+  }
+
   Task<bool> bootstrap(std::vector<Bytes> commands) {
     while (!raft_) {
       co_await changed_.wait();
@@ -88,6 +95,7 @@ class LogMember::Impl {
     tasks_.spawn(call_witnesses());
     tasks_.spawn(run());
     tasks_.spawn(keep_time());
+    tasks_.spawn(watch_file());
   }
 
   void serve() {
@@ -165,6 +173,16 @@ class LogMember::Impl {
     }
   }
 
+  // Appends to a file that was removed or cut short succeed, and could never be read.
+  Task<> watch_file() {
+    while (true) {
+      co_await env_.sleep(20 * settings_.election_timeout);
+      if (file_size_ == 0 || co_await raft::has_size(env_, file_size_)) continue;
+      CW_PROBE("log.file_mended");
+      rewrite_files();
+    }
+  }
+
   Task<> run() {
     while (true) {
       if (const Result<> applied = capture([&] { apply_committed(); }); !applied) {
@@ -190,7 +208,8 @@ class LogMember::Impl {
   }
 
   Task<> store(raft::Write write, raft::Mark mark) {
-    const Result<> stored = co_await attempt(raft::store(env_, std::move(write), std::move(mark)));
+    const Result<> stored =
+        co_await attempt(raft::store(env_, std::move(write), std::move(mark), file_size_));
     if (stored) {
       disk_trouble_.clear();
       raft_->write_succeeded();
@@ -219,7 +238,10 @@ class LogMember::Impl {
       CW_CHECK(replies.size() == entry.commands.size());
       proposals_.answer(entry.stamp, std::move(replies));
     }
-    if (applied_.epoch > applied_epoch_.get()) landmark_.note(applied_, applied_voters());
+    // A longer log of another history must not pass for an extension of the landmark's.
+    if (applied_.epoch > applied_epoch_.get() && has_applied(landmark_.stamp())) {
+      landmark_.note(applied_, applied_voters());
+    }
     raft_->set_landmark(landmark_.stamp());
     applied_epoch_.advance(applied_.epoch);
     if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
@@ -350,6 +372,7 @@ class LogMember::Impl {
   raft::Proposals proposals_;
   Stamp applied_;
   Term leading_;  // The term in which it is the established leader, if any.
+  uint64_t file_size_ = 0;
   std::string disk_trouble_;
 
   Signal work_;
@@ -392,6 +415,9 @@ std::vector<Address> LogMember::voters() const {
 }
 LogStatus LogMember::status() const {
   return impl_->status();
+}
+void LogMember::rewrite_files() {
+  impl_->rewrite_files();
 }
 Task<> LogMember::hand_over() {
   return impl_->hand_over();

@@ -45,6 +45,8 @@ class LogMember {
   // The voters of the newest membership that it has; none on a node outside the log.
   std::vector<Address> voters() const;
   LogStatus status() const;
+  // Writes its files again from memory, which mends any damage that a restart would meet.
+  void rewrite_files();
 
   // On the leader: adds, promotes and removes members one at a time until `voters` are the only
   // ones. If it is not among them itself, it hands over to one that is and throws kStale, as it

@@ -142,6 +142,10 @@ void Raft::write_failed() {
   writing_.reset();
 }
 
+void Raft::rewrite() {
+  if (has_history_) rewrite_ = state_changed_ = true;
+}
+
 void Raft::send(const Address& to, Body body) {
   if (holds_messages() && outbox_.size() >= kMaxHeldMessages) outbox_.erase(outbox_.begin());
   outbox_.push_back({to, {state_.term, std::move(body)}});

@@ -52,6 +52,8 @@ class Raft {
   std::optional<std::pair<Write, Mark>> take_write();
   void write_succeeded();
   void write_failed();
+  // Makes the next write replace the whole file, if there is one.
+  void rewrite();
   std::vector<Envelope> take_messages();
 
   // Only a leader may do the rest.

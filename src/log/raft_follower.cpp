@@ -67,8 +67,8 @@ void Raft::require_uncommitted(Epoch epoch) const {
   if (epoch > committed_) return;
   throw Error(ErrorCode::kInternal,
               "the commit log has lost history: {} has a committed epoch {} that its leader {} "
-              "lacks. Keep a copy of this node's folder; to accept the loss, empty the folder and "
-              "start the node again",
+              "lacks. To accept the loss, move this node's folder aside, as it may hold the only "
+              "copy of those writes, and start the node again",
               self(), epoch, leader_);
 }
 

@@ -7,12 +7,20 @@ namespace chunkwise {
 
 std::set<FileId> Manifest::files() const {
   std::set<FileId> ids = staged;
+  ids.insert(strays.begin(), strays.end());
   for (const SavedReplica& replica : replicas) {
     for (const HeldLayer& held : replica.layers) {
       ids.insert(held.file);
     }
   }
   return ids;
+}
+
+void Manifest::add(Manifest other) {
+  std::ranges::move(other.replicas, std::back_inserter(replicas));
+  std::ranges::copy(other.histories, std::back_inserter(histories));
+  staged.merge(other.staged);
+  strays.merge(other.strays);
 }
 
 Bytes Manifest::to_file() const {
@@ -27,11 +35,17 @@ Manifest Manifest::from_file(std::string_view bytes) {
     throw Error(ErrorCode::kCorrupt, "the manifest fails its checksum");
   }
   const auto format = decode<uint32_t>(body.substr(0, sizeof(uint32_t)));
+  if (format == 1) {
+    Manifest manifest;
+    Decoder(body.substr(sizeof(uint32_t)))(manifest.cluster, manifest.replicas, manifest.staged);
+    return manifest;
+  }
   if (format != kManifestFormat) {
-    throw Error(ErrorCode::kInvalidInput,
-                "the manifest has format {} and this build reads format {}; run the version of "
-                "chunkwise that wrote it",
-                format, kManifestFormat);
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "the manifest has format {} and this build reads formats up to {}; run the version of "
+        "chunkwise that wrote it",
+        format, kManifestFormat);
   }
   return decode<Manifest>(body.substr(sizeof(uint32_t)));
 }

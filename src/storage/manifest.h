@@ -4,11 +4,12 @@
 
 #include <set>
 
+#include "base/stamp.h"
 #include "storage/replica.h"
 
 namespace chunkwise {
 
-inline constexpr uint32_t kManifestFormat = 1;
+inline constexpr uint32_t kManifestFormat = 2;
 
 struct SavedReplica {
   ReplicaLabel label;
@@ -23,14 +24,18 @@ struct Manifest {
   ClusterId cluster;
   std::vector<SavedReplica> replicas;
   std::set<FileId> staged;
+  // Format 1 ends here.
+  std::vector<Stamp> histories;  // The replicas belong to a log that has all of these.
+  std::set<FileId> strays;       // In no replica, but perhaps the last copy of their records.
 
   std::set<FileId> files() const;
+  void add(Manifest other);
 
   Bytes to_file() const;
   // Throws kCorrupt, or kInvalidInput for a format that this build cannot read.
   static Manifest from_file(std::string_view bytes);
 
-  CW_FIELDS(cluster, replicas, staged)
+  CW_FIELDS(cluster, replicas, staged, histories, strays)
 };
 
 }  // namespace chunkwise

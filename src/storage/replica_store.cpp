@@ -9,25 +9,6 @@
 #include "storage/upkeep.h"
 
 namespace chunkwise {
-namespace {
-
-constexpr const char* kManifestName = "manifest";
-
-Manifest parse_manifest(const std::optional<Bytes>& file, ClusterId cluster) {
-  if (!file) return {};
-  auto manifest = capture([&] { return Manifest::from_file(*file); });
-  if (!manifest && manifest.error().code() == ErrorCode::kCorrupt) {
-    CW_PROBE("storage.manifest_damaged");
-    spdlog::warn("{}, so this node's copies of ranges are lost", manifest.error().what());
-    return {};
-  }
-  if (manifest->cluster != cluster) {
-    throw Error(ErrorCode::kInvalidInput, "this folder holds the data of another cluster");
-  }
-  return manifest.take();
-}
-
-}  // namespace
 
 void StorageSettings::declare(Settings& settings) {
   settings.add("block_records", block_records, "Records in one block of a segment.", 1);
@@ -51,14 +32,15 @@ ReplicaStore::~ReplicaStore() {
 }
 
 Task<> ReplicaStore::open() {
-  const auto file = co_await env_.disk().read(kManifestName);
-  Manifest manifest = parse_manifest(file, env_.cluster_id());
-  // The last process may have died between replacing the manifest and making that durable.
-  if (file) co_await env_.disk().sync(kManifestName);
-  co_await files_.list(manifest.files());
+  auto [manifest, is_whole] = co_await manifest_.load();
+  std::set<FileId> found = co_await files_.list();
+  if (!is_whole) manifest.strays = std::move(found);
+  files_.keep_only(manifest.files());
+  co_await recover_strays(std::exchange(manifest.strays, {}), /*may_be_staged=*/!is_whole);
   for (const FileId id : manifest.files()) {
     co_await files_.open(id);
   }
+  histories_ = std::move(manifest.histories);
   // Nothing below waits or fails, so a caller may try again after a failure above.
   for (const FileId id : manifest.staged) {
     if (SegmentPtr segment = files_.find(id)) staged_.emplace(id, std::move(segment));
@@ -69,14 +51,28 @@ Task<> ReplicaStore::open() {
   upkeep_->start();
 }
 
+Task<> ReplicaStore::recover_strays(std::set<FileId> files, bool may_be_staged) {
+  for (const FileId id : files) {
+    const SegmentPtr segment = co_await files_.peek(id);
+    remnants_.keep(id, segment ? std::optional(segment->label()) : std::nullopt);
+    // A load's part needs no manifest: its file has its id, and the log knows whether it counts.
+    if (!may_be_staged || !segment || segment->label().through) continue;
+    if (!co_await attempt(env_.offload([segment] { segment->verify(); }))) continue;
+    co_await files_.open(id);
+    if (SegmentPtr part = files_.find(id)) staged_.emplace(id, std::move(part));
+  }
+}
+
 void ReplicaStore::recover(SavedReplica saved) {
-  for (HeldLayer& held : saved.layers) {
-    held.layer.segment = files_.find(held.file);
-    if (held.layer.segment) continue;
+  if (std::ranges::any_of(saved.layers,
+                          [&](const HeldLayer& held) { return !files_.find(held.file); })) {
     CW_PROBE("storage.replica_lost_a_file");
     spdlog::warn("the copy of range {} is lost: a segment is missing or damaged",
                  saved.label.range);
-    return;
+    return remnants_.keep(std::move(saved));
+  }
+  for (HeldLayer& held : saved.layers) {
+    held.layer.segment = files_.find(held.file);
   }
   const ReplicaPtr replica = create(std::move(saved.label), saved.complete);
   replica->synced_ = saved.complete;
@@ -234,15 +230,22 @@ Task<> ReplicaStore::save() {
   Manifest manifest{env_.cluster_id()};
   std::vector<ReplicaPtr> described;
   for (const ReplicaPtr& replica : replicas_) {
-    if (replica->damaged_) continue;
+    if (replica->damaged_) {
+      for (const HeldLayer& held : replica->layers_) {
+        if (!held.in_memory()) manifest.strays.insert(held.file);
+      }
+      continue;
+    }
     described.push_back(replica);
     manifest.replicas.push_back(describe(*replica));
   }
   for (const auto& [id, segment] : staged_) {
     manifest.staged.insert(id);
   }
+  remnants_.add_to(manifest);
+  manifest.histories = newest_stamp_ ? std::vector{newest_stamp_()} : histories_;
   files_.keep(manifest.files());
-  co_await env_.disk().replace(kManifestName, manifest.to_file());
+  co_await manifest_.save(manifest);
 
   for (size_t i = 0; i < described.size(); ++i) {
     described[i]->synced_ = std::max(described[i]->synced_, manifest.replicas[i].complete);
@@ -271,14 +274,42 @@ Task<> ReplicaStore::sync() {
 }
 
 Task<bool> ReplicaStore::scrub(ReplicaPtr replica) {
-  const Result<> result =
-      co_await attempt(env_.offload([layers = replica->layers_in({0, replica->layers_.size()})] {
-        for (const Layer& layer : layers) {
-          layer.segment->verify();
-        }
-      }));
-  if (!result) replica->mark_damaged(result.error());
+  for (const HeldLayer& held : std::vector(replica->layers_)) {
+    const SegmentPtr& segment = held.layer.segment;
+    const Result<> result = co_await attempt([&]() -> Task<> {
+      if (!held.in_memory()) co_return co_await files_.scrub(held.file, segment);
+      co_await env_.offload([segment] { segment->verify(); });
+    });
+    if (!result) replica->mark_damaged(result.error());
+  }
   co_return !replica->damaged_;
+}
+
+Task<bool> ReplicaStore::scrub_staged() {
+  bool sound = true;
+  for (const auto& [id, segment] : std::map(staged_)) {
+    sound &= (co_await attempt(files_.scrub(id, segment))).ok();
+  }
+  co_return sound;
+}
+
+Task<> ReplicaStore::check_files() {
+  for (const auto& [id, segment] : co_await files_.find_vanished()) {
+    const Result<> mended = co_await attempt(files_.scrub(id, segment));
+    if (mended) continue;
+    for (const ReplicaPtr& replica : replicas_) {
+      if (std::ranges::count(replica->layers_, id, &HeldLayer::file) > 0) {
+        replica->mark_damaged(mended.error());
+      }
+    }
+  }
+  {
+    const auto turn = co_await save_turn_.acquire();
+    if (co_await manifest_.is_intact()) co_return;
+  }
+  CW_PROBE("storage.manifest_mended");
+  spdlog::warn("the manifest is missing or damaged, and is written again");
+  co_await save();
 }
 
 uint64_t ReplicaStore::memory_bytes() const {

@@ -12,7 +12,8 @@
 
 #include "io/env.h"
 #include "io/settings.h"
-#include "storage/manifest.h"
+#include "storage/manifest_file.h"
+#include "storage/remnants.h"
 #include "storage/segment_files.h"
 #include "storage/upkeep_budget.h"
 
@@ -40,8 +41,18 @@ class ReplicaStore {
   ~ReplicaStore();
 
   // Call this first. It recovers the saved replicas, complete through their synced epochs. One
-  // with a missing or unreadable file is left out, as are all if the manifest is damaged.
+  // with a missing or unreadable file is left out, as are all if the manifest is damaged. Their
+  // files stay as remnants.
   Task<> open();
+
+  // The saved replicas are of no use with a log that lacks one of these.
+  const std::vector<Stamp>& histories() const { return histories_; }
+  // Once those are checked. `newest` must cover all that any replica is given from now on.
+  void take_history_from(std::function<Stamp()> newest) { newest_stamp_ = std::move(newest); }
+
+  bool has_remnants() const { return !remnants_.empty(); }
+  // The node has a sound copy of all that it should hold, but for these keys.
+  void keep_remnants_of(const std::map<TableId, KeySet>& lacking) { remnants_.keep_only(lacking); }
 
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
@@ -88,9 +99,15 @@ class ReplicaStore {
   // through now. Throws kDiskFailure.
   Task<> sync();
 
-  // Checks every byte of the replica's segments on another thread; false, and the replica is
-  // damaged, if any is wrong. Call it now and then, and when a scan reports kCorrupt.
+  // Checks every byte of the replica's segments and of their files, and mends a file where it can.
+  // False, and the replica is damaged, if that fails. Call it now and then, and when a scan reports
+  // kCorrupt.
   Task<bool> scrub(ReplicaPtr replica);
+  // The same for the staged segments.
+  Task<bool> scrub_staged();
+  // The quick part of a scrub, for all replicas: it mends the manifest, and files that are gone or
+  // have another size. Throws kDiskFailure.
+  Task<> check_files();
 
   // Whether a save would remove files.
   bool has_unused_files() const { return files_.any_unused(); }
@@ -106,6 +123,7 @@ class ReplicaStore {
   friend class Upkeep;
 
   void recover(SavedReplica saved);
+  Task<> recover_strays(std::set<FileId> files, bool may_be_staged);
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);
@@ -113,7 +131,11 @@ class ReplicaStore {
   Env& env_;
   StorageSettings settings_;
   UpkeepBudget budget_{env_, settings_.compaction_bytes_per_second};
+  ManifestFile manifest_{env_};
   SegmentFiles files_;
+  Remnants remnants_;
+  std::vector<Stamp> histories_;
+  std::function<Stamp()> newest_stamp_;
   std::vector<ReplicaPtr> replicas_;
   std::map<FileId, SegmentPtr> staged_;
   // Other threads may be the last to hold a batch.

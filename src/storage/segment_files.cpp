@@ -4,11 +4,15 @@
 
 #include <charconv>
 
+#include "base/probe.h"
+#include "io/reread.h"
+
 namespace chunkwise {
 namespace {
 
 constexpr std::string_view kFolder = "segments";
 constexpr uint64_t kCopyPieceBytes = 256 << 10;
+constexpr uint64_t kScrubPieceBytes = 1 << 20;
 
 std::string file_name(FileId id) {
   return fmt::format("{}/{:016x}", kFolder, id);
@@ -22,23 +26,28 @@ FileId parse_file_name(std::string_view name) {
 
 }  // namespace
 
-Task<> SegmentFiles::list(std::set<FileId> saved) {
+Task<std::set<FileId>> SegmentFiles::list() {
+  std::set<FileId> found;
   for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
-    if (const FileId id = parse_file_name(file.name)) files_.try_emplace(id);
+    if (const FileId id = parse_file_name(file.name)) {
+      files_.try_emplace(id);
+      found.insert(id);
+    }
   }
-  keep_only(std::move(saved));
+  co_return found;
 }
 
 Task<> SegmentFiles::open(FileId id) {
-  const auto found = files_.find(id);
-  if (found == files_.end()) co_return;
-  const ImagePtr image = co_await env_.disk().map(file_name(id));
-  try {
-    found->second.segment = open_segment(image);
-  } catch (const Error& error) {
-    if (error.code() != ErrorCode::kCorrupt) throw;
-    spdlog::warn("{}: {}", file_name(id), error.what());
-  }
+  if (SegmentPtr segment = co_await peek(id)) files_.at(id).segment = std::move(segment);
+}
+
+Task<SegmentPtr> SegmentFiles::peek(FileId id) {
+  if (!files_.contains(id)) co_return nullptr;
+  Result<ImagePtr> image = co_await reread(env_, [&] { return env_.disk().map(file_name(id)); });
+  Result<SegmentPtr> segment = capture([&] { return open_segment(image.take()); });
+  if (segment || segment.error().code() == ErrorCode::kInvalidInput) co_return segment.take();
+  spdlog::warn("{}: {}", file_name(id), segment.error().what());
+  co_return nullptr;
 }
 
 SegmentPtr SegmentFiles::find(FileId id) const {
@@ -74,6 +83,45 @@ Task<SegmentPtr> SegmentFiles::check_written(FileId id) {
   File& file = files_.at(id);
   if (!file.segment) file.segment = std::move(segment);
   co_return file.segment;
+}
+
+Task<> SegmentFiles::scrub(FileId id, SegmentPtr segment) {
+  co_await env_.offload([segment] { segment->verify(); });
+  const std::string name = file_name(id);
+  const uint64_t size = segment->image()->bytes().size();
+  bool mended = false;
+  for (uint64_t offset = 0; offset <= size; offset += kScrubPieceBytes) {
+    auto stored =
+        co_await reread(env_, [&] { return env_.disk().read(name, offset, kScrubPieceBytes); });
+    std::optional<Bytes> due =
+        co_await env_.offload([segment, offset, stored = std::move(stored)]() mutable {
+          const std::string_view piece = segment->image()->read(offset, kScrubPieceBytes);
+          return stored && *stored == piece ? std::nullopt : std::optional(Bytes(piece));
+        });
+    if (!due) continue;
+    mended = true;
+    co_await env_.disk().write(name, offset, std::move(*due));
+  }
+  if (!mended) co_return;
+  co_await env_.disk().truncate(name, size);
+  co_await env_.disk().sync(name);
+  CW_PROBE("storage.segment_mended");
+  spdlog::warn("{} was missing or changed, and has been written again", name);
+}
+
+Task<std::map<FileId, SegmentPtr>> SegmentFiles::find_vanished() {
+  std::map<FileId, SegmentPtr> open;
+  for (const auto& [id, file] : files_) {
+    if (file.segment.use_count() > 1) open.emplace_hint(open.end(), id, file.segment);
+  }
+  if (open.empty()) co_return open;
+  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
+    const auto found = open.find(parse_file_name(file.name));
+    if (found != open.end() && found->second->image()->bytes().size() == file.size) {
+      open.erase(found);
+    }
+  }
+  co_return open;
 }
 
 FileId SegmentFiles::id_of(const SegmentPtr& segment) const {

@@ -18,16 +18,25 @@ class SegmentFiles {
 
   explicit SegmentFiles(Env& env) : env_(env) {}
 
-  // Finds the files on disk. `saved` are those that the manifest names.
-  Task<> list(std::set<FileId> saved);
-  // Opens one of the files found, unless it is missing or its footer is damaged.
+  // Finds the files on disk, and gives their ids.
+  Task<std::set<FileId>> list();
+  // Opens one of the files found, unless it is missing, unreadable or damaged in its footer.
   Task<> open(FileId id);
+  // The same, but the segment is only the caller's, and null if it cannot be had.
+  Task<SegmentPtr> peek(FileId id);
   // Null if it is not open.
   SegmentPtr find(FileId id) const;
 
   // These two write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
   Task<SegmentPtr> write(FileId id, Bytes bytes);
   Task<SegmentPtr> copy(FileId id, Source source);
+
+  // Checks every byte of an open segment, and then that its file has those bytes: a mapping
+  // outlives a file that is removed or replaced. If not, it writes them again. Throws kCorrupt and
+  // kDiskFailure.
+  Task<> scrub(FileId id, SegmentPtr segment);
+  // The open segments whose files are missing, or have another size.
+  Task<std::map<FileId, SegmentPtr>> find_vanished();
 
   // 0 if the segment is not in one of these files.
   FileId id_of(const SegmentPtr& segment) const;

@@ -1,7 +1,9 @@
 """The commit log on real processes, when disks go back and machines reboot."""
 
+import contextlib
 import shutil
 import subprocess
+from pathlib import Path
 
 import chunkwise
 import pytest
@@ -26,6 +28,23 @@ def all_sound(cluster):
 
 def start_without_waiting(cluster):
     cluster.command("up", "--timeout", 1, check=False)
+
+
+@contextlib.contextmanager
+def started(cluster, node, **options):
+    """Starts this node alone, where `up` would start them all."""
+    line = [find_program(), "node", "--credentials", cluster.folder]
+    line += ["--dir", cluster.nodes[node]["dir"], "--address", cluster.nodes[node]["address"]]
+    line += ["--seed", ",".join(each["address"] for each in cluster.nodes)]
+    with subprocess.Popen(line, **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def segment_files(node):
+    return list(Path(node["dir"]).glob("segments/" + "?" * 16))
 
 
 def hundred_writes(table):
@@ -93,17 +112,10 @@ def test_founder_is_back_first_on_a_disk_from_when_it_was_alone(start_cluster, t
     shutil.rmtree(founder["dir"])
     shutil.copytree(tmp_path / "old", founder["dir"])
 
-    line = [find_program(), "node", "--dir", founder["dir"], "--address", founder["address"]]
-    line += ["--seed", ",".join(node["address"] for node in cluster.nodes)]
-    with subprocess.Popen([*line, "--credentials", cluster.folder]) as node:
-        try:
-            wait_until(
-                lambda: "until it hears from" in cluster.command("status", check=False).stdout
-            )
-            with pytest.raises(chunkwise.Unavailable):
-                cluster.connect().create_table("fork", COLUMNS, ["id"], timeout=3)
-        finally:
-            node.terminate()
+    with started(cluster, 0):
+        wait_until(lambda: "until it hears from" in cluster.command("status", check=False).stdout)
+        with pytest.raises(chunkwise.Unavailable):
+            cluster.connect().create_table("fork", COLUMNS, ["id"], timeout=3)
     cluster.command("up")
     assert ids(cluster.connect().table("t")) == list(range(100))
 
@@ -134,3 +146,26 @@ def test_writes_go_on_while_leaders_are_lost(start_cluster, fault):
             cluster.resume(leader)
             cluster.up()
     assert ids(table) == writes.written
+
+
+def test_node_that_returns_after_trust_disks_never_joins_with_its_lost_history(start_cluster):
+    cluster = start_cluster(3, flush_interval="200ms")
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    cluster.kill(0)
+    hundred_writes(table)
+    wait_until((Path(cluster.nodes[2]["dir"]) / "manifest").exists)
+    wait_until(lambda: segment_files(cluster.nodes[2]))
+    cluster.kill(1, 2)
+    erase_marks(cluster, 1, 2)
+    shutil.rmtree(cluster.nodes[1]["dir"])
+    with started(cluster, 0), started(cluster, 1):
+        wait_until(lambda: "empty or damaged" in cluster.command("status", check=False).stdout)
+        cluster.command("trust-disks", "--accept-loss")
+        table = cluster.connect().table("t")
+        for i in range(200, 400):
+            table.write(rows(i, 1))
+        for _ in range(2):
+            with started(cluster, 2, stdout=subprocess.PIPE, text=True) as returned:
+                assert "has lost history" in returned.communicate(timeout=30)[0]
+        assert segment_files(cluster.nodes[2])
+        assert ids(table) == list(range(200, 400))

@@ -195,8 +195,9 @@ DiskSpace Folder::space() const {
 fs::path Folder::prepare(const std::string& name) {
   for (size_t end = name.find('/'); end != std::string::npos; end = name.find('/', end + 1)) {
     const std::string folder = name.substr(0, end);
-    if (is_durable(folder)) continue;
     const fs::path path = root_ / folder;
+    // Somebody may have removed it.
+    if (is_durable(folder) && access(path.c_str(), F_OK) == 0) continue;
     if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) posix::fail("create", path);
     make_durable(folder);
   }
@@ -205,9 +206,11 @@ fs::path Folder::prepare(const std::string& name) {
 
 Folder::OpenFile Folder::open_to_write(const std::string& name) {
   OpenFile file = take_unsynced(name);
+  const bool is_new = !file && access((root_ / name).c_str(), F_OK) != 0;
   if (!file) file = std::make_shared<Descriptor>(posix::open(root_ / name, O_WRONLY | O_CREAT));
   if (is_scratch(name)) return file;
   const std::lock_guard lock(mutex_);
+  if (is_new) durable_names_.erase(name);
   return unsynced_[name] = file;
 }
 

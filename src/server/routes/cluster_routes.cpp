@@ -9,9 +9,8 @@ constexpr Duration kRefreshTimeout = 1s;
 
 void require_joined(const ApiCall& call) {
   if (call.context.joined) return;
-  throw Error(ErrorCode::kUnavailable,
-              "{} has not joined its cluster yet, and waits for the commit log: {}",
-              call.context.env.address(), call.context.store.log().trouble());
+  throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet, and {}",
+              call.context.env.address(), call.context.store.trouble());
 }
 
 Json describe_nodes(const ClusterView& view) {

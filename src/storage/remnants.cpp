@@ -1,0 +1,23 @@
+#include "storage/remnants.h"
+
+namespace chunkwise {
+
+void Remnants::add_to(Manifest& manifest) const {
+  manifest.replicas.insert(manifest.replicas.end(), replicas_.begin(), replicas_.end());
+  for (const auto& [file, label] : files_) {
+    manifest.strays.insert(file);
+  }
+}
+
+void Remnants::keep_only(const std::map<TableId, KeySet>& lacking) {
+  const auto is_replaced = [&](const auto& label) {
+    const auto keys = lacking.find(label.table);
+    return keys == lacking.end() || !keys->second.overlaps(label.keys);
+  };
+  std::erase_if(replicas_, [&](const SavedReplica& replica) { return is_replaced(replica.label); });
+  std::erase_if(files_, [&](const auto& file) {
+    return file.second ? is_replaced(*file.second) : lacking.empty();
+  });
+}
+
+}  // namespace chunkwise
