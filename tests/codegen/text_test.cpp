@@ -271,6 +271,43 @@ TEST(NativeText, Patterns) {
   });
 }
 
+// Few letters make patterns whose parts compete for the same text, which is where short cuts fail.
+TEST(NativeText, PatternsOnSmallAlphabets) {
+  for_each_seed([](std::mt19937_64& random) {
+    for (const std::string_view third : {"1", "é", "\n", "\U00010400"}) {
+      SCOPED_TRACE(third);
+      const Grammar grammar = {
+          {'P', {2, {"$I$I", "$I$I$I", "$I$P", "$G$P", "$P$G", "$P|$P"}}},
+          {'G',
+           {0, {"($W|$W)", "(?:$W|$W)", "(?:$W|$W|)", "(?:$W|$W)$Q", "($W)$Q", "(?:$I$I|$I)"}}},
+          {'I',
+           {0,
+            {"$L", "$L", "$C", "$C$Q", "$C$Q", "$L$Q", "(?=$C)", "(?!$W)", "(?<=$C)", "(?<!$L)",
+             "\\b", "($L)\\1"}}},
+          {'W', {0, {"$L", "$L$L", "$L$C", "$L$L$L"}}},
+          {'Q', {0, {"*", "*", "+", "?", "*?", "+?", "??", "{2}", "{1,2}", "{2,}"}}},
+          {'C',
+           {0, {".", ".", "$L", "[$L$L]", "[^$L]", "\\w", "\\W", "\\d", "\\D", "\\S", "[^\\W$L]"}}},
+          {'L', {0, {"a", "a", "b", third}}}};
+      TextTable table;
+      for (int count = 0; count < 500; ++count) {
+        const std::string pattern = expand(grammar, 'P', 1 + count % 3, random);
+        for (size_t length = 0; length < 40; ++length) {
+          std::string text;
+          for (size_t letter = 0; letter <= length % 7; ++letter)
+            text += expand(grammar, 'L', 1, random);
+          table.add({text, pattern, int64_t{count % 4 == 0 ? 2 : 0}, 0.0});
+        }
+      }
+      const uint64_t before = probe_counter("codegen.pattern_compiled").load();
+      EXPECT_EQ(table.declined("seen(re.search(u, s, k)), seen(re.fullmatch(u, s, k)),"
+                               " re.findall(u, s, k)"),
+                0);
+      EXPECT_GT(probe_counter("codegen.pattern_compiled").load() - before, 250);
+    }
+  });
+}
+
 // Native code may give these up, but must not take a match for the tuple that it is held as.
 TEST(NativeText, AMatchIsNoOtherKindOfValue) {
   TextTable table;

@@ -95,6 +95,7 @@ class Translator {
     result_.beyond_ascii += range.last;
     if (!has(kIgnoreCase)) return;
     require(range.last - range.first < kMaxCaselessRange && !has(kAsciiClasses));
+    require(range.last <= 0xffff);  // Beyond that, CPython 3.11 ignores case only in some sets.
     for (char32_t code = std::max<char32_t>(range.first, 0x80); code < range.last; ++code)
       result_.beyond_ascii += code;
   }

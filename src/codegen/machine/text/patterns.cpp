@@ -21,7 +21,11 @@ PCRE2_SPTR bytes_of(std::string_view text) {
 
 uint32_t options_for(int64_t flags, Anchor anchor, bool is_wide) {
   const auto option = [](bool wanted, uint32_t bits) { return wanted ? bits : 0; };
-  return PCRE2_ALT_CIRCUMFLEX | option((flags & kIgnoreCase) != 0, PCRE2_CASELESS) |
+  // PCRE2 10.42 misses matches when it reasons about where one can start. With no short cut at all
+  // it tries what CPython tries, in the same order.
+  constexpr uint32_t kAsWritten =
+      PCRE2_NO_START_OPTIMIZE | PCRE2_NO_DOTSTAR_ANCHOR | PCRE2_NO_AUTO_POSSESS;
+  return kAsWritten | PCRE2_ALT_CIRCUMFLEX | option((flags & kIgnoreCase) != 0, PCRE2_CASELESS) |
          option((flags & kMultiline) != 0, PCRE2_MULTILINE) |
          option((flags & kDotAll) != 0, PCRE2_DOTALL) | option(is_wide, PCRE2_UTF) |
          option(is_wide && (flags & kAsciiClasses) == 0, PCRE2_UCP) |
