@@ -2,36 +2,19 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cstdlib>
+
+#include "base/decimal_spelling.h"
 
 namespace chunkwise {
 
 std::optional<DecimalParts> split_decimal(std::string_view text) {
   constexpr int kMaxExponent = 1000;
   if (text.size() > kMaxExponent) return std::nullopt;
-  DecimalParts parts{.negative = text.starts_with('-')};
-  if (parts.negative || text.starts_with('+')) text.remove_prefix(1);
-  if (const size_t mark = text.find_first_of("Ee"); mark != std::string_view::npos) {
-    std::string_view power = text.substr(mark + 1);
-    if (power.starts_with('+')) power.remove_prefix(1);
-    const auto [end, error] = std::from_chars(power.begin(), power.end(), parts.exponent);
-    if (error != std::errc() || end != power.end() || std::labs(parts.exponent) > kMaxExponent) {
-      return std::nullopt;
-    }
-    text = text.substr(0, mark);
-  }
-  bool in_fraction = false;
-  for (const char c : text) {
-    if (c == '.' && !in_fraction) {
-      in_fraction = true;
-      continue;
-    }
-    if (c < '0' || c > '9') return std::nullopt;
-    if (c != '0' || !parts.digits.empty()) parts.digits += c;
-    if (in_fraction) --parts.exponent;
-  }
-  return parts;
+  const std::optional<DecimalSpelling> read = read_decimal(text);
+  if (!read || read->kind != DecimalSpelling::Kind::kFinite || std::abs(read->power) > kMaxExponent)
+    return std::nullopt;
+  return DecimalParts{read->negative, read->coefficient(), static_cast<int>(read->exponent())};
 }
 
 std::string decimal_text(std::string text, int exponent) {

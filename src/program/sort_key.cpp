@@ -1,9 +1,9 @@
 #include "program/sort_key.h"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 
+#include "base/decimal_spelling.h"
 #include "base/key.h"
 
 namespace chunkwise {
@@ -46,24 +46,16 @@ void append_text(Bytes& out, std::string_view text) {
 
 // The sign, then the power of ten of the first digit, then the digits without trailing zeros.
 bool append_decimal(Bytes& out, std::string_view text) {
-  const bool negative = text.starts_with('-');
-  text.remove_prefix(negative ? 1 : 0);
-  if (text.ends_with("Infinity")) return out += negative ? '\0' : '\4', true;
-  if (text.find('N') != std::string_view::npos) return false;
-  int64_t exponent = 0;
-  if (const size_t mark = text.find_first_of("Ee"); mark != std::string_view::npos) {
-    std::from_chars(&text[mark + (text[mark + 1] == '+' ? 2 : 1)], text.end(), exponent);
-    text = text.substr(0, mark);
-  }
-  std::string digits(text);
-  exponent += static_cast<int64_t>(std::min(digits.find('.'), digits.size()));
-  std::erase(digits, '.');
-  const size_t first = digits.find_first_not_of('0');
-  if (first == std::string::npos) return out += '\2', true;
+  const std::optional<DecimalSpelling> read = read_decimal(text);
+  if (!read || read->kind == DecimalSpelling::Kind::kNan) return false;
+  const bool negative = read->negative;
+  if (read->kind == DecimalSpelling::Kind::kInfinity) return out += negative ? '\0' : '\4', true;
+  const std::string digits = read->coefficient();
+  if (digits.empty()) return out += '\2', true;
   out += negative ? '\1' : '\3';
   const size_t start = out.size();
-  append_int(out, exponent - static_cast<int64_t>(first));
-  out += digits.substr(first, digits.find_last_not_of('0') + 1 - first) + '\0';
+  append_int(out, read->exponent() + std::ssize(digits));
+  out += digits.substr(0, digits.find_last_not_of('0') + 1) + '\0';
   for (size_t i = start; negative && i < out.size(); ++i) {
     out[i] = static_cast<char>(~out[i]);
   }

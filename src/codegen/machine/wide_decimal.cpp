@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 
+#include "base/decimal_spelling.h"
 #include "codegen/machine/decimals.h"
 #include "program/decimal.h"
 
@@ -87,25 +88,19 @@ WideResult fit_long(Long size, int exponent, bool negative, const DecimalContext
 }
 
 WideResult parse(std::string_view text) {
-  WideDecimal number{.negative = text.starts_with('-')};
-  size_t at = number.negative ? 1 : 0;
-  bool in_fraction = false;
-  for (; at < text.size() && text[at] != 'E'; ++at) {
-    if (text[at] == '.') {
-      in_fraction = true;
-      continue;
+  const std::optional<DecimalSpelling> read = read_decimal(text);
+  if (!read || read->kind != DecimalSpelling::Kind::kFinite ||
+      std::abs(read->exponent()) > kMostExponent) {
+    return std::nullopt;
+  }
+  WideDecimal number{0, static_cast<int>(read->exponent()), read->negative};
+  for (const std::string_view digits : {read->whole, read->fraction}) {
+    for (const char digit : digits) {
+      if (number.size >= kPowers[kMostDigits - 1]) return std::nullopt;
+      number.size = 10 * number.size + (digit - '0');
     }
-    if (text[at] < '0' || text[at] > '9' || number.size >= kPowers[kMostDigits - 1])
-      return std::nullopt;
-    number.size = 10 * number.size + (text[at] - '0');
-    number.exponent -= in_fraction ? 1 : 0;
   }
-  if (at < text.size()) {
-    const std::optional<DecimalParts> parts = split_decimal(text);
-    if (!parts) return std::nullopt;
-    number.exponent = parts->exponent;
-  }
-  return std::abs(number.exponent) <= kMostExponent ? WideResult(number) : std::nullopt;
+  return number;
 }
 
 }  // namespace
