@@ -92,6 +92,17 @@ Value storable(py::handle field) {
                              : field.attr("astimezone")(utc));
 }
 
+bool is_stored_as_it_is(py::handle field) {
+  const Value value = scalar_to_value(field);
+  return value.bound() && column_type_of(value.kind());
+}
+
+// Whether it differs when stored from every other such key from which it differs in Python.
+bool is_plain_key(py::handle key) {
+  if (!PyTuple_CheckExact(key.ptr())) return is_stored_as_it_is(key);
+  return py::len(key) > 1 && std::all_of(key.begin(), key.end(), is_stored_as_it_is);
+}
+
 // A sum that starts from 0 may never have met a float or a Decimal.
 bool fits(ColumnType value, ColumnType column) {
   return value == column || (value == ColumnType::kInt &&
@@ -128,12 +139,13 @@ class Saver {
     const std::vector<ColumnIndex> places = places_in(schema, own);
     ResultPart part{.first = true, .total_entries = entries_.size, .schema = schema};
     part.records = RecordBatch::with_columns(schema, places);
+    const bool checks_keys = keys_may_repeat(own);
     const auto count_added = [&](size_t rows) {
       part.records.size += rows;
       part.entries += rows;
       if (part.entries == entries_.size || part.records.size >= kPageRecords ||
           part.records.byte_size() >= kPageBytes) {
-        if (keys_may_repeat(own)) check_keys(part);
+        if (checks_keys) check_keys(part);
         send(part);
         part.first = false;
         part.records = RecordBatch::with_columns(schema, places);
@@ -172,6 +184,7 @@ class Saver {
         record.clear();
         if (is_dict || is_set) {
           add(record, 0, "key", fields_of(item));
+          has_plain_keys_ = has_plain_keys_ && is_plain_key(item);
         } else if (save_as_.key.empty()) {
           add(record, 0, kPosition, {{py::int_(position++)}});
         }
@@ -328,10 +341,10 @@ class Saver {
     return places;
   }
 
-  // A dict's keys, a set's items and a list's positions are distinct already.
+  // A dict's plain keys, a set's plain items and a list's positions are distinct already.
   bool keys_may_repeat(const Schema& schema) const {
     const auto is_own_key = [&](ColumnIndex column) { return column < key_columns_; };
-    return key_columns_ == 0 ||
+    return key_columns_ == 0 || !has_plain_keys_ ||
            std::cmp_less(std::ranges::count_if(schema.key, is_own_key), key_columns_);
   }
 
@@ -344,8 +357,9 @@ class Saver {
     std::ranges::sort(hashes_);
     if (const size_t repeats = std::ranges::unique(hashes_).size()) {
       refuse(fmt::format(
-          "{} of its {} entries have the key ({}) of another; give a key that tells them apart",
-          repeats, entries_.size, fmt::join(save_as_.key, ", ")));
+          "{} of its {} entries have the key ({}) of another{}; give a key that tells them apart",
+          repeats, entries_.size, fmt::join(key_names(part.schema), ", "),
+          has_plain_keys_ ? "" : " once stored, with times in UTC and objects as their fields"));
     }
   }
 
@@ -368,6 +382,7 @@ class Saver {
   std::array<std::optional<Fields>, 2> first_;
   std::vector<Seen> columns_;
   size_t key_columns_ = 0;
+  bool has_plain_keys_ = true;
   std::vector<uint64_t> hashes_;
 };
 
