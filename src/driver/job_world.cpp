@@ -173,7 +173,7 @@ void JobWorld::check_builtins() const {
 
 std::string JobWorld::printed() const {
   if (output_.attr("closed").cast<bool>()) return "";
-  const py::object text = output_.attr("getvalue")();
+  const py::object text = output_.get_type().attr("getvalue")(output_);
   if (PyUnicode_GET_LENGTH(text.ptr()) <= kMaxPrintedCharacters) return text_of(text);
   return text_of(checked(PyUnicode_Substring(text.ptr(), 0, kMaxPrintedCharacters))) +
          "\n[the rest of what the job printed was dropped]\n";

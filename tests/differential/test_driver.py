@@ -58,6 +58,16 @@ def job(*lines):
         ("import timeit; timeit.default_timer()", "read the clock"),
         ("import gzip; gzip.compress(b'')", "read the clock"),
         ("import gc; gc.get_count()", "look at the machine"),
+        ("import importlib; importlib.import_module('house.rules')", "import house; only the"),
+        ("import importlib.util; importlib.util.find_spec('numpy')", "import numpy; only the"),
+        ("import pkgutil; pkgutil.resolve_name('house_rules:RATE')", "import house_rules; only"),
+        ("import pickle; pickle.loads(b'chouse_rules\\nRATE\\n.')", "import house_rules; only"),
+        ("import linecache; linecache.getline('/house_rules.py', 1)", "use files"),
+        ("import sys; sys.stdout.getvalue()", "read back what it has printed"),
+        ("import sys; sys.stderr.seek(0)", "read back what it has printed"),
+        ("import threading; threading.Event().wait(0.01)", "wait for the clock"),
+        ("import threading; (k := threading.Lock()).acquire(); k.acquire(timeout=0.01)", "wait"),
+        ("import zoneinfo; zoneinfo.ZoneInfo('localtime')", "look at the machine"),
     ],
 )
 def test_refusals_name_the_line_and_cannot_be_caught(statement, what):

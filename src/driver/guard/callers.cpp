@@ -28,7 +28,7 @@ Errand errand_of(py::handle frame, const std::string& module) {
 }  // namespace
 
 Caller find_caller() {
-  Caller caller{.is_direct = true};
+  Caller caller;
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
     auto* raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
@@ -40,9 +40,13 @@ Caller find_caller() {
                       PyFrame_GetLineNumber(raw));
       break;
     }
-    caller.is_direct = false;
+    caller.libraries.push_back(module.substr(0, module.find('.')));
     const Errand errand = errand_of(frame, module);
     if (caller.errand == Errand::kNone || errand == Errand::kImport) caller.errand = errand;
+  }
+  // A job that asks for a line itself is reading a file.
+  if (caller.errand == Errand::kSourceLine && caller.libraries.back() == "linecache") {
+    caller.errand = Errand::kNone;
   }
   return caller;
 }

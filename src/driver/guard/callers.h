@@ -4,6 +4,7 @@
 #include <pybind11/pybind11.h>
 
 #include <string>
+#include <vector>
 
 namespace chunkwise {
 
@@ -22,7 +23,9 @@ enum class Errand : uint8_t {
 struct Caller {
   std::string line;  // "file, line n" of the job's code; empty if none is on the stack.
   Errand errand = Errand::kNone;
-  bool is_direct = false;  // No library code is between.
+  std::vector<std::string> libraries;  // The packages of the frames between, innermost first.
+
+  bool is_direct() const { return libraries.empty(); }
 };
 
 Caller find_caller();

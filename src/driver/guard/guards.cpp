@@ -58,6 +58,11 @@ bool opens_time_zone(std::string_view event, PyObject* arguments) {
   return path.starts_with("'/usr/share/zoneinfo/") && path.find("..") == std::string::npos;
 }
 
+bool opens_local_zone(std::string_view event, PyObject* arguments) {
+  return opens_time_zone(event, arguments) &&
+         py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>().ends_with("/localtime'");
+}
+
 // `linecache` would read any file.
 bool opens_source(PyObject* arguments) {
   return py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>().ends_with(".py'");
@@ -74,6 +79,7 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
       if (caller.errand == Errand::kSourceLine && !caller.line.empty())
         refuse_at(caller.line, kFiles);
     }
+    if (opens_local_zone(name, arguments)) refuse_for_job(kMachine);
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();
   }));
@@ -156,6 +162,52 @@ void guard_randomness() {
   py::module_::import("sys").attr("modules")["_uuid"] = py::none();
 }
 
+std::string not_on_the_cluster(const std::string& module) {
+  return fmt::format("import {}; only the standard library is on the cluster", module);
+}
+
+bool is_standard(const std::string& module) {
+  // Importing sys here would come back to check_import.
+  const py::handle standard = PySys_GetObject("stdlib_module_names");
+  return standard.contains(module.substr(0, module.find('.')));
+}
+
+// The last finder is asked for what no other has. The library may try its own optional modules.
+void guard_missing_modules() {
+  const auto find_spec = [](const std::string& module, const py::args&) {
+    const Caller caller = find_caller();
+    const auto only_imports = [](std::string_view package) {
+      return package.find("importlib") != package.npos || among(package, {"pkgutil", "runpy"});
+    };
+    if (!is_standard(module) && !caller.line.empty() &&
+        std::ranges::all_of(caller.libraries, only_imports)) {
+      refuse_at(caller.line, not_on_the_cluster(module));
+    }
+  };
+  library_object("sys.meta_path")
+      .attr("append")(library_object("types.SimpleNamespace")(py::arg("find_spec") =
+                                                                  py::cpp_function(find_spec)));
+}
+
+// A job has one thread, so only the clock can end a wait for a lock. Events and queues wait so too.
+void guard_locks() {
+  auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_thread.LockType").ptr());
+  const auto members = py::reinterpret_borrow<py::dict>(type->tp_dict);
+  const py::cpp_function acquire(
+      [real = py::object(members["acquire"])](py::handle lock, py::handle blocking,
+                                              py::handle timeout) {
+        if (lock.attr("locked")().cast<bool>() &&
+            py::bool_(py::reinterpret_borrow<py::object>(blocking)) &&
+            timeout.not_equal(py::int_(0))) {
+          refuse_for_job("wait for the clock");
+        }
+        return real(lock, blocking, timeout);
+      },
+      py::arg("self"), py::arg("blocking") = true, py::arg("timeout") = -1);
+  members["acquire"] = checked(PyInstanceMethod_New(acquire.ptr()));
+  PyType_Modified(type);
+}
+
 void guard_environment() {
   guard(library_object("os._Environ"), {"__getitem__", "__iter__", "__len__"},
         "read the environment; pass what it needs as a parameter");
@@ -180,11 +232,9 @@ void check_import(const std::string& module) {
   constexpr std::array<std::string_view, 10> kOutward = {
       "ctypes", "_ctypes", "posix",           "mmap",   "fcntl", "resource",
       "signal", "_random", "multiprocessing", "asyncio"};
-  // Importing sys here would come back to this function.
-  const py::handle standard = PySys_GetObject("stdlib_module_names");
   const std::string package = module.substr(0, module.find('.'));
-  if (!standard.contains(package)) {
-    refuse_for_job(fmt::format("import {}; only the standard library is on the cluster", module));
+  if (!is_standard(module)) {
+    refuse_for_job(not_on_the_cluster(module));
   } else if (std::ranges::count(kOutward, package) > 0) {
     refuse_for_job(fmt::format("import {}, which reaches outside the job", module));
   } else if (among(package, {"array", "marshal", "pickle", "struct", "_pickle", "_struct"})) {
@@ -197,6 +247,8 @@ void install_guards() {
   guard_dates();
   guard_randomness();
   guard_environment();
+  guard_missing_modules();
+  guard_locks();
   install_tripwires();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }
@@ -204,6 +256,13 @@ void install_guards() {
 void reset_guards(py::handle printed) {
   set_printed_output(printed);
   mark_seeded(py::module_::import("random").attr("_inst"), false);
+  if (!printed) return;
+  // It may hold the time of a log record.
+  static const py::handle refusal =
+      guarded(py::cpp_function([] {}), "read back what it has printed").release();
+  for (const char* name : {"getvalue", "read", "readline", "readlines", "seek", "tell"}) {
+    printed.attr(name) = refusal;
+  }
 }
 
 }  // namespace chunkwise

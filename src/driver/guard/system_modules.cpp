@@ -80,7 +80,7 @@ Body withholding(const char* what) {
 
 // A job has one thread, which the library may know by any number.
 py::object thread_number(py::handle /*real*/, const py::args&, const py::kwargs&) {
-  if (find_caller().is_direct) refuse_for_job(kMachine);
+  if (find_caller().is_direct()) refuse_for_job(kMachine);
   return py::int_(1);
 }
 
