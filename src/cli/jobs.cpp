@@ -56,6 +56,12 @@ void print_audit(const Target& target, const ListOptions& options) {
     shorten(event);
     const bool is_job = event.contains("function");
     event["outcome"] = event[is_job ? "state" : "status"];
+    for (const Json& second : event.value("tables", Json::object())) {
+      event["table"] = fmt::format("{}, {}", text_of(event["table"]), text_of(second));
+    }
+    if (event.contains("saved_to")) {
+      event["table"] = fmt::format("{} to {}", text_of(event["table"]), text_of(event["saved_to"]));
+    }
     event["what"] =
         is_job ? fmt::format("{} {} {} {:.200}", text_of(event["action"]), text_of(event["id"]),
                              text_of(event["function"]), text_of(event["parameters"]))

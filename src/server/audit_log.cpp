@@ -29,16 +29,29 @@ struct CopyEvents {
   CW_FIELDS(lines)
 };
 
-// JSON text escapes every quote inside a string, so this matches only the member itself.
-std::string member_text(std::string_view name, const std::string& value) {
-  return value.empty() ? "" : fmt::format("\"{}\":{}", name, to_text(Json(value)));
+bool has_member(const Json& event, const char* name, const std::string& value) {
+  return event.contains(name) && event[name] == value;
 }
 
-// None for a line that a crash has torn.
-std::optional<Finding> as_finding(std::string_view line) {
+// Whether it read or wrote the table.
+bool names_table(const Json& event, const std::string& table) {
+  const Json second_tables = event.value("tables", Json::object());
+  return has_member(event, "table", table) || has_member(event, "saved_to", table) ||
+         std::find(second_tables.begin(), second_tables.end(), table) != second_tables.end();
+}
+
+bool matches(const Json& event, const Inquiry& inquiry) {
+  return has_member(event, "action", "source") != inquiry.source.empty() &&
+         (inquiry.source.empty() || has_member(event, "source", inquiry.source)) &&
+         (inquiry.user.empty() || has_member(event, "user", inquiry.user)) &&
+         (inquiry.table.empty() || names_table(event, inquiry.table));
+}
+
+// None also for a line that a crash has torn.
+std::optional<Finding> as_finding(std::string_view line, const Inquiry& inquiry) {
   const Json event = Json::parse(line, nullptr, false);
   absl::Time time;
-  if (!event.is_object() ||
+  if (!event.is_object() || !matches(event, inquiry) ||
       !absl::ParseTime(absl::RFC3339_full, event.value("time", ""), &time, nullptr)) {
     return std::nullopt;
   }
@@ -61,10 +74,11 @@ class LineFile {
   }
 
   std::vector<Finding> search(const Inquiry& inquiry) const {
-    const std::string source_action = member_text("action", "source");
-    const std::array wanted = {member_text("user", inquiry.user),
-                               member_text("table", inquiry.table),
-                               member_text("source", inquiry.source)};
+    // A line without these texts need not be parsed.
+    std::vector<std::string> wanted;
+    for (const std::string& value : {inquiry.user, inquiry.table, inquiry.source}) {
+      if (!value.empty()) wanted.push_back(to_text(Json(value)));
+    }
     std::vector<Finding> found;
     for (size_t age = 0; age < kFiles && found.size() < inquiry.limit; ++age) {
       const Bytes text = posix::read_file(RotatingFile::calc_filename(path_, age)).value_or("");
@@ -72,9 +86,8 @@ class LineFile {
         const std::string_view line = rest.substr(rest.rfind('\n') + 1);
         rest.remove_suffix(std::min(rest.size(), line.size() + 1));
         const auto has = [&](const auto& part) { return line.find(part) != line.npos; };
-        if (has(source_action) == inquiry.source.empty()) continue;
         if (!std::ranges::all_of(wanted, has)) continue;
-        if (auto finding = as_finding(line)) found.push_back(std::move(*finding));
+        if (auto finding = as_finding(line, inquiry)) found.push_back(std::move(*finding));
       }
     }
     return found;
@@ -141,6 +154,7 @@ class AuditLog::Files {
     for (const SecondTable& table : request.tables) {
       event["tables"][table.parameter] = table.name;
     }
+    if (request.save_as) event["saved_to"] = request.save_as->table.substr(0, kMostParameterBytes);
     append(event);
   }
 

@@ -1,0 +1,40 @@
+"""The audit matches on an event's own fields, and names every table that a job touches."""
+
+import pytest
+
+import chunkwise
+
+
+def ids(rows, **tables):
+    return {r.id: len(tables) for r in rows}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="1G")
+    for name in "cards", "source", "ann":
+        cluster.connect().create_table(name, {"id": "int"}, "id").write([{"id": 1}])
+    return cluster
+
+
+def test_a_parameter_s_name_neither_hides_a_job_nor_shows_it_to_another(cluster):
+    db = cluster.connect()
+    jobs = [
+        db.table("cards").submit(ids, {parameter: db.table(name)})
+        for parameter, name in [("action", "source"), ("user", "ann")]
+    ]
+    assert [job.result() for job in jobs] == [{1: 1}] * 2
+    assert {job.id for job in jobs} <= {event.get("id") for event in db.audit()}
+    with chunkwise.connect(cluster.folder, token=db.users.add("ann")) as ann:
+        assert ann.audit() == []
+
+
+def test_second_tables_and_saved_ones_are_named(cluster):
+    db = cluster.connect()
+    db.table("cards").save(ids, {"other": db.table("ann")}, to="scores")
+    for name in "cards", "ann", "scores":
+        assert [event.saved_to for event in db.audit(table=name) if "id" in event.keys()][
+            0
+        ] == "scores"
+    assert not [event for event in db.audit(table="source") if "id" in event.keys()]
+    assert "cards, ann to scores" in cluster.command("audit", "--table", "scores").stdout
