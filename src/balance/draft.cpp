@@ -90,7 +90,8 @@ void Loads::add(const Nodes& nodes, double weight) {
 Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action> running,
              const BalanceSettings& settings, size_t max_commands)
     : layout_(layout), survey_(survey), settings_(settings), commands_left_(max_commands) {
-  add_cells();
+  add_pools();
+  domains_ = domains_of(usable_);
   std::map<RangeId, const Action*> by_range;
   for (const Action& action : running) {
     count(action);
@@ -102,25 +103,25 @@ Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action>
   }
 }
 
-void Draft::add_cells() {
-  bool all_calm = true;
-  for (const auto& [id, members] : layout_.cells()) {
-    DraftCell cell;
-    for (NodeId node : members) {
-      if (is_usable(node)) cell.nodes.push_back(node);
-      if (condition(node).health == Health::kSilent) cell.calm = all_calm = false;
-    }
-    usable_.insert(usable_.end(), cell.nodes.begin(), cell.nodes.end());
-    if (cell.nodes.size() >= layout_.copies()) cells_.push_back(std::move(cell));
+// Nodes that are only silent count, so that a restart regroups nothing.
+void Draft::add_pools() {
+  for (const auto& [id, node] : layout_.nodes()) {
+    if (is_usable(id)) usable_.push_back(id);
   }
-  if (cells_.empty() && !usable_.empty() && usable_.size() >= layout_.copies()) {
-    cells_.push_back({.nodes = usable_, .calm = all_calm});
-  }
-  for (size_t index = 0; index < cells_.size(); ++index) {
-    cells_[index].domains = domains_of(cells_[index].nodes);
-    for (NodeId node : cells_[index].nodes) {
-      cell_index_[node] = index;
+  const auto is_staying = [&](const NodeInfo& node) {
+    const NodeCondition& known = condition(node.id);
+    return known.health < Health::kLost && !known.disk_failing && node.takes_data();
+  };
+  for (const Pool& pool : form_pools(layout_, is_staying)) {
+    Nodes nodes = pool.nodes;
+    std::erase_if(nodes, [&](NodeId node) { return !is_usable(node); });
+    if (nodes.size() < layout_.copies()) continue;
+    for (NodeId node : nodes) {
+      pool_index_[node] = pools_.size();
     }
+    const double up = static_cast<double>(nodes.size()) / static_cast<double>(pool.nodes.size());
+    const bool calm = nodes.size() == pool.nodes.size();
+    pools_.push_back({std::move(nodes), pool.capacity * up, calm});
   }
 }
 
@@ -159,38 +160,29 @@ bool Draft::is_usable(NodeId node) const {
          layout_.node(node)->takes_data();
 }
 
-size_t Draft::domains_of(const Nodes& nodes) const {
-  std::vector<std::string_view> domains;
+DraftPool* Draft::pool_of(const Nodes& nodes) {
+  DraftPool* pool = nullptr;
   for (NodeId node : nodes) {
-    const std::string_view domain = layout_.node(node)->domain;
-    if (std::ranges::count(domains, domain) == 0) domains.push_back(domain);
+    auto index = pool_index_.find(node);
+    if (index == pool_index_.end()) return nullptr;
+    if (pool != nullptr && pool != &pools_[index->second]) return nullptr;
+    pool = &pools_[index->second];
   }
-  return domains.size();
+  return pool;
 }
 
-DraftCell* Draft::cell_of(const Nodes& nodes) {
-  DraftCell* cell = nullptr;
-  for (NodeId node : nodes) {
-    auto index = cell_index_.find(node);
-    if (index == cell_index_.end()) return nullptr;
-    if (cell != nullptr && cell != &cells_[index->second]) return nullptr;
-    cell = &cells_[index->second];
-  }
-  return cell;
-}
-
-const std::vector<Nodes>& Draft::sets(DraftCell& cell) const {
-  if (!cell.sets.empty()) return cell.sets;
-  for (Nodes& set : holder_sets(layout_, cell.nodes, layout_.copies())) {
+const std::vector<Nodes>& Draft::sets(DraftPool& pool) const {
+  if (!pool.sets.empty()) return pool.sets;
+  for (Nodes& set : holder_sets(layout_, pool.nodes, layout_.copies())) {
     std::ranges::sort(set);
-    if (std::ranges::count(cell.sets, set) == 0) cell.sets.push_back(std::move(set));
+    if (std::ranges::count(pool.sets, set) == 0) pool.sets.push_back(std::move(set));
   }
-  return cell.sets;
+  return pool.sets;
 }
 
-const Nodes& Draft::lightest_set(DraftCell& cell, const DraftTable& table,
+const Nodes& Draft::lightest_set(DraftPool& pool, const DraftTable& table,
                                  const DraftRange& range) const {
-  return *std::ranges::min_element(sets(cell), {}, [&](const Nodes& set) {
+  return *std::ranges::min_element(sets(pool), {}, [&](const Nodes& set) {
     const auto copies = static_cast<double>(without(set, range.holders).size());
     return table.loads.sum(set) + copies * range.weight;
   });
@@ -207,16 +199,18 @@ std::vector<Swap> Draft::swaps(const DraftRange& range, const Nodes& target) con
   std::ranges::sort(
       leaving, {}, [&](NodeId node) { return std::pair(has(range.condition->whole, node), node); });
   std::vector<Swap> steps;
+  Nodes holders = range.holders;
   for (NodeId node : leaving) {
     Swap& step = steps.emplace_back(node);
     if (coming.empty()) continue;
     // Like for like, so that no step leaves two copies in one domain.
     auto added = std::ranges::min_element(coming, {}, [&](NodeId each) {
-      Nodes others = range.holders;
+      Nodes others = holders;
       std::ranges::replace(others, node, each);
       return -static_cast<int>(domains_of(others));
     });
     step.added = *added;
+    std::ranges::replace(holders, node, *added);
     coming.erase(added);
   }
   for (NodeId node : coming) {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "balance/plan.h"
+#include "cluster/pools.h"
 
 namespace chunkwise::balance {
 
@@ -27,7 +28,7 @@ class Loads {
   std::map<NodeId, double> weights_;
 };
 
-struct DraftCell;
+struct DraftPool;
 
 struct DraftRange {
   const Range* range;
@@ -45,13 +46,13 @@ struct DraftTable {
   double bytes = 0;
   double growth = 0;
   Loads loads;
-  std::set<const DraftCell*> giving;  // They are about to lose ranges to other cells.
+  std::set<const DraftPool*> giving;  // They are about to lose ranges to other pools.
 };
 
-// The nodes of a cell that can take data. If no cell has enough, all of them count as one.
-struct DraftCell {
+// The nodes of a Pool that are up. A calm one is in as many domains as any range can be.
+struct DraftPool {
   Nodes nodes;
-  size_t domains = 0;
+  double capacity = 0;
   bool calm = true;         // None of its nodes is in doubt, so its sets are not about to change.
   std::vector<Nodes> sets;  // Filled by Draft::sets.
 };
@@ -66,19 +67,21 @@ class Draft {
   const NodeCondition& condition(NodeId node) const { return survey_.nodes.at(node); }
   bool is_pressed() const { return survey_.pressed; }
   std::vector<DraftTable>& tables() { return tables_; }
-  std::vector<DraftCell>& cells() { return cells_; }
+  std::vector<DraftPool>& pools() { return pools_; }
   const Loads& loads() const { return loads_; }
 
   // Up, staying, with room, and not kept for the log.
   bool is_usable(NodeId node) const;
   const Nodes& usable() const { return usable_; }
-  size_t domains_of(const Nodes& nodes) const;
-  // Null unless all of `nodes` are usable and in one cell.
-  DraftCell* cell_of(const Nodes& nodes);
-  // The cell's few fixed sets of holders, each by rising id.
-  const std::vector<Nodes>& sets(DraftCell& cell) const;
+  size_t domains_of(const Nodes& nodes) const { return count_domains(layout_, nodes); }
+  // Of the usable nodes, and so of every range that is well placed.
+  size_t domains() const { return domains_; }
+  // Null unless all of `nodes` are usable and in one pool.
+  DraftPool* pool_of(const Nodes& nodes);
+  // The pool's few fixed sets of holders, each by rising id.
+  const std::vector<Nodes>& sets(DraftPool& pool) const;
   // The one that would be lightest with `range` on it.
-  const Nodes& lightest_set(DraftCell& cell, const DraftTable& table,
+  const Nodes& lightest_set(DraftPool& pool, const DraftTable& table,
                             const DraftRange& range) const;
   // Idle, fully copied and whole everywhere, so that it may be moved for convenience.
   bool is_free(const DraftRange& range) const;
@@ -92,7 +95,7 @@ class Draft {
   std::vector<Action> take_actions() { return std::move(actions_); }
 
  private:
-  void add_cells();
+  void add_pools();
   void add_table(const TableInfo& info, const std::map<RangeId, const Action*>& running);
   void count(const Action& action);
 
@@ -100,8 +103,9 @@ class Draft {
   const Survey& survey_;
   const BalanceSettings& settings_;
   Nodes usable_;
-  std::vector<DraftCell> cells_;
-  std::map<NodeId, size_t> cell_index_;
+  size_t domains_ = 0;
+  std::vector<DraftPool> pools_;
+  std::map<NodeId, size_t> pool_index_;
   std::vector<DraftTable> tables_;
   Loads loads_;
   size_t commands_left_;
@@ -123,6 +127,6 @@ void plan_splits_and_merges(Draft& draft);
 void plan_moves(Draft& draft);
 // The parts of plan_moves.
 void plan_large_keys(Draft& draft, DraftTable& table);
-void plan_cell_shares(Draft& draft, DraftTable& table);
+void plan_pool_shares(Draft& draft, DraftTable& table);
 
 }  // namespace chunkwise::balance

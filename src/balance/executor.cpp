@@ -1,6 +1,7 @@
 #include "balance/executor.h"
 
 #include "base/probe.h"
+#include "cluster/pools.h"
 #include "cluster/replica_calls.h"
 
 namespace chunkwise::balance {
@@ -86,10 +87,18 @@ Task<RangeVersion> Executor::swap(RangeVersion range, Swap swap) {
   MoveRange move{range.id, range.version};
   if (swap.added) move.added.push_back(co_await copy(range, swap.added));
   if (swap.removed) move.removed.push_back(swap.removed);
-  // The copy took time. A good holder must not be dropped while one that has since failed stays.
+  // The copy took time. A good holder must not be dropped while one that has since failed stays,
+  // unless that would put two copies in one domain.
   if (swap.removed && is_up(swap.removed) && store_.census().holds(node(swap.removed), range.id)) {
+    const auto domains_without = [&](NodeId removed) {
+      std::vector<NodeId> nodes = current(range).nodes();
+      std::ranges::replace(nodes, removed, swap.added);
+      return count_domains(store_.leader_layout(), nodes);
+    };
     for (const Holder& holder : current(range).holders) {
-      if (is_up(holder.node)) continue;
+      if (is_up(holder.node) || domains_without(holder.node) < domains_without(swap.removed)) {
+        continue;
+      }
       CW_PROBE("balance.move_became_repair");
       move.removed = {holder.node};
     }

@@ -1,5 +1,5 @@
 // Scattering the ranges of one value of the leading key, such as a hot account. As neighbours they
-// would share a few nodes of one cell, and those would do all the work of a job on that key. A move
+// would share a few nodes of one pool, and those would do all the work of a job on that key. A move
 // is made only if it evens out how many of them the nodes have, so moving comes to an end.
 #include <span>
 
@@ -22,16 +22,15 @@ std::optional<std::string_view> only_key(const Schema& schema, const Range& rang
   return keys.begin.bytes.starts_with(key) ? std::optional(key) : std::nullopt;
 }
 
-// The set with the fewest of the key's ranges, in the cell with the fewest, and then the lightest.
-const Nodes* emptiest_set(Draft& draft, const DraftTable& table, const DraftRange& range,
-                          const Loads& counts) {
+// The set with the fewest of the key's ranges, in the pool with the fewest, and then the lightest.
+const Nodes* emptiest_set(Draft& draft, const DraftTable& table, const Loads& counts) {
   const Nodes* best = nullptr;
   std::tuple<double, double, double> least;
-  for (DraftCell& cell : draft.cells()) {
-    if (!cell.calm || cell.domains < draft.domains_of(range.holders)) continue;
-    const double in_cell = counts.mean(cell.nodes);
-    for (const Nodes& set : draft.sets(cell)) {
-      const std::tuple cost(counts.sum(set), in_cell, table.loads.sum(set));
+  for (DraftPool& pool : draft.pools()) {
+    if (!pool.calm) continue;
+    const double in_pool = counts.mean(pool.nodes);
+    for (const Nodes& set : draft.sets(pool)) {
+      const std::tuple cost(counts.sum(set), in_pool, table.loads.sum(set));
       if (best != nullptr && cost >= least) continue;
       best = &set;
       least = cost;
@@ -52,7 +51,7 @@ void scatter(Draft& draft, DraftTable& table, std::span<DraftRange> ranges) {
     counts.add(range.holders, -1);
     const double sharing = counts.sum(range.holders);
     // One node in common with another range is not worth three copies.
-    const Nodes* target = sharing > 1 ? emptiest_set(draft, table, range, counts) : nullptr;
+    const Nodes* target = sharing > 1 ? emptiest_set(draft, table, counts) : nullptr;
     if (target != nullptr && counts.sum(*target) + 1 < sharing &&
         draft.move(table, range, *target)) {
       CW_PROBE("balance.large_key_scattered");

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "balance/plan.h"
+#include "cluster/pools.h"
 
 namespace chunkwise::balance {
 
@@ -98,7 +99,7 @@ std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
                                   std::span<const Address> voters,
                                   const BalanceSettings& settings) {
   std::set<NodeId> members;
-  size_t others = 0;
+  std::vector<NodeId> others;
   bool already = false;
   for (const auto& [id, node] : layout.nodes()) {
     const NodeCondition& condition = survey.nodes.at(id);
@@ -106,12 +107,21 @@ std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
     if (std::ranges::count(voters, node.address) > 0) {
       members.insert(id);
     } else if (!node.draining && condition.health < Health::kLost && !condition.disk_failing) {
-      ++others;
+      others.push_back(id);
     }
   }
   // The gap keeps a few failures from moving the members' share of the data back and forth.
   const size_t enough = already ? settings.dedicate_log_at * 3 / 4 : settings.dedicate_log_at;
-  return others >= std::max(enough, kCopies) ? members : std::set<NodeId>();
+  if (others.size() < std::max(enough, kCopies)) return {};
+  // Ranges may need a member for their third domain.
+  std::erase_if(members, [&](NodeId member) {
+    const size_t domains = count_domains(layout, others);
+    const NodeCondition& condition = survey.nodes.at(member);
+    if (condition.health >= Health::kLost || condition.disk_failing) return false;
+    others.push_back(member);
+    return count_domains(layout, others) > domains;
+  });
+  return members;
 }
 
 std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,

@@ -1,4 +1,4 @@
-// Moving healthy ranges: onto a cell's fixed sets, between cells, and within one. A move for
+// Moving healthy ranges: onto a pool's fixed sets, between pools, and within one. A move for
 // balance is made only if it lowers the sum of the squares of the loads, so moving comes to an end.
 // Each table is evened out by itself, since a job scans one table; then the totals are.
 #include <algorithm>
@@ -23,26 +23,23 @@ double gain(const Loads& loads, const DraftRange& range, const Nodes& target) {
   return (loads.sum(range.holders) - loads.sum(target)) / copies - range.weight;
 }
 
-DraftCell& lightest_cell(Draft& draft, const Loads& loads) {
-  return *std::ranges::min_element(draft.cells(), {},
-                                   [&](const DraftCell& cell) { return loads.mean(cell.nodes); });
+DraftPool& lightest_pool(Draft& draft, const Loads& loads) {
+  return *std::ranges::min_element(draft.pools(), {}, [&](const DraftPool& pool) {
+    return loads.sum(pool.nodes) / pool.capacity;
+  });
 }
 
-bool has_all_domains(const DraftCell& cell, const Draft& draft, const Nodes& holders) {
-  return draft.domains_of(holders) >= std::min(cell.domains, holders.size());
-}
-
-// A repair takes what nodes there are. Later the range goes back to one cell and all its domains.
+// A repair takes what nodes there are. Later the range goes back to one pool.
 void rehouse(Draft& draft, DraftTable& table, DraftRange& range) {
   if (!draft.is_free(range)) return;
-  DraftCell* cell = draft.cell_of(range.holders);
-  if (cell != nullptr && has_all_domains(*cell, draft, range.holders)) return;
+  DraftPool* pool = draft.pool_of(range.holders);
+  if (pool != nullptr) return;
   for (NodeId node : range.holders) {
-    if (cell == nullptr) cell = draft.cell_of({node});
+    if (pool == nullptr) pool = draft.pool_of({node});
   }
-  if (cell == nullptr) cell = &lightest_cell(draft, table.loads);
-  if (!cell->calm) return;
-  const Nodes& target = draft.lightest_set(*cell, table, range);
+  if (pool == nullptr) pool = &lightest_pool(draft, table.loads);
+  if (!pool->calm) return;
+  const Nodes& target = draft.lightest_set(*pool, table, range);
   if (draft.domains_of(target) < draft.domains_of(range.holders)) return;
   if (draft.move(table, range, target)) CW_PROBE("balance.rehoused");
 }
@@ -55,22 +52,22 @@ void limit_sets(Draft& draft) {
       users[range.holders].emplace_back(&table, &range);
     }
   }
-  std::vector<std::vector<Nodes>> sets_by_cell(draft.cells().size());
+  std::vector<std::vector<Nodes>> sets_by_pool(draft.pools().size());
   for (const auto& [set, ranges] : users) {
-    if (DraftCell* cell = draft.cell_of(set))
-      sets_by_cell[cell - draft.cells().data()].push_back(set);
+    if (DraftPool* pool = draft.pool_of(set))
+      sets_by_pool[pool - draft.pools().data()].push_back(set);
   }
-  for (size_t index = 0; index < sets_by_cell.size(); ++index) {
-    DraftCell& cell = draft.cells()[index];
-    std::vector<Nodes>& sets = sets_by_cell[index];
-    if (!cell.calm || sets.size() <= kSetsPerNode * cell.nodes.size()) continue;
+  for (size_t index = 0; index < sets_by_pool.size(); ++index) {
+    DraftPool& pool = draft.pools()[index];
+    std::vector<Nodes>& sets = sets_by_pool[index];
+    if (!pool.calm || sets.size() <= kSetsPerNode * pool.nodes.size()) continue;
     std::erase_if(sets,
-                  [&](const Nodes& set) { return std::ranges::count(draft.sets(cell), set); });
+                  [&](const Nodes& set) { return std::ranges::count(draft.sets(pool), set); });
     const Nodes& rarest =
         *std::ranges::min_element(sets, {}, [&](const Nodes& set) { return users[set].size(); });
     for (auto [table, range] : users[rarest]) {
       if (draft.is_free(*range))
-        draft.move(*table, *range, draft.lightest_set(cell, *table, *range));
+        draft.move(*table, *range, draft.lightest_set(pool, *table, *range));
     }
   }
 }
@@ -83,11 +80,11 @@ class NodeShares {
   NodeShares(Draft& draft, DraftTable& table, const Loads& loads)
       : draft_(draft), table_(table), loads_(loads) {
     const double mean = loads.mean(draft.usable());
-    for (const DraftCell& cell : draft.cells()) {
+    for (const DraftPool& pool : draft.pools()) {
       const NodeId lightest =
-          std::ranges::min(cell.nodes, {}, [&](NodeId id) { return loads.at(id); });
-      bounds_.push_back({loads.at(lightest), loads.mean(cell.nodes),
-                         kTolerance * std::max(mean, loads.mean(cell.nodes))});
+          std::ranges::min(pool.nodes, {}, [&](NodeId id) { return loads.at(id); });
+      bounds_.push_back({loads.at(lightest), loads.mean(pool.nodes),
+                         kTolerance * std::max(mean, loads.mean(pool.nodes))});
     }
   }
 
@@ -126,20 +123,20 @@ class NodeShares {
     const Nodes* neighbours =
         beside < table_.ranges.size() ? &table_.ranges[beside].holders : nullptr;
     if (neighbours != nullptr && *neighbours == range.holders) return;
-    DraftCell* cell = draft_.cell_of(range.holders);
-    if (cell == nullptr || !cell->calm || table_.giving.contains(cell) || range.weight == 0 ||
+    DraftPool* pool = draft_.pool_of(range.holders);
+    if (pool == nullptr || !pool->calm || table_.giving.contains(pool) || range.weight == 0 ||
         range.scattered || !draft_.is_free(range)) {
       return;
     }
-    const Nodes* target = best_set(range, *cell, neighbours);
+    const Nodes* target = best_set(range, *pool, neighbours);
     found_ = found_ || target != nullptr;
     if (target != nullptr && draft_.move(table_, range, *target)) {
       CW_PROBE("balance.moved_within_cell");
     }
   }
 
-  const Nodes* best_set(const DraftRange& range, DraftCell& cell, const Nodes* neighbours) {
-    const Bounds& bounds = bounds_[&cell - draft_.cells().data()];
+  const Nodes* best_set(const DraftRange& range, DraftPool& pool, const Nodes* neighbours) {
+    const Bounds& bounds = bounds_[&pool - draft_.pools().data()];
     // Light partners hide a heavy node in the sums of its sets, so for it any gain will do.
     const bool on_heavy_node = std::ranges::any_of(range.holders, [&](NodeId id) {
       return loads_.at(id) > bounds.mean + kHeavyTolerances * bounds.least_gain;
@@ -152,7 +149,7 @@ class NodeShares {
     if (std::ranges::none_of(range.holders, could_gain)) return nullptr;
     const Nodes* best = nullptr;
     double best_score = 0;
-    for (const Nodes& set : draft_.sets(cell)) {
+    for (const Nodes& set : draft_.sets(pool)) {
       const double gained = gain(loads_, range, set);
       if (gained <= least_gain || gain(table_.loads, range, set) < -kRounding * range.weight) {
         continue;
@@ -170,7 +167,7 @@ class NodeShares {
   Draft& draft_;
   DraftTable& table_;
   const Loads& loads_;
-  std::vector<Bounds> bounds_;  // By cell.
+  std::vector<Bounds> bounds_;  // By pool.
   bool direct_only_ = true;
   bool found_ = false;
 };
@@ -178,7 +175,7 @@ class NodeShares {
 }  // namespace
 
 void plan_moves(Draft& draft) {
-  if (draft.cells().empty()) return;
+  if (draft.pools().empty()) return;
   for (DraftTable& table : draft.tables()) {
     for (DraftRange& range : table.ranges) {
       rehouse(draft, table, range);
@@ -187,7 +184,7 @@ void plan_moves(Draft& draft) {
   limit_sets(draft);
   for (DraftTable& table : draft.tables()) {
     plan_large_keys(draft, table);
-    if (draft.cells().size() > 1) plan_cell_shares(draft, table);
+    if (draft.pools().size() > 1) plan_pool_shares(draft, table);
     if (table.ranges.size() > 1) NodeShares(draft, table, table.loads).plan();
   }
   if (draft.tables().size() == 1) return;

@@ -1,4 +1,4 @@
-// Restoring copies that are lost, broken, or on nodes that are leaving.
+// Restoring copies that are lost, broken, on nodes that are leaving, or in too few failure domains.
 #include <algorithm>
 
 #include "balance/draft.h"
@@ -11,7 +11,8 @@ namespace {
 struct Patient {
   DraftTable* table;
   DraftRange* range;
-  Nodes leaving;  // The most useless first.
+  Nodes leaving;           // The most useless first.
+  bool misplaced = false;  // It has all its copies, but two share a domain and need not.
 };
 
 class Repairs {
@@ -50,6 +51,19 @@ class Repairs {
     return leaving;
   }
 
+  bool is_misplaced(const DraftRange& range) const {
+    return range.condition->whole.size() == range.holders.size() &&
+           draft_.domains_of(range.holders) < draft_.domains();
+  }
+
+  // The fullest of those that share a domain.
+  NodeId crowded_holder(const DraftRange& range) const {
+    Nodes holders = range.holders;
+    std::ranges::sort(holders, {},
+                      [&](NodeId node) { return std::pair(draft_.loads().at(node), node); });
+    return last_in_shared_domain(draft_.layout(), holders);
+  }
+
   std::vector<Patient> find_patients() {
     std::vector<Patient> patients;
     for (DraftTable& table : draft_.tables()) {
@@ -57,8 +71,11 @@ class Repairs {
         // With no whole copy in reach, any holder may turn out to have the only one.
         if (range.busy || range.condition->whole.empty()) continue;
         Nodes leaving = leaving_holders(range);
-        if (leaving.empty() && range.holders.size() >= draft_.layout().copies()) continue;
-        patients.push_back({&table, &range, std::move(leaving)});
+        if (!leaving.empty() || range.holders.size() < draft_.layout().copies()) {
+          patients.push_back({&table, &range, std::move(leaving)});
+        } else if (is_misplaced(range)) {
+          patients.push_back({&table, &range, {crowded_holder(range)}, /*misplaced=*/true});
+        }
       }
     }
     return patients;
@@ -93,6 +110,33 @@ class Repairs {
     return best ? best->second : NodeId{};
   }
 
+  // Near the range's other copies, unless only a node further off is in a domain that they lack.
+  NodeId choose_holder(const Patient& patient) {
+    Nodes set = without(patient.range->holders, patient.leaving);
+    const size_t domains = std::min(draft_.domains_of(set) + 1, draft_.domains());
+    const DraftPool* pool = nullptr;
+    for (NodeId node : patient.range->condition->whole) {
+      if (pool == nullptr) pool = draft_.pool_of({node});
+    }
+    if (const NodeId near = pool != nullptr ? choose_holder(patient, pool->nodes) : NodeId{}) {
+      set.push_back(near);
+      if (draft_.domains_of(set) >= domains) return near;
+    }
+    return choose_holder(patient, draft_.usable());
+  }
+
+  // A sound copy can wait until a node of the right domain is ready to take it.
+  bool should_wait(const Patient& patient, Swap swap) const {
+    const DraftRange& range = *patient.range;
+    if (!has(range.condition->whole, swap.removed) || draft_.condition(swap.removed).disk_failing) {
+      return false;
+    }
+    Nodes after = range.holders;
+    std::ranges::replace(after, swap.removed, swap.added);
+    const size_t wanted = draft_.domains_of(range.holders) + (patient.misplaced ? 1 : 0);
+    return draft_.domains_of(after) < std::min(wanted, draft_.domains());
+  }
+
   // One copy at a time, so that every range has two before any has three.
   void treat(const Patient& patient) {
     DraftRange& range = *patient.range;
@@ -100,13 +144,13 @@ class Repairs {
     const NodeId removed = short_of_holders ? NodeId{} : patient.leaving.front();
     // Copying all of a node's ranges can take longer than writes can wait for the trim epoch.
     if (draft_.is_pressed() && !short_of_holders && give_up_holder(patient, Health::kLost)) return;
-    const CellId cell = draft_.layout().node(range.condition->whole.back())->cell;
-    NodeId added = choose_holder(patient, draft_.layout().cells().at(cell));
-    if (!added) added = choose_holder(patient, draft_.usable());
+    const NodeId added = choose_holder(patient);
     if (!added) {
       give_up_holder(patient, Health::kLongLost);
-    } else if (draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {
+    } else if (!should_wait(patient, {removed, added}) &&
+               draft_.add(*patient.table, range, {.swaps = {{removed, added}}})) {
       CW_PROBE("balance.repair");
+      if (patient.misplaced) CW_PROBE("balance.domain_added");
       note_set(range.holders);
     } else {
       range.busy = true;  // It waits its turn, and must not be split meanwhile.

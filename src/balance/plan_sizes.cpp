@@ -34,9 +34,9 @@ bool is_growing_tail(const DraftTable& table, const DraftRange& range) {
 
 // The lightest of the sets that share the fewest nodes with the old tail.
 std::vector<Swap> move_tail(Draft& draft, const DraftTable& table, const DraftRange& tail) {
-  DraftCell* cell = draft.cell_of(tail.holders);
-  if (cell == nullptr || !cell->calm || !draft.is_free(tail)) return {};
-  const Nodes& target = *std::ranges::min_element(draft.sets(*cell), {}, [&](const Nodes& set) {
+  DraftPool* pool = draft.pool_of(tail.holders);
+  if (pool == nullptr || !pool->calm || !draft.is_free(tail)) return {};
+  const Nodes& target = *std::ranges::min_element(draft.sets(*pool), {}, [&](const Nodes& set) {
     return std::pair(-static_cast<int>(without(set, tail.holders).size()), table.loads.sum(set));
   });
   return draft.swaps(tail, target);
@@ -63,8 +63,8 @@ void plan_split(Draft& draft, DraftTable& table, DraftRange& range, double limit
 // A range that has not been reported may be large, and merging it again would put off its split.
 bool may_merge(Draft& draft, const DraftRange& range) {
   if (!range.condition->bytes) return false;
-  const DraftCell* cell = draft.cell_of(range.holders);
-  return range.condition->settled && draft.is_free(range) && cell != nullptr && cell->calm;
+  const DraftPool* pool = draft.pool_of(range.holders);
+  return range.condition->settled && draft.is_free(range) && pool != nullptr && pool->calm;
 }
 
 // The smaller of the two is brought to the other's holders first.

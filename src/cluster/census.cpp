@@ -57,6 +57,11 @@ const NodeReport* Census::report(const NodeInfo& node) const {
   return report.incarnation == node.incarnation ? &report : nullptr;
 }
 
+bool Census::is_failing(const NodeInfo& node) const {
+  const NodeReport* latest = report(node);
+  return latest != nullptr && latest->disk_failing;
+}
+
 bool Census::holds(const NodeInfo& node, RangeId range) const {
   return find(node, range) != nullptr;
 }

@@ -24,8 +24,9 @@ struct ReplicaReport {
 struct Vouched {
   Epoch after;
   Epoch through;
+  uint64_t losses = 0;  // How often it has found a copy damaged, which voids its earlier word.
 
-  CW_FIELDS(after, through)
+  CW_FIELDS(after, through, losses)
 };
 
 struct NodeReport {
@@ -66,6 +67,8 @@ class Census {
   Duration absence(NodeId node, Time now) const;
   // Null unless this incarnation of the node has reported.
   const NodeReport* report(const NodeInfo& node) const;
+  // Whether it last said that its disk is full, hung or broken.
+  bool is_failing(const NodeInfo& node) const;
   // Null unless the node has reported a whole copy of the range.
   const ReplicaReport* find(const NodeInfo& node, RangeId range) const;
   // Whether the node has reported a whole copy of the range.

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/key.h"
+#include "cluster/layout.h"
 
 namespace chunkwise {
 
@@ -51,10 +52,11 @@ struct ChunkInfo {
     return size;
   }
   bool held_by(NodeId node) const { return std::ranges::count(holders, node) > 0; }
-  // Whether `to` took the place of `from` as a holder.
+  // Whether `to` took the place of `from` as a holder, or with no `from` a place that was free.
   bool rehome(NodeId from, NodeId to) {
-    if (held_by(to) || !held_by(from)) return false;
+    if (held_by(to) || (from ? !held_by(from) : holders.size() >= kCopies)) return false;
     std::ranges::replace(holders, from, to);
+    if (!from) holders.push_back(to);
     return true;
   }
   CW_FIELDS(id, kind, checksum, bytes, expiry, holders, bounds)

@@ -19,6 +19,7 @@ class ClusterClient {
 
   // Brings the view up to every epoch committed before the call. Throws kUnavailable.
   Task<Epoch> refresh(Time deadline);
+  Task<> reach(Epoch epoch, Time deadline);
 
   // These return once this node's view shows the change. Bad names and schemas get kInvalidInput.
   Task<TableInfo> create_table(std::string name, Schema schema, Time deadline,
@@ -37,7 +38,6 @@ class ClusterClient {
 
  private:
   Task<> change(Command command, Time deadline);
-  Task<> reach(Epoch epoch, Time deadline);
   std::vector<NodeId> suspects() const;
 
   Env& env_;

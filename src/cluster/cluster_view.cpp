@@ -30,6 +30,25 @@ const Address& ClusterView::address_of(NodeId node) const {
   return info->address;
 }
 
+const std::set<CellId>& ClusterView::dead_cells() const {
+  if (dead_cells_) return *dead_cells_;
+  dead_cells_.emplace();
+  for (const auto& [cell, nodes] : layout_.cells()) {
+    if (std::ranges::all_of(nodes, [&](NodeId node) { return is_suspect(node); })) {
+      dead_cells_->insert(cell);
+    }
+  }
+  return *dead_cells_;
+}
+
+const NodeInfo& ClusterView::home_of(const Range& range) const {
+  for (const Holder& holder : range.holders) {
+    const NodeInfo& node = *layout_.node(holder.node);
+    if (!dead_cells().contains(node.cell)) return node;
+  }
+  return *layout_.node(range.holders.front().node);
+}
+
 absl::InlinedVector<NodeId, 2> ClusterView::relays_of(CellId cell) const {
   absl::InlinedVector<NodeId, 2> relays;
   const auto nodes = layout_.cells().find(cell);
@@ -103,7 +122,7 @@ Error ClusterView::no_majority_error(const Range& range) const {
 
 void ClusterView::reset(const LayoutChange& whole, const Horizon& horizon) {
   if (horizon.epoch <= epoch()) return;
-  without_majority_.reset();
+  forget_derived();
   layout_ = {};
   layout_.apply(whole);
   finish(horizon);
@@ -114,7 +133,7 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
   if (horizon.epoch <= epoch()) return;
   for (const LayoutChange& change : changes) {
     if (change.epoch <= epoch()) continue;
-    without_majority_.reset();
+    forget_derived();
     layout_.apply(change);
     announce(&change);
   }
@@ -124,9 +143,15 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
 void ClusterView::set_health(Health health) {
   // So a node that has no reader also notices when its relay falls behind.
   want(health.epoch);
+  failing_ = std::move(health.failing);
   if (health.suspects == suspects_) return;
   suspects_ = std::move(health.suspects);
+  forget_derived();
+}
+
+void ClusterView::forget_derived() {
   without_majority_.reset();
+  dead_cells_.reset();
 }
 
 void ClusterView::finish(const Horizon& horizon) {

@@ -19,9 +19,10 @@ inline constexpr size_t kSmallCell = 8;
 // The leader's word on the cluster, which relays pass on.
 struct Health {
   std::set<NodeId> suspects;
-  Epoch epoch;  // That the log had reached.
+  Epoch epoch;               // That the log had reached.
+  std::set<NodeId> failing;  // Their disks are full, hung or broken.
 
-  CW_FIELDS(suspects, epoch)
+  CW_FIELDS(suspects, epoch, failing)
 };
 
 class ClusterView {
@@ -57,6 +58,13 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
+  const std::set<NodeId>& failing_disks() const { return failing_; }
+  // It seems to be up, and to have a disk that works.
+  bool can_store(NodeId node) const { return !is_suspect(node) && !failing_.contains(node); }
+  // The cells that have only suspects; nearly always none.
+  const std::set<CellId>& dead_cells() const;
+  // The holder whose cell runs jobs on the range: the first, unless that cell is dead.
+  const NodeInfo& home_of(const Range& range) const;
   // False in a cluster so small that each node deals with the log and the holders itself.
   bool has_relays() const { return layout_.nodes().size() > settings_.direct_nodes; }
   // The cell's two relays, in different failure domains if it has them. There may be fewer.
@@ -79,6 +87,7 @@ class ClusterView {
   void set_health(Health health);
 
  private:
+  void forget_derived();
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);
 
@@ -94,6 +103,8 @@ class ClusterView {
   Epoch retention_;
   Horizon horizon_;
   std::set<NodeId> suspects_;
+  std::set<NodeId> failing_;
+  mutable std::optional<std::set<CellId>> dead_cells_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;
 };

@@ -217,7 +217,8 @@ struct AbandonLoad {
   CW_FIELDS(load)
 };
 
-// `to` has synced these chunks, and takes the place of `from` as their holder.
+// `to` has synced these chunks, and takes the place of `from` as their holder. With no `from` it
+// is a further holder of those that have fewer than kCopies.
 struct RehomeChunks {
   static constexpr std::string_view kName = "RehomeChunks";
   std::vector<ChunkRef> chunks;

@@ -90,7 +90,7 @@ Epoch CreditBank::delivered_through(const std::set<NodeId>& suspects, Time now) 
   Epoch least = kLastEpoch;
   std::vector<Epoch> epochs;
   for (const auto& [cell, nodes] : layout.cells()) {
-    // No reader waits for a cell that is too small to hold ranges.
+    // One or two slow nodes are no reason to wait: their ranges have other holders.
     if (nodes.size() < layout.copies()) continue;
     epochs.clear();
     for (const NodeId node : nodes) {

@@ -88,7 +88,7 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
-  return {{suspects_, state_.horizon().epoch}, std::move(versions)};
+  return {{suspects_, state_.horizon().epoch, failing_}, std::move(versions)};
 }
 
 Task<uint64_t> Overseer::on_ask_credit(AskCredit ask) {
@@ -108,8 +108,10 @@ Task<> Overseer::watch_forever() {
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());
     suspects_.clear();
+    failing_.clear();
     for (const auto& [id, node] : state_.layout().nodes()) {
       if (census_.silence(id, env_.now()) > settings_.suspect_after()) suspects_.insert(id);
+      if (census_.is_failing(node)) failing_.insert(id);
     }
   }
 }
@@ -123,6 +125,7 @@ bool Overseer::follow_leadership() {
   if (!last_led_ || env_.now() - *last_led_ > 2 * settings_.heartbeat_interval) {
     census_.restart(env_.now());
     suspects_.clear();
+    failing_.clear();
     credit_.emplace(state_, settings_);
   }
   last_led_ = env_.now();

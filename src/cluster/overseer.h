@@ -47,6 +47,7 @@ class Overseer {
   std::optional<Time> last_led_;
   Census census_;
   std::set<NodeId> suspects_;
+  std::set<NodeId> failing_;
   std::optional<CreditBank> credit_;
   WaitList reported_;
   std::deque<Sample> samples_;

@@ -2,31 +2,56 @@
 
 #include <algorithm>
 
+#include "cluster/pools.h"
+
 namespace chunkwise {
 namespace {
 
 using Nodes = std::vector<NodeId>;
 
-// The nodes of each cell that can hold a whole range. If no cell can, all nodes count as one cell,
+// Stored commands must place their ranges as they did when they were new. Nodes of protocol 2 and
+// below placed them by cell, and never share a cluster with later ones.
+bool places_by_cell(const Layout& layout) {
+  return std::ranges::all_of(layout.nodes(),
+                             [](const auto& entry) { return entry.second.protocol <= 2; });
+}
+
+// The groups of nodes that can each hold a whole range. If there is none, all nodes count as one,
 // and if there are still too few, so do those that were to be avoided.
-std::vector<Nodes> usable_cells(const Layout& layout, std::span<const NodeId> avoid) {
-  std::vector<Nodes> cells;
+std::vector<Nodes> usable_groups(const Layout& layout, std::span<const NodeId> avoid) {
+  const auto is_usable = [&](const NodeInfo& node) {
+    return node.takes_data() && std::ranges::count(avoid, node.id) == 0;
+  };
+  std::vector<Nodes> groups;
+  if (!places_by_cell(layout)) {
+    std::ranges::transform(form_pools(layout, is_usable), std::back_inserter(groups), &Pool::nodes);
+    if (!groups.empty()) return groups;
+  }
   Nodes usable;
   Nodes unusable;
   for (const auto& [cell, members] : layout.cells()) {
     Nodes nodes;
     for (NodeId id : members) {
-      bool shunned = !layout.node(id)->takes_data() || std::ranges::count(avoid, id) > 0;
-      (shunned ? unusable : nodes).push_back(id);
+      (is_usable(*layout.node(id)) ? nodes : unusable).push_back(id);
     }
     usable.insert(usable.end(), nodes.begin(), nodes.end());
-    if (nodes.size() >= layout.copies()) cells.push_back(std::move(nodes));
+    if (nodes.size() >= layout.copies()) groups.push_back(std::move(nodes));
   }
-  if (!cells.empty()) return cells;
+  if (!groups.empty()) return groups;
   for (size_t i = 0; usable.size() < layout.copies(); ++i) {
     usable.push_back(unusable[i]);
   }
   return {usable};
+}
+
+// Equal for the nodes of one domain.
+std::vector<size_t> number_domains(const Layout& layout, std::span<const NodeId> nodes) {
+  std::map<std::string_view, size_t> numbers;
+  std::vector<size_t> domains;
+  for (const NodeId node : nodes) {
+    domains.push_back(numbers.emplace(layout.node(node)->domain, numbers.size()).first->second);
+  }
+  return domains;
 }
 
 }  // namespace
@@ -50,14 +75,14 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
   // A node's sets share no other node where they can. Work then passes through them from a slow
   // node to any in the cell; if they repeated, each would be as slow as its own three nodes.
   std::vector<std::vector<size_t>> partners(nodes.size());
+  const std::vector<size_t> domains = number_domains(layout, nodes);
   while (sets.size() < nodes.size()) {
     Nodes set;
     std::vector<size_t> members;
     std::vector<size_t> met(nodes.size());
     auto cost = [&](size_t index) {
-      const std::string& domain = layout.node(nodes[index])->domain;
       auto alike = std::ranges::count_if(
-          set, [&](NodeId member) { return layout.node(member)->domain == domain; });
+          members, [&](size_t member) { return domains[member] == domains[index]; });
       return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index]);
     };
     while (set.size() < copies) {
@@ -83,8 +108,8 @@ std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nod
 std::vector<Nodes> spread_ranges(const Layout& layout, size_t count, std::span<const NodeId> avoid,
                                  uint64_t turn) {
   std::vector<Nodes> sets;
-  for (const Nodes& cell : usable_cells(layout, avoid)) {
-    std::ranges::move(holder_sets(layout, cell, layout.copies()), std::back_inserter(sets));
+  for (const Nodes& group : usable_groups(layout, avoid)) {
+    std::ranges::move(holder_sets(layout, group, layout.copies()), std::back_inserter(sets));
   }
   // Neighbours share a set, so that a node can merge their partial results before it sends them.
   std::vector<Nodes> spread;

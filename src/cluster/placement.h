@@ -16,7 +16,7 @@ CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_
 std::vector<std::vector<NodeId>> holder_sets(const Layout& layout, std::span<const NodeId> nodes,
                                              size_t copies);
 
-// Holders for `count` neighbouring ranges: one long run for each cell, in proportion to its nodes.
+// Holders for `count` neighbouring ranges: one long run for each pool, in proportion to its nodes.
 // `turn` varies where a short list starts.
 std::vector<std::vector<NodeId>> spread_ranges(const Layout& layout, size_t count,
                                                std::span<const NodeId> avoid, uint64_t turn);

@@ -274,14 +274,15 @@ std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
   return needed;
 }
 
-uint64_t ClusterState::answer(const AskLoadBytes& ask) const {
+AskLoadParts::Answer ClusterState::answer(const AskLoadParts& ask) const {
   const auto load = writes_.loads.all().find(ask.load);
-  if (load == writes_.loads.all().end()) return 0;
-  uint64_t bytes = 0;
+  if (load == writes_.loads.all().end()) return {};
+  AskLoadParts::Answer staged;
   for (const CommittedChunk& part : load->second.pages | std::views::values | std::views::join) {
-    bytes += part.info.described_bytes();
+    staged.described_bytes += part.info.described_bytes();
+    staged.parts[part.info.holders].push_back(part.info.id);
   }
-  return bytes;
+  return staged;
 }
 
 }  // namespace chunkwise

@@ -32,14 +32,20 @@ struct AskNeededParts {
   CW_FIELDS(parts)
 };
 
-// What the descriptions of a load's staged parts would add to the feed.
-struct AskLoadBytes {
-  using Answer = uint64_t;
+using PartsByHolders = std::map<std::vector<NodeId>, std::vector<ChunkId>>;
+
+// The staged parts of a load; none unless it is open.
+struct AskLoadParts {
+  struct Answer {
+    uint64_t described_bytes = 0;  // What they would add to the feed.
+    PartsByHolders parts;
+    CW_FIELDS(described_bytes, parts)
+  };
   LoadId load;
   CW_FIELDS(load)
 };
 
-using Question = std::variant<AskIncarnation, AskNeededParts, AskLoadBytes>;
+using Question = std::variant<AskIncarnation, AskNeededParts, AskLoadParts>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -124,7 +130,7 @@ class ClusterState final : public StateMachine {
   void note_write(TableId table, bool is_load);
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;
-  uint64_t answer(const AskLoadBytes& ask) const;
+  AskLoadParts::Answer answer(const AskLoadParts& ask) const;
 
   Layout layout_;
   WriteState writes_;

@@ -1,9 +1,13 @@
 #include "ingest/bulk_loader.h"
 
+#include <fmt/ranges.h>
+
 #include "base/checksum.h"
 #include "base/probe.h"
-#include "cluster/state.h"
+#include "cluster/pools.h"
 #include "ingest/offload.h"
+#include "ingest/part_check.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 namespace {
@@ -82,10 +86,11 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
   part.info.id = ChunkId{env_.random().nonzero()};
   part.info.expiry = intake_.expiry();
 
-  // A spare node's copy would only have to be fetched again, so spares stand in for the dead alone.
+  // A spare node's copy would only have to be fetched again, so spares are only for a range
+  // that lacks a sound holder or a domain.
   std::vector<NodeId> candidates = range.nodes();
-  if (candidates.size() < view_.layout().copies() ||
-      std::ranges::any_of(candidates, [&](NodeId node) { return view_.is_suspect(node); })) {
+  if (count_domains(view_.layout(), candidates) < view_.layout().copies() ||
+      std::ranges::any_of(candidates, [&](NodeId node) { return !view_.can_store(node); })) {
     std::ranges::copy_if(nearby_nodes(view_), std::back_inserter(candidates),
                          [&](NodeId node) { return range.holder(node) == nullptr; });
   }
@@ -97,17 +102,51 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
 
 Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline,
                                std::optional<Epoch> after) {
-  const LogReply size = co_await log_.query(encode(Question(AskLoadBytes{load})), deadline);
-  if (decode<AskLoadBytes::Answer>(size.bytes) > kMaxDescribedBytes) {
-    throw Error(ErrorCode::kLimitExceeded,
-                "the load's pages fall into too many parts to commit at once, and it has written "
-                "nothing; sort its records by key, or split it into several loads");
-  }
+  co_await secure(load, deadline);
   Command command = CommitLoad{load, pages};
   if (after) command = CommitNextLoad{{load, pages}, *after};
   const CommandResult result = co_await client_.submit(std::move(command), deadline);
   CW_PROBE("ingest.load_committed");
   co_return result.batches.front().epoch;
+}
+
+// The leader's ChunkKeeper makes the copies that this waits for.
+Task<Witnesses> BulkLoader::secure(LoadId load, Time deadline) {
+  const Bytes question = encode(Question(AskLoadParts{load}));
+  for (Backoff backoff(50ms, 1s); true;) {
+    const LogReply reply = co_await log_.query(question, deadline);
+    auto [described_bytes, parts] = decode<AskLoadParts::Answer>(reply.bytes);
+    if (parts.empty()) co_return Witnesses{};
+    if (described_bytes > kMaxDescribedBytes) {
+      throw Error(ErrorCode::kLimitExceeded,
+                  "the load's pages fall into too many parts to commit at once, and it has written "
+                  "nothing; sort its records by key, or split it into several loads");
+    }
+    co_await client_.reach(reply.stamp.epoch, deadline);
+    PartCheck check = co_await check_parts(env_, view_, parts, deadline);
+    if (check.verdict == PartCheck::Verdict::kSafe) co_return std::move(check.witnesses);
+    // Holders also drop parts that have committed, or may have passed them on.
+    if (check.verdict == PartCheck::Verdict::kLost &&
+        (co_await log_.query(question, deadline)).bytes == reply.bytes) {
+      CW_PROBE("ingest.load_lost");
+      co_await attempt(client_.submit(AbandonLoad{load}, deadline));
+      throw Error(ErrorCode::kUnavailable,
+                  "every copy of a staged page was lost with its disks, so the load wrote nothing; "
+                  "start it again");
+    }
+    CW_PROBE("ingest.load_short_of_copies");
+    co_await env_.sleep_until(std::min(deadline, env_.now() + backoff.next(env_.random())));
+    if (env_.now() < deadline) continue;
+    std::vector<Address> lacking;
+    for (const NodeId id : check.lacking) {
+      if (const NodeInfo* node = view_.layout().node(id)) lacking.push_back(node->address);
+    }
+    throw Error(ErrorCode::kUnavailable,
+                "a staged page is on too few disks for the load to commit{}{}. It has written "
+                "nothing so far; commit again when `chunkwise status` counts no range short of "
+                "copies",
+                lacking.empty() ? "" : ", with no copy in reach on ", fmt::join(lacking, " or "));
+  }
 }
 
 }  // namespace chunkwise

@@ -28,6 +28,9 @@ class BulkLoader {
  private:
   using Page = std::shared_ptr<const WriteBatch>;
 
+  // Waits until every staged part is as safe as a plain write, and gives the holders that say so.
+  // Throws kUnavailable.
+  Task<Witnesses> secure(LoadId load, Time deadline);
   Task<std::vector<StoredChunk>> store_page(TableInfo table, Page page, Time deadline);
   Task<StoredChunk> store_part(TableInfo table, Page page, Range range, Semaphore& slots,
                                Time deadline);

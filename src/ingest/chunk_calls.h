@@ -114,14 +114,34 @@ struct ReadSlices {
   CW_FIELDS(chunks, keys, whole)
 };
 
-// Answered once the node has synced all of these, from their other holders if need be.
+// A holder has synced all the chunks that it was asked about, but for those that are `missing`.
+struct HeldChunks {
+  Incarnation incarnation;
+  uint64_t losses = 0;  // See Vouched.
+  std::set<ChunkId> missing;
+
+  CW_FIELDS(incarnation, losses, missing)
+};
+
+// The node first fetches what it lacks from the other holders.
 struct KeepChunks {
   static constexpr std::string_view kMethod = "ingest.keep_chunks";
-  using Reply = Empty;
+  using Reply = HeldChunks;
 
   std::vector<CommittedChunk> chunks;
 
   CW_FIELDS(chunks)
+};
+
+// The node fetches nothing.
+struct FindParts {
+  static constexpr std::string_view kMethod = "ingest.find_parts";
+  static constexpr bool kCancellable = true;
+  using Reply = HeldChunks;
+
+  std::vector<ChunkId> parts;
+
+  CW_FIELDS(parts)
 };
 
 }  // namespace chunkwise

@@ -181,6 +181,7 @@ Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
     found->second.checked = true;
     if (!sound) {
       CW_PROBE("ingest.corrupt_chunk");
+      ++losses_;
       places_.erase(found);
     }
   }

@@ -42,6 +42,8 @@ class ChunkFiles {
   // Drops those of `chunks` that are not parked, and then the files that have none left.
   Task<> drop(const std::set<ChunkId>& chunks, Epoch trim);
 
+  // How many copies have failed their checksums.
+  uint64_t losses() const { return losses_; }
   bool failing() const { return env_.now() < failing_until_; }
 
  private:
@@ -78,6 +80,7 @@ class ChunkFiles {
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;
+  uint64_t losses_ = 0;
   Time failing_until_;
 
   // Appends wait behind the reads of their file, which must not pile up on a slow disk.

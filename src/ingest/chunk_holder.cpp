@@ -33,6 +33,7 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
   const Part recovered{Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}, env.now()};
   for (const auto& [id, segment] : store_.staged()) {
     parts_[ChunkId{id}] = recovered;
+    recovered_parts_.insert(ChunkId{id});
   }
   for (const ChunkId id : files_.parked()) {
     parts_[id] = recovered;
@@ -42,10 +43,8 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
     co_await this->store(std::move(request.info), std::move(request.bytes));
     co_return view_.incarnation();
   });
-  service_.serve<KeepChunks>([this](KeepChunks request) -> Task<Empty> {
-    co_await keep(std::move(request));
-    co_return Empty{};
-  });
+  service_.serve<KeepChunks>([this](KeepChunks request) { return keep(std::move(request)); });
+  service_.serve<FindParts>([this](FindParts request) { return find_parts(std::move(request)); });
   service_.serve<ReadChunk>([this](ReadChunk request) { return read(request.id, request.offset); });
   service_.serve<ReadSlices>(
       [this](ReadSlices request) { return read_slices(std::move(request)); });
@@ -69,10 +68,14 @@ void ChunkHolder::note_epochs(Epoch after, Epoch through, std::span<const ChunkR
 }
 
 Vouched ChunkHolder::vouched() {
+  if (std::exchange(heard_.losses, losses()) != losses()) {
+    heard_.after = heard_.through;
+    unchecked_.clear();
+  }
   for (; !unchecked_.empty(); unchecked_.pop_front()) {
     const auto& [id, epoch] = unchecked_.front();
-    if (epoch > view_.trim() && !files_.has_checked(id) && load_part(id) == nullptr) {
-      return {heard_.after, epoch.previous()};
+    if (epoch > view_.trim() && !files_.has_checked(id) && !sound_parts_.contains(id)) {
+      return {heard_.after, epoch.previous(), heard_.losses};
     }
   }
   return heard_;
@@ -94,6 +97,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
         Bytes kept = info.kind == ChunkKind::kLoadPart ? Bytes() : sent;
         return std::pair(std::move(sent), std::move(kept));
       });
+  if (damaged_parts_.contains(info.id)) co_await store_.save();  // That removes its file.
   std::erase_if(damaged_parts_, [](const auto& entry) { return entry.second.expired(); });
   if (damaged_parts_.contains(info.id)) {
     throw Error(ErrorCode::kDiskFailure, "{} still has a damaged copy of chunk {}", env_.address(),
@@ -103,7 +107,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
     Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
     // Even a failure may leave it staged.
     parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
-    staged.take();
+    if (staged.take() == load_part(info.id)) sound_parts_.insert(info.id);
   } else {
     Task<> synced = files_.append(info, std::move(bytes));
     cache(info.id, {info.bytes, std::make_shared<const Bytes>(std::move(copy))});
@@ -182,13 +186,33 @@ void ChunkHolder::cache(ChunkId id, Cached cached) {
   }
 }
 
-Task<> ChunkHolder::keep(KeepChunks request) {
-  std::optional<Error> failure;
+Task<HeldChunks> ChunkHolder::keep(KeepChunks request) {
+  HeldChunks held{view_.incarnation(), losses()};
   for (CommittedChunk& chunk : request.chunks) {
     if (chunk.info.kind == ChunkKind::kBatches && chunk.epoch <= view_.trim()) continue;
-    if (auto kept = co_await attempt(obtain(std::move(chunk))); !kept) failure = kept.error();
+    const ChunkId id = chunk.info.id;
+    if (!co_await attempt(obtain(std::move(chunk)))) held.missing.insert(id);
   }
-  if (failure) throw Error(*failure);
+  co_return held;
+}
+
+Task<HeldChunks> ChunkHolder::find_parts(FindParts request) {
+  HeldChunks held{view_.incarnation(), losses()};
+  for (const ChunkId id : request.parts) {
+    if (!sound_parts_.contains(id) && !co_await has_part(id)) held.missing.insert(id);
+  }
+  co_return held;
+}
+
+// One from before the last start may be damaged, and one whose staging failed is in no manifest.
+Task<bool> ChunkHolder::has_part(ChunkId id) {
+  const SegmentPtr part = load_part(id);
+  if (part == nullptr || sound_parts_.contains(id)) co_return part != nullptr;
+  if (!co_await verify(id, part)) co_return false;
+  if (!recovered_parts_.contains(id)) co_await store_.save();
+  if (load_part(id) != part) co_return false;
+  sound_parts_.insert(id);
+  co_return true;
 }
 
 Task<> ChunkHolder::obtain(CommittedChunk chunk) {
@@ -196,7 +220,7 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
   std::vector<NodeId> sources = info.holders;
   std::erase(sources, view_.self());
   std::ranges::partition(sources, [&](NodeId node) { return view_.is_suspect(node); });
-  while (load_part(info.id) == nullptr && !co_await files_.has(info.id)) {
+  while (!co_await has_part(info.id) && !co_await files_.has(info.id)) {
     if (sources.empty()) {
       throw Error(ErrorCode::kUnavailable, "no holder could supply chunk {} of epoch {}", info.id,
                   chunk.epoch);
@@ -258,12 +282,21 @@ Task<> ChunkHolder::check_parts_forever(Signal& damage_found) {
   while (true) {
     co_await damage_found.wait();
     for (const auto& [id, part] : std::map(store_.staged())) {
-      if (co_await attempt(env_.offload([part] { part->verify(); }))) continue;
-      CW_PROBE("ingest.corrupt_load_part");
-      store_.unstage(id);
-      damaged_parts_[ChunkId{id}] = part;
+      co_await verify(ChunkId{id}, part);
     }
   }
+}
+
+Task<bool> ChunkHolder::verify(ChunkId id, SegmentPtr part) {
+  if (co_await attempt(env_.offload([part] { part->verify(); }))) co_return true;
+  if (load_part(id) != part) co_return false;
+  CW_PROBE("ingest.corrupt_load_part");
+  store_.unstage(id.value);
+  sound_parts_.erase(id);
+  recovered_parts_.erase(id);
+  damaged_parts_[id] = part;
+  ++lost_parts_;
+  co_return false;
 }
 
 // A part may wait long for its load to commit, and a parked chunk for its range to come back, so
@@ -317,6 +350,8 @@ void ChunkHolder::drop(ChunkId id) {
   store_.unstage(id.value);
   files_.release(id);
   parts_.erase(id);
+  sound_parts_.erase(id);
+  recovered_parts_.erase(id);
 }
 
 }  // namespace chunkwise

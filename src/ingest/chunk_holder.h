@@ -51,7 +51,13 @@ class ChunkHolder {
                                               std::shared_ptr<const TableKeys> keys, bool whole);
   Task<Cached> find(ChunkId id);
   void cache(ChunkId id, Cached cached);
-  Task<> keep(KeepChunks request);
+  Task<HeldChunks> keep(KeepChunks request);
+  Task<HeldChunks> find_parts(FindParts request);
+  // Whether it is whole and synced. Throws kDiskFailure.
+  Task<bool> has_part(ChunkId id);
+  // A damaged one is dropped.
+  Task<bool> verify(ChunkId id, SegmentPtr part);
+  uint64_t losses() const { return files_.losses() + lost_parts_; }
 
   Task<> clean_up_forever();
   Task<> drop_trimmed();
@@ -69,6 +75,9 @@ class ChunkHolder {
   const IngestSettings& settings_;
 
   std::map<ChunkId, Part> parts_;
+  std::set<ChunkId> sound_parts_;      // Of loads: those known to be whole and synced,
+  std::set<ChunkId> recovered_parts_;  // and those found at the start.
+  uint64_t lost_parts_ = 0;
   std::set<ChunkId> disowned_;
   Vouched heard_;
   std::deque<ChunkRef> unchecked_;  // Of those epochs.

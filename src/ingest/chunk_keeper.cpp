@@ -1,14 +1,24 @@
 #include "ingest/chunk_keeper.h"
 
-#include <absl/container/flat_hash_map.h>
-
+#include "cluster/pools.h"
 #include "ingest/chunk_calls.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr size_t kChunksAtOnce = 1024;
-constexpr int kHoldersAtOnce = 24;
+constexpr size_t kChunksInCall = 1024;
+constexpr size_t kChunksInTurn = 16 * kChunksInCall;
+constexpr size_t kHoldersAtOnce = 32;
+
+// Each gets at least one call.
+std::vector<std::vector<CommittedChunk>> in_calls(std::vector<CommittedChunk> chunks) {
+  std::vector<std::vector<CommittedChunk>> calls(1);
+  for (CommittedChunk& chunk : chunks) {
+    if (calls.back().size() == kChunksInCall) calls.emplace_back();
+    calls.back().push_back(std::move(chunk));
+  }
+  return calls;
+}
 
 }  // namespace
 
@@ -24,8 +34,65 @@ ChunkKeeper::ChunkKeeper(Env& env, const LogMember& member, const ClusterState& 
   tasks_.spawn(keep_forever());
 }
 
-bool ChunkKeeper::whole_through(Epoch epoch) const {
-  return doubtful_chunks(epoch).empty();
+// A few nodes are asked at once. Many are left to their heartbeats, which cost the leader less.
+Task<ChunkKeeper::Roll> ChunkKeeper::call_roll() {
+  const Time began = env_.now();
+  const Time end = began + longest_roll_call(settings_);
+  const Epoch epoch = state_.horizon().epoch;
+  std::set<NodeId> asked;
+  for (Duration pause = 2ms; true; pause = std::min(2 * pause, settings_.heartbeat_interval / 2)) {
+    Roll roll{epoch};
+    ByHolder doubtful = unconfirmed(epoch);
+    bool is_waiting = false;
+    for (const auto& [id, node] : state_.layout().nodes()) {
+      if (!can_store(node)) continue;
+      const Confirmed* confirmed = trust_in(id).confirmed;
+      if ((census_.report(node) != nullptr &&
+           census_.silence(id, env_.now()) <= env_.now() - began) ||
+          (confirmed != nullptr && confirmed->last >= began)) {
+        roll.present.insert(id);
+        if (!doubtful.contains(id)) continue;
+      }
+      if (state_.layout().nodes().size() <= kHoldersAtOnce && !confirming_.busy.contains(id) &&
+          asked.insert(id).second) {
+        begin(confirming_, &ChunkKeeper::confirm, id, doubtful[id]);
+      }
+      is_waiting = is_waiting || !asked.contains(id) || confirming_.busy.contains(id);
+    }
+    if (!is_waiting || env_.now() >= end) co_return roll;
+    co_await env_.sleep_until(std::min(end, env_.now() + pause));
+  }
+}
+
+void ChunkKeeper::visit(Epoch epoch, const Visitor& visitor) const {
+  absl::flat_hash_map<uint64_t, Trust> trust;
+  std::vector<NodeId> synced_on;
+  const auto note = [&](const CommittedChunk& chunk, bool is_in_feed) {
+    synced_on.clear();
+    for (const NodeId holder : chunk.info.holders) {
+      const auto [found, is_new] = trust.try_emplace(holder.value);
+      if (is_new) found->second = trust_in(holder);
+      const auto& [confirmed, vouched] = found->second;
+      if ((is_in_feed && vouched.after < chunk.epoch && chunk.epoch <= vouched.through) ||
+          (confirmed != nullptr && confirmed->chunks.contains(chunk.info.id.value))) {
+        synced_on.push_back(holder);
+      }
+    }
+    visitor(chunk, synced_on);
+  };
+  for (const CommittedChunk& chunk : state_.chunks()) {
+    // A load's parts were staged before their epoch.
+    if (chunk.epoch > epoch && chunk.info.kind != ChunkKind::kLoadPart) continue;
+    note(chunk, /*is_in_feed=*/chunk.epoch > state_.horizon().trim);
+  }
+  for (const CommittedChunk& part : state_.loads().staged()) {
+    if (part.epoch <= epoch) note(part, /*is_in_feed=*/false);
+  }
+}
+
+size_t ChunkKeeper::domains_up() const {
+  return count_domains(state_.layout(),
+                       [&](const NodeInfo& node) { return node.takes_data() && can_store(node); });
 }
 
 Task<> ChunkKeeper::keep_forever() {
@@ -37,66 +104,93 @@ Task<> ChunkKeeper::keep_forever() {
       confirmed_.clear();
       continue;
     }
-    std::map<NodeId, Chunks> doubtful = doubtful_chunks(settled);
-    // Holders take turns, since all are doubtful during a bulk load or after a power cut.
-    for (int tended = 0; tended < kHoldersAtOnce && !doubtful.empty(); ++tended) {
-      auto next = doubtful.upper_bound(last_tended_);
-      auto entry = doubtful.extract(next == doubtful.end() ? doubtful.begin() : next);
-      last_tended_ = entry.key();
-      if (!busy_.insert(last_tended_).second) continue;
-      tasks_.spawn(tend(last_tended_, std::move(entry.mapped())));
-    }
+    forget_trimmed();
+    ByHolder doubtful = unconfirmed(settled);
+    std::erase_if(doubtful, [&](const auto& entry) {
+      const NodeInfo* node = state_.layout().node(entry.first);
+      return node == nullptr || !can_store(*node);
+    });
+    take_turns(confirming_, &ChunkKeeper::confirm, std::move(doubtful));
+    take_turns(rehoming_, &ChunkKeeper::rehome, misplaced(settled));
   }
 }
 
-std::map<NodeId, ChunkKeeper::Chunks> ChunkKeeper::doubtful_chunks(Epoch through) const {
-  absl::flat_hash_map<uint64_t, Trust> trust;
-  std::vector<std::pair<const CommittedChunk*, NodeId>> copies;
-  const auto note = [&](const CommittedChunk& chunk, bool is_in_feed) {
-    if (chunk.epoch > through) return;
-    for (const NodeId holder : chunk.info.holders) {
-      const auto [found, is_new] = trust.try_emplace(holder.value);
-      if (is_new) found->second = trust_in(holder);
-      const auto& [confirmed, vouched] = found->second;
-      if (chunk.epoch <= confirmed ||
-          (is_in_feed && vouched.after < chunk.epoch && chunk.epoch <= vouched.through)) {
-        continue;
-      }
-      copies.emplace_back(&chunk, holder);
-    }
-  };
-  for (const CommittedChunk& chunk : state_.chunks()) {
-    note(chunk, /*is_in_feed=*/chunk.epoch > state_.horizon().trim);
-  }
-  for (const CommittedChunk& part : state_.loads().staged()) {
-    note(part, /*is_in_feed=*/false);
-  }
-  std::ranges::sort(copies, {}, [](const auto& copy) {
-    return std::pair(copy.first->epoch, copy.first->info.id);
+void ChunkKeeper::forget_trimmed() {
+  std::erase_if(confirmed_, [&](const auto& entry) { return !state_.layout().node(entry.first); });
+  absl::flat_hash_set<uint64_t> live;
+  visit(kLastEpoch, [&](const CommittedChunk& chunk, std::span<const NodeId> /*synced_on*/) {
+    live.insert(chunk.info.id.value);
   });
-  std::map<NodeId, Chunks> doubtful;
-  for (const auto& [chunk, holder] : copies) {
-    Chunks& chunks = doubtful[holder];
-    if (chunks.size() < kChunksAtOnce || chunks.back().epoch == chunk->epoch) {
-      chunks.push_back(*chunk);
-    }
+  for (auto& [holder, confirmed] : confirmed_) {
+    absl::erase_if(confirmed.chunks, [&](uint64_t id) { return !live.contains(id); });
   }
+}
+
+ChunkKeeper::ByHolder ChunkKeeper::unconfirmed(Epoch through) const {
+  ByHolder doubtful;
+  visit(through, [&](const CommittedChunk& chunk, std::span<const NodeId> synced_on) {
+    for (const NodeId holder : chunk.info.holders) {
+      if (std::ranges::count(synced_on, holder) == 0) doubtful[holder].push_back(&chunk);
+    }
+  });
   return doubtful;
 }
 
-Task<> ChunkKeeper::tend(NodeId holder, Chunks chunks) {
-  if (is_leaving(holder)) {
-    co_await attempt(rehome(holder, std::move(chunks)));
-  } else if (census_.silence(holder, env_.now()) < settings_.suspect_after()) {
-    co_await attempt(confirm(*state_.layout().node(holder), std::move(chunks)));
-  }
-  busy_.erase(holder);
+ChunkKeeper::ByHolder ChunkKeeper::misplaced(Epoch through) const {
+  const Layout& layout = state_.layout();
+  const size_t domains = domains_up();
+  const auto to_leave = [&](const std::vector<NodeId>& holders) {
+    std::vector<NodeId> leaving;
+    if (holders.size() < layout.copies()) return std::vector{NodeId{}};
+    std::ranges::copy_if(holders, std::back_inserter(leaving),
+                         [&](NodeId holder) { return is_leaving(holder); });
+    if (leaving.empty() && count_domains(layout, holders) < domains) {
+      leaving.push_back(last_in_shared_domain(layout, holders));
+    }
+    return leaving;
+  };
+  // Many chunks have the same holders.
+  std::map<std::vector<NodeId>, std::vector<NodeId>> known;
+  ByHolder moving;
+  visit(through, [&](const CommittedChunk& chunk, std::span<const NodeId> /*synced_on*/) {
+    const auto [found, is_new] = known.try_emplace(chunk.info.holders);
+    if (is_new) found->second = to_leave(chunk.info.holders);
+    for (const NodeId holder : found->second) {
+      moving[holder].push_back(&chunk);
+    }
+  });
+  return moving;
 }
 
-Task<> ChunkKeeper::confirm(NodeInfo holder, Chunks chunks) {
-  const Epoch through = chunks.back().epoch;
-  co_await send(holder, std::move(chunks));
-  confirmed_[holder.id] = {holder.incarnation, through};
+// All holders are in doubt during a bulk load, or after a power cut.
+void ChunkKeeper::take_turns(Rota& rota, Treatment treatment, ByHolder work) {
+  for (size_t begun = 0; begun < kHoldersAtOnce && !work.empty(); ++begun) {
+    const auto next = work.upper_bound(rota.last);
+    const auto entry = work.extract(next == work.end() ? work.begin() : next);
+    rota.last = entry.key();
+    begin(rota, treatment, entry.key(), entry.mapped());
+  }
+}
+
+void ChunkKeeper::begin(Rota& rota, Treatment treatment, NodeId holder,
+                        std::span<const CommittedChunk* const> chunks) {
+  if (!rota.busy.insert(holder).second) return;
+  Chunks copies;
+  for (const CommittedChunk* chunk : chunks | std::views::take(kChunksInTurn)) {
+    copies.push_back(*chunk);
+  }
+  tasks_.spawn([this, &rota, treatment, holder, copies = std::move(copies)]() mutable -> Task<> {
+    co_await attempt((this->*treatment)(holder, std::move(copies)));
+    rota.busy.erase(holder);
+  });
+}
+
+Task<> ChunkKeeper::confirm(NodeId holder, Chunks chunks) {
+  for (Chunks& some : in_calls(std::move(chunks))) {
+    const NodeInfo* node = state_.layout().node(holder);
+    if (node == nullptr) co_return;
+    co_await send(*node, std::move(some));
+  }
 }
 
 Task<> ChunkKeeper::rehome(NodeId holder, Chunks chunks) {
@@ -107,25 +201,40 @@ Task<> ChunkKeeper::rehome(NodeId holder, Chunks chunks) {
     groups[std::move(holders)].push_back(std::move(chunk));
   }
   for (auto& [holders, group] : groups) {
-    const NodeInfo* chosen = new_holder(group.front().info, holder);
-    if (chosen == nullptr) continue;
-    const NodeInfo target = *chosen;
-    RehomeChunks command{{}, holder, target.id, target.incarnation};
-    for (const CommittedChunk& chunk : group) {
-      command.chunks.push_back(chunk.ref());
+    for (const Chunks& some : in_calls(std::move(group))) {
+      const NodeInfo* chosen = new_holder(some.front().info, holder);
+      if (chosen == nullptr) break;
+      RehomeChunks command{{}, holder, chosen->id, chosen->incarnation};
+      auto missing = co_await attempt(send(*chosen, some));
+      if (!missing) break;
+      for (const CommittedChunk& chunk : some) {
+        if (!missing->contains(chunk.info.id)) command.chunks.push_back(chunk.ref());
+      }
+      if (!command.chunks.empty()) co_await client_.submit(std::move(command), env_.now() + 5s);
     }
-    if (!co_await attempt(send(target, std::move(group)))) continue;
-    co_await client_.submit(std::move(command), env_.now() + 5s);
   }
 }
 
-Task<> ChunkKeeper::send(const NodeInfo& node, Chunks chunks) {
+// Gives those that the node could not get.
+Task<std::set<ChunkId>> ChunkKeeper::send(NodeInfo node, Chunks chunks) {
   uint64_t bytes = 0;
+  std::vector<ChunkId> ids;
   for (const CommittedChunk& chunk : chunks) {
     bytes += chunk.info.bytes;
+    ids.push_back(chunk.info.id);
   }
-  co_await env_.rpc().call(node.address, KeepChunks{std::move(chunks)},
-                           5s + 10 * transfer_allowance(bytes));
+  const Time asked = env_.now();
+  HeldChunks held = co_await env_.rpc().call(node.address, KeepChunks{std::move(chunks)},
+                                             5s + 10 * transfer_allowance(bytes));
+  Confirmed& confirmed = confirmed_[node.id];
+  if (confirmed.incarnation != held.incarnation || confirmed.losses != held.losses) {
+    confirmed = {held.incarnation, held.losses};
+  }
+  confirmed.last = std::max(confirmed.last, asked);
+  for (const ChunkId id : ids) {
+    if (!held.missing.contains(id)) confirmed.chunks.insert(id.value);
+  }
+  co_return std::move(held.missing);
 }
 
 const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) const {
@@ -133,10 +242,7 @@ const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) cons
   const NodeInfo* best = nullptr;
   std::tuple<bool, bool, bool, uint64_t> best_cost;
   for (const auto& [id, node] : layout.nodes()) {
-    if (chunk.held_by(id) || is_leaving(id) ||
-        census_.silence(id, env_.now()) > settings_.suspect_after()) {
-      continue;
-    }
+    if (chunk.held_by(id) || node.draining || !can_store(node)) continue;
     bool shares_domain = false;
     bool other_cell = false;
     for (const NodeId holder : chunk.holders) {
@@ -154,21 +260,25 @@ const NodeInfo* ChunkKeeper::new_holder(const ChunkInfo& chunk, NodeId old) cons
 
 ChunkKeeper::Trust ChunkKeeper::trust_in(NodeId holder) const {
   Trust trust;
-  if (is_leaving(holder)) return trust;
-  const NodeInfo& node = *state_.layout().node(holder);
-  if (auto found = confirmed_.find(holder);
-      found != confirmed_.end() && found->second.incarnation == node.incarnation) {
-    trust.confirmed = found->second.through;
+  const NodeInfo* node = state_.layout().node(holder);
+  if (node == nullptr) return trust;
+  if (const NodeReport* report = census_.report(*node)) trust.vouched = report->chunks;
+  if (const auto found = confirmed_.find(holder);
+      found != confirmed_.end() && found->second.incarnation == node->incarnation) {
+    if (found->second.losses >= trust.vouched.losses) trust.confirmed = &found->second;
+    if (found->second.losses > trust.vouched.losses) trust.vouched = {};
   }
-  if (const NodeReport* report = census_.report(node)) trust.vouched = report->chunks;
   return trust;
+}
+
+bool ChunkKeeper::can_store(const NodeInfo& node) const {
+  return census_.silence(node.id, env_.now()) <= settings_.suspect_after() &&
+         !census_.is_failing(node);
 }
 
 bool ChunkKeeper::is_leaving(NodeId node) const {
   const NodeInfo* info = state_.layout().node(node);
-  if (info == nullptr || info->draining) return true;
-  const NodeReport* report = census_.report(*info);
-  return (report != nullptr && report->disk_failing) ||
+  return info == nullptr || info->draining || census_.is_failing(*info) ||
          census_.absence(node, env_.now()) > settings_.rehome_after;
 }
 

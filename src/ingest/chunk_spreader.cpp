@@ -1,6 +1,7 @@
 #include "ingest/chunk_spreader.h"
 
 #include "base/probe.h"
+#include "cluster/pools.h"
 
 namespace chunkwise {
 namespace {
@@ -14,6 +15,7 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
     : env_(env),
       view_(view),
       health_(health),
+      eligible_(candidates),
       candidates_(std::move(candidates)),
       info_(chunk.info),
       chunk_(std::make_shared<const StoreChunk>(std::move(chunk))),
@@ -23,9 +25,18 @@ ChunkSpreader::ChunkSpreader(Env& env, const ClusterView& view, PeerHealth& heal
           std::max(100ms + transfer_allowance(chunk_->bytes.size()), 3 * options.usual_wait)) {}
 
 Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
-  while (count(Progress::kSynced) < majority_of(wanted_)) {
+  while (!is_quorum(view_, synced(), wanted_, eligible_)) {
     if (env_.now() >= deadline) throw unavailable_error();
-    while (count(Progress::kSynced) + count(Progress::kSent) < wanted_ && send_to_another()) {
+    size_t useful = count(Progress::kSynced);
+    if (useful >= majority_of(wanted_)) {
+      CW_PROBE("ingest.second_domain_awaited");
+      useful = 1;
+      const NodeId first = synced().front();
+      std::erase_if(candidates_, [&](NodeId node) {
+        return count_domains(view_.layout(), std::array{first, node}) == 1;
+      });
+    }
+    while (useful + count(Progress::kSent) < wanted_ && send_to_another()) {
     }
     auto done = co_await calls_.next_until(std::min(deadline, env_.now() + patience_));
     if (done) {
@@ -74,13 +85,14 @@ bool ChunkSpreader::send_to_another() {
     });
     const bool is_unwanted =
         wants_relay ? !view_.is_relay(node) : view_.is_spared(info) && node != view_.self();
-    return std::tuple(shares_domain, health_.state(node), !info.takes_data(), is_unwanted,
-                      wants_relay && info.address != home);
+    return std::tuple(!view_.can_store(node), shares_domain, health_.state(node),
+                      !info.takes_data(), is_unwanted, wants_relay && info.address != home);
   };
-  // A second copy in one domain is better than waiting for a domain that seems to be down.
+  // A further copy goes where it will be quick.
   const bool is_extra = copies_.size() >= wanted_;
   auto best = std::ranges::min_element(candidates_, {}, [&](NodeId node) {
-    return std::pair(is_extra && health_.state(node) != PeerState::kGood, cost(node));
+    const bool is_quick = health_.state(node) == PeerState::kGood && view_.can_store(node);
+    return std::pair(is_extra && !is_quick, cost(node));
   });
   if (best == candidates_.end()) return false;
   if (is_extra) CW_PROBE("ingest.extra_holder");
@@ -113,38 +125,80 @@ size_t ChunkSpreader::count(Progress progress) const {
   return std::ranges::count(copies_, progress, &Copy::progress);
 }
 
+std::vector<NodeId> ChunkSpreader::synced() const {
+  std::vector<NodeId> nodes;
+  for (const Copy& copy : copies_) {
+    if (copy.progress == Progress::kSynced) nodes.push_back(copy.node);
+  }
+  return nodes;
+}
+
+// A majority of them have synced. Beyond that a new domain counts for more than a copy that is
+// there already, since the missing one is soon filled in.
 ChunkInfo ChunkSpreader::with_holders() const {
   ChunkInfo info = info_;
-  for (Progress progress :
-       {Progress::kSynced, Progress::kSent, Progress::kSlow, Progress::kFailed}) {
-    for (const Copy& copy : copies_) {
-      if (copy.progress == progress && info.holders.size() < wanted_ && !info.held_by(copy.node)) {
-        info.holders.push_back(copy.node);
-      }
-    }
+  std::vector<Copy> left = copies_;
+  while (info.holders.size() < wanted_ && !left.empty()) {
+    const NodeId best =
+        std::ranges::min(left, {}, [&](const Copy& copy) {
+          const bool must_be_synced = info.holders.size() < majority_of(wanted_);
+          std::vector<NodeId> holders = info.holders;
+          holders.push_back(copy.node);
+          return std::tuple(must_be_synced && copy.progress != Progress::kSynced,
+                            copy.progress == Progress::kFailed,
+                            kCopies - count_domains(view_.layout(), holders), copy.progress);
+        }).node;
+    info.holders.push_back(best);
+    std::erase_if(left, [&](const Copy& copy) { return copy.node == best; });
   }
   return info;
 }
 
 Error ChunkSpreader::unavailable_error() const {
-  return {ErrorCode::kUnavailable,
-          "only {} of the {} nodes needed could store the write in time{}{}",
-          count(Progress::kSynced),
-          majority_of(wanted_),
-          last_failure_.empty() ? "" : ": ",
-          last_failure_};
+  const std::string cause = last_failure_.empty() ? "" : ": " + last_failure_;
+  if (count(Progress::kSynced) >= majority_of(wanted_)) {
+    return {ErrorCode::kUnavailable,
+            "no node of a second failure domain could store the write in time{}", cause};
+  }
+  return {ErrorCode::kUnavailable, "only {} of the {} nodes needed could store the write in time{}",
+          count(Progress::kSynced), majority_of(wanted_), cause};
+}
+
+bool is_quorum(const ClusterView& view, std::span<const NodeId> synced, size_t copies,
+               std::span<const NodeId> others) {
+  if (synced.size() < majority_of(copies)) return false;
+  const Layout& layout = view.layout();
+  return count_domains(layout, synced) >= majority_of(copies) ||
+         std::ranges::none_of(others, [&](NodeId id) {
+           const NodeInfo* node = layout.node(id);
+           return node != nullptr && node->takes_data() && view.can_store(id) &&
+                  count_domains(layout, std::array{synced.front(), id}) > 1;
+         });
 }
 
 std::vector<NodeId> nearby_nodes(const ClusterView& view) {
   const auto& cells = view.layout().cells();
   std::vector<NodeId> nodes;
+  // Up to kCopies of each domain count, so there are spares in three domains if the cluster has
+  // any.
+  std::map<std::string_view, size_t> in_domain;
+  size_t counted = 0;
   auto cell = cells.lower_bound(view.cell());
-  for (size_t visited = 0; visited < cells.size(); ++visited, ++cell) {
-    if (visited > 0 && nodes.size() >= 3 * kCopies) break;
+  for (size_t visited = 0; visited < cells.size() && counted < 3 * kCopies; ++visited, ++cell) {
     if (cell == cells.end()) cell = cells.begin();
-    const std::vector<NodeId>& members = cell->second;
-    std::ranges::rotate_copy(members, std::ranges::lower_bound(members, view.self()),
-                             std::back_inserter(nodes));
+    std::vector<NodeId> members = cell->second;
+    // Each node of this cell starts at another place in the others.
+    std::ranges::rotate(members, visited == 0
+                                     ? std::ranges::lower_bound(members, view.self())
+                                     : members.begin() + view.self().value % std::ssize(members));
+    for (const NodeId id : members) {
+      const NodeInfo& node = *view.layout().node(id);
+      size_t& alike = in_domain[node.domain];
+      if (visited == 0 || alike < kCopies) nodes.push_back(id);
+      if (alike == kCopies || !view.can_store(id) || !node.takes_data()) continue;
+      ++alike;
+      ++counted;
+    }
   }
   return nodes;
 }

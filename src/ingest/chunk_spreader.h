@@ -1,6 +1,6 @@
-// Stores one chunk on three holders in different failure domains, of which two must sync. When one
-// is slow or fails it brings in another, so no single node delays a write. For the node's thread
-// only.
+// Stores one chunk on three holders in different failure domains, of which two must sync (see
+// is_quorum). When one is slow or fails it brings in another, so no single node delays a write. For
+// the node's thread only.
 #pragma once
 
 #include "cluster/commands.h"
@@ -43,13 +43,15 @@ class ChunkSpreader {
   void record(size_t index, Result<Incarnation>& result);
   void mark_waiting_slow();
   size_t count(Progress progress) const;
+  std::vector<NodeId> synced() const;
   ChunkInfo with_holders() const;
   Error unavailable_error() const;
 
   Env& env_;
   const ClusterView& view_;
   PeerHealth& health_;
-  std::vector<NodeId> candidates_;
+  std::vector<NodeId> eligible_;
+  std::vector<NodeId> candidates_;  // Those of them that it may try next.
   ChunkInfo info_;
   std::shared_ptr<const StoreChunk> chunk_;  // Until no more copies will be sent.
   size_t wanted_;
@@ -61,7 +63,13 @@ class ChunkSpreader {
   Completions<Incarnation> calls_;
 };
 
-// This node first, then the rest of its cell, then a few nodes of other cells as a last resort.
+// Whether copies on `synced` are enough to acknowledge: a majority of `copies`, and in two failure
+// domains unless none of `others` could give them a second.
+bool is_quorum(const ClusterView& view, std::span<const NodeId> synced, size_t copies,
+               std::span<const NodeId> others);
+
+// This node first, then the rest of its cell, then nodes of other cells until there are a few in
+// each of three failure domains.
 std::vector<NodeId> nearby_nodes(const ClusterView& view);
 
 }  // namespace chunkwise

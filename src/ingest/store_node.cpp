@@ -6,7 +6,7 @@
 #include "cluster/overseer.h"
 #include "cluster/replica_copier.h"
 #include "ingest/bulk_loader.h"
-#include "ingest/chunk_keeper.h"
+#include "ingest/copy_counter.h"
 #include "ingest/subscriber.h"
 #include "ingest/trimmer.h"
 
@@ -84,6 +84,7 @@ struct StoreNode::Parts {
   Overseer overseer{env, member, state, client, settings.cluster};
   LogAnnouncer announcer;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
+  CopyCounter counter{env, member, state, overseer.census(), keeper};
   Fetcher fetcher{env, view, log, members, route, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
   Intake intake{env, {view, log, client, members, health}, settings.cluster, settings.ingest};

@@ -24,14 +24,15 @@ constexpr double kLeastStepsPerRange = 8;
 constexpr size_t kManyRanges = 1000;
 
 // In key order. It takes no longer in a larger cluster.
-std::vector<const Range*> ranges_in_cell(const Layout& layout, TableId table, CellId cell) {
+std::vector<const Range*> ranges_in_cell(const ClusterView& view, TableId table) {
+  const Layout& layout = view.layout();
   std::vector<const Range*> ranges;
-  const auto nodes = layout.cells().find(cell);
+  const auto nodes = layout.cells().find(view.cell());
   if (nodes == layout.cells().end()) return ranges;
   for (const NodeId node : nodes->second) {
     std::ranges::copy_if(layout.ranges_on(node), std::back_inserter(ranges),
                          [&](const Range* range) {
-                           return range->table == table && range->holders.front().node == node;
+                           return range->table == table && view.home_of(*range).id == node;
                          });
   }
   std::ranges::sort(ranges, {}, [](const Range* range) -> const Key& { return range->keys.begin; });
@@ -59,13 +60,15 @@ catalog::Holders holders_of(const Range& range) {
 
 void CellCatalog::follow_layout() {
   const Layout& layout = context_.view.layout();
-  if (std::exchange(layout_version_, layout.version()) == layout.version()) return;
+  if (layout_version_ == layout.version() && dead_cells_ == context_.view.dead_cells()) return;
+  layout_version_ = layout.version();
+  dead_cells_ = context_.view.dead_cells();
   const TableInfo* table = layout.table(table_);
   if (table != nullptr && std::exchange(last_load_, table->last_load) != table->last_load) {
     known_.clear();
   }
   std::vector<std::pair<RangeId, Epoch>> order;
-  for (const Range* range : ranges_in_cell(layout, table_, context_.view.cell())) {
+  for (const Range* range : ranges_in_cell(context_.view, table_)) {
     order.emplace_back(range->id, range->version);
   }
   if (order == order_ && known_.size() == order.size()) return;

@@ -31,6 +31,7 @@ class CellCatalog {
   Context& context_;
   TableId table_;
   std::optional<Epoch> layout_version_;
+  std::set<CellId> dead_cells_;
   Epoch last_load_;
   std::vector<std::pair<RangeId, Epoch>> order_;  // By key, each with its version.
   std::map<RangeId, Known> known_;

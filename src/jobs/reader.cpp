@@ -52,12 +52,18 @@ RoundResult result_of(Answer answer) {
 
 }  // namespace
 
-const catalog::Catalog& Spans::of(const Layout& layout, TableId table) {
-  if (std::exchange(version_, layout.spans_version()) != layout.spans_version()) catalogs_.clear();
+const catalog::Catalog& Spans::of(const ClusterView& view, TableId table) {
+  const Layout& layout = view.layout();
+  const Epoch version = view.dead_cells().empty() ? layout.spans_version() : layout.version();
+  if (version_ != version || dead_cells_ != view.dead_cells()) {
+    catalogs_.clear();
+    version_ = version;
+    dead_cells_ = view.dead_cells();
+  }
   if (const auto found = catalogs_.find(table); found != catalogs_.end()) return found->second;
   std::vector<catalog::Chunk> spans;
   for (const Range* range : layout.ranges_in(table)) {
-    const catalog::Holders cell{layout.cell_of(*range).value};
+    const catalog::Holders cell{view.home_of(*range).cell.value};
     if (spans.empty() || spans.back().holders != cell) {
       spans.push_back({catalog::ChunkSize::kSpan, range->keys, 0, cell});
     }
@@ -318,8 +324,8 @@ Assignments Reader::plan(const Order& order, const std::vector<KeyInterval>& gap
   const std::vector<KeyInterval> runs =
       catalog::cut_along(gaps, catalog::between(KeySet(std::move(unavailable))), keys);
   const KeySet wanted = keys.intersect(KeySet(runs));
-  const catalog::Cover cover =
-      plan_cover(spans_.of(layout_with(order.round->table), order.round->table), wanted, {});
+  std::ignore = layout_with(order.round->table);  // It throws if the table has gone.
+  const catalog::Cover cover = plan_cover(spans_.of(context_.view, order.round->table), wanted, {});
   Assignments assignments = assign(
       cover, runs, wanted, [&](catalog::Holder cell) { return choose_head(CellId{cell}, avoid); });
   assignments.erase(NodeId{});

@@ -13,10 +13,11 @@ namespace chunkwise::jobs {
 class Spans {
  public:
   // Valid until the caller next suspends.
-  const catalog::Catalog& of(const Layout& layout, TableId table);
+  const catalog::Catalog& of(const ClusterView& view, TableId table);
 
  private:
   Epoch version_;
+  std::set<CellId> dead_cells_;
   std::map<TableId, catalog::Catalog> catalogs_;
 };
 

@@ -6,7 +6,6 @@
 #include "base/checksum.h"
 #include "cluster/expirer.h"
 #include "server/api_server.h"
-#include "server/copy_counter.h"
 #include "server/logging.h"
 #include "server/settings.h"
 #include "server/time_units.h"
@@ -54,7 +53,6 @@ class Node {
         expirer_(
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
             [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
-        copy_counter_(env, store_),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {}
@@ -78,7 +76,6 @@ class Node {
   StoreNode store_;
   Balancer balancer_;
   Expirer expirer_;
-  CopyCounter copy_counter_;
   std::unique_ptr<Executor> executor_;
   JobService jobs_;
   ApiServer api_;

@@ -43,9 +43,12 @@ class World {
   }
 
   NodeId join() {
-    const uint32_t index = ids_.node.value;
-    const std::string domain = domains_ > 0 ? fmt::format("zone{}", index % domains_) : "";
-    commit(JoinNode{fmt::format("n{}", index + 1), domain, {1}, {}, cell_size_});
+    return join(domains_ > 0 ? fmt::format("zone{}", ids_.node.value % domains_) : "");
+  }
+
+  NodeId join(const std::string& domain, uint32_t protocol = kProtocol) {
+    commit(
+        JoinNode{fmt::format("n{}", ids_.node.value + 1), domain, {1}, {}, cell_size_, protocol});
     return ids_.node;
   }
 
@@ -130,8 +133,13 @@ class World {
 
   template <class Field>
   size_t distinct(const Range& range, Field field) const {
+    return distinct(range.nodes(), field);
+  }
+
+  template <class Field>
+  size_t distinct(const std::vector<NodeId>& nodes, Field field) const {
     std::set<std::remove_cvref_t<decltype(NodeInfo{}.*field)>> values;
-    for (NodeId node : range.nodes()) {
+    for (NodeId node : nodes) {
       values.insert(layout.node(node)->*field);
     }
     return values.size();

@@ -25,7 +25,9 @@ class TestCluster : public testing::Test {
 
   void add(size_t index) {
     simulator.add_node(address(index), [this, index](Env& env) {
-      return std::make_shared<StoreNode>(env, std::vector{address(0)}, settings, index == 0);
+      StoreSettings own = settings;
+      if (index < racks.size()) own.cluster.failure_domain = racks[index];
+      return std::make_shared<StoreNode>(env, std::vector{address(0)}, own, index == 0);
     });
     simulator.run_on(machine(index), node(index).ready());
   }
@@ -118,6 +120,7 @@ class TestCluster : public testing::Test {
   }
 
   StoreSettings settings;
+  std::string racks;  // A letter for each node. Without one, a node is its own failure domain.
   const Schema schema = Schema::make({{"key"}, {"value"}}, {"key"});
   TableId table;
   uint64_t sequence = 0;

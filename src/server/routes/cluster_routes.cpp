@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "server/copy_counter.h"
+#include "ingest/copy_counter.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -76,9 +76,16 @@ Json describe_methods(const RpcStatistics& rpc) {
   return methods;
 }
 
+template <class Question>
+Task<typename Question::Reply> ask_counter(const ApiCall& call, Question question) {
+  const Duration roll = longest_roll_call(call.context.settings.store.cluster);
+  return call.context.env.rpc().call(call.context.store.log().leader(), std::move(question),
+                                     roll + kRefreshTimeout);
+}
+
 // Null if the leader does not answer.
-Task<Json> count_short_ranges(Env& env, Address leader) {
-  auto count = co_await attempt(env.rpc().call(leader, CountShortRanges{}, kRefreshTimeout));
+Task<Json> count_short_ranges(const ApiCall& call) {
+  auto count = co_await attempt(ask_counter(call, CountShortRanges{}));
   co_return count.ok() ? Json(*count) : Json(nullptr);
 }
 
@@ -106,7 +113,7 @@ Task<HttpResponse> status(ApiCall& call) {
       (co_await attempt(store.client().refresh(call.context.env.now() + kRefreshTimeout))).ok();
   const std::vector<LogStatus> members = co_await store.log().survey();
   Json short_ranges;
-  if (serving) short_ranges = co_await count_short_ranges(call.context.env, store.log().leader());
+  if (serving) short_ranges = co_await count_short_ranges(call);
   const ClusterView& view = store.view();
   Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                          {"serving", serving},
@@ -166,8 +173,7 @@ Task<HttpResponse> can_stop(ApiCall& call) {
   const AskWhyNotStop question{call.json_body({"address"}).text("address")};
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
-  const std::string reason =
-      co_await call.context.env.rpc().call(store.log().leader(), question, kRefreshTimeout);
+  const std::string reason = co_await ask_counter(call, question);
   co_return json_response({{"safe", reason.empty()}, {"reason", reason}});
 }
 

@@ -281,7 +281,6 @@ Task<> Clients::load() {
     if (stopping_) co_return;
     ++loads_begun_;
     co_await load_once();
-    ++loads_ended_;
   }
 }
 
@@ -317,8 +316,9 @@ Task<> Clients::load_once() {
     if (epoch) co_return world_.model.acknowledge(whole, *epoch, whole.floor);
     expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
     spdlog::debug("load {}: {}", id, epoch.error().what());
-    whole.refused =
-        std::string_view(epoch.error().what()).find("load was abandoned") != std::string::npos;
+    const std::string_view reason = epoch.error().what();
+    if (reason.find("was lost") != std::string::npos) throw Violation("load {}: {}", id, reason);
+    whole.refused = reason.find("load was abandoned") != std::string::npos;
     if (whole.refused) co_return;
     co_await pause();
   }

@@ -15,8 +15,6 @@ class Clients {
   void stop() { stopping_ = true; }
   bool idle() const { return tasks_.empty(); }
   // Loads are numbered from 1. One that has ended will not be committed later.
-  uint64_t loads_begun() const { return loads_begun_; }
-  uint64_t loads_ended() const { return loads_ended_; }
 
   // These throw what the node throws.
   Task<> write_one(Machine& machine);
@@ -49,7 +47,6 @@ class Clients {
   bool stopping_ = false;
   uint64_t writers_ = 0;
   uint64_t loads_begun_ = 0;
-  uint64_t loads_ended_ = 0;
   bool has_twins_ = false;
   std::set<int64_t> values_with_twins_;
   std::set<int64_t> used_fresh_keys_;

@@ -289,20 +289,16 @@ bool Nemesis::begin_damage(Machine& machine, bool hidden) {
   return true;
 }
 
-// Once the trim epoch has passed the node's return, its replicas are whole again, and the chunks
-// that it lost are no longer needed.
+// The operator's rule: the next disk may follow once no range is counted as short of copies.
 void Nemesis::watch_repair() {
   if (!damage_ || damage_->hidden || !damage_->machine->node.running()) return;
-  const ClusterView& view = damage_->machine->server().store.view();
-  if (!damage_->is_back) {
-    damage_->is_back = static_cast<bool>(view.self());
-    damage_->loads = clients_.loads_begun();
+  if (!*damage_->is_repaired && counting_.empty() &&
+      damage_->machine->server().store.view().self()) {
+    counting_.spawn([this, is_repaired = damage_->is_repaired]() -> Task<> {
+      *is_repaired = co_await world_.counts_none_short();
+    });
   }
-  if (!damage_->is_back || clients_.loads_ended() < damage_->loads) return;
-  if (!damage_->repaired_by_trim) {
-    damage_->repaired_by_trim = std::max(view.epoch(), world_.model.newest()).next();
-  }
-  if (view.trim() < damage_->repaired_by_trim || !world_.log_is_sound()) return;
+  if (!*damage_->is_repaired || !world_.log_is_sound()) return;
   CW_PROBE("nemesis.damage_repaired");
   damage_.reset();
 }

@@ -3,14 +3,13 @@
 // only when the cluster has restored every copy.
 #pragma once
 
-#include "simulation/world/clients.h"
+#include "simulation/world/world.h"
 
 namespace chunkwise::simulation {
 
 class Nemesis {
  public:
-  Nemesis(World& world, const Clients& clients)
-      : world_(world), clients_(clients), random_(world.random()) {}
+  explicit Nemesis(World& world) : world_(world), random_(world.random()) {}
 
   void strike();
   // Ends every fault that can end.
@@ -20,10 +19,8 @@ class Nemesis {
   // A node whose disk has lost something.
   struct Damage {
     Machine* machine = nullptr;
-    bool hidden = false;     // It may not have been noticed yet, so it never counts as repaired.
-    uint64_t loads = 0;      // Begun before the node was back.
-    bool is_back = false;    // It has joined again.
-    Epoch repaired_by_trim;  // None until it is back and those loads have ended.
+    bool hidden = false;  // It may not have been noticed yet, so it never counts as repaired.
+    std::shared_ptr<bool> is_repaired = std::make_shared<bool>();
   };
 
   void stop_process(Machine& machine);
@@ -55,9 +52,9 @@ class Nemesis {
   void submit(Machine& machine, Command command);
 
   World& world_;
-  const Clients& clients_;
   Random& random_;
   std::optional<Damage> damage_;
+  TaskGroup counting_;
 };
 
 }  // namespace chunkwise::simulation

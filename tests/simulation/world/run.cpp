@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/pools.h"
+#include "simulation/world/clients.h"
 #include "simulation/world/nemesis.h"
 
 namespace chunkwise::simulation {
@@ -28,12 +30,16 @@ std::vector<Machine*> members_of_cluster(World& world) {
   return members;
 }
 
-// Every range has three whole copies, on nodes that are up.
+// Every range has three whole copies, on nodes that are up, in as many failure domains as can be.
 bool fully_replicated(World& world) {
   if (!world.log_has_recovered()) return false;
   const StoreNode& leader = world.leader()->store;
   const Layout& layout = leader.leader_layout();
+  const size_t domains = count_domains(layout, [&](const NodeInfo& node) {
+    return !node.draining && world.simulator.node(node.address).running();
+  });
   for (const auto& [id, range] : layout.ranges()) {
+    if (count_domains(layout, range.nodes()) < domains) return false;
     const auto whole = std::ranges::count_if(range.nodes(), [&](NodeId holder) {
       const NodeInfo& node = *layout.node(holder);
       SimNode& machine = world.simulator.node(node.address);
@@ -138,7 +144,7 @@ void run(World& world) {
   world.start();
   set_flakiness(world, world.scenario.network, world.scenario.disk);
   Clients clients(world);
-  Nemesis nemesis(world, clients);
+  Nemesis nemesis(world);
   clients.start();
   begin_phase(world, "faults");
   const Time end = world.simulator.now() + world.scenario.length;
@@ -155,6 +161,9 @@ void run(World& world) {
   world.model.check();
   world.await(
       "every range has three copies", [&] { return fully_replicated(world); }, kRecoveryLimit);
+  world.await(
+      "no range is counted as short",
+      [&] { return world.simulator.run(world.counts_none_short()); }, kRecoveryLimit);
   world.await(
       "a write and a job succeed",
       [&] {

@@ -80,6 +80,7 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.nodes = dice.one_of({8, 9, 10});
     scenario.store.cluster.direct_nodes = 0;
   }
+  scenario.rack_run = dice.one_of({1, 2, 3});
   return scenario;
 }
 

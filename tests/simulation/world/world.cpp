@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "ingest/copy_counter.h"
+
 namespace chunkwise::simulation {
 namespace {
 
@@ -67,7 +69,8 @@ Machine& World::add_machine() {
   const size_t index = machines.size();
   StoreSettings settings = scenario.store;
   if (scenario.domains > 0) {
-    settings.cluster.failure_domain = fmt::format("rack{}", index % scenario.domains);
+    settings.cluster.failure_domain =
+        fmt::format("rack{}", index / scenario.rack_run % scenario.domains);
   }
   SimNode& node = simulator.add_node(address_of(index), [this, index, settings](Env& env) {
     std::vector<Address> seeds;
@@ -93,6 +96,13 @@ Server* World::leader() {
     }
   }
   return newest;
+}
+
+Task<bool> World::counts_none_short() {
+  const Server* server = leader();
+  if (server == nullptr) co_return false;
+  auto count = co_await attempt(env().rpc().call(server->env.address(), CountShortRanges{}, 2s));
+  co_return count && *count == 0;
 }
 
 bool World::is_sound(const LogSeatStatus& seat) {

@@ -63,6 +63,8 @@ class World {
   size_t in_service() const { return std::ranges::count_if(machines, &Machine::in_service); }
   // Whether the log has a leader, and all its members are running and trust their disks.
   bool log_is_sound();
+  // What `chunkwise status` would say. False if there is no answer.
+  Task<bool> counts_none_short();
   bool is_sound(const LogSeatStatus& seat);
   // It has all its seats and is as sound as it can be: a destroyed member may keep its seat only if
   // no node is free to take it.

@@ -1,0 +1,111 @@
+#include "ingest/copy_counter.h"
+
+#include "cluster/pools.h"
+
+namespace chunkwise {
+namespace {
+
+std::vector<NodeId> those_present(std::span<const NodeId> nodes, const ChunkKeeper::Roll& roll) {
+  std::vector<NodeId> present;
+  std::ranges::copy_if(nodes, std::back_inserter(present),
+                       [&](NodeId node) { return roll.present.contains(node); });
+  return present;
+}
+
+}  // namespace
+
+CopyCounter::CopyCounter(Env& env, const LogMember& member, const ClusterState& state,
+                         const Census& census, ChunkKeeper& keeper)
+    : env_(env),
+      member_(member),
+      state_(state),
+      census_(census),
+      keeper_(keeper),
+      service_(env.rpc()) {
+  service_.serve<CountShortRanges>([this](CountShortRanges) { return count_short_ranges(); });
+  service_.serve<AskWhyNotStop>([this](AskWhyNotStop ask) { return why_not_stop(ask.node); });
+}
+
+Task<CopyCounter::Roll> CopyCounter::call_roll() {
+  if (member_.is_leader()) {
+    Roll roll = co_await keeper_.call_roll();
+    if (member_.is_leader()) co_return roll;
+  }
+  throw Error(ErrorCode::kUnreachable, "{} does not lead the log", env_.address());
+}
+
+std::vector<NodeId> CopyCounter::whole_copies(const Range& range, const Roll& roll) const {
+  std::vector<NodeId> nodes = those_present(range.nodes(), roll);
+  std::erase_if(nodes, [&](NodeId node) {
+    return !census_.is_presumed_to_hold(*state_.layout().node(node), range);
+  });
+  return nodes;
+}
+
+Task<uint64_t> CopyCounter::count_short_ranges() {
+  const Roll roll = co_await call_roll();
+  const Layout& layout = state_.layout();
+  const size_t domains = keeper_.domains_up();
+  const auto are_too_few = [&](const std::vector<NodeId>& copies) {
+    return copies.size() < layout.copies() || count_domains(layout, copies) < domains;
+  };
+  TableKeys::Intervals intervals;
+  keeper_.visit(roll.epoch, [&](const CommittedChunk& chunk, std::span<const NodeId> synced_on) {
+    if (!are_too_few(those_present(synced_on, roll))) return;
+    for (const auto& [table, keys] : chunk.info.bounds) {
+      intervals[table].push_back(keys);
+    }
+  });
+  const TableKeys at_risk(std::move(intervals));
+  co_return std::ranges::count_if(layout.ranges() | std::views::values, [&](const Range& range) {
+    return at_risk.of(range.table).overlaps(range.keys) || are_too_few(whole_copies(range, roll));
+  });
+}
+
+Task<std::string> CopyCounter::why_not_stop(Address address) {
+  Roll roll = co_await call_roll();
+  const NodeInfo* node = state_.layout().node_at(address);
+  if (node == nullptr) {
+    throw Error(ErrorCode::kInvalidInput,
+                "the cluster has no node at {}; `chunkwise status` lists them", address);
+  }
+  roll.present.erase(node->id);
+  co_return why_needed(*node, roll);
+}
+
+std::string CopyCounter::why_needed(const NodeInfo& node, const Roll& others) const {
+  const Layout& layout = state_.layout();
+  if (layout.copies() < kCopies) return "a cluster of one or two nodes needs all of them";
+  const std::vector<LogSeatStatus> seats = member_.status().seats;
+  const auto voters = std::ranges::count_if(seats, [&](const LogSeatStatus& seat) {
+    return seat.address != node.address && seat.voter && seat.in_touch &&
+           seat.standing == Standing::kSound;
+  });
+  if (std::cmp_less(voters, majority_of(member_.voters().size()))) {
+    return "the commit log would have no majority of sound members without it";
+  }
+  TableKeys::Intervals intervals;
+  for (const Range* range : layout.ranges_on(node.id)) {
+    intervals[range->table].push_back(range->keys);
+    if (whole_copies(*range, others).size() >= majority_of(kCopies)) continue;
+    return fmt::format("{} would have fewer than two whole copies without it",
+                       layout.describe(*range));
+  }
+  const TableKeys keys(std::move(intervals));
+  std::string reason;
+  keeper_.visit(others.epoch, [&](const CommittedChunk& chunk, std::span<const NodeId> synced_on) {
+    if (!reason.empty() || those_present(synced_on, others).size() >= majority_of(kCopies)) return;
+    if (!chunk.info.held_by(node.id) && !keys.overlaps(chunk.info.bounds)) return;
+    for (const auto& [id, bounds] : chunk.info.bounds) {
+      const TableInfo* table = layout.table(id);
+      if (table == nullptr) continue;
+      reason = fmt::format(
+          "{} {} would have fewer than two copies on disk without it",
+          chunk.info.kind == ChunkKind::kLoadPart ? "pages of a load into" : "recent writes to",
+          table->name);
+    }
+  });
+  return reason;
+}
+
+}  // namespace chunkwise

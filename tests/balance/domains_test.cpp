@@ -1,0 +1,140 @@
+// Ranges across failure domains, whatever the cells.
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "balance/world.h"
+#include "io/random.h"
+
+namespace chunkwise::balance {
+namespace {
+
+constexpr uint64_t kGiB = uint64_t{1} << 30;
+constexpr uint32_t kProtocolByCell = 2;
+
+using Racks = std::vector<std::pair<std::string, size_t>>;
+
+void add_racks(World& world, const Racks& racks, uint32_t protocol = kProtocol) {
+  for (const auto& [rack, count] : racks) {
+    for (size_t i = 0; i < count; ++i) {
+      world.join(rack, protocol);
+    }
+  }
+}
+
+size_t misplaced(const World& world, size_t domains = kCopies) {
+  return std::ranges::count_if(world.layout.ranges(), [&](const auto& entry) {
+    return world.distinct(entry.second, &NodeInfo::domain) < domains;
+  });
+}
+
+// False if it never comes to rest. No step may take a range out of a domain that it needs.
+bool settle_step_by_step(World& world, size_t domains) {
+  for (int round = 0; round < 2000; ++round) {
+    const std::vector<Action> actions = world.plan();
+    if (actions.empty()) return true;
+    for (const Action& action : actions) {
+      std::vector<NodeId> holders = world.layout.range(action.range.id)->nodes();
+      for (const Swap& swap : action.swaps) {
+        const size_t before = world.distinct(holders, &NodeInfo::domain);
+        std::erase(holders, swap.removed);
+        if (swap.added) holders.push_back(swap.added);
+        EXPECT_GE(world.distinct(holders, &NodeInfo::domain), std::min(before, domains));
+      }
+      world.perform(action);
+    }
+  }
+  return false;
+}
+
+TEST(Domains, ANewTableIsInThreeWhenRacksJoinOneByOne) {
+  World world(0);
+  add_racks(world, {{"A", 9}, {"B", 9}, {"C", 9}, {"D", 9}});
+  world.create(0, 360);
+  EXPECT_EQ(misplaced(world), 0);
+  for (const auto& [id, node] : world.layout.nodes()) {
+    EXPECT_GT(world.layout.count_on(id), 0) << id.value;
+  }
+}
+
+TEST(Domains, StoredCommandsPlaceAsTheyDidAndTheBalancerMendsThat) {
+  World world(0);
+  add_racks(world, {{"A", 9}, {"B", 9}, {"C", 9}, {"D", 9}}, kProtocolByCell);
+  world.create(0, 360);
+  EXPECT_EQ(misplaced(world, 2), 40);
+  ASSERT_TRUE(settle_step_by_step(world, kCopies));
+  EXPECT_EQ(misplaced(world), 0);
+}
+
+TEST(Domains, ARepairLeavesItsCellForTheThird) {
+  World world(36, 3);
+  world.create(0, 360);
+  world.conditions[{34}].health = world.conditions[{35}].health = Health::kLost;
+  ASSERT_TRUE(settle_step_by_step(world, kCopies));
+  EXPECT_EQ(world.layout.count_on({34}), 0);
+  EXPECT_EQ(misplaced(world), 0);
+}
+
+TEST(Domains, AnyNodesThatJoinFullCellsGetTheirShare) {
+  for (const size_t added : {1, 2, 8, 20}) {
+    World world(0);
+    add_racks(world, {{"A", 11}, {"B", 11}, {"C", 10}});
+    world.create(64 * kGiB, 800);
+    add_racks(world, {{"D", added}});
+    ASSERT_TRUE(settle_step_by_step(world, kCopies));
+    for (const auto& [id, node] : world.layout.nodes()) {
+      EXPECT_GT(world.layout.count_on(id), 0) << added << " added, node " << id.value;
+    }
+    EXPECT_LT(world.imbalance(), 1.3) << added;
+    EXPECT_EQ(misplaced(world), 0);
+  }
+}
+
+TEST(Domains, TheOnlyNodeOfAZoneInItsCellHoldsNoMoreThanOthers) {
+  World world(0);
+  add_racks(world, {{"A", 11}, {"B", 11}, {"C", 10}});
+  world.create(64 * kGiB, 800);
+  add_racks(world, {{"A", 1}, {"B", 1}, {"C", 11}});
+  ASSERT_TRUE(settle_step_by_step(world, kCopies));
+  // The zones' sizes force 1.25.
+  EXPECT_LT(world.imbalance(), 1.45);
+}
+
+TEST(Domains, TheLogDoesNotKeepTheOnlyNodeOfTheThird) {
+  World world(0);
+  add_racks(world, {{"C", 1}, {"A", 40}, {"B", 40}});
+  const std::vector<Address> voters{"n1", "n2", "n3", "n42", "n43"};
+  EXPECT_THAT(choose_dedicated(world.layout, world.survey(), voters, world.settings),
+              testing::ElementsAre(NodeId{2}, NodeId{3}, NodeId{42}, NodeId{43}));
+}
+
+TEST(Domains, EveryOrderOfJoiningAndFailingEndsInAsManyAsAreUp) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    World world(0, 0, 3 + random.below(10));
+    const uint64_t racks = 2 + random.below(4);
+    add_racks(world, {{"0", 3}});
+    for (int step = 0; step < 8; ++step) {
+      add_racks(world, {{fmt::to_string(random.below(racks)), 1 + random.below(6)}});
+      world.conditions.clear();
+      if (step > 1 && random.chance(0.5)) {
+        const auto lost = static_cast<uint32_t>(1 + random.below(world.layout.nodes().size()));
+        world.conditions[{lost}].health = Health::kLost;
+      }
+      std::vector<NodeId> up;
+      std::ranges::copy_if(world.layout.nodes() | std::views::keys, std::back_inserter(up),
+                           [&](NodeId node) { return world.is_up(node); });
+      const size_t domains = std::min(kCopies, world.distinct(up, &NodeInfo::domain));
+      const TableId table = world.create(1 + random.below(kGiB / 16), 1 + random.below(20));
+      for (const Range* range : world.layout.ranges_in(table)) {
+        EXPECT_GE(world.distinct(*range, &NodeInfo::domain), domains);
+      }
+      ASSERT_TRUE(settle_step_by_step(world, domains));
+      EXPECT_EQ(misplaced(world, domains), 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise::balance
