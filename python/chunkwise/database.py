@@ -16,9 +16,9 @@ from .job import Function, Job, job_path
 from .packing import Source
 from .records import Record
 from .table import Table, table_path
-from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Attempt, Request, Transport
+from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .users import Users
-from .writers import Ack, Writers
+from .writers import Ack, Writers, new_id
 
 _COUNT = Source("def count_loaded(records):\n    return len(records)\n", "count_loaded")
 
@@ -36,6 +36,16 @@ def _note_repeated_keys(table: Table, ack: Ack) -> None:
             "of an earlier one, and replace it",
             file=sys.stderr,
         )
+
+
+def _describe(name: str, columns: Mapping[str, str], key: str | Sequence[str]) -> dict[str, Any]:
+    if not isinstance(columns, Mapping) or not all(
+        isinstance(text, str) for pair in columns.items() for text in pair
+    ):
+        raise InvalidInput('columns must map names to type names, as in {"id": "int"}')
+    table_path(name)
+    key_columns = [key] if isinstance(key, str) else list(key)
+    return {"name": name, "columns": dict(columns), "key": key_columns}
 
 
 class Database:
@@ -56,21 +66,8 @@ class Database:
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Table:
         """`columns` maps names to types such as "int" or "str?". `key` names the primary key."""
-        if not isinstance(columns, Mapping) or not all(
-            isinstance(text, str) for pair in columns.items() for text in pair
-        ):
-            raise InvalidInput('columns must map names to type names, as in {"id": "int"}')
-        table_path(name)
-        wanted = {"name": name, "columns": dict(columns)}
-        key_columns = [key] if isinstance(key, str) else list(key)
-
-        def send(attempt: Attempt) -> bytes:
-            may_exist = exist_ok or attempt.unanswered_before
-            body = json.dumps({**wanted, "key": key_columns, "exist_ok": may_exist})
-            return self._transport.send(attempt, Request("POST", "/v1/tables", body.encode()))[0]
-
-        reply = self._transport.fail_over(send, timeout, CHANGE_SHARE, changes_data=True)
-        return self._open(json.loads(reply))
+        wanted = _describe(name, columns, key) | {"exist_ok": exist_ok}
+        return self._open(self._transport.change("POST", "/v1/tables", wanted, timeout))
 
     def load(
         self,
@@ -89,23 +86,40 @@ class Database:
             reading |= {"key": key, "types": types or {}}
             loading.load_text_files(self._transport, name, files, reading)
             return self.table(name)
-        table = next((table for table in self.tables() if table.name == name), None)
         key = [key] if isinstance(key, str) else list(key)
-        if table is not None:
-            if key and key != list(table.key):
-                raise InvalidInput(f"the table '{name}' exists with the key {list(table.key)}")
-            table.load(source, **reading)
-            return table
-        table = self.create_table(name, infer_columns(source, key, types or {}), key)
+        if (table := self._find(name)) is None:
+            wanted = _describe(name, infer_columns(source, key, types or {}), key)
+            try:
+                return self._make_table(wanted, source, reading)
+            except InvalidInput:
+                if (table := self._find(name)) is None:  # Or else another client has just made it.
+                    raise
+        if key and key != list(table.key):
+            raise InvalidInput(f"the table '{name}' exists with the key {list(table.key)}")
+        table.load(source, **reading)
+        return table
+
+    def _find(self, name: str) -> Table | None:
+        return next((table for table in self.tables() if table.name == name), None)
+
+    def _make_table(
+        self, wanted: Mapping[str, Any], source: Any, reading: Mapping[str, Any]
+    ) -> Table:
+        """Nobody else sees the table until it has its records."""
+        draft = new_id()
         try:
-            ack = table.load(source, **reading)
+            table = self._open(self._transport.change("POST", "/v1/tables", wanted, draft=draft))
+            records = table.load(source, **reading).records
+            published = self._transport.change("POST", f"/v1/drafts/{draft}/publish")
         except BaseException:
+            # If this fails too, the cluster drops the table by itself after a while.
             with contextlib.suppress(Error):
-                if next(table.scan(table.key), None) is None:  # Others may have written to it.
-                    self.drop_table(name)
+                discard = Request("DELETE", f"/v1/drafts/{draft}")
+                self._transport.call(discard, loading.ABANDON_TIMEOUT)
             raise
+        ack = Ack(published["snapshot"], records)
         shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
-        print(f"created {name} ({shown})", file=sys.stderr)
+        print(f"created {table.name} ({shown})", file=sys.stderr)
         _note_repeated_keys(table, ack)
         return table
 
@@ -116,14 +130,11 @@ class Database:
         return [self._open(table) for table in self._transport.get_json("/v1/tables")["tables"]]
 
     def drop_table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> None:
-        def send(attempt: Attempt) -> None:
-            try:
-                self._transport.send(attempt, Request("DELETE", table_path(name)))
-            except InvalidInput:
-                if not attempt.unanswered_before:
-                    raise
-
-        self._transport.fail_over(send, timeout, CHANGE_SHARE, changes_data=True)
+        # However late the request arrives, it is for the table that has the name now.
+        query = {}
+        with contextlib.suppress(Denied):  # The drop itself says which right it needs.
+            query["id"] = self.table(name, timeout=timeout).id
+        self._transport.change("DELETE", table_path(name), None, timeout, **query)
 
     def jobs(
         self, *, user: str | None = None, table: str | None = None, limit: int = 100

@@ -7,6 +7,8 @@ from collections.abc import Mapping
 class Error(Exception):
     """The base of all errors from Chunkwise."""
 
+    settled = False  # It holds for the earlier attempts of its request too.
+
 
 class Refused(Error):
     """The job uses something that cannot give a repeatable answer, or that the cluster lacks."""

@@ -64,6 +64,7 @@ class Job:
         self._definitions = definitions
         self._id: str | None = None
         self._picked_up = False
+        self._saves = False
         self._accepted = threading.Event()  # By a node, or by none for good.
         self._done = threading.Event()
         self._cancelled = False
@@ -98,7 +99,9 @@ class Job:
             request.query["snapshot"] = snapshot
         home = packed.members["sources"][-1]["module"]
         records = {(home, kind.__name__): kind for kind in classes}
-        return cls(transport, request, timeout, packed.definitions | records)
+        job = cls(transport, request, timeout, packed.definitions | records)
+        job._saves = "save_as" in members
+        return job
 
     @classmethod
     def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":
@@ -107,13 +110,15 @@ class Job:
         definitions = {} if function is None else pack_job(function, {}).definitions
         job = cls(transport, request, described["timeout"] + DEFAULT_TIMEOUT, definitions)
         job._id, job._picked_up = job_id, True
-        job._accepted.set()
         return job._start()
 
     def submit(self) -> "Job":
-        """Runs it in the background. The cluster goes on with it if this process ends."""
+        """Runs it in the background, once a node has taken it and fixed its snapshot. The cluster
+        goes on with it if this process ends."""
         self._request.query["keep"] = 1
-        return self._start()
+        with self._cancelling_on_interrupt():
+            self._start()._accepted.wait()
+        return self
 
     def run(self) -> Any:
         """Runs it on this thread. The cluster stops it if this thread is interrupted."""
@@ -124,8 +129,7 @@ class Job:
 
     @property
     def id(self) -> str | None:
-        """For `Database.job`; this waits until a node has taken the job. None if none did."""
-        self._accepted.wait()
+        """For `Database.job`. None if no node took the job."""
         return self._id
 
     @property
@@ -141,13 +145,9 @@ class Job:
     def result(self, timeout: float | None = None) -> Any:
         """Waits for the job's value, or raises its exception. What it printed is printed here.
         After `timeout` seconds this raises TimeoutError, and the job goes on. Ctrl-C cancels it."""
-        try:
-            with self._showing_progress():
-                if not self._done.wait(timeout):
-                    raise TimeoutError(f"the job is still running after {timeout} s")
-        except KeyboardInterrupt:
-            self.cancel()
-            raise
+        with self._cancelling_on_interrupt(), self._showing_progress():
+            if not self._done.wait(timeout):
+                raise TimeoutError(f"the job is still running after {timeout} s")
         if printed := self._outcome.pop("printed", ""):
             print(printed, end="")
         if self._failure is not None:
@@ -177,13 +177,23 @@ class Job:
         return self
 
     @contextlib.contextmanager
+    def _cancelling_on_interrupt(self) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt:
+            self.cancel()
+            raise
+
+    @contextlib.contextmanager
     def _showing_progress(self) -> Iterator[None]:
         with ProgressBar() as self._bar:
             yield
 
     def _execute(self) -> None:
         try:
-            pickled = self._transport.fail_over(self._attempt, self._timeout)
+            pickled = self._transport.fail_over(
+                self._attempt, self._timeout, changes_data=self._saves
+            )
             if "exception" in self._outcome:
                 described = self._outcome["exception"]
                 self._failure = as_here(load_exception(described, pickled, self._definitions))
@@ -211,6 +221,10 @@ class Job:
             if not self._picked_up:
                 self._id = response.headers["Chunkwise-Job"]
                 query["snapshot"] = response.headers["Chunkwise-Snapshot"]
+                if self._saves:
+                    query.setdefault(
+                        "first_after", response.headers["Chunkwise-Seen"].split(".")[0]
+                    )
                 if "keep" in query:
                     query["replaces"] = self._id
                 self._accepted.set()
@@ -220,7 +234,9 @@ class Job:
             finally:
                 self._watch(None)
         if "error" in self._outcome:
-            raise error_from(self._outcome["error"])
+            error = error_from(self._outcome["error"])
+            error.settled = not isinstance(error, Cancelled)
+            raise error
         return pickled
 
     def _read(self, response: http.client.HTTPResponse) -> bytes:

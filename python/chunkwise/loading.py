@@ -106,6 +106,7 @@ def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
 def load_pages(
     transport: Transport,
     path: str,
+    table_id: str,
     pages: Iterable[bytes],
     timeout: float,
     total: int | None = None,
@@ -115,7 +116,9 @@ def load_pages(
 
     def post(verb: str, body: bytes = b"", **query: object) -> Request:
         headers = {"Content-Type": CONTENT_TYPE}
-        return Request("POST", f"{path}/{verb}", body, {"load": load, **query}, headers)
+        return Request(
+            "POST", f"{path}/{verb}", body, {"id": table_id, "load": load, **query}, headers
+        )
 
     def stage(number: int, page: bytes) -> int:
         reply = transport.call(post("stage", page, page=number), timeout, STAGE_SHARE)[0]
@@ -131,13 +134,13 @@ def load_pages(
                     bar.show(f"loading: {sent} records", sent / total if total else None)
                 staged.append(pool.submit(stage, number, page))
         records = sum(future.result() for future in staged)
+        commit = post("commit", pages=len(staged))
+        reply = transport.fail_over(
+            lambda attempt: transport.send(attempt, commit)[0], timeout, STAGE_SHARE, True
+        )
     except BaseException:
-        # If this fails too, the cluster drops the pages by itself after a while.
+        # It cannot undo a commit. If it fails too, the cluster drops the pages after a while.
         with contextlib.suppress(Error):
             transport.call(post("abandon"), ABANDON_TIMEOUT)
         raise
-    commit = post("commit", pages=len(staged))
-    reply = transport.fail_over(
-        lambda attempt: transport.send(attempt, commit)[0], timeout, STAGE_SHARE, changes_data=True
-    )
     return Ack(json.loads(reply)["snapshot"], records)

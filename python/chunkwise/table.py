@@ -2,24 +2,35 @@
 
 import base64
 import contextlib
+import functools
 import itertools
 import json
 import math
 import urllib.parse
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
-from typing import Any
+from typing import Any, TypeVar
 
 from . import frames, loading
 from .arrow import read_parquet
 from .batches import is_arrow, is_frame, pack_batch
 from .columns import convert
-from .errors import InvalidInput
+from .errors import Denied, Error, InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
-from .records import CONTENT_TYPE, MICROSECOND, UNIX_EPOCH, Record, count_in, unpack_lazily
+from .records import (
+    CONTENT_TYPE,
+    MICROSECOND,
+    UNIX_EPOCH,
+    Record,
+    count_in,
+    unpack_columns,
+    unpack_lazily,
+)
 from .second_tables import TableParameter
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
+
+T = TypeVar("T")
 
 PAGE_SHARE = 2.0  # Seconds.
 FRAME_PAGE = 1 << 19  # Records.
@@ -70,6 +81,7 @@ class Table(TableParameter):
             return loading.load_text_files(self._transport, self.name, files, reading)
         if reading:
             raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
+        table_id = self._current_id(timeout)
         total = loading.count_records(source)
         pages = loading.paginate(self.columns, read_parquet(files) if files else [source])
         first = next(pages)
@@ -78,11 +90,12 @@ class Table(TableParameter):
             with contextlib.suppress(InvalidInput):  # The load itself says which record it was.
                 self.presplit(loading.sample_keys(source, self.key, total), size)
         pages = itertools.chain([first], pages)
-        return loading.load_pages(self._transport, self._path, pages, timeout, total)
+        return loading.load_pages(self._transport, self._path, table_id, pages, timeout, total)
 
     def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
         """`load` for records that are already in the HTTP API's packed format."""
-        return loading.load_pages(self._transport, self._path, pages, timeout)
+        table_id = self._current_id(timeout)
+        return loading.load_pages(self._transport, self._path, table_id, pages, timeout)
 
     def presplit(self, sample: Any, total_bytes: int) -> int:
         """Spreads an empty table over the cluster for a load of about `total_bytes`, whose keys
@@ -91,13 +104,15 @@ class Table(TableParameter):
         query: dict[str, object] = {"bytes": total_bytes}
         headers = {"Content-Type": CONTENT_TYPE}
         request = Request("POST", f"{self._path}/presplit", body, query, headers)
-        return int(json.loads(self._transport.call(request, first_share=PAGE_SHARE)[0])["ranges"])
+        reply = self._send(request, lambda: self._transport.call(request, first_share=PAGE_SHARE))
+        return int(json.loads(reply[0])["ranges"])
 
     def get(
         self, key: Any, *, snapshot: int | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> Record | None:
         request = self._read_request("get", {"key": self._json_key(key)}, snapshot)
-        return next(unpack_lazily(self._transport.call(request, timeout)[0]), None)
+        reply = self._send(request, lambda: self._transport.call(request, timeout))
+        return next(unpack_lazily(reply[0]), None)
 
     def scan(
         self,
@@ -145,11 +160,14 @@ class Table(TableParameter):
 
         def fetch(at: int | None) -> tuple[bytes, Mapping[str, str]]:
             request = self._read_request("scan", members, at)
-            return self._transport.call(request, timeout, PAGE_SHARE)
+            call = functools.partial(self._transport.call, request, timeout, PAGE_SHARE)
+            return self._send(request, call) if members.keys() & bounds else call()
 
         def pages(body: bytes, headers: Mapping[str, str]) -> Iterator[bytes]:
             yield body
             while "chunkwise-resume" in headers:
+                if "columns" not in members:  # One may be added meanwhile.
+                    members["columns"] = [column.name for column in unpack_columns(body)[1]]
                 members["resume"] = headers["chunkwise-resume"]
                 body, headers = fetch(int(headers["chunkwise-snapshot"]))
                 yield body
@@ -169,7 +187,7 @@ class Table(TableParameter):
         snapshot: int | None = None,
         timeout: float = JOB_TIMEOUT,
     ) -> Job:
-        """Starts a job and returns at once. Without `snapshot` it reads the latest."""
+        """Returns as soon as a node has taken the job. Without `snapshot` it reads the latest."""
         job = Job.prepare(self._transport, self._path, function, params or {}, snapshot, timeout)
         return job.submit()
 
@@ -203,8 +221,8 @@ class Table(TableParameter):
     def add_column(self, name: str, kind: str) -> None:
         """Adds a column of a type such as "int?". Records that exist have None in it."""
         members = {"name": name, "type": kind.rstrip("?") + "?"}
-        self._transport.change("POST", f"{self._path}/columns", members)
-        self.columns = self._transport.get_json(self._path)["columns"]
+        changed = self._transport.change("POST", f"{self._path}/columns", members, id=self.id)
+        self.columns = changed.get("columns", self.columns)
 
     def set_retention(
         self,
@@ -220,15 +238,38 @@ class Table(TableParameter):
         seconds = keep.total_seconds() if isinstance(keep, timedelta) else keep
         members = {"column": column, "keep_seconds": math.ceil(seconds), "unit": unit}
         members["oldest_year"] = oldest_year
-        self._transport.change("POST", f"{self._path}/retention", members)
+        self._transport.change("POST", f"{self._path}/retention", members, id=self.id)
 
     def clear_retention(self) -> None:
-        self._transport.change("DELETE", f"{self._path}/retention")
+        self._transport.change("DELETE", f"{self._path}/retention", id=self.id)
 
     def _commit(self, verb: str, body: bytes, timeout: float) -> Ack:
         headers = {"Content-Type": CONTENT_TYPE}
         request = Request("POST", f"{self._path}/{verb}", body, headers=headers)
-        return self._writers.commit(request, timeout)
+        return self._send(request, lambda: self._writers.commit(request, timeout))
+
+    def _send(self, request: Request, call: Callable[[], T]) -> T:
+        """Has `call` send the request for this very table, so that no late copy reaches another.
+        If the table has been made anew with the same key, this object moves on to that one."""
+        request.query["id"] = self.id
+        try:
+            return call()
+        except InvalidInput as error:
+            try:
+                current = self._transport.get_json(self._path)
+            except Error:
+                raise error from None
+            if tuple(current["key"]) != self.key or current["id"] == request.query["id"]:
+                raise
+        self.id = request.query["id"] = current["id"]
+        self.columns = current["columns"]
+        return call()
+
+    def _current_id(self, timeout: float) -> str:
+        request = Request("GET", self._path)
+        with contextlib.suppress(Denied):  # The load itself says which right it needs.
+            self._send(request, lambda: self._transport.call(request, timeout))
+        return str(request.query["id"])
 
     def _read_request(self, verb: str, members: Mapping[str, Any], snapshot: int | None) -> Request:
         query: dict[str, object] = {} if snapshot is None else {"snapshot": snapshot}

@@ -30,7 +30,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT = 30.0
 MAX_BODY_BYTES = 160 << 20
 FIRST_SHARE = 0.6  # Seconds.
-CHANGE_SHARE = 3.0  # Changes to users and schemas are rare, and repeating one is ambiguous.
+CHANGE_SHARE = 3.0  # Lowering a right takes a second.
+RECENT = 5.0  # Seconds for which an epoch can stand for the time at which a change began.
 INQUIRY_SHARE = 4.0
 SLOWEST_BYTES_PER_SECOND = 10e6
 REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
@@ -58,10 +59,10 @@ class Attempt:
     address: str
     share: float  # Seconds that this attempt may take.
     remaining: float  # Seconds until the request's deadline.
-    unanswered_before: bool  # An earlier attempt may have been carried out.
     silent: str | None = None  # The last node that gave this request no answer.
-    label: str | None = None  # CALL.NUMBER, by which a node knows what an earlier attempt left.
+    label: str | None = None  # CALL.NUMBER, by which the cluster makes a change only once.
     waited: float = 0.0  # Seconds that earlier attempts took.
+    began: int | None = None  # For a change, an epoch from before its first attempt.
 
 
 class NodeFailure(Exception):
@@ -98,9 +99,11 @@ def _is_closed(connection: http.client.HTTPConnection) -> bool:
 
 def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
     try:
-        return error_from(json.loads(response.read())["error"])
+        error = error_from(json.loads(response.read())["error"])
     except (ValueError, LookupError, TypeError):
         return Internal(f"{address} answered with HTTP status {response.status}; is it Chunkwise?")
+    error.settled = response.getheader("Chunkwise-Settled") is not None
+    return error
 
 
 class Transport:
@@ -123,12 +126,9 @@ class Transport:
         self._familiar: deque[str] = deque(maxlen=MAX_IDLE_CONNECTIONS)
         self._process = os.getpid()
         self._seen = (0, "")
+        self._recent = (-RECENT, 0)  # A time, and an epoch that was the newest then or later.
         self._closed = False
         self.add_nodes(addresses())
-
-    @property
-    def seen_epoch(self) -> int:
-        return self._seen[0]
 
     def add_nodes(self, addresses: Sequence[str]) -> None:
         with self._lock:
@@ -156,9 +156,11 @@ class Transport:
         first_share: float = FIRST_SHARE,
         changes_data: bool = False,
     ) -> T:
-        """Calls `send` for one node after another, until one gives an answer or a final refusal."""
+        """Calls `send` for one node after another, until one gives an answer or a final refusal.
+        If it `changes_data`, any error but OutcomeUnknown means that no attempt ever will."""
         check_timeout(timeout)
         deadline = time.monotonic() + timeout
+        began = self._recent_epoch(timeout) if changes_data else None
         share, pause, unanswered = first_share, 0.01, False
         tried: set[str] = set()
         cause: Exception | None = None
@@ -169,7 +171,7 @@ class Transport:
             address = self._choose(tried)
             waited = timeout - remaining if cause else 0.0
             attempt = Attempt(
-                address, min(share, remaining), remaining, unanswered, silent, next(labels), waited
+                address, min(share, remaining), remaining, silent, next(labels), waited, began
             )
             started = time.monotonic()
             try:
@@ -182,7 +184,8 @@ class Transport:
                 unanswered |= isinstance(error, OutcomeUnknown)
                 cause = error
             except Error as error:
-                if not (changes_data and (unanswered or isinstance(error, Internal))):
+                in_doubt = changes_data and (unanswered or isinstance(error, Internal))
+                if error.settled or not in_doubt:
                     raise
                 unanswered, cause = True, error
                 break
@@ -217,11 +220,19 @@ class Transport:
             self.call(Request("GET", path, query=given), first_share=INQUIRY_SHARE)[0]
         )
 
-    def change(self, method: str, path: str, members: object = None) -> Any:
-        """A change to users or schemas."""
-        request = Request(method, path, None if members is None else json.dumps(members).encode())
+    def change(
+        self,
+        method: str,
+        path: str,
+        members: object = None,
+        timeout: float = DEFAULT_TIMEOUT,
+        **query: object,
+    ) -> Any:
+        """A change to users or tables, which is made once however often it is sent."""
+        body = None if members is None else json.dumps(members).encode()
+        request = Request(method, path, body, query)
         reply = self.fail_over(
-            lambda attempt: self.send(attempt, request), DEFAULT_TIMEOUT, CHANGE_SHARE, True
+            lambda attempt: self.send(attempt, request), timeout, CHANGE_SHARE, True
         )
         return json.loads(reply[0])
 
@@ -251,15 +262,17 @@ class Transport:
             headers.setdefault("Chunkwise-Attempt", attempt.label)
         if attempt.waited > 0:
             headers["Chunkwise-Waited"] = f"{attempt.waited:.6f}"
+        if attempt.began is not None:
+            headers["Chunkwise-Began"] = str(attempt.began)
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
-        response = None
+        response, sent = None, time.monotonic()
         try:
             # A node that refuses a large body early closes the connection, but has answered.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
                 connection.request(request.method, f"{request.path}?{query}", request.body, headers)
             response = connection.getresponse()
-            self._notice(response.getheader("Chunkwise-Seen"))
+            self._notice(response.getheader("Chunkwise-Seen"), sent)
             if response.status != http.HTTPStatus.OK:
                 raise _refusal(attempt.address, response)
             yield Exchange(response, connection)
@@ -333,8 +346,15 @@ class Transport:
                 return
         connection.close()
 
-    def _notice(self, seen: str | None) -> None:
+    def _recent_epoch(self, timeout: float) -> int:
+        """By it the cluster knows whether it could have forgotten a copy of a change."""
+        if (asked := time.monotonic()) - self._recent[0] >= RECENT:
+            self._recent = (asked, self.get_json("/v1/snapshot", timeout)["snapshot"])
+        return self._recent[1]
+
+    def _notice(self, seen: str | None, asked: float) -> None:
         """Remembers the newest epoch, so that no later read is older."""
         if seen:
             with self._lock:
                 self._seen = max(self._seen, (int(seen.partition(".")[0]), seen))
+                self._recent = max(self._recent, (asked, self._seen[0]))

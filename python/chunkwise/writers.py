@@ -40,11 +40,9 @@ class Writers:
         request.query.update(writer=writer.id, sequence=writer.sequence)
 
         def send(attempt: Attempt) -> bytes:
-            if attempt.unanswered_before:
-                request.query["first_tried_after"] = seen
+            request.query["first_tried_after"] = attempt.began
             return self._transport.send(attempt, request)[0]
 
-        seen = self._transport.seen_epoch
         first_share = FIRST_SHARE + request.transfer_seconds()
         reply = json.loads(self._transport.fail_over(send, timeout, first_share, changes_data=True))
         # After a failure the batch may still be in flight, so that writer is never used again.

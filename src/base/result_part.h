@@ -21,11 +21,7 @@ struct SaveAs {
   SaveMode mode = SaveMode::kRefuse;
   std::optional<Schema> existing;  // The node sets it, if the records go into a table that exists.
 
-  // A client that loses its node sends the job again, as a later attempt of the same call.
-  uint64_t call = 0;  // 0 if the client does not say.
-  uint64_t attempt = 0;
-
-  CW_FIELDS(table, columns, key, mode, existing, call, attempt)
+  CW_FIELDS(table, columns, key, mode, existing)
 };
 
 // The type of every column of a table that an empty result made. The next result replaces such a

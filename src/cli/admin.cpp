@@ -75,7 +75,7 @@ void print_settings() {
 }
 
 void drain_node(const Target& target, const Address& node, bool cancel) {
-  target.connect()->post("/v1/drain", {{"address", node}, {"draining", !cancel}});
+  target.connect()->change("POST", "/v1/drain", {{"address", node}, {"draining", !cancel}});
   if (cancel) return fmt::print("{} takes data again.\n", node);
   fmt::print("{} is draining. Stop it once `chunkwise status` no longer lists it{}.\n", node,
              target.folder.empty() ? "" : ", with `chunkwise down --node " + node + "`");

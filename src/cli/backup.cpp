@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "cli/commands.h"
 #include "cli/restore_limits.h"
+#include "cli/table_draft.h"
 #include "io/posix.h"
 #include "server/api/backup_page.h"
 
@@ -118,10 +119,9 @@ Json read_listing(const fs::path& folder) {
   throw Error(ErrorCode::kInvalidInput, "{} is damaged", (folder / kListing).string());
 }
 
-void load_table(const Target& target, ApiClient& client, const fs::path& folder,
-                const Json& table) {
-  const std::string name = table.at("name");
-  client.post(table_path(name, "cut"), {{"cuts", thin_cuts(table.at("cuts"))}});
+void load_table(const Target& target, ApiClient& client, const fs::path& folder, const Json& table,
+                const Json& made) {
+  client.post(path_of(made, "cut"), {{"cuts", thin_cuts(table.at("cuts"))}});
   const uint64_t load = secure_random_number() | 1;
   const std::vector<SavedPage> pages = pages_of(table);
   const Schema schema = schema_from_json(table.at("columns"), table.at("key"));
@@ -134,11 +134,11 @@ void load_table(const Target& target, ApiClient& client, const fs::path& folder,
                   bytes ? "damaged" : "missing");
     }
     split_page(schema, std::move(*bytes), [&](Bytes page) {
-      own.send("POST", table_path(name, fmt::format("import?load={}&page={}", load, sent++)),
+      own.send("POST", path_of(made, fmt::format("import?load={}&page={}", load, sent++)),
                std::move(page), kBackupPageType);
     });
   });
-  client.commit(table_path(name, fmt::format("commit?load={}&pages={}", load, sent.load())));
+  client.change("POST", path_of(made, fmt::format("commit?load={}&pages={}", load, sent.load())));
 }
 
 std::vector<Json> choose_tables(const Json& backup, const std::vector<std::string>& names) {
@@ -197,28 +197,19 @@ void restore(const Target& target, const fs::path& folder, const std::vector<std
   const Json backup = read_listing(folder);
   const std::vector<Json> tables = choose_tables(backup, names);
   const std::unique_ptr<ApiClient> client = target.connect();
-  std::vector<std::string> created;
-  absl::Cleanup undo = [&] {
-    for (const std::string& name : created) {
-      if (capture([&] { client->send("DELETE", table_path(name), "", kJsonType); })) continue;
-      fmt::print(stderr, "chunkwise: drop the table '{}', which is left unfinished\n", name);
-    }
-  };
-  for (const Json& table : tables) {
-    client->post(
-        "/v1/tables",
-        {{"name", table.at("name")}, {"columns", table.at("columns")}, {"key", table.at("key")}});
-    created.push_back(table.at("name"));
+  TableDraft draft(*client);
+  std::vector<Json> made(tables.size());
+  std::ranges::transform(tables, made.begin(), std::bind_front(&TableDraft::add, &draft));
+  for (size_t i = 0; i < tables.size(); ++i) {
+    load_table(target, *client, folder, tables[i], made[i]);
   }
-  for (const Json& table : tables) {
-    load_table(target, *client, folder, table);
-  }
-  std::move(undo).Cancel();
+  if (!tables.empty()) draft.publish();
   std::ranges::for_each(tables, report_restored);
   if (!names.empty() || backup.at("users").empty()) return;
   uint64_t added = 0;
   for (const Json& users : split_users(backup.at("users"))) {
-    added += client->post("/v1/import-users", {{"users", users}}).at("added").get<uint64_t>();
+    added +=
+        client->change("POST", "/v1/import-users", {{"users", users}}).at("added").get<uint64_t>();
   }
   fmt::print("restored {} users; give each a new token with `chunkwise token add`\n", added);
 }

@@ -39,6 +39,8 @@ struct Target {
 };
 
 std::string table_path(const std::string& table, std::string_view action = "");
+// The same for the very table that is described, and no later one of its name.
+std::string path_of(const Json& table, std::string_view action = "");
 
 // admin.cpp
 void print_status(const Target& target, bool as_json);

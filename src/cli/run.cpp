@@ -125,11 +125,18 @@ class ResponseReader {
   ProgressLine bar_;
 };
 
+HttpResponse send(ApiClient& client, const std::string& method, const std::string& path,
+                  Bytes request, const RunOptions& options) {
+  const bool saves = !options.save_as.empty() && !options.explain;
+  return saves ? client.send_change(method, path, std::move(request), kJsonType)
+               : client.send(method, path, std::move(request), kJsonType);
+}
+
 bool follow(ApiClient& client, const std::string& method, const std::string& path, Bytes request,
             const RunOptions& options) {
   ResponseReader reader;
   client.watch_bodies([&](std::string_view body) { reader.read(body); });
-  std::string line = reader.finish(client.send(method, path, std::move(request), kJsonType).body);
+  std::string line = reader.finish(send(client, method, path, std::move(request), options).body);
   const std::string value = take_value(line);
   const Json report = Json::parse(line);
 
@@ -160,7 +167,8 @@ bool run_job(const Target& target, const RunOptions& options) {
   const auto client = target.connect();
   if (!options.detach)
     return follow(*client, "POST", make_target(options), to_text(request), options);
-  fmt::print("{}\n", text_of(client->post(make_target(options), request)["id"]));
+  const HttpResponse job = send(*client, "POST", make_target(options), to_text(request), options);
+  fmt::print("{}\n", text_of(Json::parse(job.body)["id"]));
   return true;
 }
 

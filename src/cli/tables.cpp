@@ -25,6 +25,17 @@ Duration parse_age(const std::string& text) {
   return 24 * age;
 }
 
+// However late the request arrives, it is for the table that has the name now.
+void change_table(const Target& target, std::string method, const std::string& name,
+                  std::string_view action, const Json& body = nullptr) {
+  const std::unique_ptr<ApiClient> client = target.connect();
+  Result<Json> table = capture([&] { return client->get(table_path(name)); });
+  // The change itself says which right it needs.
+  const bool is_denied = !table && table.error().code() == ErrorCode::kDenied;
+  client->change(std::move(method), is_denied ? table_path(name, action) : path_of(*table, action),
+                 body);
+}
+
 }  // namespace
 
 void list_tables(const Target& target, bool as_json) {
@@ -56,21 +67,19 @@ void describe_table(const Target& target, const std::string& name, bool as_json)
 }
 
 void drop_table(const Target& target, const std::string& name) {
-  target.connect()->send("DELETE", table_path(name), "", kJsonType);
+  change_table(target, "DELETE", name, "");
   fmt::print("dropped {}\n", name);
 }
 
 void add_column(const Target& target, const TableOptions& options) {
   const std::string type = options.type.ends_with('?') ? options.type : options.type + '?';
-  target.connect()->post(table_path(options.name, "columns"),
-                         {{"name", options.column}, {"type", type}});
+  change_table(target, "POST", options.name, "columns", {{"name", options.column}, {"type", type}});
   fmt::print("added {}: {} to {}\n", options.column, type, options.name);
 }
 
 void set_retention(const Target& target, const TableOptions& options) {
-  const std::string path = table_path(options.name, "retention");
   if (options.keep == "forever") {
-    target.connect()->send("DELETE", path, "", kJsonType);
+    change_table(target, "DELETE", options.name, "retention");
     return fmt::print("{} keeps all its records\n", options.name);
   }
   if (options.column.empty()) {
@@ -80,7 +89,7 @@ void set_retention(const Target& target, const TableOptions& options) {
   Json rule = {{"column", options.column}, {"keep_seconds", parse_age(options.keep) / 1s}};
   if (!options.unit.empty()) rule["unit"] = options.unit;
   if (options.oldest_year != 0) rule["oldest_year"] = options.oldest_year;
-  target.connect()->post(path, rule);
+  change_table(target, "POST", options.name, "retention", rule);
   fmt::print("{} drops records when {} is over {} old\n", options.name, options.column,
              options.keep);
 }

@@ -59,4 +59,10 @@ std::string table_path(const std::string& table, std::string_view action) {
   return fmt::format("/v1/tables/{}{}{}", percent_encode(table), action.empty() ? "" : "/", action);
 }
 
+std::string path_of(const Json& table, std::string_view action) {
+  return fmt::format("{}{}id={}", table_path(table.at("name"), action),
+                     action.find('?') == std::string_view::npos ? '?' : '&',
+                     table.at("id").get<std::string>());
+}
+
 }  // namespace chunkwise

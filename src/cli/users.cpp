@@ -59,28 +59,29 @@ void list_tokens(const Target& target, const std::string& only_user, bool as_jso
 }
 
 void add_user(const Target& target, const UserOptions& options) {
-  print_token(target.connect()->post(
-      "/v1/users", {{"name", options.name}, {"admin", options.admin}, {"label", options.label}}));
+  print_token(target.connect()->change(
+      "POST", "/v1/users",
+      {{"name", options.name}, {"admin", options.admin}, {"label", options.label}}));
 }
 
 void remove_user(const Target& target, const UserOptions& options) {
-  target.connect()->send("DELETE", user_path(options.name), "", kJsonType);
+  target.connect()->change("DELETE", user_path(options.name));
   fmt::print("removed {}\n", options.name);
 }
 
 void add_token(const Target& target, const UserOptions& options) {
-  print_token(
-      target.connect()->post(user_path(options.name, "/tokens"), {{"label", options.label}}));
+  print_token(target.connect()->change("POST", user_path(options.name, "/tokens"),
+                                       {{"label", options.label}}));
 }
 
 void revoke_token(const Target& target, const UserOptions& options) {
-  target.connect()->post(user_path(options.name, "/revoke"), {{"id", options.token_id}});
+  target.connect()->change("POST", user_path(options.name, "/revoke"), {{"id", options.token_id}});
   fmt::print("revoked\n");
 }
 
 void grant(const Target& target, const UserOptions& options) {
-  const Json reply = target.connect()->post(user_path(options.name, "/grant"),
-                                            {{"table", options.table}, {"right", options.right}});
+  const Json reply = target.connect()->change("POST", user_path(options.name, "/grant"),
+                                              {{"table", options.table}, {"right", options.right}});
   const std::string right = reply["right"];
   fmt::print("{}'s right on {} is {}{}\n", options.name, options.table, right,
              right == options.right ? "" : ", through a right on all tables");

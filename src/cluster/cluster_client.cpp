@@ -1,5 +1,7 @@
 #include "cluster/cluster_client.h"
 
+#include "cluster/state.h"
+
 namespace chunkwise {
 namespace {
 
@@ -31,16 +33,52 @@ Task<Epoch> ClusterClient::refresh(Time deadline) {
   co_return stamp.epoch;
 }
 
-Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
-                                            std::vector<Key> cuts, std::string creator,
-                                            std::optional<TableId> id) {
+ChangeAttempt ClusterClient::new_attempt() const {
+  return {.id = {env_.random().nonzero()},
+          .first_tried_after = std::max(view_.epoch(), log_.seen().epoch)};
+}
+
+Task<ChangeOutcome> ClusterClient::make_change(ClientChange change, std::optional<Command> command,
+                                               Time deadline) {
+  if (!change.attempt.id) change.attempt = new_attempt();
+  MakeChange make{std::move(change), command ? encode_command(*command) : Bytes()};
+  co_return (co_await submit(std::move(make), deadline)).outcome.value();
+}
+
+Task<std::optional<ChangeOutcome>> ClusterClient::end_attempt(ChangeAttempt ended, Time deadline) {
+  Result<CommandResult> result = co_await attempt(submit(EndAttempt{ended}, deadline));
+  if (result) co_return result->outcome;
+  throw Error(ErrorCode::kOutcomeUnknown, "the change may or may not have been made: {}",
+              result.error().what());
+}
+
+Task<std::optional<ChangeOutcome>> ClusterClient::recall(ChangeAttempt& attempt, Time deadline) {
+  const LogReply reply = co_await log_.query(encode(Question(AskOutcome{attempt})), deadline);
+  const auto result = decode<AskOutcome::Answer>(reply.bytes);
+  result.throw_if_refused();
+  attempt.first_tried_after = result.epoch;
+  co_return result.outcome;
+}
+
+CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::string creator,
+                                      DraftId draft) const {
   validate_table_name(name);
   schema.validate();
-  const TableInfo table{id ? *id : TableId{env_.random().nonzero()}, std::move(name),
-                        std::move(schema)};
-  co_await change(CreateTable{table.id, table.name, table.schema, checked_cuts(std::move(cuts)),
-                              suspects(), std::move(creator)},
-                  deadline);
+  return {.id = {env_.random().nonzero()},
+          .name = std::move(name),
+          .schema = std::move(schema),
+          .avoid = suspects(),
+          .creator = std::move(creator),
+          .draft = draft};
+}
+
+Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
+                                            std::vector<Key> cuts, std::string creator,
+                                            DraftId draft) {
+  CreateTable create = plan_table(std::move(name), std::move(schema), std::move(creator), draft);
+  create.cuts = checked_cuts(std::move(cuts));
+  const TableInfo table{create.id, create.name, create.schema};
+  co_await change(std::move(create), deadline);
   co_return table;
 }
 

@@ -21,10 +21,24 @@ class ClusterClient {
   Task<Epoch> refresh(Time deadline);
   Task<> reach(Epoch epoch, Time deadline);
 
-  // These return once this node's view shows the change. Bad names and schemas get kInvalidInput.
+  // The first attempt of a change that no client has given an id.
+  ChangeAttempt new_attempt() const;
+  // Commits `command`, unless an attempt has made the change already. It throws as `submit` does.
+  // A refusal holds for this sending alone, until `end_attempt` has said that there is no outcome.
+  Task<ChangeOutcome> make_change(ClientChange change, std::optional<Command> command,
+                                  Time deadline);
+  // Throws kOutcomeUnknown if it cannot tell.
+  Task<std::optional<ChangeOutcome>> end_attempt(ChangeAttempt ended, Time deadline);
+  // Also renews `attempt`, so that the log need not remember what came before now.
+  Task<std::optional<ChangeOutcome>> recall(ChangeAttempt& attempt, Time deadline);
+
+  // Bad names and schemas get kInvalidInput.
+  CreateTable plan_table(std::string name, Schema schema, std::string creator, DraftId draft) const;
+
+  // These return once this node's view shows the change.
   Task<TableInfo> create_table(std::string name, Schema schema, Time deadline,
                                std::vector<Key> cuts = {}, std::string creator = {},
-                               std::optional<TableId> id = {});
+                               DraftId draft = {});
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);

@@ -56,15 +56,34 @@ struct RemoveNode {
 
 // The new table has one range for each interval between `cuts`, spread over the cluster.
 struct CreateTable {
-  static constexpr std::string_view kName = "CreateTable";
+  static constexpr std::string_view kName = "CreateTable.2";
   TableId id;  // Drawn at random, so that a repeat is known for one.
   std::string name;
   Schema schema;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;  // They seem to be down.
   std::string creator;        // A user, who gets every right on it.
+  DraftId draft;              // If any.
 
-  CW_FIELDS(id, name, schema, cuts, avoid, creator)
+  CW_GROWN_FIELDS((id, name, schema, cuts, avoid, creator), draft)
+};
+
+// Gives all the draft's tables their names, or none if one is taken. It may be taken by `replaces`,
+// if that is still as it was made: it is then dropped, and its rights pass on.
+struct PublishDraft {
+  static constexpr std::string_view kName = "PublishDraft";
+  DraftId draft;
+  TableId replaces;
+
+  CW_FIELDS(draft, replaces)
+};
+
+// Drops the draft's tables, unless it has been published.
+struct DiscardDraft {
+  static constexpr std::string_view kName = "DiscardDraft";
+  DraftId draft;
+
+  CW_FIELDS(draft)
 };
 
 // Cuts and spreads a table anew, if it has never been written to. Otherwise it does nothing.
@@ -191,7 +210,8 @@ struct StagePage {
   CW_FIELDS(load, table, page, parts, witnesses)
 };
 
-// Commits the load's pages in the order of their numbers, if it has exactly `pages` of them.
+// Commits the load's pages in the order of their numbers, if it has exactly `pages` of them. This
+// and the next are found alone only in logs of format 1.
 struct CommitLoad {
   static constexpr std::string_view kName = "CommitLoad";
   LoadId load;
@@ -209,12 +229,34 @@ struct CommitNextLoad {
   CW_FIELDS(commit, after)
 };
 
-// Does nothing to a load that has committed.
-struct AbandonLoad {
-  static constexpr std::string_view kName = "AbandonLoad";
-  LoadId load;
+// A load is refused and abandoned if its table has taken another load, or any write, after these.
+struct LoadFence {
+  std::optional<Epoch> loads;
+  std::optional<Epoch> writes;
 
-  CW_FIELDS(load)
+  CW_FIELDS(loads, writes)
+};
+
+// CommitLoad, if the load is for `table` and its pages are numbered from 0. With no pages it only
+// checks the fence.
+struct FinishLoad {
+  static constexpr std::string_view kName = "FinishLoad";
+  CommitLoad commit;
+  TableId table;  // None for any.
+  LoadFence fence;
+  Witnesses witnesses;  // Of its parts.
+
+  CW_FIELDS(commit, table, fence, witnesses)
+};
+
+// Does nothing to a load that has committed. With a table, it is refused for another table's load,
+// and also ends a load whose first page is yet to come.
+struct AbandonLoad {
+  static constexpr std::string_view kName = "AbandonLoad.2";
+  LoadId load;
+  TableId table;
+
+  CW_GROWN_FIELDS((load), table)
 };
 
 // `to` has synced these chunks, and takes the place of `from` as their holder. With no `from` it
@@ -282,11 +324,52 @@ struct ChangeUsers {
   CW_FIELDS(change)
 };
 
+using ChangeId = Id<struct ChangeTag>;
+
+// One sending of a change that a client has asked for. All its attempts have the same id.
+struct ChangeAttempt {
+  ChangeId id;
+  uint64_t number = 0;      // It rises with each retry.
+  Epoch first_tried_after;  // It had committed before the first attempt was sent.
+
+  CW_FIELDS(id, number, first_tried_after)
+};
+
+struct ClientChange {
+  ChangeAttempt attempt;
+  // The user must still have this right on the table. With no table, kAdmin is for administrators.
+  std::string user;
+  TableId table;
+  Right right = Right::kNone;
+  uint64_t note = 0;  // What the answer to a retry needs, such as the number of records saved.
+
+  CW_FIELDS(attempt, user, table, right, note)
+};
+
+// Runs `command`, unless some attempt has made this change or has been ended; see outcomes.h.
+struct MakeChange {
+  static constexpr std::string_view kName = "MakeChange";
+  ClientChange change;
+  Bytes command;  // Empty if there is nothing to do now, so that a late copy does nothing either.
+
+  CW_FIELDS(change, command)
+};
+
+// From now on this attempt and the earlier ones cannot make their change. It gives the outcome if
+// one already has.
+struct EndAttempt {
+  static constexpr std::string_view kName = "EndAttempt";
+  ChangeAttempt attempt;
+
+  CW_FIELDS(attempt)
+};
+
 using Command =
     std::variant<JoinNode, DrainNode, DedicateNodes, ChangeUsers, RemoveNode, CreateTable,
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
-                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad>;
+                 RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
+                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.
@@ -295,6 +378,18 @@ Command decode_command(std::string_view bytes);
 inline Error table_dropped_error() {
   return {ErrorCode::kInvalidInput, "the table has been dropped"};
 }
+
+inline Error name_taken_error(std::string_view name) {
+  return {ErrorCode::kInvalidInput, "there is already a table named '{}'", name};
+}
+
+// Of a change that has been made.
+struct ChangeOutcome {
+  Epoch epoch;
+  uint64_t note = 0;
+
+  CW_FIELDS(epoch, note)
+};
 
 enum class BatchFate : uint8_t {
   kCommitted,  // Now or earlier.
@@ -314,13 +409,14 @@ struct CommandResult {
   Epoch epoch;  // In which it was applied or refused.
   std::optional<ErrorCode> refusal;
   std::string reason;
-  std::vector<BatchOutcome> batches;  // For CommitChunk and CommitLoad.
+  std::vector<BatchOutcome> batches;     // For CommitChunk and CommitLoad.
+  std::optional<ChangeOutcome> outcome;  // For MakeChange and EndAttempt.
 
   void throw_if_refused() const {
     if (refusal) throw Error(*refusal, "{}", reason);
   }
 
-  CW_FIELDS(epoch, refusal, reason, batches)
+  CW_FIELDS(epoch, refusal, reason, batches, outcome)
 };
 
 }  // namespace chunkwise

@@ -61,7 +61,7 @@ const TableInfo* Layout::table(TableId id) const {
 
 const TableInfo* Layout::table_named(std::string_view name) const {
   for (const auto& [id, table] : tables_) {
-    if (table.name == name) return &table;
+    if (table.name == name && !table.draft) return &table;
   }
   return nullptr;
 }

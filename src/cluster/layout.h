@@ -77,6 +77,10 @@ struct RetentionRule {
   CW_GROWN_FIELDS((column, keep_seconds, units_per_second), oldest_year)
 };
 
+// The tables that one load, save or restore makes. Until it is published they have no names for
+// anybody to find them by, so they appear with their records, and can be dropped without loss.
+using DraftId = Id<struct DraftTag>;
+
 struct TableInfo {
   TableId id;
   std::string name;
@@ -86,10 +90,13 @@ struct TableInfo {
   std::optional<RetentionRule> retention;
   Epoch retention_set;
   Expiries expiries;  // All that some readable snapshot needs.
+  Epoch created;      // Earlier snapshots do not have it.
+  DraftId draft;      // None once it is published.
 
   Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
 
-  CW_FIELDS(id, name, schema, first_write, last_load, retention, retention_set, expiries)
+  CW_GROWN_FIELDS((id, name, schema, first_write, last_load, retention, retention_set, expiries),
+                  created, draft)
 };
 
 // What one epoch did to the layout. Its parts apply in this order.
@@ -132,6 +139,7 @@ class Layout {
 
   const std::map<TableId, TableInfo>& tables() const { return tables_; }
   const TableInfo* table(TableId id) const;
+  // Never one of a draft.
   const TableInfo* table_named(std::string_view name) const;
 
   const std::map<RangeId, Range>& ranges() const { return ranges_; }

@@ -53,6 +53,18 @@ std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
   return ranges;
 }
 
+// The change that gives every user the same right on `to` as on `from`.
+UsersChange pass_rights(const Users& users, TableId from, TableId to, Epoch epoch) {
+  UsersChange change{epoch};
+  for (const auto& [name, user] : users.all()) {
+    if (!user.rights.contains(from) && !user.rights.contains(to)) continue;
+    auto& rights = change.users.emplace_back(user).rights;
+    rights.erase(to);
+    if (const auto old = rights.extract(from)) rights[to] = old.mapped();
+  }
+  return change;
+}
+
 size_t fewest_holders(const Layout& layout) {
   size_t staying = 0;
   for (const auto& [id, node] : layout.nodes()) {
@@ -126,15 +138,57 @@ LayoutChange LayoutRules::operator()(const RemoveNode& remove) const {
 
 LayoutChange LayoutRules::operator()(const CreateTable& create) const {
   if (layout.table(create.id) != nullptr) return {};
-  if (layout.table_named(create.name) != nullptr) {
-    throw Error(ErrorCode::kInvalidInput, "there is already a table named '{}'", create.name);
-  }
+  if (!create.draft && layout.table_named(create.name) != nullptr)
+    throw name_taken_error(create.name);
   if (layout.tables().size() >= kMaxTables) {
     throw Error(ErrorCode::kLimitExceeded, "a cluster can have at most {} tables; drop one first",
                 kMaxTables);
   }
-  return {.tables = {{create.id, create.name, create.schema}},
+  return {.tables = {{.id = create.id,
+                      .name = create.name,
+                      .schema = create.schema,
+                      .created = epoch,
+                      .draft = create.draft}},
           .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid)};
+}
+
+LayoutChange LayoutRules::operator()(const PublishDraft& publish) const {
+  std::map<std::string_view, const TableInfo*> names;
+  for (const auto& [id, table] : layout.tables()) {
+    if (!table.draft) names[table.name] = &table;
+  }
+  LayoutChange change;
+  for (const auto& [id, table] : layout.tables()) {
+    if (!table.draft || table.draft != publish.draft) continue;
+    TableInfo& published = change.tables.emplace_back(table);
+    published.draft = {};
+    published.created = epoch;
+    const TableInfo* other = std::exchange(names[table.name], &table);
+    if (other == nullptr) continue;
+    if (other->id != publish.replaces || other->first_write || other->schema.version > 1) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the table '{}' already exists: it was made meanwhile, so nothing was written; "
+                  "run it again",
+                  table.name);
+    }
+    published.created = other->created;
+    change.removed_ranges = range_ids(layout, other->id);
+    change.removed_tables = {other->id};
+    change.users = pass_rights(layout.users(), other->id, id, epoch);
+  }
+  if (!change.tables.empty()) return change;
+  throw Error(ErrorCode::kInvalidInput,
+              "the draft has no table: it was published or discarded, or it timed out");
+}
+
+LayoutChange LayoutRules::operator()(const DiscardDraft& discard) const {
+  LayoutChange change;
+  for (const auto& [id, table] : layout.tables()) {
+    if (!table.draft || table.draft != discard.draft) continue;
+    std::ranges::copy(range_ids(layout, id), std::back_inserter(change.removed_ranges));
+    change.removed_tables.push_back(id);
+  }
+  return change;
 }
 
 LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {

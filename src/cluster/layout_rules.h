@@ -28,6 +28,8 @@ struct LayoutRules {
   LayoutChange operator()(const DedicateNodes& dedicate) const;
   LayoutChange operator()(const RemoveNode& remove) const;
   LayoutChange operator()(const CreateTable& create) const;
+  LayoutChange operator()(const PublishDraft& publish) const;
+  LayoutChange operator()(const DiscardDraft& discard) const;
   LayoutChange operator()(const PresplitTable& presplit) const;
   LayoutChange operator()(const DropTable& drop) const;
   LayoutChange operator()(const AddColumn& add) const;

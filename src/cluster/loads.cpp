@@ -16,6 +16,15 @@ Error abandoned_error() {
 
 }  // namespace
 
+void Load::check_numbers() const {
+  if (pages.empty() || pages.rbegin()->first == pages.size() - 1) return;
+  uint64_t missing = 0;
+  while (pages.contains(missing)) {
+    ++missing;
+  }
+  throw Error(ErrorCode::kInvalidInput, "the load's page {} has not been staged", missing);
+}
+
 void Loads::stage(const StagePage& stage, Epoch epoch, bool late) {
   if (!loads_.contains(stage.load) && std::ranges::count_if(loads_, [](const auto& entry) {
                                         return !entry.second.closed;
@@ -70,6 +79,17 @@ std::vector<ChunkInfo> Loads::commit(const CommitLoad& commit, Epoch epoch) {
   load.closed = true;
   load.committed = load.touched = epoch;
   return parts;
+}
+
+const Load* Loads::find(LoadId id, TableId table) const {
+  const auto found = loads_.find(id);
+  if (found == loads_.end()) return nullptr;
+  if (!table || found->second.table == table) return &found->second;
+  throw Error(ErrorCode::kInvalidInput, "the load is for another table, or one that was dropped");
+}
+
+void Loads::reserve(LoadId id, TableId table) {
+  if (find(id, table) == nullptr) loads_.emplace(id, Load{table});
 }
 
 void Loads::abandon(LoadId id, Epoch epoch) {

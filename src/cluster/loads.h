@@ -18,6 +18,9 @@ struct Load {
   std::map<uint64_t, std::vector<CommittedChunk>>
       pages;  // Each part with the epoch of its staging.
 
+  // Throws kInvalidInput if a page is missing below the last.
+  void check_numbers() const;
+
   CW_FIELDS(table, touched, expiry, closed, committed, pages)
 };
 
@@ -27,6 +30,10 @@ class Loads {
   void stage(const StagePage& stage, Epoch epoch, bool late);
   // Returns the parts in order; none if it had committed already.
   std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
+  // Null if it is not known. Throws kInvalidInput if `table` is given, and the load is for another.
+  const Load* find(LoadId id, TableId table) const;
+  // Makes it known, if it is not. It throws as `find` does.
+  void reserve(LoadId id, TableId table);
   void abandon(LoadId id, Epoch epoch);
   void rehome(const RehomeChunks& rehome);
   // Forgets the closed loads whose parts could no longer be staged.

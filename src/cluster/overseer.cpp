@@ -14,6 +14,23 @@ size_t count_items(const LayoutChange& change) {
   return change.nodes.size() + change.ranges.size();
 }
 
+// Those whose clients were lost before they could publish or discard them.
+std::set<DraftId> idle_drafts(const ClusterState& state, Epoch since) {
+  std::set<DraftId> idle;
+  std::set<DraftId> busy;
+  for (const auto& [id, table] : state.layout().tables()) {
+    if (!table.draft) continue;
+    const Epoch touched = std::max({table.created, table.first_write, table.last_load});
+    (touched > since ? busy : idle).insert(table.draft);
+  }
+  if (idle.empty()) return idle;
+  for (const auto& [id, load] : state.loads().all()) {
+    if (!load.closed) busy.insert(state.layout().table(load.table)->draft);
+  }
+  std::erase_if(idle, [&](DraftId draft) { return busy.contains(draft); });
+  return idle;
+}
+
 }  // namespace
 
 Overseer::Overseer(Env& env, LogMember& member, const ClusterState& state, ClusterClient& client,
@@ -151,6 +168,10 @@ std::vector<Command> Overseer::clean_up_commands() const {
     if (load.closed || load.touched > epoch_as_of(settings_.load_timeout)) continue;
     CW_PROBE("cluster.load_timed_out");
     commands.emplace_back(AbandonLoad{id});
+  }
+  for (const DraftId draft : idle_drafts(state_, epoch_as_of(settings_.load_timeout))) {
+    CW_PROBE("cluster.draft_timed_out");
+    commands.emplace_back(DiscardDraft{draft});
   }
   return commands;
 }

@@ -20,6 +20,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
   for (const Bytes& bytes : commands) {
     // Refusing one that this build cannot read would set this member apart from the others.
     const Command command = decode_command(bytes);
+    if (std::holds_alternative<MakeChange>(command)) check(bytes);
     CommandResult result{epoch()};
     try {
       std::visit([&](const auto& each) { run(each, result); }, command);
@@ -29,6 +30,12 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
     replies.push_back(encode(result));
   }
   return replies;
+}
+
+void ClusterState::check(std::string_view command) const {
+  const Command decoded = decode_command(command);
+  const auto* make = std::get_if<MakeChange>(&decoded);
+  if (make != nullptr && !make->command.empty()) decode_command(make->command);
 }
 
 Bytes ClusterState::query(std::string_view question) const {
@@ -79,6 +86,24 @@ bool ClusterState::could_expire(Epoch floor) const {
 template <class LayoutCommand>
 void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) {
   change_layout(rules()(command));
+}
+
+void ClusterState::run(const MakeChange& make, CommandResult& result) {
+  const ClientChange& change = make.change;
+  result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
+  if (result.outcome) return;
+  layout_.users().require(change.user, change.table, change.right);
+  if (!make.command.empty()) {
+    std::visit([&](const auto& each) { run(each, result); }, decode_command(make.command));
+  }
+  // A load may have committed before, under another id.
+  result.outcome = {result.batches.empty() ? epoch() : result.batches.front().epoch, change.note};
+  writes_.outcomes.remember(change.attempt.id, *result.outcome, epoch());
+}
+
+void ClusterState::run(const EndAttempt& end, CommandResult& result) {
+  result.outcome = writes_.outcomes.recall(end.attempt);
+  if (!result.outcome) writes_.outcomes.end(end.attempt, epoch());
 }
 
 void ClusterState::run(const CreateTable& create, CommandResult& /*result*/) {
@@ -188,16 +213,44 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
   const auto found = writes_.loads.all().find(next.commit.load);
   const bool is_open = found != writes_.loads.all().end() && !found->second.closed;
   const TableInfo* table = is_open ? layout_.table(found->second.table) : nullptr;
-  if (table != nullptr && table->last_load > next.after) {
-    throw Error(
-        ErrorCode::kInvalidInput,
-        "another load reached the table '{}' first, so this one wrote nothing; run it again",
-        table->name);
-  }
+  if (table != nullptr) check_fence(*table, {.loads = next.after});
   run(next.commit, result);
 }
 
+void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
+  const Load* load = writes_.loads.find(finish.commit.load, finish.table);
+  if (load != nullptr && load->committed) return run(finish.commit, result);
+  if (finish.table) {
+    const TableInfo* table = layout_.table(finish.table);
+    if (table == nullptr) throw table_dropped_error();
+    try {
+      check_fence(*table, finish.fence);
+    } catch (const Error&) {
+      writes_.loads.abandon(finish.commit.load, epoch());
+      throw;
+    }
+  }
+  if (load == nullptr && finish.commit.pages == 0) return;
+  if (load != nullptr) load->check_numbers();
+  if (!still_vouch(layout_, finish.witnesses)) {
+    throw Error(ErrorCode::kStale, "a node that holds a staged page has restarted");
+  }
+  run(finish.commit, result);
+}
+
+void ClusterState::check_fence(const TableInfo& table, const LoadFence& fence) const {
+  const auto written = writes_.last_writes.find(table.id);
+  const bool by_load = fence.loads && table.last_load > *fence.loads;
+  const bool by_write =
+      fence.writes && written != writes_.last_writes.end() && written->second > *fence.writes;
+  if (!by_load && !by_write) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "another {} reached the table '{}' first, so this one wrote nothing; run it again",
+              by_load ? "load" : "write", table.name);
+}
+
 void ClusterState::run(const AbandonLoad& abandon, CommandResult& /*result*/) {
+  if (abandon.table) writes_.loads.reserve(abandon.load, abandon.table);
   writes_.loads.abandon(abandon.load, epoch());
 }
 
@@ -235,6 +288,7 @@ void ClusterState::change_layout(LayoutChange change) {
   if (change.empty()) return;
   for (TableId table : change.removed_tables) {
     writes_.dropped_tables.insert(table);
+    writes_.last_writes.erase(table);
     for (const auto& [id, load] : writes_.loads.all()) {
       if (load.table == table) writes_.loads.abandon(id, epoch());
     }
@@ -246,13 +300,21 @@ void ClusterState::change_layout(LayoutChange change) {
 }
 
 void ClusterState::note_write(TableId table, bool is_load) {
-  writes_.last_write = epoch();
+  writes_.last_write = writes_.last_writes[table] = epoch();
   const TableInfo& known = *layout_.table(table);
   if (known.first_write && !is_load) return;
   TableInfo info = known;
   if (!info.first_write) info.first_write = epoch();
   if (is_load) info.last_load = epoch();
   change_layout({.tables = {std::move(info)}});
+}
+
+CommandResult ClusterState::answer(const AskOutcome& ask) const {
+  try {
+    return {.epoch = epoch(), .outcome = writes_.outcomes.recall_or_refuse(ask.attempt)};
+  } catch (const Error& error) {
+    return {epoch(), error.code(), error.what()};
+  }
 }
 
 Incarnation ClusterState::answer(const AskIncarnation& ask) const {

@@ -1,5 +1,5 @@
 // The commit log's state machine. It has two parts: the layout, which every node follows, and the
-// write state (writers, live intake chunks, loads, leases), which only members hold.
+// write state (writers, outcomes, live intake chunks, loads, leases), which only members hold.
 //
 // Invariants: the history holds every chunk and layout change after the trim epoch, and every
 // write to a parked range since it was parked; the trim and retention epochs never go back; no
@@ -13,6 +13,7 @@
 #include "cluster/feed.h"
 #include "cluster/layout_rules.h"
 #include "cluster/loads.h"
+#include "cluster/outcomes.h"
 #include "cluster/writers.h"
 #include "log/state_machine.h"
 
@@ -45,12 +46,19 @@ struct AskLoadParts {
   CW_FIELDS(load)
 };
 
-using Question = std::variant<AskIncarnation, AskNeededParts, AskLoadParts>;
+// Whether a change has been made. The answer may be a refusal, as for MakeChange.
+struct AskOutcome {
+  using Answer = CommandResult;
+  ChangeAttempt attempt;
+  CW_FIELDS(attempt)
+};
+
+using Question = std::variant<AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts>;
 
 class ClusterState final : public StateMachine {
  public:
   std::vector<Bytes> apply(Stamp stamp, std::span<const Bytes> commands) override;
-  void check(std::string_view command) const override { decode_command(command); }
+  void check(std::string_view command) const override;
   Bytes query(std::string_view question) const override;
   Bytes save() const override;
   void restore(Stamp stamp, std::string_view saved) override;
@@ -92,9 +100,12 @@ class ClusterState final : public StateMachine {
     Loads loads;
     std::map<Incarnation, Lease> leases;
     std::map<ChunkId, Epoch> disowned;  // Each until its expiry.
+    ChangeOutcomes outcomes;
+    std::map<TableId, Epoch> last_writes;
 
-    CW_FIELDS(horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads, leases,
-              disowned)
+    CW_GROWN_FIELDS((horizon, last_write, ids, dropped_tables, chunks, changes, writers, loads,
+                     leases, disowned),
+                    outcomes, last_writes)
   };
 
   template <class LayoutCommand>
@@ -109,6 +120,9 @@ class ClusterState final : public StateMachine {
   void run(const StagePage& stage, CommandResult& result);
   void run(const CommitLoad& commit, CommandResult& result);
   void run(const CommitNextLoad& next, CommandResult& result);
+  void run(const FinishLoad& finish, CommandResult& result);
+  void run(const MakeChange& make, CommandResult& result);
+  void run(const EndAttempt& end, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
   void run(const RehomeChunks& rehome, CommandResult& result);
   void run(const Trim& trim, CommandResult& result);
@@ -127,7 +141,9 @@ class ClusterState final : public StateMachine {
   Epoch safe_trim_epoch(const Trim& trim) const;
   void park(const Trim& trim);
   bool is_for_parked_range(const CommittedChunk& chunk) const;
+  void check_fence(const TableInfo& table, const LoadFence& fence) const;
   void note_write(TableId table, bool is_load);
+  CommandResult answer(const AskOutcome& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;
   AskLoadParts::Answer answer(const AskLoadParts& ask) const;

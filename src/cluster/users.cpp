@@ -38,6 +38,15 @@ const UserInfo* Users::with_token(const std::string& digest) const {
   return found == names_by_token_.end() ? nullptr : named(found->second);
 }
 
+void Users::require(const std::string& name, TableId table, Right right) const {
+  if (is_retired(name)) throw Error(ErrorCode::kDenied, "the user {} has been removed", name);
+  const UserInfo* user = named(name);
+  if (user == nullptr || user->admin || right == Right::kNone) return;
+  if (table && user->right_on(table) >= right) return;
+  throw Error(ErrorCode::kDenied, "{} no longer has the {} right that this needs", name,
+              name_of(right));
+}
+
 void Users::apply(const UsersChange& change) {
   version_ = std::max(version_, change.version);
   for (const UserInfo& user : change.users) {

@@ -54,6 +54,9 @@ class Users {
   const std::map<std::string, UserInfo>& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
+  // Throws kDenied. With no table, kAdmin is for administrators. A name that no user has had stands
+  // for the cluster's own token.
+  void require(const std::string& name, TableId table, Right right) const;
 
   void apply(const UsersChange& change);
   UsersChange as_change() const;

@@ -100,14 +100,16 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
   co_return stored;
 }
 
-Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline,
-                               std::optional<Epoch> after) {
-  co_await secure(load, deadline);
-  Command command = CommitLoad{load, pages};
-  if (after) command = CommitNextLoad{{load, pages}, *after};
-  const CommandResult result = co_await client_.submit(std::move(command), deadline);
-  CW_PROBE("ingest.load_committed");
-  co_return result.batches.front().epoch;
+Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
+                               LoadFence fence) {
+  while (true) {
+    const FinishLoad finish{{load, pages}, change.table, fence, co_await secure(load, deadline)};
+    Result<ChangeOutcome> made = co_await attempt(client_.make_change(change, finish, deadline));
+    if (!made && made.error().code() == ErrorCode::kStale) continue;
+    const ChangeOutcome outcome = made.take();
+    CW_PROBE("ingest.load_committed");
+    co_return outcome.epoch;
+  }
 }
 
 // The leader's ChunkKeeper makes the copies that this waits for.

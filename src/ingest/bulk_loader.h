@@ -23,7 +23,8 @@ class BulkLoader {
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                bool deletes);
-  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, std::optional<Epoch> after);
+  Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
+                     LoadFence fence);
 
  private:
   using Page = std::shared_ptr<const WriteBatch>;

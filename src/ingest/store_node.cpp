@@ -167,14 +167,13 @@ Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBa
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes);
 }
 
-Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline,
-                                   std::optional<Epoch> after) {
-  if (pages == 0) co_return (co_await parts_->log.read_index(deadline)).epoch;
-  co_return co_await parts_->loader.commit(load, pages, deadline, after);
+Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,
+                                   LoadFence fence) {
+  return parts_->loader.commit(load, pages, deadline, std::move(change), fence);
 }
 
-Task<> StoreNode::abandon_load(LoadId load, Time deadline) {
-  co_await parts_->client.submit(AbandonLoad{load}, deadline);
+Task<> StoreNode::abandon_load(LoadId load, TableId table, Time deadline) {
+  co_await parts_->client.submit(AbandonLoad{load, table}, deadline);
 }
 
 Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,

@@ -54,10 +54,10 @@ class StoreNode {
   // With `deletes`, `records` are keys to delete.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                     bool deletes = false);
-  // With `after`, it is refused if the table has taken another load since then.
-  Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline,
-                          std::optional<Epoch> after = {});
-  Task<> abandon_load(LoadId load, Time deadline);
+  // The fence is for the table that `change` names, which must be the load's.
+  Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change = {},
+                          LoadFence fence = {});
+  Task<> abandon_load(LoadId load, TableId table, Time deadline);
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
   // keys may span several ranges. Throws kStale if this node cannot serve them (ask another

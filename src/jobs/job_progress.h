@@ -12,8 +12,9 @@ struct JobProgress {
   bool started = false;        // It has left the queue.
   uint64_t rounds = 0;         // Begun.
   uint64_t paged_records = 0;  // That the driver has read in order, since the last round.
+  bool committing = false;     // Its result is being saved, so it is too late to cancel.
 
-  CW_FIELDS(job, started, rounds, paged_records)
+  CW_FIELDS(job, started, rounds, paged_records, committing)
 };
 
 }  // namespace chunkwise

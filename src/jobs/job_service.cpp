@@ -69,6 +69,15 @@ JobFailure failure_of(const Error& error) {
 
 }  // namespace
 
+void require_table_at(const TableInfo& table, Epoch snapshot) {
+  if (table.created <= snapshot) return;
+  throw Error(
+      ErrorCode::kInvalidInput,
+      "the table '{}' was made at snapshot {}, so snapshot {} does not have it; any earlier "
+      "table of that name has been dropped",
+      table.name, table.created, snapshot);
+}
+
 struct JobService::Parts {
   Parts(Env& env, StoreNode& store, Executor& executor, JobSettings settings)
       : context{env, store, executor, settings},
@@ -77,9 +86,10 @@ struct JobService::Parts {
   Task<JobOutcome> drive(JobService& service, const ReadPoint& point, std::string user,
                          JobRequest& request, jobs::Reader& reader, jobs::ResultTaker& result,
                          JobReport& report) {
-    if (request.save_as && !request.explain)
+    if (request.save_as && !request.explain) {
+      if (auto earlier = co_await result.earlier_outcome()) co_return std::move(*earlier);
       co_await result.find_existing(service, *request.save_as);
-    result.check();
+    }
     jobs::Admission::Entry entry(admission, user, [&reader] { return reader.is_heavy(); });
     co_await wait_for_place(entry, point, report);
     // The catalog is brought up to date while the driver reads the job's source.
@@ -211,12 +221,15 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
   // Otherwise the name could still mean a table that has been dropped and made again.
   co_await parts_->context.catch_up(point.snapshot.stamp.epoch);
   point.table = co_await store.client().find_table(std::move(table), opened_by);
+  if (!options.snapshot && point.table.created > point.snapshot.epoch) {
+    point.snapshot = co_await store.snapshots().latest(opened_by);
+  }
+  require_table_at(point.table, point.snapshot.epoch);
   co_return point;
 }
 
 Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest request) {
-  jobs::ResultTaker result(parts_->context, parts_->janitor, point, user,
-                           request.explain ? std::nullopt : request.save_as);
+  jobs::ResultTaker result(parts_->context, parts_->janitor, point, user, request);
   point.take_part = [&result](ResultPart part) { return result.take(std::move(part)); };
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
@@ -229,6 +242,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
     report.outcome.failure = failure_of(
         outcome.ok() ? timeout_error(point, reader, report.sampled_costs) : outcome.error());
   }
+  co_await result.settle(report.outcome);
   if (auto& failure = report.outcome.failure; failure && is_over_a_limit(failure->code)) {
     failure->code = ErrorCode::kLimitExceeded;
   }

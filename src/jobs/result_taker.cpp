@@ -1,6 +1,5 @@
 #include "jobs/result_taker.h"
 
-#include "base/checksum.h"
 #include "base/probe.h"
 
 namespace chunkwise::jobs {
@@ -8,24 +7,9 @@ namespace {
 
 constexpr size_t kPagesInFlight = 4;
 constexpr uint64_t kDeletesInPage = 500'000;
-constexpr Duration kDropTimeout = 1min;
-
-// From the top, a saved table's id has 32 bits of the call, 12 of the attempt, and 20 random ones.
-constexpr int kCallShift = 32;
-constexpr int kAttemptShift = 20;
-constexpr uint64_t kLastAttempt = (1 << (kCallShift - kAttemptShift)) - 1;
-
-TableId table_id(const SaveAs& save_as, uint64_t random) {
-  if (save_as.call == 0) return TableId{random};
-  return TableId{checksum(save_as.table, save_as.call) >> kCallShift << kCallShift |
-                 std::min(save_as.attempt, kLastAttempt) << kAttemptShift |
-                 random % (1 << kAttemptShift) | 1};
-}
-
-bool is_of_earlier_attempt(TableId other, TableId own) {
-  return other.value >> kCallShift == own.value >> kCallShift &&
-         other.value >> kAttemptShift < own.value >> kAttemptShift;
-}
+constexpr Duration kCleanUpTimeout = 1min;
+constexpr Duration kSettleTimeout = 3s;
+constexpr Duration kRenewInterval = 10s;
 
 bool is_placeholder(const TableInfo& table) {
   return !table.first_write && std::ranges::all_of(table.schema.columns, [](const Column& column) {
@@ -36,52 +20,81 @@ bool is_placeholder(const TableInfo& table) {
 }  // namespace
 
 ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& point,
-                         std::string user, std::optional<SaveAs> save_as)
+                         std::string user, const JobRequest& request)
     : context_(context),
       janitor_(janitor),
       deadline_(point.deadline),
+      progress_(point.progress),
       pass_on_(point.take_part),
-      user_(std::move(user)),
-      save_as_(std::move(save_as)),
-      id_(save_as_ ? table_id(*save_as_, context.env.random().nonzero()) : TableId{}),
-      is_root_(context.view.layout().users().named(user_) == nullptr) {}
+      save_as_(request.explain ? std::nullopt : request.save_as),
+      format_(request.result_format),
+      change_{point.attempt, std::move(user)},
+      began_(point.first_after.value_or(point.snapshot.stamp.epoch)) {
+  if (!save_as_) return;
+  if (!change_.attempt.id) change_.attempt = context.store.client().new_attempt();
+  renewing_.spawn(renew_forever());
+}
 
+// None of these can undo a commit. Even after one there may be something to drop, if it was another
+// attempt's.
 ResultTaker::~ResultTaker() {
-  if (!table_ && save_as_) table_ = leftover(/*placeholders=*/false);
-  if (!table_) return;
-  CW_PROBE("jobs.unfinished_table_dropped");
-  janitor_.spawn([&context = context_, table = *table_]() -> Task<> {
-    co_await attempt(context.store.client().drop_table(table, context.env.now() + kDropTimeout));
-  });
+  std::vector<Command> commands;
+  if (save_as_ && !is_settled_ && change_.attempt.number > 0) {
+    commands.emplace_back(EndAttempt{change_.attempt});
+  }
+  if (load_) commands.emplace_back(AbandonLoad{load_, table_});
+  if (draft_) commands.emplace_back(DiscardDraft{draft_});
+  for (Command& command : commands) {
+    janitor_.spawn([&context = context_, command = std::move(command)]() -> Task<> {
+      co_await attempt(context.store.client().submit(command, context.env.now() + kCleanUpTimeout));
+    });
+  }
+}
+
+// A job may take longer than the log remembers changes.
+Task<> ResultTaker::renew_forever() {
+  while (true) {
+    co_await context_.env.sleep(kRenewInterval);
+    ChangeAttempt renewed = change_.attempt;
+    auto outcome = co_await attempt(context_.store.client().recall(renewed, deadline_));
+    if (outcome && !*outcome) change_.attempt = renewed;
+  }
+}
+
+Bytes ResultTaker::count_as_value(uint64_t count) const {
+  return format_ == ResultFormat::kPickle ? fmt::format("I{}\n.", count) : fmt::to_string(count);
+}
+
+Task<std::optional<JobOutcome>> ResultTaker::earlier_outcome() {
+  const auto outcome = co_await context_.store.client().recall(change_.attempt, deadline_);
+  if (!outcome) co_return std::nullopt;
+  CW_PROBE("jobs.saved_already");
+  is_settled_ = true;
+  co_return JobOutcome{.value = count_as_value(outcome->note)};
 }
 
 Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
-  if (save_as.mode == SaveMode::kRefuse) co_return;
+  validate_table_name(save_as.table);
   co_await context_.store.client().refresh(deadline_);
-  if (context_.view.layout().table_named(save_as.table) == nullptr || leftover()) co_return;
-  ReadPoint point = co_await jobs.open(save_as.table, {.timeout = deadline_ - context_.env.now()});
-  if (!has_right(point.table.id, Right::kWrite)) {
-    throw Error(ErrorCode::kDenied, "{} may not write to table {}", user_, save_as.table);
-  }
-  save_as.existing = point.table.schema;
-  existing_ = std::move(point);
-  jobs_ = &jobs;
-}
-
-bool ResultTaker::has_right(TableId table, Right right) const {
-  const UserInfo* user = context_.view.layout().users().named(user_);
-  return is_root_ || (user != nullptr && user->right_on(table) >= right);
-}
-
-void ResultTaker::check() const {
-  if (!save_as_ || existing_) return;
-  validate_table_name(save_as_->table);
-  if (context_.view.layout().table_named(save_as_->table) != nullptr && !leftover()) {
+  const Layout& layout = context_.view.layout();
+  if (layout.table_named(save_as.table) == nullptr) co_return;
+  if (save_as.mode == SaveMode::kRefuse) {
     throw Error(ErrorCode::kInvalidInput,
                 "table {} already exists; save the result under another name, or with the mode "
                 "replace or append",
-                save_as_->table);
+                save_as.table);
   }
+  ReadPoint point = co_await jobs.open(save_as.table, {.timeout = deadline_ - context_.env.now()});
+  change_.table = point.table.id;
+  change_.right = Right::kWrite;
+  if (!capture([&] { layout.users().require(change_.user, change_.table, change_.right); })) {
+    throw Error(ErrorCode::kDenied, "{} may not write to table {}", change_.user, save_as.table);
+  }
+  if (is_placeholder(point.table)) co_return;
+  save_as.existing = point.table.schema;
+  table_ = point.table.id;
+  existing_ = std::move(point);
+  jobs_ = &jobs;
 }
 
 Task<> ResultTaker::take(ResultPart part) {
@@ -89,47 +102,23 @@ Task<> ResultTaker::take(ResultPart part) {
   if (pass_on_) co_await pass_on_(std::move(part));
 }
 
-std::optional<TableId> ResultTaker::leftover(bool placeholders) const {
-  const Layout& layout = context_.view.layout();
-  const TableInfo* table = layout.table_named(save_as_->table);
-  // The client chooses the call's number, so it proves no right.
-  if (table == nullptr || !has_right(table->id, Right::kAdmin)) return std::nullopt;
-  const bool may_exist = save_as_->mode != SaveMode::kRefuse;
-  // With such a mode, others may have added to what an earlier attempt committed.
-  const bool is_own = is_of_earlier_attempt(table->id, id_) && !(may_exist && table->first_write);
-  const bool is_empty = placeholders && may_exist && is_placeholder(*table);
-  return is_own || is_empty ? std::optional(table->id) : std::nullopt;
-}
-
-Task<> ResultTaker::create_table(Schema schema) {
-  ClusterClient& client = context_.store.client();
-  table_ = id_;
-  while (true) {
-    Result<TableInfo> made =
-        co_await attempt(client.create_table(save_as_->table, schema, deadline_, {}, user_, id_));
-    if (made) co_return;
-    co_await client.refresh(deadline_);
-    if (const std::optional<TableId> earlier = leftover()) {
-      CW_PROBE("jobs.earlier_save_dropped");
-      co_await client.drop_table(*earlier, deadline_);
-    } else {
-      // Its own node may have dropped it since.
-      co_await client.create_table(save_as_->table, schema, deadline_, {}, user_, id_);
-      co_return;
-    }
-  }
-}
-
 Task<> ResultTaker::stage(ResultPart part) {
   if (part.schema.columns.empty()) co_return;
-  if (!table_ && !existing_) co_await create_table(std::move(part.schema));
+  if (!table_) {
+    draft_ = DraftId{context_.env.random().nonzero()};
+    const TableInfo table = co_await context_.store.client().create_table(
+        save_as_->table, std::move(part.schema), deadline_, {}, change_.user, draft_);
+    table_ = table.id;
+    CW_PROBE("jobs.draft_made");
+  }
   if (part.first || !load_) co_await begin_load();
+  change_.note = part.total_entries;
   co_await stage_page(std::move(part.records), /*deletes=*/false);
 }
 
 Task<> ResultTaker::begin_load() {
   co_await await_stages(0);
-  if (load_) co_await context_.store.abandon_load(load_, deadline_);
+  if (load_) co_await context_.store.abandon_load(load_, table_, deadline_);
   load_ = LoadId{context_.env.random().nonzero()};
   pages_ = 0;
   if (!existing_ || save_as_->mode != SaveMode::kReplace) co_return;
@@ -143,9 +132,8 @@ Task<> ResultTaker::begin_load() {
 
 Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
   if (records.size == 0) co_return;
-  const TableId table = existing_ ? existing_->table.id : *table_;
   stages_.add(
-      context_.store.stage_load(load_, table, pages_++, std::move(records), deadline_, deletes));
+      context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_, deletes));
   co_await await_stages(kPagesInFlight - 1);
 }
 
@@ -155,12 +143,40 @@ Task<> ResultTaker::await_stages(size_t most_left) {
   }
 }
 
-Task<> ResultTaker::finish(JobOutcome& outcome) {
-  if (outcome.exception || outcome.failure) co_return;
+Task<> ResultTaker::finish(const JobOutcome& outcome) {
+  if (!save_as_ || outcome.exception || outcome.failure) co_return;
   co_await await_stages(0);
-  const auto after = existing_ ? std::optional(existing_->snapshot.stamp.epoch) : std::nullopt;
-  if (pages_ > 0) co_await context_.store.commit_load(load_, pages_, deadline_, after);
-  table_.reset();
+  StoreNode& store = context_.store;
+  if (draft_) {
+    if (pages_ > 0) co_await store.commit_load(load_, pages_, deadline_, {.table = table_});
+    progress_->committing = true;
+    co_await store.client().make_change(change_, PublishDraft{draft_, change_.table}, deadline_);
+  } else {
+    LoadFence fence;
+    if (pages_ > 0) fence.loads = began_;
+    if (save_as_->mode == SaveMode::kReplace) fence.writes = began_;
+    progress_->committing = true;
+    co_await store.commit_load(load_, pages_, deadline_, change_, fence);
+  }
+}
+
+Task<> ResultTaker::settle(JobOutcome& outcome) {
+  const bool failed = outcome.exception || outcome.failure;
+  const bool is_in_doubt = change_.attempt.number > 0 || (failed && progress_->committing);
+  if (!save_as_ || is_settled_ || !is_in_doubt) co_return;
+  auto first = co_await attempt(
+      context_.store.client().end_attempt(change_.attempt, context_.env.now() + kSettleTimeout));
+  is_settled_ = first.ok();
+  if (first && *first) {
+    outcome.exception.reset();
+    outcome.failure.reset();
+    outcome.value = count_as_value((*first)->note);
+  } else if (!first && failed) {
+    outcome.exception.reset();
+    outcome.failure = {ErrorCode::kOutcomeUnknown, first.error().what()};
+  } else if (outcome.failure && outcome.failure->code == ErrorCode::kOutcomeUnknown) {
+    outcome.failure = {ErrorCode::kUnavailable, "the commit log did not take the save in time"};
+  }
 }
 
 }  // namespace chunkwise::jobs

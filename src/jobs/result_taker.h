@@ -1,11 +1,9 @@
 // Takes the parts of a job's result on its driver's node. It passes them on to the client, or
 // loads them into a table, which gets all of them or none. For the node's thread only.
 //
-// Records are replaced by one load whose first pages delete all that there were. It is refused if
-// another load has come between, which fences off an earlier attempt.
-//
-// The id of a new table shows which call and attempt made it. A later attempt drops it and makes
-// its own, which also fences off a node that was only paused: all that it does is to a dropped id.
+// A new table is a draft until its records have committed. Records are replaced by one load whose
+// first pages delete all that there were, so that load is refused if any write has come between.
+// Either way one change in the log makes the save, and only one of its attempts can.
 #pragma once
 
 #include "jobs/context.h"
@@ -15,25 +13,27 @@ namespace chunkwise::jobs {
 
 class ResultTaker {
  public:
-  // A table that was not finished is dropped by a task of `janitor`.
+  // What an unfinished save has staged is dropped by a task of `janitor`.
   ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& point, std::string user,
-              std::optional<SaveAs> save_as);
+              const JobRequest& request);
   ResultTaker(const ResultTaker&) = delete;
   ~ResultTaker();
 
-  // Finds out whether the records go into a table that exists, and tells `save_as`. Throws kDenied.
+  // The job's outcome, if another attempt has saved the result.
+  Task<std::optional<JobOutcome>> earlier_outcome();
+  // Finds out whether the records go into a table that exists, and tells `save_as`. Throws kDenied,
+  // or kInvalidInput if the result could not be saved whatever it turns out to be.
   Task<> find_existing(JobService& jobs, SaveAs& save_as);
-  // Throws kInvalidInput if the result could not be saved, whatever it turns out to be.
-  void check() const;
   Task<> take(ResultPart part);
-  // Completes the value, or commits the table.
-  Task<> finish(JobOutcome& outcome);
+  // Commits what is to be saved.
+  Task<> finish(const JobOutcome& outcome);
+  // Makes `outcome` true of all attempts so far: a failure then means that none will ever save
+  // anything, unless it is kOutcomeUnknown.
+  Task<> settle(JobOutcome& outcome);
 
  private:
-  bool has_right(TableId table, Right right) const;
-  // What an earlier attempt or an empty result has left under the name, if anything.
-  std::optional<TableId> leftover(bool placeholders = true) const;
-  Task<> create_table(Schema schema);
+  Task<> renew_forever();
+  Bytes count_as_value(uint64_t count) const;
   Task<> begin_load();
   Task<> stage(ResultPart part);
   Task<> stage_page(RecordBatch records, bool deletes);
@@ -42,17 +42,22 @@ class ResultTaker {
   Context& context_;
   TaskGroup& janitor_;
   Time deadline_;
+  std::shared_ptr<JobProgress> progress_;
   std::function<Task<>(ResultPart)> pass_on_;
-  std::string user_;
   std::optional<SaveAs> save_as_;
-  TableId id_;  // For the table that is saved.
-  bool is_root_;
-  std::optional<TableId> table_;  // A new one, until it is complete.
+  ResultFormat format_;
+  ClientChange
+      change_;  // Its table is the one that has the name, if any. Its note counts the records.
+  Epoch began_;
   JobService* jobs_ = nullptr;
   std::optional<ReadPoint> existing_;
+  DraftId draft_;
+  TableId table_;  // That the load is for.
   LoadId load_;
   uint64_t pages_ = 0;
+  bool is_settled_ = false;
   Completions<> stages_;
+  TaskGroup renewing_;
 };
 
 }  // namespace chunkwise::jobs

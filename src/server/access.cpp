@@ -11,6 +11,12 @@ Access::Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second)
       requests_per_second_(requests_per_second) {}
 
 Task<std::string> Access::authenticate(std::string_view authorization, Time deadline) {
+  std::string user = co_await identify(authorization, deadline);
+  if (user != kRootUser) count_request(user);
+  co_return user;
+}
+
+Task<std::string> Access::identify(std::string_view authorization, Time deadline) {
   constexpr std::string_view kScheme = "Bearer ";
   if (!authorization.starts_with(kScheme)) {
     throw Error(ErrorCode::kDenied,
@@ -28,7 +34,6 @@ Task<std::string> Access::authenticate(std::string_view authorization, Time dead
                 "the token is wrong, or has been revoked; ask an administrator for a new one");
   }
   renew_ahead();
-  count_request(user->name);
   co_return user->name;
 }
 

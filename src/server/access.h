@@ -20,6 +20,8 @@ class Access {
   // The user's name. Throws kDenied, kLimitExceeded for a user who asks too often, or kUnavailable
   // if the lease cannot be renewed by the deadline.
   Task<std::string> authenticate(std::string_view authorization, Time deadline);
+  // The same, for a request that has been counted.
+  Task<std::string> identify(std::string_view authorization, Time deadline);
 
   // These two go by the view as it is.
   bool is_admin(const std::string& user) const;

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "storage/scanner.h"
 
@@ -66,6 +67,11 @@ Stamp parse_seen(const std::string& text) {
 
 std::string show_seen(Stamp stamp) {
   return fmt::format("{}.{}", stamp.epoch, stamp.hash);
+}
+
+bool is_refusal(ErrorCode code) {
+  return is_for_clients(code) && code != ErrorCode::kUnavailable &&
+         code != ErrorCode::kOutcomeUnknown;
 }
 
 JsonObject parse_body(std::string_view body, std::initializer_list<std::string_view> allowed,
@@ -135,15 +141,89 @@ Task<> ApiCall::check_right(const TableInfo& table) const {
   co_await context.access.require(user, right, table, deadline());
 }
 
+TableId ApiCall::wanted_table() const {
+  TableId id;
+  if (!parameters_.contains("id") || (absl::SimpleHexAtoi(text("id"), &id.value) && id)) return id;
+  throw Error(ErrorCode::kInvalidInput, "the parameter 'id' must be as in the table's description");
+}
+
+Error ApiCall::missing_table_error() const {
+  if (context.store.view().layout().table_named(subject) == nullptr) {
+    return {ErrorCode::kInvalidInput, "there is no table '{}'", subject};
+  }
+  return {ErrorCode::kInvalidInput, "the table '{}' has been dropped and made anew; open it again",
+          subject};
+}
+
 Task<TableInfo> ApiCall::find_table() const {
-  ClusterClient& client = context.store.client();
-  TableInfo table = co_await client.find_table(subject, deadline());
-  if (context.access.right_on(user, table.id) >= right) co_return table;
+  const auto look = [&, id = wanted_table()] {
+    const Layout& layout = context.store.view().layout();
+    const TableInfo* table = id ? layout.table(id) : layout.table_named(subject);
+    return table != nullptr && table->name == subject ? table : nullptr;
+  };
+  const TableInfo* found = look();
   // The name may mean another table by now.
-  co_await client.refresh(deadline());
-  table = co_await client.find_table(subject, deadline());
+  if (found == nullptr || context.access.right_on(user, found->id) < right) {
+    co_await context.store.client().refresh(deadline());
+    found = look();
+  }
+  if (found == nullptr) throw missing_table_error();
+  TableInfo table = *found;
   co_await check_right(table);
   co_return table;
+}
+
+Task<TableInfo> ApiCall::table_for(ClientChange& change) const {
+  TableInfo table = co_await find_table();
+  change.table = table.id;
+  change.right = right;
+  co_return table;
+}
+
+DraftId ApiCall::draft(std::string_view number) const {
+  uint64_t value = 0;
+  if (absl::SimpleAtoi(std::string(number), &value)) return {checksum(user, value) | 1};
+  throw Error(ErrorCode::kInvalidInput, "a draft is named by a whole number, not '{}'", number);
+}
+
+ChangeAttempt ApiCall::change_attempt() const {
+  ChangeAttempt attempt = context.store.client().new_attempt();
+  const std::string label(request.header("chunkwise-attempt"));
+  if (label.empty()) return attempt;
+  const TextPair parts = absl::StrSplit(label, absl::MaxSplits('.', 1));
+  uint64_t call = 0;
+  if (!absl::SimpleAtoi(parts.first, &call) || !absl::SimpleAtoi(parts.second, &attempt.number)) {
+    throw Error(ErrorCode::kInvalidInput, "Chunkwise-Attempt must be CALL.NUMBER, not '{}'", label);
+  }
+  // The client chooses the number, so it must not get the outcome of some other request.
+  const std::string what =
+      fmt::format("{} {} {} {}", user, request.method,
+                  request.target.substr(0, request.target.find('?')), text("load"));
+  attempt.id = {checksum(request.body, checksum(what, call)) | 1};
+  const std::string began(request.header("chunkwise-began"));
+  if (began.empty() || absl::SimpleAtoi(began, &attempt.first_tried_after.value)) return attempt;
+  throw Error(ErrorCode::kInvalidInput, "Chunkwise-Began must be a snapshot, not '{}'", began);
+}
+
+Task<ChangeOutcome> ApiCall::change_once(Act act) {
+  ClusterClient& cluster = context.store.client();
+  co_await cluster.refresh(deadline());
+  const ClientChange change{change_attempt(), user};
+  Result<ChangeOutcome> made = co_await attempt(act(change));
+  while (!made && made.error().code() == ErrorCode::kStale) {
+    co_await cluster.refresh(deadline());
+    made = co_await attempt(act(change));
+  }
+  if (!made && is_refusal(made.error().code())) {
+    const std::optional<ChangeOutcome> first =
+        co_await cluster.end_attempt(change.attempt, deadline());
+    is_settled = !first;
+    if (first) made = Result<ChangeOutcome>(*first);
+  }
+  // It has happened, so this node's lag is no reason to say that it failed.
+  const ChangeOutcome outcome = made.take();
+  co_await until(deadline(), context.store.view().reach(outcome.epoch));
+  co_return outcome;
 }
 
 Task<ReadPoint> ApiCall::open_table() const {
@@ -158,6 +238,7 @@ Task<ReadPoint> ApiCall::open_table() const {
     options.start_timeout = parse_timeout(found->second);
   }
   ReadPoint point = co_await context.jobs.open(subject, options);
+  if (const TableId id = wanted_table(); id && id != point.table.id) throw missing_table_error();
   co_await check_right(point.table);
   co_return point;
 }

@@ -62,6 +62,7 @@ class ApiCall {
   }
   // Throws kDenied unless the user has the route's right on it, as do the next two.
   Task<> check_right(const TableInfo& table) const;
+  // With the parameter `id` it must be that very table, and this one then finds drafts too.
   Task<TableInfo> find_table() const;
   // The table at the snapshot that the client asked for.
   Task<ReadPoint> open_table() const;
@@ -74,6 +75,22 @@ class ApiCall {
   // Runs `write`, which gives an epoch, and answers with it. First it checks, as reads do, that
   // the log still has all that the client has seen.
   Task<HttpResponse> acknowledge(Task<Epoch> write, Json body = Json::object()) const;
+
+  // Which attempt of what change the request is. It needs the body.
+  ChangeAttempt change_attempt() const;
+  // Makes the change that the request asks for, unless another attempt has. `act` sees a current
+  // view, fills in the ClientChange and commits it, and is called again if it throws kStale. Any
+  // other refusal is thrown only once no attempt so far can make the change.
+  using Act = std::function<Task<ChangeOutcome>(ClientChange)>;
+  Task<ChangeOutcome> change_once(Act act);
+  // Commits for `act`.
+  Task<ChangeOutcome> make_change(ClientChange change, std::optional<Command> command) const {
+    return context.store.client().make_change(std::move(change), std::move(command), deadline());
+  }
+  // For `act`: the table, on which the change then needs the route's right.
+  Task<TableInfo> table_for(ClientChange& change) const;
+  // The user's own draft of this number.
+  DraftId draft(std::string_view number) const;
 
   // Runs `work`, which owns all that it uses, on another thread if `bytes` of input make it worth
   // the trip.
@@ -92,8 +109,12 @@ class ApiCall {
   const std::string subject;  // What the path names: a table, a user or a job.
   std::string user;
   Right right = Right::kAdmin;
+  bool is_settled = false;  // Its refusal holds for its earlier attempts too.
 
  private:
+  TableId wanted_table() const;
+  Error missing_table_error() const;
+
   std::map<std::string, std::string> parameters_;
   Time started_;
   Duration timeout_;

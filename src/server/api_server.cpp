@@ -98,7 +98,8 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
     co_return error_response(unknown, status);
   }
   ApiCall call(context_, connection, client, std::move(request), std::move(subject),
-               route->parameters, route->timeout);
+               fmt::format("{}{}", route->parameters, route->is_on_table() ? " id" : ""),
+               route->timeout);
   HttpResponse response;
   Bytes audited_body;
   try {
@@ -109,6 +110,7 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
     response = error_response(error);
     if (error.code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
   }
+  if (call.is_settled) response.headers["chunkwise-settled"] = "true";
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
   record(*route, call, audited_body, response.status);
   co_return response;
@@ -130,6 +132,8 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
     co_await call.find_table();
   }
   call.request.body = co_await read_body(call);
+  // The body may have come long after the head.
+  co_await context_.access.identify(call.request.header("authorization"), call.deadline());
 }
 
 // Jobs are recorded by their book.

@@ -160,7 +160,7 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
 }
 
 void JobBook::cancel(JobEntry& job, std::string_view why) {
-  if (job.summary.ended()) return;
+  if (job.summary.ended() || job.progress->committing) return;
   CW_PROBE("server.job_cancelled");
   job.task.cancel();
   JobReport report{.total_seconds = to_seconds(env_.now() - job.started)};

@@ -54,7 +54,7 @@ class JobBook {
 
   // Throws kUnavailable if the request is large, and too many such jobs have yet to end.
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
-  // Does nothing to a job that has ended.
+  // Does nothing to a job that has ended, or is committing its result.
   void cancel(JobEntry& job, std::string_view why);
 
   size_t count(JobState state) const;

@@ -80,7 +80,12 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
         << name_of(command) << ": " << result.reason;
   }
   // Commands that are newer than the saved state below.
-  for (const Command& newer : std::vector<Command>{CommitNextLoad{{LoadId{8}, 1}, Epoch{7}}}) {
+  const ChangeAttempt attempt{ChangeId{3}, 1, Epoch{2}};
+  for (const Command& newer : std::vector<Command>{
+           CommitNextLoad{{LoadId{8}, 1}, Epoch{7}}, PublishDraft{DraftId{4}, kTable},
+           DiscardDraft{DraftId{4}}, EndAttempt{attempt},
+           FinishLoad{{LoadId{8}, 1}, kTable, {Epoch{5}, Epoch{6}}, {{NodeId{1}, Incarnation{11}}}},
+           MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
     names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
   }
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
@@ -100,10 +105,18 @@ TEST(Formats, RetentionOfFormat1KeepsItsMeaning) {
   }
   ClusterState restored;
   restored.restore({state.horizon().epoch}, old("state, format 1"));
-  EXPECT_EQ(restored.save(), state.save());
-  const TableInfo& table = *restored.layout().table(kTable);
-  EXPECT_EQ(table.retention, (RetentionRule{1, 60, 1000}));
-  EXPECT_EQ(table.expiries.at(0).last_write(), Epoch{9});
+  for (const ClusterState* each : {&state, &restored}) {
+    const TableInfo& table = *each->layout().table_named("t");
+    EXPECT_EQ(table.retention, (RetentionRule{1, 60, 1000}));
+    EXPECT_EQ(table.expiries.at(0).last_write(), Epoch{9});
+  }
+  // Format 1 does not say when a table was made, or last written to. All else is the same.
+  LayoutChange replayed = state.layout().as_change();
+  replayed.tables.at(0).created = {};
+  EXPECT_EQ(encode(restored.layout().as_change()), encode(replayed));
+  EXPECT_EQ(encode(restored.horizon()), encode(state.horizon()));
+  EXPECT_EQ(encode(restored.chunks()), encode(state.chunks()));
+  EXPECT_EQ(encode(restored.loads()), encode(state.loads()));
 }
 
 TEST(Formats, AnExpiryNeedsItsCheckedSnapshot) {

@@ -50,6 +50,54 @@ TEST_F(State, AChunkDoesNotCommitOnceItsSyncedHolderHasRestarted) {
   EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kExpired);
 }
 
+TEST_F(State, AChangeIsMadeOnceOrSaidToBeForgotten) {
+  const auto make = [&](ChangeAttempt attempt, uint64_t note) {
+    return run(MakeChange{{.attempt = attempt, .note = note}});
+  };
+  const Epoch began = epoch();
+  const Epoch made = make({ChangeId{1}, 1, began}, 5).outcome.value().epoch;
+  EXPECT_EQ(make({ChangeId{1}, 0, began}, 6).outcome.value().note, 5);
+  EXPECT_EQ(run(EndAttempt{{ChangeId{1}, 2, began}}).outcome.value().epoch, made);
+
+  EXPECT_FALSE(run(EndAttempt{{ChangeId{2}, 1, began}}).outcome);
+  EXPECT_EQ(make({ChangeId{2}, 1, began}, 0).refusal, ErrorCode::kInvalidInput);
+  EXPECT_TRUE(make({ChangeId{2}, 2, began}, 0).outcome);
+
+  for (uint64_t id = 0; id < ChangeOutcomes::kRemembered; ++id) {
+    ASSERT_TRUE(make({ChangeId{10 + id}, 0, epoch()}, 0).outcome);
+  }
+  EXPECT_EQ(make({ChangeId{1}, 0, began}, 0).refusal, ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(State, AChangeNeedsItsRightAsItCommits) {
+  const auto drop = [&](uint64_t id) {
+    return run(MakeChange{{{ChangeId{id}, 0, epoch()}, "ann", kTable, Right::kAdmin},
+                          encode_command(DropTable{kTable})});
+  };
+  run(ChangeUsers{{.users = {{.name = "ann", .rights = {{kTable, Right::kWrite}}}}}});
+  EXPECT_EQ(drop(1).refusal, ErrorCode::kDenied);
+  run(ChangeUsers{{.version = state.layout().users().version(), .removed = {"ann"}}});
+  EXPECT_EQ(drop(2).refusal, ErrorCode::kDenied);
+  EXPECT_NE(state.layout().table(kTable), nullptr);
+}
+
+TEST_F(State, ADraftsTablesAppearTogetherOrNotAtAll) {
+  constexpr DraftId kDraft{3};
+  const Schema schema = Schema::make({{"key"}}, {"key"});
+  run(CreateTable{.id = TableId{8}, .name = "u", .schema = schema, .draft = kDraft});
+  run(CreateTable{.id = TableId{9}, .name = "t", .schema = schema, .draft = kDraft});
+  EXPECT_TRUE(run(PublishDraft{kDraft}).refusal);
+  commit(chunk(1));
+  EXPECT_TRUE(run(PublishDraft{kDraft, kTable}).refusal);
+  EXPECT_EQ(state.layout().table_named("u"), nullptr);
+
+  run(DropTable{kTable});
+  const Epoch published = run(PublishDraft{kDraft}).epoch;
+  run(DiscardDraft{kDraft});
+  EXPECT_EQ(state.layout().table_named("t")->created, published);
+  EXPECT_EQ(state.layout().table_named("u")->created, published);
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

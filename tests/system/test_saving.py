@@ -39,20 +39,18 @@ def test_a_save_outlives_its_node(start_cluster, fault):
     with ThreadPoolExecutor(1) as pool:
         saving = pool.submit(source.save, doubles, {"size": SIZE}, to="saved")
         (driver,) = wait_until(lambda: list(filter(is_driving, range(3))), what="the job")
-        while not saving.done() and len(db.tables()) < 2:
+        while not saving.done() and not probe(cluster, "jobs.draft_made", [driver]):
             pass
         getattr(cluster, fault)(driver)
         assert saving.result() == SIZE
-    assert probe(cluster, "jobs.earlier_save_dropped", list({0, 1, 2} - {driver})) == 1
+    assert probe(cluster, "jobs.draft_made", list({0, 1, 2} - {driver})) == 1
     if fault == "pause":
         cluster.resume(driver)
         wait_until(lambda: not is_driving(driver), what="the first attempt to end")
     assert db.table("saved").run(count_doubles) == SIZE
 
 
-def test_only_a_later_attempt_by_one_who_may_drop_it_replaces_the_table(
-    shared_cluster, db, numbers
-):
+def test_only_an_attempt_of_the_same_request_gets_its_outcome(shared_cluster, db, numbers):
     name = f"{numbers.name}_saved"
 
     def save(attempt, value, token=shared_cluster.token):
@@ -62,12 +60,12 @@ def test_only_a_later_attempt_by_one_who_may_drop_it_replaces_the_table(
         with closing(Transport(lambda: [shared_cluster.nodes[0]["address"]], token, None)) as via:
             return json.loads(via.call(request)[0]).get("error", {}).get("message", "saved")
 
-    assert save("7.0", 0) == save("7.2", 2) == "saved"
+    assert save("7.0", 2) == save("7.2", 2) == save("7.1", 2) == "saved"
     reader = db.users.add(f"reader_{name}")
     for table in numbers.name, name:
         db.users.grant(f"reader_{name}", "read", table)
-    for attempt, *token in ["7.1"], ["7.2"], ["8.3"], ["7.3", reader]:
-        assert "already exists" in save(attempt, 9, *token)
+    for attempt in ["7.1", 9], ["7.3", 9], ["8.3", 2], ["7.3", 2, reader]:
+        assert "already exists" in save(*attempt)
     with pytest.raises(chunkwise.InvalidInput, match="CALL.NUMBER"):
         save("x", 9)
     assert [record.value for record in db.table(name).scan()] == [2]

@@ -12,6 +12,7 @@
 #include "cli/load/inference.h"
 #include "cli/load/repeats.h"
 #include "cli/printing.h"
+#include "cli/table_draft.h"
 #include "io/real/real_env.h"
 #include "server/api/packed.h"
 
@@ -88,11 +89,7 @@ class Loader {
       return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
                         describe(schema_.columns));
     }
-    const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
-                       rows_ * schema_.columns.size() <= kMostWriteFields;
-    absl::Cleanup undo = [this] { capture([&] { drop_empty_table(); }); };
-    const Json ack = small && (rows_ == 0 || !lines_are_in_key()) ? write() : bulk_load();
-    std::move(undo).Cancel();
+    const Json ack = exists_ ? send_records() : make_table();
     bar_.clear();
     note_repeated_keys();
     fmt::print("loaded {} records into {} at snapshot {}\n", sent_, options_.table,
@@ -107,6 +104,7 @@ class Loader {
     for (const Json& table : listing["tables"]) {
       if (table["name"] != options_.table) continue;
       exists_ = true;
+      table_ = table;
       schema_ = schema_from_json(table["columns"], table["key"]);
       key_ = table["key"];
       for (const Column& column : schema_.columns) {
@@ -167,7 +165,7 @@ class Loader {
     int64_t last = 0;
     Json request = {{"columns", Json::array({options_.line_column})}};
     while (true) {
-      const Json page = client_->post(table_path(options_.table, "scan"), request);
+      const Json page = client_->post(path_of(table_, "scan"), request);
       if (!request.contains("resume")) numbered_at_ = page["snapshot"].get<uint64_t>();
       for (const Json& row : page["rows"]) {
         if (!row.front().is_number_integer()) {
@@ -250,29 +248,34 @@ class Loader {
     };
   }
 
-  // As late as possible, so that a fault in a small file leaves no empty table behind.
-  void create_table() {
-    if (std::exchange(exists_, true)) return;
-    Json request = {{"name", options_.table}};
-    request.update(to_json(schema_));
-    Result<Json> made = capture([&] { return client_->post("/v1/tables", request); });
-    created_ = made.ok();
-    if (!created_) {
-      request["exist_ok"] = true;
-      client_->post("/v1/tables", request);
+  // The table appears with its records, unless another of its name and columns gets there first.
+  Json make_table() {
+    Json wanted = {{"name", options_.table}};
+    wanted.update(to_json(schema_));
+    TableDraft draft(*client_);
+    Result<Json> made = capture([&] { return draft.add(wanted); });
+    if (made) {
+      table_ = *made;
+      send_records();
+      made = capture([&] { return draft.publish(); });
     }
-    fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+    if (made) fmt::print("created {} ({})\n", options_.table, describe(schema_.columns));
+    if (made || made.error().code() != ErrorCode::kInvalidInput) return made.take();
+    Result<Json> other = capture([&] { return client_->get(table_path(options_.table)); });
+    if (!other || schema_from_json(other->at("columns"), other->at("key")) != schema_) {
+      return made.take();
+    }
+    table_ = *other;
+    return send_records();
   }
 
-  void drop_empty_table() const {
-    if (!created_) return;
-    Json request = {{"limit", 1}};
-    do {
-      const Json page = client_->post(table_path(options_.table, "scan"), request);
-      if (!page["rows"].empty()) return;
-      request["resume"] = page["resume"];
-    } while (!request["resume"].is_null());
-    client_->send("DELETE", table_path(options_.table), "", kJsonType);
+  Json send_records() {
+    sent_ = 0;
+    repeats_ = {};
+    load_id_ = secure_random_number() | 1;
+    const bool small = bytes_ <= kMostWriteBytes && rows_ <= kMostWriteRecords &&
+                       rows_ * schema_.columns.size() <= kMostWriteFields;
+    return small && (rows_ == 0 || !lines_are_in_key()) ? write() : bulk_load();
   }
 
   Json write() {
@@ -288,14 +291,11 @@ class Loader {
       }
     }
     count(sorted_key_hashes(schema_, records.records()));
-    create_table();
-    return client_->write(table_path(options_.table, "write"), pack(schema_, records.records()),
-                          kPackedType);
+    return client_->write(path_of(table_, "write"), pack(schema_, records.records()), kPackedType);
   }
 
   Json bulk_load() {
-    create_table();
-    client_->send("POST", table_path(options_.table, fmt::format("presplit?bytes={}", bytes_)),
+    client_->send("POST", path_of(table_, fmt::format("presplit?bytes={}", bytes_)),
                   pack(schema_, sample_keys()), kPackedType);
     // If this fails too, the cluster drops the pages by itself after a while.
     absl::Cleanup abandon = [this] {
@@ -311,10 +311,11 @@ class Loader {
                  bar_.show(fmt::format("loading: {} records", sent_),
                            static_cast<double>(sent_) / static_cast<double>(rows_));
                });
-    std::move(abandon).Cancel();
     std::string parameters = fmt::format("&pages={}", pages);
     if (lines_are_in_key()) parameters += fmt::format("&first_after={}", numbered_at_);
-    return client_->commit(load_path("commit", parameters));
+    Json ack = client_->change("POST", load_path("commit", parameters));
+    std::move(abandon).Cancel();
+    return ack;
   }
 
   std::vector<uint64_t> stage(size_t file, const TextBlock& block, uint64_t number) const {
@@ -359,14 +360,14 @@ class Loader {
   }
 
   std::string load_path(std::string_view action, std::string_view parameters = "") const {
-    return fmt::format("{}?load={}{}", table_path(options_.table, action), load_id_, parameters);
+    return path_of(table_, fmt::format("{}?load={}{}", action, load_id_, parameters));
   }
 
   const Target& target_;
   const LoadOptions& options_;
   std::unique_ptr<ApiClient> client_;
   bool exists_ = false;
-  bool created_ = false;  // By this load.
+  Json table_;  // Its description.
   Schema schema_;
   std::vector<std::string> key_;
   ColumnNames names_;
@@ -377,7 +378,7 @@ class Loader {
   uint64_t sent_ = 0;
   uint64_t numbered_at_ = 0;  // The snapshot at which the table's last line was found.
   RepeatCounter repeats_;
-  uint64_t load_id_ = secure_random_number() | 1;
+  uint64_t load_id_ = 0;
   ProgressLine bar_;
 };
 

@@ -1,5 +1,7 @@
 #include "server/api/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <thread>
 
 #include "io/combine.h"
@@ -38,22 +40,34 @@ Json ApiClient::post(const std::string& target, const Json& body) {
 
 HttpResponse ApiClient::send(std::string method, std::string target, Bytes body,
                              std::string_view type, std::optional<Duration> silence) {
-  HttpRequest request = make_request(std::move(method), std::move(target));
-  request.headers["content-type"] = type;
-  request.body = std::move(body);
-  return persist(std::move(request), silence.value_or(kDefaultSilence), std::nullopt);
+  return persist(make_request(std::move(method), std::move(target), std::move(body), type),
+                 silence.value_or(kDefaultSilence), /*is_change=*/false);
+}
+
+HttpResponse ApiClient::send_change(std::string method, std::string target, Bytes body,
+                                    std::string_view type) {
+  HttpRequest request = make_request(std::move(method), std::move(target), std::move(body), type);
+  request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
+  return persist(std::move(request), kDefaultSilence, /*is_change=*/true);
+}
+
+Json ApiClient::change(std::string method, std::string target, const Json& body) {
+  const Bytes text = body.is_null() ? "" : to_text(body);
+  return Json::parse(send_change(std::move(method), std::move(target), text, kJsonType).body);
 }
 
 Json ApiClient::write(const std::string& path, Bytes body, std::string_view type) {
-  HttpRequest request =
-      make_request("POST", fmt::format("{}?writer={}&sequence={}", path, writer_, ++sequence_));
-  request.headers["content-type"] = type;
-  request.body = std::move(body);
-  return Json::parse(persist(std::move(request), kDefaultSilence, "&first_tried_after=0").body);
+  const std::string target = fmt::format("{}{}writer={}&sequence={}&first_tried_after={}", path,
+                                         path.find('?') == std::string::npos ? '?' : '&', writer_,
+                                         ++sequence_, latest_snapshot());
+  HttpRequest request = make_request("POST", target, std::move(body), type);
+  return Json::parse(persist(std::move(request), kDefaultSilence, /*is_change=*/true).body);
 }
 
-Json ApiClient::commit(const std::string& target) {
-  return Json::parse(persist(make_request("POST", target), kDefaultSilence, "").body);
+uint64_t ApiClient::latest_snapshot() {
+  const BodyWatcher watch = std::exchange(watch_, {});
+  const absl::Cleanup restore = [&] { watch_ = watch; };
+  return get("/v1/snapshot").at("snapshot");
 }
 
 bool ApiClient::is_healthy() {
@@ -61,8 +75,12 @@ bool ApiClient::is_healthy() {
   return response.ok();
 }
 
-HttpRequest ApiClient::make_request(std::string method, std::string target) const {
-  return {{{{"host", "chunkwise"}, {"authorization", "Bearer " + credentials_.token}}},
+HttpRequest ApiClient::make_request(std::string method, std::string target, Bytes body,
+                                    std::string_view type) const {
+  return {{{{"host", "chunkwise"},
+            {"authorization", "Bearer " + credentials_.token},
+            {"content-type", std::string(type)}},
+           std::move(body)},
           std::move(method),
           std::move(target)};
 }
@@ -89,19 +107,20 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
     throw Error(ErrorCode::kStale, "{}: {}", node, error.what());
   }
   HttpResponse response = co_await connection_->exchange(request, silence, watch_);
+  is_settled_ = response.headers.contains("chunkwise-settled");
   if (response.status != 200) throw error_in(response);
   co_return response;
 }
 
-HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
-                                std::optional<std::string_view> retry_suffix) {
-  const Time deadline = scheduler_.now() + patience_;
-  const bool is_write = retry_suffix.has_value();
+HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_change) {
+  Time deadline = scheduler_.now() + patience_;
+  size_t silent_nodes = 0;
   bool maybe_applied = false;
   const uint64_t call = secure_random_number() | 1;
   uint64_t attempts = 0;
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     request.headers["chunkwise-attempt"] = fmt::format("{}.{}", call, attempts++);
+    const Time sent = scheduler_.now();
     Result<HttpResponse> response = try_once(request, silence);
     if (response) return response.take();
 
@@ -110,14 +129,19 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence,
     const bool unanswered = code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ||
                             code == ErrorCode::kOutcomeUnknown;
     const bool unreached = code == ErrorCode::kStale;
-    if (!unanswered && !unreached && code != ErrorCode::kUnavailable) return response.take();
-    if (unanswered && !std::exchange(maybe_applied, true))
-      request.target += retry_suffix.value_or("");
+    if (!unanswered && !unreached && code != ErrorCode::kUnavailable) {
+      if (!is_change || !maybe_applied || is_settled_) return response.take();
+      throw Error(ErrorCode::kOutcomeUnknown, "the change may or may not have been made: {}",
+                  error.what());
+    }
+    maybe_applied |= unanswered;
+    // Time that went to a node which then failed is not held against the others.
+    if (unanswered && ++silent_nodes < nodes_.size()) deadline += scheduler_.now() - sent;
 
     unreached_in_a_row = unreached ? unreached_in_a_row + 1 : 0;
     const bool all_down = unreached_in_a_row == nodes_.size();
     if (all_down || scheduler_.now() > deadline) {
-      throw Error(is_write && maybe_applied ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+      throw Error(is_change && maybe_applied ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
                   "{}{}", all_down ? "no node answers; is the cluster up? " : "", error.what());
     }
     if (!unreached) std::this_thread::sleep_for(kRetryDelay);

@@ -20,9 +20,12 @@ class ApiClient {
   HttpResponse send(std::string method, std::string target, Bytes body, std::string_view type,
                     std::optional<Duration> silence = std::nullopt);
 
-  // These two may throw kOutcomeUnknown. A write or delete gets this client's writer id.
+  // These take effect once, however often they are sent, and may throw kOutcomeUnknown. Any other
+  // error means that they never will. A write or delete gets this client's writer id.
+  HttpResponse send_change(std::string method, std::string target, Bytes body,
+                           std::string_view type);
+  Json change(std::string method, std::string target, const Json& body = nullptr);
   Json write(const std::string& path, Bytes body, std::string_view type);
-  Json commit(const std::string& target);
 
   // For every later response. Each attempt starts with an empty body.
   void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
@@ -31,13 +34,13 @@ class ApiClient {
   bool is_healthy();
 
  private:
-  HttpRequest make_request(std::string method, std::string target) const;
+  HttpRequest make_request(std::string method, std::string target, Bytes body = {},
+                           std::string_view type = kJsonType) const;
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
-  // Only a write has a `retry_suffix`, which its target gets once it may have been applied.
-  HttpResponse persist(HttpRequest request, Duration silence,
-                       std::optional<std::string_view> retry_suffix);
+  HttpResponse persist(HttpRequest request, Duration silence, bool is_change);
+  uint64_t latest_snapshot();
 
   std::vector<Address> nodes_;
   ClientCredentials credentials_;
@@ -46,6 +49,7 @@ class ApiClient {
   uint64_t writer_ = secure_random_number() | 1;
   uint64_t sequence_ = 0;
   size_t current_ = 0;
+  bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   SteadyScheduler scheduler_;
   Reactor reactor_;
   std::optional<HttpConnection> connection_;

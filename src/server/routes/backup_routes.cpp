@@ -72,12 +72,18 @@ std::vector<UserInfo> parse_users(const TableIds& tables, std::string_view text)
 
 Task<HttpResponse> begin_backup(ApiCall& call) {
   StoreNode& store = call.context.store;
-  const Epoch snapshot = co_await store.client().refresh(call.deadline());
+  co_await store.client().refresh(call.deadline());
   const ClusterView& view = store.view();
-  Listing backup(call, {{"snapshot", snapshot.value}});
-  co_await backup.add("tables", keys_of(view.layout().tables()), [&](TableId id) {
-    const TableInfo* table = view.layout().table(id);
-    return table != nullptr ? describe_for_backup(view.layout(), *table) : Json();
+  // The tables must be exactly those of the snapshot.
+  std::vector<TableId> tables;
+  for (const auto& [id, table] : view.layout().tables()) {
+    if (!table.draft) tables.push_back(id);
+  }
+  Listing backup(call, {{"snapshot", view.epoch().value}});
+  co_await backup.add("tables", std::move(tables), [&](TableId id) {
+    if (const TableInfo* table = view.layout().table(id))
+      return describe_for_backup(view.layout(), *table);
+    throw Error(ErrorCode::kUnavailable, "a table was dropped as the backup began");
   });
   co_await backup.add("users", keys_of(view.layout().users().all()), [&](const std::string& name) {
     const UserInfo* user = view.layout().users().named(name);
@@ -171,19 +177,27 @@ Task<HttpResponse> import_users(ApiCall& call) {
   co_await store.client().refresh(call.deadline());
   TableIds tables;
   for (const auto& [id, table] : store.view().layout().tables()) {
-    tables.emplace(table.name, id);
+    if (!table.draft) tables.emplace(table.name, id);
   }
-  std::vector<UserInfo> users = co_await call.take_body(
-      [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
-  const Users& known = store.view().layout().users();
-  std::erase_if(users, [&](const UserInfo& user) {
-    return known.named(user.name) != nullptr || known.is_retired(user.name);
-  });
-  if (known.all().size() + users.size() > kMaxUsers) throw too_many_users();
-  const size_t added = users.size();
-  UsersChange change{.version = known.version(), .users = std::move(users)};
-  if (added > 0) co_await store.client().submit(ChangeUsers{std::move(change)}, call.deadline());
-  co_return json_response({{"added", added}});
+  const std::vector<UserInfo> wanted = co_await call.compute(
+      call.request.body.size(),
+      [tables = std::move(tables), body = call.request.body] { return parse_users(tables, body); });
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        std::vector<UserInfo> users = wanted;
+        const Users& known = store.view().layout().users();
+        std::erase_if(users, [&](const UserInfo& user) {
+          return known.named(user.name) != nullptr || known.is_retired(user.name);
+        });
+        if (known.all().size() + users.size() > kMaxUsers) throw too_many_users();
+        change.right = Right::kAdmin;
+        change.note = users.size();
+        std::optional<Command> command;
+        if (!users.empty())
+          command = ChangeUsers{{.version = known.version(), .users = std::move(users)}};
+        co_return co_await call.make_change(change, std::move(command));
+      });
+  co_return json_response({{"added", outcome.note}});
 }
 
 }  // namespace chunkwise::routes

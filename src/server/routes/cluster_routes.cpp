@@ -158,14 +158,16 @@ Task<HttpResponse> node_counters(ApiCall& call) {
 Task<HttpResponse> drain(ApiCall& call) {
   const JsonObject body = call.json_body({"address", "draining"});
   StoreNode& store = call.context.store;
-  co_await store.client().refresh(call.deadline());
-  const NodeInfo* node = store.view().layout().node_at(body.text("address"));
-  if (node == nullptr) {
-    throw Error(ErrorCode::kInvalidInput,
-                "the cluster has no node at {}; `chunkwise status` lists them",
-                body.text("address"));
-  }
-  co_await store.client().submit(DrainNode{node->id, body.flag("draining", true)}, call.deadline());
+  co_await call.change_once([&](ClientChange change) {
+    const NodeInfo* node = store.view().layout().node_at(body.text("address"));
+    if (node == nullptr) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the cluster has no node at {}; `chunkwise status` lists them",
+                  body.text("address"));
+    }
+    change.right = Right::kAdmin;
+    return call.make_change(change, DrainNode{node->id, body.flag("draining", true)});
+  });
   co_return json_response(Json::object());
 }
 

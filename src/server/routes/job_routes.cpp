@@ -1,6 +1,4 @@
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 
 #include "server/job_calls.h"
 #include "server/job_request.h"
@@ -78,15 +76,6 @@ Task<typename Call::Reply> ask_job(const ApiCall& call, Call request) {
               node_of(id), to_text(id));
 }
 
-void read_attempt(const ApiCall& call, SaveAs& save_as) {
-  const std::string text(call.request.header("chunkwise-attempt"));
-  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('.', 1));
-  if (!text.empty() && (!absl::SimpleAtoi(parts.first, &save_as.call) ||
-                        !absl::SimpleAtoi(parts.second, &save_as.attempt))) {
-    throw Error(ErrorCode::kInvalidInput, "Chunkwise-Attempt must be CALL.NUMBER, not '{}'", text);
-  }
-}
-
 // The client gave up on that job's node, which may yet wake up.
 void cancel_replaced_job(const ApiCall& call) {
   const std::string id = call.text("replaces");
@@ -107,6 +96,10 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
                   "open it again",
                   wanted.name, wanted.parameter);
     }
+    if (table.created > point.snapshot.epoch && !call.number("snapshot")) {
+      throw Error(ErrorCode::kUnavailable, "the table {} was made as the job began", table.name);
+    }
+    require_table_at(table, point.snapshot.epoch);
     wanted.id = table.id;
     wanted.schema = table.schema;
     point.second_tables.push_back(std::move(table));
@@ -123,14 +116,16 @@ Inquiry listing(const ApiCall& call, Topic topic) {
 }  // namespace
 
 Task<HttpResponse> run_job(ApiCall& call) {
+  const ChangeAttempt attempt = call.change_attempt();
   JobRequest request = co_await call.take_body(read_job_request);
-  if (request.save_as) read_attempt(call, *request.save_as);
   const bool detach = call.flag("detach");
   const bool keep = detach || call.flag("keep");
   Heartbeat heartbeat(call);
   cancel_replaced_job(call);
   ReadPoint point = co_await call.open_table();
   co_await open_second_tables(call, request, point);
+  point.attempt = attempt;
+  if (const auto first = call.number("first_after")) point.first_after = Epoch{*first};
   HttpResponse response = response_for(point, kJsonType);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {
     // Such a job is cancelled when this call ends.

@@ -94,6 +94,11 @@ Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Pag
 
 }  // namespace
 
+Task<HttpResponse> latest_snapshot(ApiCall& call) {
+  const Stamp stamp = co_await call.context.store.log().read_index(call.deadline());
+  co_return json_response({{"snapshot", stamp.epoch.value}});
+}
+
 Task<HttpResponse> get(ApiCall& call) {
   const JsonObject body = call.json_body({"key"});
   const size_t values = body.require("key", Json::value_t::array).size();

@@ -11,7 +11,7 @@ constexpr bool kAudited = true;
 constexpr bool kQuiet = false;
 constexpr std::string_view kWriterParameters = "writer sequence first_tried_after";
 constexpr std::string_view kJobParameters =
-    "snapshot start_timeout progress stream keep detach replaces";
+    "snapshot start_timeout progress stream keep detach replaces first_after";
 constexpr Duration kLongestWait = 24h * 30;
 
 constexpr ApiRoute kRoutes[] = {
@@ -37,7 +37,9 @@ constexpr ApiRoute kRoutes[] = {
     {"GET", "/v1/audit", routes::read_audit, kUser, kQuiet, "user table limit source"},
 
     {"GET", "/v1/tables", routes::list_tables, kUser},
-    {"POST", "/v1/tables", routes::create_table, kUser, kAudited},
+    {"POST", "/v1/tables", routes::create_table, kUser, kAudited, "draft"},
+    {"POST", "/v1/drafts/*/publish", routes::publish_draft, kUser, kAudited},
+    {"DELETE", "/v1/drafts/*", routes::discard_draft, kUser},
     {"GET", "/v1/tables/*", routes::show_table, kRead},
     {"DELETE", "/v1/tables/*", routes::drop_table, kTableAdmin, kAudited},
     {"POST", "/v1/tables/*/columns", routes::add_column, kTableAdmin, kAudited},
@@ -52,6 +54,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/abandon", routes::abandon, kWrite, kQuiet, "load"},
     {"POST", "/v1/tables/*/get", routes::get, kRead, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/scan", routes::scan, kRead, kQuiet, "snapshot"},
+    {"GET", "/v1/snapshot", routes::latest_snapshot, kUser},
 
     {"POST", "/v1/backup", routes::begin_backup, kAdmin, kAudited},
     {"POST", "/v1/tables/*/export", routes::export_page, kRead, kQuiet, "snapshot"},

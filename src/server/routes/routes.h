@@ -22,6 +22,8 @@ Task<HttpResponse> list_tables(ApiCall& call);
 Task<HttpResponse> create_table(ApiCall& call);
 Task<HttpResponse> show_table(ApiCall& call);
 Task<HttpResponse> drop_table(ApiCall& call);
+Task<HttpResponse> publish_draft(ApiCall& call);
+Task<HttpResponse> discard_draft(ApiCall& call);
 
 // schema_routes.cpp
 Json describe_retention(const TableInfo& table);
@@ -48,6 +50,7 @@ Task<HttpResponse> abandon(ApiCall& call);
 // read_routes.cpp
 Task<HttpResponse> get(ApiCall& call);
 Task<HttpResponse> scan(ApiCall& call);
+Task<HttpResponse> latest_snapshot(ApiCall& call);
 
 // job_routes.cpp
 Task<HttpResponse> run_job(ApiCall& call);

@@ -23,9 +23,19 @@ uint64_t units_per_second(const Column& column, std::string name) {
               column.name, column.type_name());
 }
 
-Task<TableInfo> current_table(const ApiCall& call) {
-  co_await call.context.store.client().refresh(call.deadline());
-  co_return co_await call.find_table();
+// Commits the command that `plan` makes for the table, and describes that table if it is still
+// there.
+Task<HttpResponse> alter(ApiCall& call, std::function<Task<Command>(const TableInfo&)> plan) {
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        const TableInfo table = co_await call.table_for(change);
+        change.note = table.id.value;
+        Command command = co_await plan(table);
+        co_return co_await call.make_change(change, std::move(command));
+      });
+  const Layout& layout = call.context.store.view().layout();
+  const TableInfo* table = layout.table(TableId{outcome.note});
+  co_return json_response(table != nullptr ? describe_table(layout, *table) : Json::object());
 }
 
 }  // namespace
@@ -51,9 +61,9 @@ Json describe_retention(const TableInfo& table) {
 Task<HttpResponse> add_column(ApiCall& call) {
   const JsonObject body = call.json_body({"name", "type"});
   const Column column = Column::parse(body.text("name"), body.text("type"));
-  const TableInfo table = co_await current_table(call);
-  co_await call.context.store.client().add_column(table.id, column, call.deadline());
-  co_return co_await show_table(call);
+  co_return co_await alter(call, [&](const TableInfo& table) -> Task<Command> {
+    co_return AddColumn{table.id, column};
+  });
 }
 
 Task<HttpResponse> set_retention(ApiCall& call) {
@@ -66,18 +76,19 @@ Task<HttpResponse> set_retention(ApiCall& call) {
   if (year != 0 && (year < 1970 || year > 2100)) {
     throw Error(ErrorCode::kInvalidInput, "'oldest_year' must be from 1970 to 2100");
   }
-  const TableInfo table = co_await current_table(call);
-  const ColumnIndex column = table.schema.index_of(body.text("column"));
-  const RetentionRule rule{column, keep,
-                           units_per_second(table.schema.columns[column], body.text("unit", "")),
-                           static_cast<uint32_t>(year)};
-  if (table.schema.columns[column].type == ColumnType::kInt) {
-    const ReadPoint point = co_await call.open_table();
-    co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
-    co_await check_some_time_is_likely(call.context.jobs, point, rule);
-  }
-  co_await call.context.store.client().set_retention(table.id, rule, call.deadline());
-  co_return co_await show_table(call);
+  co_return co_await alter(call, [&](const TableInfo& table) -> Task<Command> {
+    const ColumnIndex column = table.schema.index_of(body.text("column"));
+    const RetentionRule rule{column, keep,
+                             units_per_second(table.schema.columns[column], body.text("unit", "")),
+                             static_cast<uint32_t>(year)};
+    if (table.schema.columns[column].type == ColumnType::kInt) {
+      const ReadPoint point = co_await call.open_table();
+      if (point.table.id != table.id) throw table_dropped_error();
+      co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
+      co_await check_some_time_is_likely(call.context.jobs, point, rule);
+    }
+    co_return SetRetention{table.id, rule, table.retention_set};
+  });
 }
 
 Task<HttpResponse> show_retention(ApiCall& call) {
@@ -92,9 +103,9 @@ Task<HttpResponse> show_retention(ApiCall& call) {
 }
 
 Task<HttpResponse> clear_retention(ApiCall& call) {
-  const TableInfo table = co_await current_table(call);
-  co_await call.context.store.client().set_retention(table.id, std::nullopt, call.deadline());
-  co_return co_await show_table(call);
+  return alter(call, [](const TableInfo& table) -> Task<Command> {
+    co_return SetRetention{table.id, std::nullopt, table.retention_set};
+  });
 }
 
 }  // namespace chunkwise::routes

@@ -9,8 +9,26 @@ Task<const Layout*> fresh_layout(const ApiCall& call) {
   co_return &call.context.store.view().layout();
 }
 
-HttpResponse no_such_table(const std::string& name) {
-  return error_response(Error(ErrorCode::kInvalidInput, "there is no table named '{}'", name), 404);
+// Throws `error`, unless it is for a table that does not exist.
+HttpResponse refusal(const ApiCall& call, const Error& error) {
+  if (error.code() != ErrorCode::kInvalidInput ||
+      call.context.store.view().layout().table_named(call.subject) != nullptr) {
+    throw Error(error);
+  }
+  return error_response(
+      Error(ErrorCode::kInvalidInput, "there is no table named '{}'", call.subject), 404);
+}
+
+// The table that a request to create one gets in place of a new one, if any.
+std::optional<TableId> accepted_table(const ApiCall& call, const CreateTable& create,
+                                      bool exist_ok) {
+  const TableInfo* existing = call.context.store.view().layout().table_named(create.name);
+  if (existing == nullptr) return std::nullopt;
+  if (!exist_ok || create.draft || !call.may_read(existing->id))
+    throw name_taken_error(create.name);
+  if (existing->schema == create.schema) return existing->id;
+  throw Error(ErrorCode::kInvalidInput, "the table '{}' exists with another schema: {}",
+              create.name, to_text(to_json(existing->schema)));
 }
 
 }  // namespace
@@ -28,7 +46,7 @@ Task<> add_tables(const ApiCall& call, Listing& listing) {
   const ClusterView& view = call.context.store.view();
   std::vector<std::pair<std::string, TableId>> by_name;
   for (const auto& [id, table] : view.layout().tables()) {
-    if (call.may_read(id)) by_name.emplace_back(table.name, id);
+    if (!table.draft && call.may_read(id)) by_name.emplace_back(table.name, id);
   }
   std::ranges::sort(by_name);
   co_await listing.add("tables", std::move(by_name), [&](const auto& named) {
@@ -50,34 +68,53 @@ Task<HttpResponse> create_table(ApiCall& call) {
   const bool exist_ok = body.flag("exist_ok", false);
   const Schema schema = schema_from_json(body.require("columns", Json::value_t::object),
                                          body.texts("key").value_or(std::vector<std::string>()));
+  const DraftId draft = call.text("draft").empty() ? DraftId{} : call.draft(call.text("draft"));
   StoreNode& store = call.context.store;
-  Result<TableInfo> created =
-      co_await attempt(store.client().create_table(name, schema, call.deadline(), {}, call.user));
-  if (!created && exist_ok && created.error().code() == ErrorCode::kInvalidInput) {
-    const TableInfo* existing = (co_await fresh_layout(call))->table_named(name);
-    if (existing != nullptr && !call.may_read(existing->id)) existing = nullptr;
-    if (existing != nullptr && existing->schema != schema) {
-      throw Error(ErrorCode::kInvalidInput, "the table '{}' exists with another schema: {}", name,
-                  to_text(to_json(existing->schema)));
-    }
-    if (existing != nullptr) created = Result<TableInfo>(*existing);
-  }
-  co_return json_response(describe_table(store.view().layout(), *created));
+  const CreateTable create = store.client().plan_table(name, schema, call.user, draft);
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        if (!accepted_table(call, create, exist_ok)) {
+          change.note = create.id.value;
+          Result<ChangeOutcome> made = co_await attempt(call.make_change(change, create));
+          if (made || made.error().code() != ErrorCode::kInvalidInput) co_return made.take();
+          co_await fresh_layout(call);
+          if (!accepted_table(call, create, exist_ok)) co_return made.take();
+        }
+        change.note = accepted_table(call, create, exist_ok).value().value;
+        co_return co_await call.make_change(change, std::nullopt);
+      });
+  const Layout& layout = store.view().layout();
+  const TableInfo made{TableId{outcome.note}, name, schema};
+  const TableInfo* current = layout.table(made.id);
+  co_return json_response(describe_table(layout, current != nullptr ? *current : made));
 }
 
 Task<HttpResponse> show_table(ApiCall& call) {
   const Layout& layout = *co_await fresh_layout(call);
-  const TableInfo* table = layout.table_named(call.subject);
-  if (table == nullptr) co_return no_such_table(call.subject);
-  const TableInfo allowed = co_await call.find_table();
-  co_return json_response(describe_table(layout, allowed));
+  Result<TableInfo> table = co_await attempt(call.find_table());
+  co_return table ? json_response(describe_table(layout, *table)) : refusal(call, table.error());
 }
 
 Task<HttpResponse> drop_table(ApiCall& call) {
-  const TableInfo* table = (co_await fresh_layout(call))->table_named(call.subject);
-  if (table == nullptr) co_return no_such_table(call.subject);
-  const TableInfo allowed = co_await call.find_table();
-  co_await call.context.store.client().drop_table(allowed.id, call.deadline());
+  auto dropped = co_await attempt(call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+    const TableInfo table = co_await call.table_for(change);
+    co_return co_await call.make_change(change, DropTable{table.id});
+  }));
+  co_return dropped ? json_response(Json::object()) : refusal(call, dropped.error());
+}
+
+Task<HttpResponse> publish_draft(ApiCall& call) {
+  const PublishDraft publish{call.draft(call.subject)};
+  const auto act = [&](ClientChange change) {
+    return call.make_change(std::move(change), publish);
+  };
+  co_return co_await call.acknowledge(
+      as_task([&]() -> Task<Epoch> { co_return (co_await call.change_once(act)).epoch; }));
+}
+
+Task<HttpResponse> discard_draft(ApiCall& call) {
+  const DiscardDraft discard{call.draft(call.subject)};
+  co_await call.context.store.client().submit(discard, call.deadline());
   co_return json_response(Json::object());
 }
 

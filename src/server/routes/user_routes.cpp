@@ -1,18 +1,17 @@
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
 namespace {
 
-constexpr size_t kTokenBytes = 24;
+constexpr size_t kTokenDigits = 48;
 constexpr size_t kTokenIdDigits = 12;
 constexpr size_t kMaxUserNameBytes = 64;
 constexpr size_t kMaxLabelBytes = 200;
 constexpr std::string_view kAllTables = "*";
 
-// Changes the user, who is None if there is none. It may be called more than once.
+// Changes the user, who is None if there is none.
 using Edit = std::function<void(std::optional<UserInfo>&)>;
 
 const Layout& layout_of(const ApiCall& call) {
@@ -48,19 +47,12 @@ std::optional<UsersChange> plan_change(const Layout& layout, const std::string& 
   return UsersChange{.version = layout.users().version(), .users = {*after}};
 }
 
-Task<> edit_user(const ApiCall& call, std::string name, Edit edit) {
+Task<ChangeOutcome> edit_user(const ApiCall& call, ClientChange change, std::string name,
+                              Edit edit) {
   validate_user_name(name);
-  ClusterClient& client = call.context.store.client();
-  for (bool sent = false;; sent = true) {
-    co_await client.refresh(call.deadline());
-    auto change = capture([&] { return plan_change(layout_of(call), name, edit); });
-    // The log may have applied the last attempt, and refused only a repeat of it.
-    if (!change.ok() && sent && change.error().code() == ErrorCode::kInvalidInput) co_return;
-    if (!*change) co_return;
-    auto result = co_await attempt(client.submit(ChangeUsers{**change}, call.deadline()));
-    if (!result.ok() && result.error().code() == ErrorCode::kStale) continue;
-    co_return co_await call.context.store.view().reach(result.take().epoch);
-  }
+  std::optional<Command> command;
+  if (auto planned = plan_change(layout_of(call), name, edit)) command = ChangeUsers{*planned};
+  co_return co_await call.make_change(std::move(change), std::move(command));
 }
 
 // When this returns, no node goes by what was there before.
@@ -68,26 +60,33 @@ Task<> outlast_leases(const ApiCall& call) {
   co_await call.context.env.sleep(kAccessLease);
 }
 
+// It follows from the change's note and the cluster's secret, so that a retry gets the same one.
 struct NewToken {
-  NewToken(const ApiCall& call, std::string label)
-      : digest(call.context.access.digest_of(token)), label(std::move(label)) {
-    if (this->label.size() <= kMaxLabelBytes) return;
-    throw Error(ErrorCode::kInvalidInput, "a token's label has up to {} bytes", kMaxLabelBytes);
-  }
+  NewToken(const ApiCall& call, uint64_t note)
+      : token("cw_" + call.context.env.credentials()
+                          .sign("new token", fmt::to_string(note))
+                          .substr(0, kTokenDigits)),
+        digest(call.context.access.digest_of(token)) {}
 
   HttpResponse response(const std::string& user) const {
     return json_response(
         {{"user", user}, {"token", token}, {"id", digest.substr(0, kTokenIdDigits)}});
   }
 
-  std::string token = "cw_" + absl::BytesToHexString(secure_random_bytes(kTokenBytes));
+  std::string token;
   std::string digest;
-  std::string label;
 };
 
-Task<> require_self_or_admin(const ApiCall& call) {
-  if (call.subject != call.user)
-    co_await call.context.access.require_admin(call.user, call.deadline());
+std::string label_in(const JsonObject& body) {
+  std::string label = body.text("label", "");
+  if (label.size() <= kMaxLabelBytes) return label;
+  throw Error(ErrorCode::kInvalidInput, "a token's label has up to {} bytes", kMaxLabelBytes);
+}
+
+Task<> require_self_or_admin(const ApiCall& call, ClientChange& change) {
+  if (call.subject == call.user) co_return;
+  co_await call.context.access.require_admin(call.user, call.deadline());
+  change.right = Right::kAdmin;
 }
 
 }  // namespace
@@ -119,7 +118,8 @@ Json describe_user(const Layout& layout, const UserInfo& user) {
   }
   auto& rights = json["rights"].get_ref<Json::object_t&>();
   for (const auto& [id, right] : user.rights) {
-    if (const TableInfo* table = layout.table(id)) rights.emplace_back(table->name, name_of(right));
+    const TableInfo* table = layout.table(id);
+    if (table != nullptr && !table->draft) rights.emplace_back(table->name, name_of(right));
   }
   for (const auto& [digest, label] : user.tokens) {
     json["tokens"].push_back({{"id", digest.substr(0, kTokenIdDigits)}, {"label", label}});
@@ -140,51 +140,67 @@ Task<HttpResponse> list_users(ApiCall& call) {
 
 Task<HttpResponse> add_user(ApiCall& call) {
   const JsonObject body = call.json_body({"name", "admin", "label"});
-  const NewToken token(call, body.text("label", ""));
-  const UserInfo wanted{.name = body.text("name"),
-                        .admin = body.flag("admin", false),
-                        .tokens = {{token.digest, token.label}}};
-  co_await edit_user(call, wanted.name, [&](std::optional<UserInfo>& user) {
-    if (!user) user = wanted;
+  const std::string name = body.text("name");
+  const std::string label = label_in(body);
+  const ChangeOutcome outcome = co_await call.change_once([&](ClientChange change) {
+    change.right = Right::kAdmin;
+    change.note = secure_random_number();
+    const UserInfo wanted{.name = name,
+                          .admin = body.flag("admin", false),
+                          .tokens = {{NewToken(call, change.note).digest, label}}};
+    return edit_user(call, change, name, [wanted](std::optional<UserInfo>& user) {
+      if (!std::exchange(user, wanted)) return;
+      throw Error(ErrorCode::kInvalidInput,
+                  "the user '{0}' exists; `chunkwise token add {0}` makes another token",
+                  wanted.name);
+    });
   });
-  const UserInfo* added = layout_of(call).users().with_token(token.digest);
-  if (added != nullptr) co_return token.response(wanted.name);
-  throw Error(ErrorCode::kInvalidInput,
-              "the user '{0}' exists; `chunkwise token add {0}` makes another token", wanted.name);
+  co_return NewToken(call, outcome.note).response(name);
 }
 
 Task<HttpResponse> remove_user(ApiCall& call) {
-  co_await edit_user(call, call.subject, [&](std::optional<UserInfo>& user) {
-    existing(user, call.subject);
-    user.reset();
+  co_await call.change_once([&](ClientChange change) {
+    change.right = Right::kAdmin;
+    return edit_user(call, change, call.subject, [&](std::optional<UserInfo>& user) {
+      existing(user, call.subject);
+      user.reset();
+    });
   });
   co_await outlast_leases(call);
   co_return json_response(Json::object());
 }
 
 Task<HttpResponse> add_token(ApiCall& call) {
-  co_await require_self_or_admin(call);
-  const NewToken token(call, call.json_body({"label"}).text("label", ""));
-  co_await edit_user(call, call.subject, [&](std::optional<UserInfo>& user) {
-    auto& tokens = existing(user, call.subject).tokens;
-    tokens.emplace(token.digest, token.label);
-    if (tokens.size() <= kMaxTokensPerUser) return;
-    throw Error(ErrorCode::kLimitExceeded, "a user can have {} tokens; revoke some",
-                kMaxTokensPerUser);
-  });
-  co_return token.response(call.subject);
+  const std::string label = label_in(call.json_body({"label"}));
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        co_await require_self_or_admin(call, change);
+        change.note = secure_random_number();
+        co_return co_await edit_user(
+            call, change, call.subject, [&](std::optional<UserInfo>& user) {
+              auto& tokens = existing(user, call.subject).tokens;
+              tokens.emplace(NewToken(call, change.note).digest, label);
+              if (tokens.size() <= kMaxTokensPerUser) return;
+              throw Error(ErrorCode::kLimitExceeded, "a user can have {} tokens; revoke some",
+                          kMaxTokensPerUser);
+            });
+      });
+  co_return NewToken(call, outcome.note).response(call.subject);
 }
 
 Task<HttpResponse> revoke_token(ApiCall& call) {
-  co_await require_self_or_admin(call);
   const std::string id = call.json_body({"id"}).text("id");
-  co_await edit_user(call, call.subject, [&](std::optional<UserInfo>& user) {
+  const auto revoke = [&](std::optional<UserInfo>& user) {
     const auto revoked = [&](const auto& token) {
       return id == "all" || token.first.substr(0, kTokenIdDigits) == id;
     };
     if (std::erase_if(existing(user, call.subject).tokens, revoked) > 0 || id == "all") return;
     throw Error(ErrorCode::kInvalidInput,
                 "{} has no token with that id; `chunkwise token list` shows the ids", call.subject);
+  };
+  co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+    co_await require_self_or_admin(call, change);
+    co_return co_await edit_user(call, change, call.subject, revoke);
   });
   co_await outlast_leases(call);
   co_return json_response(Json::object());
@@ -194,24 +210,31 @@ Task<HttpResponse> grant(ApiCall& call) {
   const JsonObject body = call.json_body({"table", "right"});
   const Right right = parse_right(body.text("right"));
   Access& access = call.context.access;
-  std::optional<TableId> table;
-  if (body.text("table") == kAllTables) {
-    co_await access.require_admin(call.user, call.deadline());
-  } else {
-    co_await call.context.store.client().refresh(call.deadline());
-    const TableInfo found =
-        co_await call.context.store.client().find_table(body.text("table"), call.deadline());
-    co_await access.require(call.user, Right::kAdmin, found, call.deadline());
-    table = found.id;
-  }
-  bool lowered = false;
-  co_await edit_user(call, call.subject, [&](std::optional<UserInfo>& user) {
-    UserInfo& info = existing(user, call.subject);
-    lowered |= std::exchange(table ? info.rights[*table] : info.on_all_tables, right) > right;
-    if (table && right == Right::kNone) info.rights.erase(*table);
-  });
-  if (lowered) co_await outlast_leases(call);
-  const Right in_effect = access.right_on(call.subject, table.value_or(TableId()));
+  bool raised = false;
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        change.right = Right::kAdmin;
+        if (body.text("table") == kAllTables) {
+          co_await access.require_admin(call.user, call.deadline());
+        } else {
+          const TableInfo found =
+              co_await call.context.store.client().find_table(body.text("table"), call.deadline());
+          co_await access.require(call.user, Right::kAdmin, found, call.deadline());
+          change.table = found.id;
+        }
+        const TableId table = change.table;
+        change.note = table.value;
+        co_return co_await edit_user(
+            call, change, call.subject, [&](std::optional<UserInfo>& user) {
+              UserInfo& info = existing(user, call.subject);
+              raised =
+                  std::exchange(table ? info.rights[table] : info.on_all_tables, right) < right;
+              if (table && right == Right::kNone) info.rights.erase(table);
+            });
+      });
+  // If it was as wanted already, another attempt or request may have only just lowered it.
+  if (!raised) co_await outlast_leases(call);
+  const Right in_effect = access.right_on(call.subject, TableId{outcome.note});
   co_return json_response({{"right", name_of(in_effect)}});
 }
 

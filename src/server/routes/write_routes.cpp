@@ -8,7 +8,6 @@ namespace {
 
 constexpr uint64_t kMaxPresplitRanges = 100'000;
 constexpr size_t kHarmlessGrowth = 128;
-constexpr Duration kRefreshTimeout = 1s;
 
 enum class Content : uint8_t { kRecords, kKeys };
 
@@ -51,8 +50,7 @@ Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
   Result<HttpResponse> response = co_await attempt(action(call, body, table));
   if (response || response.error().code() != ErrorCode::kInvalidInput) co_return response.take();
 
-  co_await attempt(call.context.store.client().refresh(
-      std::min(call.deadline(), call.context.env.now() + kRefreshTimeout)));
+  co_await call.context.store.client().refresh(call.deadline());
   const TableInfo current = co_await call.find_table();
   if (current.id == table.id && current.schema == table.schema) co_return response.take();
   CW_PROBE("server.table_was_replaced");
@@ -200,16 +198,23 @@ Task<HttpResponse> stage(ApiCall& call) {
 }
 
 Task<HttpResponse> commit(ApiCall& call) {
-  co_await call.find_table();
-  std::optional<Epoch> after;
-  if (const auto snapshot = call.number("first_after")) after = Epoch{*snapshot};
-  co_return co_await call.acknowledge(doubt_failure(call.context.store.commit_load(
-      load_id(call), call.required_number("pages", 1), call.deadline(), after)));
+  const LoadId load = load_id(call);
+  const uint64_t pages = call.required_number("pages", 1);
+  LoadFence fence;
+  if (const auto snapshot = call.number("first_after")) fence.loads = Epoch{*snapshot};
+  const auto act = [&](ClientChange change) -> Task<ChangeOutcome> {
+    co_await call.table_for(change);
+    co_return ChangeOutcome{
+        co_await call.context.store.commit_load(load, pages, call.deadline(), change, fence)};
+  };
+  co_return co_await call.acknowledge(doubt_failure(
+      as_task([&]() -> Task<Epoch> { co_return (co_await call.change_once(act)).epoch; })));
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {
-  co_await call.find_table();
-  co_await call.context.store.abandon_load(load_id(call), call.deadline());
+  co_await call.context.store.client().refresh(call.deadline());
+  const TableInfo table = co_await call.find_table();
+  co_await call.context.store.abandon_load(load_id(call), table.id, call.deadline());
   co_return json_response(Json::object());
 }
 
