@@ -128,6 +128,22 @@ bool falls_through(const Block& block) {
   return block.empty() || !is_jump(block.back());
 }
 
+bool nests_too_deeply(const Program& program) {
+  // A decoder takes 200 levels, and the innermost block may have a constant that nests too.
+  constexpr int kMaxDepth = 180;
+  const std::function<bool(const Block&, int)> exceeds = [&](const Block& block, int depth) {
+    for (const Instruction& step : block) {
+      const auto inner_exceeds = [&](const Block& inner) { return exceeds(inner, depth + 1); };
+      if (depth > kMaxDepth || std::ranges::any_of(step.blocks, inner_exceeds)) return true;
+      // What follows an early `return` becomes an `else`.
+      if (std::ranges::count(exits_of(step), Op::kLeave, &Instruction::op) > 0) ++depth;
+    }
+    return false;
+  };
+  return std::ranges::any_of(program.functions,
+                             [&](const Function& function) { return exceeds(function.body, 0); });
+}
+
 IndexSet assigned_in(const Instruction& statement) {
   IndexSet registers;
   for_each_within(statement, [&](const Instruction& instruction) {

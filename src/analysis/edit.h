@@ -8,6 +8,7 @@
 
 #include "analysis/index_set.h"
 #include "program/ir.h"
+#include "program/program.h"
 
 namespace chunkwise::analysis {
 
@@ -75,6 +76,12 @@ bool is_loop(const Instruction& instruction);
 // Whether control never reaches the next instruction.
 bool is_jump(const Instruction& instruction);
 bool falls_through(const Block& block);
+
+// Whether its blocks nest too deeply, or would once it is simplified, for it to be sent to another
+// process.
+bool nests_too_deeply(const Program& program);
+inline constexpr const char* kTooDeep =
+    "it has a very long chain of tests; look the value up in a dict";
 
 // The registers that a statement assigns or reads, at any depth.
 IndexSet assigned_in(const Instruction& statement);

@@ -332,9 +332,10 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
-  if (lowered.fusion) return plan_fused(std::move(loop), lowered);
-  return loop.group ? plan_groups(std::move(loop), lowered)
-                    : plan_without_groups(std::move(loop), lowered);
+  Plan plan = lowered.fusion ? plan_fused(std::move(loop), lowered)
+              : loop.group   ? plan_groups(std::move(loop), lowered)
+                             : plan_without_groups(std::move(loop), lowered);
+  return nests_too_deeply(plan.program) ? sequential(at(lowered.line, kTooDeep)) : plan;
 }
 
 }  // namespace
@@ -342,6 +343,7 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
 
 Plan plan_loop(const LoweredLoop& lowered) {
   using namespace analysis;
+  if (nests_too_deeply(lowered.program)) return sequential(at(lowered.line, kTooDeep));
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
   if (lowered.grouper && !gather_groups(loop, *lowered.grouper)) return {};

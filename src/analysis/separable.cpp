@@ -13,6 +13,7 @@ using namespace analysis;  // NOLINT(google-build-using-namespace)
 std::vector<VariableIndex> find_separable(const LoweredLoop& lowered) {
   Loop loop(lowered);
   fix_set_orders(loop);
+  if (Inference(loop).has_refusals()) return {};
   normalize(loop);
   const Inference inference(loop);
   // A factory that reads a variable would see it as it is later.

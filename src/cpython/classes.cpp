@@ -34,9 +34,24 @@ class ClassBuilder {
     for (const auto& [name, value] : description.constants) {
       type.attr(name.c_str()) = to_python(value, definitions_);
     }
+    for (const Value& base : description.bases) {
+      if (base.kind() == Kind::kInt)
+        hide_overridden(description, type, program_.classes[base.number()]);
+    }
   }
 
  private:
+  // A class lists the constants that it inherits too. It overrides the others with something that
+  // pieces do not have, so reading one must fail, and leave the record to the driver.
+  static void hide_overridden(const Class& description, py::handle type, const Class& base) {
+    for (const auto& [name, value] : base.constants) {
+      if (name.starts_with("__") || description.constants.contains(name)) continue;
+      const py::cpp_function fail([](const py::args&) { throw py::attribute_error(); });
+      type.attr(name.c_str()) =
+          library_object("builtins.type")("Hidden", py::tuple(), py::dict("__get__"_a = fail))();
+    }
+  }
+
   py::object function(FunctionIndex index) const {
     return definitions_.make_function(Value::of_items(Kind::kFunction, {}, index));
   }

@@ -62,13 +62,23 @@ Growth growth_of(const Instruction& instruction) {
     const bool iterates = instruction.op == Op::kUnpack || instruction.op == Op::kCall;
     return iterates ? Growth::kByRange : Growth::kNone;
   }
-  if (name == "**" || name == "builtins.pow" || name == "operator.pow") return Growth::kPower;
+  if (name == "**") return Growth::kPowerOperator;
+  if (name == "builtins.pow" || name == "operator.pow") return Growth::kPower;
   if (name == "<<" || name == "operator.lshift") return Growth::kShift;
   if (name == "*" || name == "operator.mul") return Growth::kProduct;
   if (name == kCopySign || name == kPack) return Growth::kNanSign;
   if (kSized.contains(name)) return Growth::kByNumber;
   const bool iterates = call ? name != "builtins.len" : instruction.op == Op::kInPlace;
   return iterates ? Growth::kByRange : Growth::kNone;
+}
+
+bool turns_complex(Growth growth, std::span<PyObject* const> arguments) {
+  if (growth != Growth::kPowerOperator || !PyFloat_Check(arguments[1])) return false;
+  PyObject* const base = arguments[0];
+  const double exponent = PyFloat_AS_DOUBLE(arguments[1]);
+  const bool is_negative = PyFloat_Check(base) ? PyFloat_AS_DOUBLE(base) < 0
+                                               : PyLong_Check(base) && _PyLong_Sign(base) < 0;
+  return is_negative && std::isfinite(exponent) && exponent != std::floor(exponent);
 }
 
 bool is_too_much_work(Growth growth, std::span<PyObject* const> arguments) {
@@ -78,6 +88,7 @@ bool is_too_much_work(Growth growth, std::span<PyObject* const> arguments) {
     case Growth::kNone:
       break;
     case Growth::kPower:
+    case Growth::kPowerOperator:
       return bits(arguments[0]) > 1 && bits(arguments[0]) * magnitude(arguments[1]) > kMaxBits;
     case Growth::kShift:
       return magnitude(arguments[1]) > kMaxBits;

@@ -13,7 +13,8 @@ namespace chunkwise {
 // How an instruction's work can outgrow the size of its arguments.
 enum class Growth : uint8_t {
   kNone,
-  kPower,  // This and the next two have two arguments.
+  kPower,  // This and the next three have two arguments.
+  kPowerOperator,
   kShift,
   kProduct,
   kByNumber,  // With the value of an int, as in math.factorial or str.zfill.
@@ -29,5 +30,9 @@ bool shows_nan(std::span<PyObject* const> arguments);
 Growth growth_of(const Instruction& instruction);
 
 bool is_too_much_work(Growth growth, std::span<PyObject* const> arguments);
+
+// The analysis takes `**` on ints and floats to give one of those. So where it would give a complex
+// number the program stops, wherever it runs.
+bool turns_complex(Growth growth, std::span<PyObject* const> arguments);
 
 }  // namespace chunkwise

@@ -129,8 +129,13 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
 
   py::object evaluate(const Step& step, Arguments arguments) {
     turns_ = 0;
-    if (bounded && is_too_much_work(step.growth, arguments)) throw StopRequested{};
+    if (must_stop(step, arguments)) throw StopRequested{};
     return checked(apply(step, arguments.data(), definitions_));
+  }
+
+  bool must_stop(const Step& step, Arguments arguments) const {
+    return (bounded && is_too_much_work(step.growth, arguments)) ||
+           turns_complex(step.growth, arguments);
   }
 
   Definitions& definitions() { return definitions_; }
@@ -409,10 +414,7 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       return Py_NewRef(Py_None);
     }
     if (step.needs_machine) return run_own_step(step, {arguments, count}).release().ptr();
-    if (bounded && step.growth != Growth::kNone &&
-        is_too_much_work(step.growth, {arguments, count})) {
-      return stop();
-    }
+    if (step.growth != Growth::kNone && must_stop(step, {arguments, count})) return stop();
     if (definitions_.arrivals == nullptr || !adds_to_set(step, {arguments, count})) {
       return apply(step, arguments, definitions_);
     }

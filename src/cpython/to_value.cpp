@@ -29,6 +29,15 @@ const KnownTypes& known() {
   throw NotPlainData(fmt::format("a {}", Py_TYPE(object.ptr())->tp_name));
 }
 
+// Of a container, whose copy would have only its items.
+void require_no_attributes(py::handle object) {
+  PyObject* const* const attributes = _PyObject_GetDictPtr(object.ptr());
+  if (attributes != nullptr && *attributes != nullptr && PyDict_GET_SIZE(*attributes) > 0) {
+    throw NotPlainData(
+        fmt::format("a {} with attributes of its own", Py_TYPE(object.ptr())->tp_name));
+  }
+}
+
 std::optional<uint32_t> index_in(const std::vector<py::object>& objects, py::handle object) {
   const auto found = std::ranges::find(objects, object.ptr(), [](auto& o) { return o.ptr(); });
   if (found == objects.end()) return std::nullopt;
@@ -152,6 +161,7 @@ class ValueReader {
                                              : items_of(arrivals->members_of(object)));
     }
     if (PyDict_CheckExact(raw)) return Value::of_items(Kind::kDict, entries_of(object));
+    if (type.is(known().counter) || type.is(known().ordered_dict)) require_no_attributes(object);
     if (type.is(known().counter)) return Value::of_items(Kind::kCounter, entries_of(object));
     if (type.is(known().ordered_dict)) {
       return Value::of_items(Kind::kOrderedDict, entries_of(py::dict(object.attr("items")())));
@@ -253,6 +263,7 @@ class ValueReader {
       add(py::str("name"), object.attr("_name_"));
       add(py::str("value"), object.attr("_value_"));
     } else if (PyTuple_Check(object.ptr())) {
+      require_no_attributes(object);
       Py_ssize_t position = 0;
       for (const py::handle name : object.attr("_fields")) {
         add(name, PyTuple_GET_ITEM(object.ptr(), position++));

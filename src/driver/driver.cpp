@@ -136,7 +136,7 @@ class Job {
       records.emplace(make_record_class(table_, eager_columns(parameters)));
       context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
-      context->arguments = SoleArguments::of(function, parameters, source_);
+      current_run().arguments = SoleArguments::of(function, parameters, source_);
       current_run().spreader = make_spreader(*context);
       for (const SecondTable& second : request_.tables) {
         parameters[second.parameter.c_str()] =

@@ -6,6 +6,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/lower/sealed.h"
 
 namespace chunkwise {
 namespace {
@@ -65,7 +66,7 @@ std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys, PassRece
                                            loop->definitions, std::move(variables), receipt);
   receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
   if (!picks) return std::nullopt;
-  watch_.emplace(*loop, picking->read, find_sealed(nest, *loop, picking->read, context_.arguments));
+  watch_.emplace(*loop, picking->read, find_sealed(nest, *loop, picking->read));
   const uint64_t spared = std::max(picks->read, context_.table.rough_size());
   if (picks->size() * watch_->cost() > spared * kCostOfRecord) {
     CW_PROBE("driver.picks_too_dear_to_watch");

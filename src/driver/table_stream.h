@@ -29,7 +29,7 @@ struct StreamContext {
   std::vector<PassReceipt>& receipts;
   Explanation* explanation = nullptr;
   const StreamContext* home = nullptr;  // For a second table, that of the job's own.
-  SoleArguments arguments;
+
   mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
   mutable Sieves sieves;
 };

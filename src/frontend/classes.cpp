@@ -58,10 +58,11 @@ bool is_extra_of_enum(const std::string& name, py::handle member) {
          (!is_behaviour(member) && !py::getattr(member, "fget", py::none()).is_none());
 }
 
-// Pieces take a named tuple's fields, and what a loop over it gives, to be its items.
+// Pieces take a named tuple's fields, and what a loop over it gives, to be its items. They make one
+// from its fields alone.
 bool hides_items(py::handle type, const std::string& name, py::handle member) {
   return kind_of_class(type) == ClassKind::kNamedTuple &&
-         (among(name, {"__iter__", "__len__", "__getitem__"}) ||
+         (among(name, {"__iter__", "__len__", "__getitem__", "__init__"}) ||
           (type.attr("_fields").contains(name) && !is_field_getter(member)));
 }
 
@@ -154,18 +155,47 @@ std::string why_not_plain_dataclass(py::handle type) {
   return "";
 }
 
+// Whether the node is `x.__dict__` or `vars(x)`, and may be changed.
+bool opens_attributes(const Node& node) {
+  const bool is_vars = node.kind == Syntax::kCall && node.at("func").is_name("vars");
+  if (!is_vars && node.word("attr") != "__dict__") return false;
+  const Node& user = *node.parent;
+  if (user.kind == Syntax::kSubscript) return user.word("ctx") != "Load";
+  if (user.kind == Syntax::kAttribute)
+    return !among(user.word("attr"), {"items", "keys", "values", "get", "copy"});
+  return user.kind == Syntax::kAssign || user.kind == Syntax::kNamedExpr;
+}
+
 bool assigns_after_construction(const JobSource& source, bool by_syntax) {
   const auto assigns = [&](const Node& node) {
-    if (node.kind != Syntax::kAttribute) return false;
+    const bool is_plain =
+        node.is_name("setattr") || (node.kind == Syntax::kAttribute && node.word("ctx") != "Load");
+    if (!(by_syntax && is_plain) && node.word("attr") != "__setattr__" && !opens_attributes(node))
+      return false;
     const Node& scope = node.enclosing_scope();
-    const bool constructs = scope.kind == Syntax::kFunctionDef &&
-                            among(scope.word("name"), {"__init__", "__post_init__"});
-    return !constructs &&
-           (node.word("attr") == "__setattr__" || (by_syntax && node.word("ctx") != "Load"));
+    return scope.kind != Syntax::kFunctionDef ||
+           !among(scope.word("name"), {"__init__", "__post_init__"});
   };
   return std::ranges::any_of(source.units(), [&](const auto& unit) {
     return std::ranges::any_of(unit->tree->nodes, assigns);
   });
+}
+
+// What a generated constructor gives a parameter that is left out; null if nothing.
+py::object default_in(py::handle constructor, py::handle parameter) {
+  if (!PyFunction_Check(constructor.ptr())) return {};
+  const py::object by_name = constructor.attr("__kwdefaults__");
+  if (!by_name.is_none() && by_name.contains(parameter)) return by_name[parameter];
+  const py::object code = constructor.attr("__code__");
+  const py::object defaults = constructor.attr("__defaults__");
+  const py::tuple names = code.attr("co_varnames");
+  const auto positional = code.attr("co_argcount").cast<size_t>();
+  const size_t count = defaults.is_none() ? 0 : std::min(py::len(defaults), positional);
+  for (size_t back = 1; back <= count; ++back) {
+    if (parameter.equal(names[positional - back]))
+      return py::tuple(defaults)[py::len(defaults) - back];
+  }
+  return {};
 }
 
 // Passes copy named tuples and frozen dataclasses freely, so nothing may tell a copy.
@@ -340,9 +370,8 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
   const ClassKind kind = kind_of_class(type);
   if (kind == ClassKind::kNamedTuple) {
     for (py::handle name : type.attr("_fields")) {
-      const py::object defaults = type.attr("_field_defaults");
-      fields.push_back({.name = name.cast<std::string>(),
-                        .value = defaults.contains(name) ? defaults[name] : py::object()});
+      fields.push_back(
+          {.name = name.cast<std::string>(), .value = default_in(type.attr("__new__"), name)});
     }
   } else if (kind == ClassKind::kDataclass) {
     const py::module_ dataclasses = py::module_::import("dataclasses");
@@ -355,6 +384,8 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
       fields.push_back({field.attr("name").cast<std::string>(),
                         passed && field.attr("kw_only").ptr() != Py_True, passed, given("default"),
                         given("default_factory"), field.attr("compare").cast<bool>()});
+      if (passed && !fields.back().factory)
+        fields.back().value = default_in(type.attr("__init__"), field.attr("name"));
     }
   }
   return fields;

@@ -72,6 +72,19 @@ std::vector<std::pair<std::string, Place>> Place::all_in(py::handle frame) {
   return places;
 }
 
+std::set<Place> Place::closed_over_in(py::handle frame) {
+  _PyInterpreterFrame* const data = data_of_frame(frame);
+  const PyCodeObject* const code = code_of(data);
+  std::set<Place> places;
+  for (int i = 0; i < code->co_nlocalsplus; ++i) {
+    // A free variable is also held by the frame's own function, and by the frame that made that.
+    const Py_ssize_t holders = i < code->co_nlocalsplus - code->co_nfreevars ? 1 : 3;
+    if (holds_cell(data, i) && Py_REFCNT(data->localsplus[i]) > holders)
+      places.insert(of_slot(frame, i));
+  }
+  return places;
+}
+
 std::optional<Place> Place::in_frame(py::handle frame, const std::string& name) {
   PyCodeObject* code = code_of(data_of_frame(frame));
   for (int i = 0; i < code->co_nlocalsplus; ++i) {
@@ -130,6 +143,15 @@ bool any_variable_of(py::handle generator, const std::function<bool(py::handle)>
     if (value != nullptr && test(value)) return true;
   }
   return false;
+}
+
+py::object running_frame() {
+  return py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+}
+
+py::object caller_of(py::handle frame) {
+  return py::reinterpret_steal<py::object>(
+      reinterpret_cast<PyObject*>(PyFrame_GetBack(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
 }
 
 bool is_frame_of(py::handle generator, py::handle frame) {

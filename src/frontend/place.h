@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -19,6 +20,9 @@ class Place {
   // A local, cell or free variable of a frame that outlives the place. None if it has no such name.
   static std::optional<Place> in_frame(py::handle frame, const std::string& name);
   static std::vector<std::pair<std::string, Place>> all_in(py::handle frame);
+  // The frame's variables that a function or generator holds, which may thus be read at any time.
+  // Other places for them count as such holders.
+  static std::set<Place> closed_over_in(py::handle frame);
   static Place in_cell(py::handle cell) { return {Form::kCell, cell, ""}; }
   static Place in_dict(py::handle dict, std::string name) {
     return {Form::kEntry, dict, std::move(name)};
@@ -70,5 +74,9 @@ class Place {
 bool any_variable_of(py::handle generator, const std::function<bool(py::handle)>& test);
 
 bool is_frame_of(py::handle generator, py::handle frame);
+
+// Each is null if there is none.
+py::object running_frame();
+py::object caller_of(py::handle frame);
 
 }  // namespace chunkwise

@@ -209,7 +209,14 @@ std::optional<Value> Grouping::group_of(const Value& key, std::span<const Class>
   Bytes identity;
   if (!append_identity(identity, key, classes)) return std::nullopt;
   if (by_identity) return Value::of_text(Kind::kBytes, std::move(identity));
-  // Only a number, or a datetime in another zone, can equal a key of another type.
+  // An enum's member may equal its value.
+  for (const Value& part : key.items()) {
+    Bytes own;
+    if (part.kind() == kind_of(type) && append_identity(own, part, classes) && own == identity) {
+      return part;
+    }
+  }
+  // Otherwise only a number, or a datetime in another zone, can equal a key of another type.
   if (type == ColumnType::kTimestamp) return instant_of(key).value_or(Value());
   const std::optional<int64_t> whole = integer_with_identity(identity);
   if (!whole) return Value();

@@ -91,6 +91,22 @@ def test_jobs_get_cpythons_answers_on_lists(tables):
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
 
 
+def first_above_its_rank(txns, accounts, labels):
+    ranks = sorted(a.account / 40 for a in accounts)
+    ranked = sorted(txns, key=lambda t: t.usd)
+    for rank, t in zip(ranks, ranked):
+        if t.usd + 20 < rank:
+            return t.id, t.usd, t.country, t.payee
+
+
+def test_a_record_stays_the_jobs_own_beside_a_second_tables_list(tables):
+    txns, others = tables
+    lists = {name: list(table.scan()) for name, table in others.items()}
+    assert txns.run(first_above_its_rank, **others) == first_above_its_rank(
+        list(txns.scan()), **lists
+    )
+
+
 def flagged(txns, accounts, labels):
     known = {c.id for c in labels}
     alerts = []

@@ -6,6 +6,7 @@
 #include "analysis/classify/keyed.h"
 #include "analysis/classify/sharing.h"
 #include "analysis/route/logs.h"
+#include "analysis/survey.h"
 #include "program/op_traits.h"
 
 namespace chunkwise {
@@ -89,8 +90,8 @@ void write_entry_loop(Block turn, VariableIndex dict, const Renumbering& numbers
 }
 
 bool only_reads(const LoweredLoop& fused) {
-  const Loop loop(fused);
-  const Inference inference(loop);
+  const Survey survey(fused);
+  const auto& [loop, inference] = survey;
   IndexSet parts;
   for (const VariableIndex dict : fused.fusion->dicts) {
     parts.merge(inference.heap.mutable_reach(inference.variables[dict]));
@@ -110,6 +111,8 @@ bool only_reads(const LoweredLoop& fused) {
 std::optional<BuiltDicts> find_built_dicts(const LoweredLoop& lowered) {
   Loop loop(lowered);
   fix_set_orders(loop);
+  // What follows such a step would be left out here, though a plan may find a way to run it.
+  if (Inference(loop).has_refusals()) return std::nullopt;
   normalize(loop);
   const Inference inference(loop);
   if (!inference.captured.empty()) return std::nullopt;

@@ -22,7 +22,7 @@ GroupUses::GroupUses(const Loop& loop, const Inference& inference, const Block& 
   for_each_instruction(code, [&](const Instruction& load) {
     if (load.op != Op::kLoad || load.index != items) return;
     plumbing.insert(&load);
-    are_known_ = are_known_ && follow(load.result);
+    if (!follow(load.result)) are_known_ = false;
   });
   std::ranges::sort(walks, {}, [&](const Instruction* walk) { return rank_of(*walk); });
 }
@@ -96,7 +96,7 @@ bool GroupUses::follow_copy(const Instruction& use) {
   }
   plumbing.insert({maker, &use, turn.data()});
   // If the copy is needed whole, the group might as well be.
-  are_known_ &= follow(copy);
+  if (!follow(copy)) are_known_ = false;
   return true;
 }
 

@@ -258,6 +258,7 @@ void Inferrer::render(const Abstract& value) {
 }
 
 Abstract Inferrer::library_result(Yield yields, const Call& call) {
+  const Kinds bytes = heap_.everything_in(call.all()).kinds & kBytes;
   switch (yields) {
     case Yield::kBool:
       return {kBool};
@@ -269,8 +270,9 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kFloat:
       return {kFloat};
     case Yield::kStr:
-    case Yield::kText:
       return {kStr | (call.all().kinds & kBytes)};
+    case Yield::kText:
+      return {kStr | bytes};
     case Yield::kBytes:
       return {kBytes};
     case Yield::kDecimal:
@@ -293,11 +295,13 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kHash:
       return {kForeign | kUnprintable};
     case Yield::kMatch:
-      return {kForeign | kNone};
+      return {kForeign | kNone | bytes};  // So that its groups are taken for bytes too.
     case Yield::kStrings:
-      return holding(Kind::kList,
-                     {kStr | (call.all().kinds & kBytes) |
-                      (call.at(0).only(kStr | kNone) && call.positional.size() < 2 ? 0 : kNone)});
+      return holding(Kind::kList, {kStr | bytes |
+                                   (call.at(0).only(kStr | kNone) && call.positional.size() == 1 &&
+                                            call.keywords.empty()
+                                        ? 0
+                                        : kNone)});
     case Yield::kScalars:
       return holding(Kind::kTuple, {kScalars});
     case Yield::kGroup:
@@ -378,6 +382,14 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
     }
     if (*yields == Yield::kStr || *yields == Yield::kText) render({arguments.kinds});
     result = library_result(*yields, call);
+    // These may return what they are given: a default, a start, or a lone item.
+    if (is_among(name,
+                 "unicodedata.name unicodedata.digit unicodedata.decimal unicodedata.numeric"))
+      result.merge(call.at(1));
+    if (name == "math.prod") result.kinds |= call.at(SIZE_MAX, "start").kinds;
+    if (name == "statistics.median") result.kinds |= heap_.iterated(call.at(0, "data")).kinds;
+    if (name == "calendar.timegm")
+      result.kinds |= heap_.iterated(call.at(0, "tuple")).kinds & kFloat;
     if (std::ranges::count(kOfNumbers, *yields) > 0) {
       result.merge(passed_through(call, *yields == Yield::kNumber));
     }
@@ -529,7 +541,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     Abstract items = unordered(first, heap_.iterated(first).only(kWhole));
     items.merge(call.at(1, "start"));
     if (!items.objects.empty()) refuse("it adds up lists or objects with sum()");
-    return Abstract{numeric_result(items.kinds)};
+    return Abstract{numeric_result(items.kinds) | call.at(1, "start").kinds};
   }
   if (name == "builtins.sorted" || name == "heapq.nlargest" || name == "heapq.nsmallest") {
     const bool sorts = name == "builtins.sorted";

@@ -33,7 +33,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
       is_among(name, "get append add update items keys values pop setdefault extend copy");
   if ((receiver.kinds & ~kNone) != 0 && !is_of_container) {
     const auto yields = yield_of(Op::kCallMethod, name);
-    if (!yields || (receiver.kinds & kRecord) != 0) return unknown(), result;
+    if (!yields || (receiver.kinds & kRecord) != 0) unknown();
     for (const uint32_t id : rest.all().objects) {
       if (heap_[id].kind == kIterator) {
         render(in_order({0, {id}}));
@@ -48,8 +48,8 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
         refuse("`format` may read an object's attributes; use an f-string");
       }
     }
-    result = library_result(*yields, call);
-    if (*yields == Yield::kStrings && receiver.only(kStr | kNone))
+    result = library_result(yields.value_or(Yield::kScalar), call);
+    if (yields == Yield::kStrings && receiver.only(kStr | kNone))
       result = holding(Kind::kList, {kStr}, 1);
     if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;
   }

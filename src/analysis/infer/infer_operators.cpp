@@ -344,7 +344,8 @@ void Inferrer::set_attribute(const Abstract& owner, const std::string& name,
         object.kind == Kind::kObject ? &loop_.program.classes[object.index] : nullptr;
     if (type == nullptr || !object.is_mutable || type->frozen || type->properties.contains(name) ||
         type->methods.contains("__setattr__")) {
-      return refuse(fmt::format("it sets `.{}` on something other than a plain object", name));
+      refuse(fmt::format("it sets `.{}` on something other than a plain object", name));
+      continue;
     }
     mutate(id, false, false);
     heap_.put(id, &key, value);

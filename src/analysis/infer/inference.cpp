@@ -23,12 +23,17 @@ bool join(State& into, const State& other) {
 
 }  // namespace
 
-Inference::Inference(const Loop& loop) : heap(loop.program) {
-  Inferrer(loop, *this).run();
+Inference::Inference(const Loop& loop, AtRefusal at_refusal) : heap(loop.program) {
+  Inferrer(loop, *this, at_refusal).run();
 }
 
 const Behaviour& Inference::of(const Instruction& instruction) const {
   return behaviours.at(&instruction);
+}
+
+bool Inference::has_refusals() const {
+  return std::ranges::any_of(behaviours,
+                             [](const auto& entry) { return !entry.second.unsafe.empty(); });
 }
 
 bool Inference::is_frozen(const Abstract& value) const {
@@ -56,8 +61,12 @@ IndexSet Inference::writes_of(const Instruction& instruction) const {
   return result;
 }
 
-Inferrer::Inferrer(const Loop& loop, Inference& result)
-    : loop_(loop), result_(result), heap_(result.heap), frames_(loop.program.functions.size()) {}
+Inferrer::Inferrer(const Loop& loop, Inference& result, AtRefusal at_refusal)
+    : loop_(loop),
+      at_refusal_(at_refusal),
+      result_(result),
+      heap_(result.heap),
+      frames_(loop.program.functions.size()) {}
 
 void Inferrer::run() {
   for (const VariableFacts& facts : loop_.facts) {
@@ -186,7 +195,7 @@ void Inferrer::run_instruction(const Instruction& instruction, const Instruction
         definition != nullptr && definition->op == Op::kConstant ? &definition->constant : nullptr);
   }
   behaviour.result.merge(evaluate(instruction, call));
-  if (!behaviour.unsafe.empty()) return state.reset();
+  if (!behaviour.unsafe.empty() && at_refusal_ == AtRefusal::kPathEnds) return state.reset();
 
   switch (instruction.op) {
     case Op::kIf:

@@ -30,10 +30,15 @@ struct Behaviour {
   bool has_effect() const { return !mutated.empty() || !filled.empty() || !stores.empty(); }
 };
 
+// What becomes of a path at a step that pieces cannot run.
+enum class AtRefusal : uint8_t { kPathEnds, kPathGoesOn };
+
 struct Inference {
-  explicit Inference(const Loop& loop);
+  explicit Inference(const Loop& loop, AtRefusal at_refusal = AtRefusal::kPathEnds);
 
   const Behaviour& of(const Instruction& instruction) const;
+  // Whether some step is one that pieces cannot run, so that what it does may be unknown.
+  bool has_refusals() const;
   // Whether nothing in the value changes while the loop runs.
   bool is_frozen(const Abstract& value) const;
   // Whether it may make a NaN, which the loop could tell from the same one made again.

@@ -21,7 +21,7 @@ std::optional<Yield> yield_of(Op op, std::string_view name);
 
 class Inferrer {
  public:
-  Inferrer(const Loop& loop, Inference& result);
+  Inferrer(const Loop& loop, Inference& result, AtRefusal at_refusal);
 
   void run();
 
@@ -119,6 +119,7 @@ class Inferrer {
   void cannot_raise(bool holds = true) { now_->may_raise = !holds; }
 
   const Loop& loop_;
+  const AtRefusal at_refusal_;
   Inference& result_;
   Heap& heap_;
   std::vector<Frame> frames_;

@@ -199,6 +199,7 @@ const Instruction* Walker::run_statement(const Instruction& statement) {
         arguments.push_back(argument(statement, i));
       }
       const Term* value = ended() ? nullptr : evaluate(statement, arguments);
+      if (value != nullptr && value->is_huge()) value = give_up();
       if (statement.result != kNoRegister && value != nullptr) registers_[statement.result] = value;
       return nullptr;
     }
@@ -297,7 +298,9 @@ const Term* Walker::evaluate(const Instruction& instruction, const TermList& arg
       if (const Term* value = on_state ? get(first, arguments[1]) : nullptr) return value;
       break;
     case Op::kSetItem:
-      return on_state ? (set(first, arguments[1], arguments[2]), nullptr) : give_up();
+      // A set's members are slots too, but assigning one raises.
+      if (!on_state || kind_of(first) == Kind::kSet) return give_up();
+      return set(first, arguments[1], arguments[2]), nullptr;
     case Op::kGetAttribute:
     case Op::kSetAttribute:
       if (on_state && !now_->runs_job_code && kind_of(first) == Kind::kObject) {

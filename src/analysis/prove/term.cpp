@@ -98,6 +98,7 @@ const Term* Terms::make(Form form, const Instruction& code, TermList parts) {
   term.invariant = !term.stateful && !term.is_volatile && form != Form::kInput &&
                    !term.is(Op::kField) && !term.is(Op::kRecord);
   for (const Term* part : term.parts) {
+    term.size = std::min<size_t>(term.size + part->size, UINT32_MAX);
     term.stateful |= part->stateful;
     term.invariant &= part->invariant;
     term.is_volatile |= part->is_volatile;
@@ -126,6 +127,16 @@ const Term* Terms::literal(const Value& value) {
 }
 
 const Term* Terms::input(Register source) {
+  std::map<Register, const Term*> known;
+  return input(source, known);
+}
+
+const Term* Terms::input(Register source, std::map<Register, const Term*>& known) {
+  if (!known.contains(source)) known[source] = see_through(source, known);
+  return known[source];
+}
+
+const Term* Terms::see_through(Register source, std::map<Register, const Term*>& known) {
   const Instruction* definition = definitions_[source];
   const auto opaque = [&] { return make(Form::kInput, {.index = source}, {}); };
   if (definition == nullptr || !definition->blocks.empty()) return opaque();
@@ -137,14 +148,14 @@ const Term* Terms::input(Register source) {
   TermList parts;
   for (const Register argument : definition->arguments) {
     if (definitions_[argument] == nullptr) return opaque();
-    parts.push_back(input(argument));
+    parts.push_back(input(argument, known));
   }
   const Term* term = operation(*definition, parts);
   const bool is_new_object = std::ranges::any_of(heap().mutable_reach(behaviour.result),
                                                  [&](uint32_t id) { return !heap()[id].at_entry; });
   const bool is_plain = term->is(Op::kField) || term->is(Op::kRecord) || term->is(Op::kMakeTuple) ||
                         (term->is(Op::kUnary, "-") && !behaviour.may_raise);
-  if (is_new_object || (!term->invariant && !is_plain)) return opaque();
+  if (is_new_object || term->is_huge() || (!term->invariant && !is_plain)) return opaque();
   for (size_t i = 0; i < parts.size(); ++i) {
     parts[i]->type.merge(behaviour.arguments[i]);
   }

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <unordered_map>
 #include <vector>
 
@@ -36,6 +37,8 @@ struct Term {
   bool is_integer() const { return form == Form::kConstant && code.constant.kind() == Kind::kInt; }
   bool changes(std::string_view names) const;  // Whether it is a kChanged by one of these calls.
   bool contains(const Term* other) const;
+  // Walks through a term take as long as its size, which each step of a loop's body may double.
+  bool is_huge() const { return size > 2000; }
 
   // Of a slot.
   const Term* parent() const { return form == Form::kRoot ? nullptr : parts[0]; }
@@ -48,6 +51,7 @@ struct Term {
   Instruction code;
   TermList parts;
 
+  size_t size = 1;           // Of the tree that it would be if no parts were shared; capped.
   bool stateful = false;     // It depends on the driver's state.
   bool invariant = true;     // It is the same for every record.
   bool is_volatile = false;  // It reads what the piece changes.
@@ -109,6 +113,8 @@ class Terms {
   const Term* tree_of(const Guard& guard);
 
  private:
+  const Term* input(Register source, std::map<Register, const Term*>& known);
+  const Term* see_through(Register source, std::map<Register, const Term*>& known);
   const Term* literal(const Value& value);
   const Term* project(const Instruction& code, const TermList& parts);
   const Term* add(const Term* left, const Term* right);

@@ -98,8 +98,8 @@ std::optional<Specialised> specialise(const Loop& original) {
     drop_unused(result.body(), specialiser.fixed);
     renumber(result.body(), {});
     renumber_labels(result, loop.labels);
-    // The first inference does not follow code that pieces could not run before, but now can.
-    const IndexSet changed = Inference(result).written & specialiser.fixed;
+    // Specialising, or a later rewrite, may let pieces run code that they could not run before.
+    const IndexSet changed = Inference(result, AtRefusal::kPathGoesOn).written & specialiser.fixed;
     if (subject.changing.merge(changed)) continue;
     if (!CW_OPTIMISE("specialising")) break;
     return Specialised{std::move(result), std::move(specialiser.fixed)};

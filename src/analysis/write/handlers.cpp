@@ -300,7 +300,9 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
   }
   const Register first =
       update.operands.empty() ? kNoRegister : writer.parameter(update.operands[0]);
-  if (update.fold == Fold::kBest) writer.bind(update.operands[0], first);
+  // The score comes as a copy, which must not be stored in place of one of the job's own objects.
+  if (update.fold == Fold::kBest && terms.heap().mutable_reach(update.operands[0]->type).empty())
+    writer.bind(update.operands[0], first);
   // Sites that differ only in what they write can then share the sink.
   for (const Term* value : update.values) {
     const bool is_scalar = value->form == Form::kConstant && value->type.objects.empty();

@@ -60,6 +60,7 @@ void emit_picks(Loop& loop, std::span<const ColumnIndex> columns) {
 std::optional<PickingPlan> plan_picking(const LoweredLoop& lowered, analysis::IndexSet changing,
                                         std::span<const ColumnIndex> columns) {
   using namespace analysis;
+  if (nests_too_deeply(lowered.program)) return std::nullopt;
   Loop loop(lowered);
   for (VariableIndex index = 0; index < loop.facts.size(); ++index) {
     if (loop.facts[index].held || !loop.facts[index].opaque.empty()) changing.insert(index);
@@ -84,7 +85,7 @@ std::optional<PickingPlan> plan_picking(const LoweredLoop& lowered, analysis::In
   settle(loop, {}, {});
   if (!loop.program.carry().empty()) return std::nullopt;
   assemble(std::move(loop), std::move(bounds), picking.plan);
-  return picking;
+  return nests_too_deeply(picking.plan.program) ? std::nullopt : std::optional(std::move(picking));
 }
 
 }  // namespace chunkwise

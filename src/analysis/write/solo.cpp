@@ -145,7 +145,11 @@ class SoloPlanner {
 }  // namespace analysis
 
 std::variant<SoloPlan, std::string> plan_solo(const LoweredLoop& loop) {
-  return analysis::SoloPlanner(loop).run();
+  if (analysis::nests_too_deeply(loop.program)) return analysis::kTooDeep;
+  auto planned = analysis::SoloPlanner(loop).run();
+  const auto* const plan = std::get_if<SoloPlan>(&planned);
+  if (plan != nullptr && analysis::nests_too_deeply(plan->program)) return analysis::kTooDeep;
+  return planned;
 }
 
 }  // namespace chunkwise

@@ -5,6 +5,7 @@
 #include "analysis/infer/inference.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/route/sides.h"
+#include "analysis/survey.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
 #include "driver/result/results.h"
@@ -85,9 +86,15 @@ bool HeldLoop::prepare() {
   if (std::ranges::any_of(origins_, [&](const Origin& origin) { return settle(origin); })) {
     return true;
   }
-  if (source_ == nullptr || source_->write_back) return false;
-  return source_->write_back =
-             loop_.sets_entries || (origins_.back().changed && is_wanted_afterwards());
+  if (source_ == nullptr) return false;
+  const bool writes_back =
+      loop_.sets_entries || (origins_.back().changed && is_wanted_afterwards());
+  // The new version would have only the entries that this pass reads.
+  if ((writes_back || source_->write_back) && !source_->is_whole) {
+    give_up_holding(StandIn::of(source_->owner)->name(),
+                    "a loop that changes it starts in its middle");
+  }
+  return writes_back && !std::exchange(source_->write_back, true);
 }
 
 // The table's is that of the longest pass over it so far.
@@ -105,13 +112,12 @@ void HeldLoop::guard_container() {
   DriversItems& own = *source_->own;
   LoweredLoop& lowered = loop_.lowered;
   lowered.is_of_drivers_items = true;
-  analysis::Loop loop(lowered);
-  analysis::read_source(loop, *lowered.source);
-  const analysis::Inference inference(loop);
+  const analysis::Survey survey(lowered);
+  const auto& [loop, inference] = survey;
   for (VariableIndex index = 0; index < loop_.places.size(); ++index) {
     VariableFacts& facts = lowered.facts[index];
     const py::object object = loop_.places[index].get();
-    if (!own.is_queue && !inference.reach[index].intersects(inference.mutated)) continue;
+    if (!own.is_queue && !survey.changes_object_in(index)) continue;
     const bool is_it = object.is(own.container);
     if (!is_it && holds_mutable_inside(facts.value)) {
       const auto inside = mutables_in(object, loop_.definitions);
@@ -134,9 +140,8 @@ void HeldLoop::guard_container() {
 // looks up in their own defaultdicts, as in `a in flow[b] and flow[b][a]`.
 bool HeldLoop::expect_no_insertions() {
   if (loop_.entry_value == kNoRegister) return false;
-  analysis::Loop loop(loop_.lowered);
-  analysis::read_source(loop, *loop_.lowered.source);
-  const analysis::Inference inference(loop);
+  const analysis::Survey survey(loop_.lowered);
+  const auto& [loop, inference] = survey;
   analysis::IndexSet held = inference.heap.reach(inference.registers[loop_.entry_value]);
   for (const Origin& origin : origins_) {
     if (origin.variable && origin.stand_in.is(source_->owner)) {
@@ -166,9 +171,8 @@ bool HeldLoop::expect_no_insertions() {
 
 void HeldLoop::trace_elements() {
   obstacle_.clear();
-  analysis::Loop lowered(loop_.lowered);
-  if (source_ != nullptr) analysis::read_source(lowered, *loop_.lowered.source);
-  const analysis::Inference inference(lowered);
+  const analysis::Survey survey(loop_.lowered);
+  const analysis::Inference& inference = survey.inference;
   const analysis::Heap& heap = inference.heap;
   for (Origin& origin : origins_) {
     origin.receivers.clear();
@@ -190,7 +194,7 @@ void HeldLoop::trace_elements() {
   if (source_ == nullptr) return;
   for (const Origin& origin : origins_) {
     if (!origin.variable || !origin.stand_in.is(source_->owner)) continue;
-    const bool changes = inference.reach[*origin.variable].intersects(inference.mutated);
+    const bool changes = survey.changes_object_in(*origin.variable);
     if (changes || origins_.back().changed || loop_.sets_entries) {
       obstacle_ = fmt::format("`{}` is changed while other entries of it are read",
                               StandIn::of(source_->owner)->name());
@@ -202,6 +206,7 @@ void HeldLoop::trace_elements() {
 bool HeldLoop::settle(const Origin& origin) {
   const Kinship& kin = origin.remote->kin();
   if (kin.empty() || (!origin.changed && origin.receivers.empty())) return false;
+  if (origin.changed) kin.require_no_repeats();
   const bool met_twice = std::ranges::any_of(origins_, [&](const Origin& other) {
     return &other != &origin && kin.overlaps(other.remote->kin()) &&
            (origin.changed || !other.receivers.empty());

@@ -66,8 +66,16 @@ HeldRemote::HeldRemote(const StreamContext& context, HeldCollection::Ptr held)
 
 HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::Ptr held,
                                  const std::string& name, const Kinship& kin) {
-  Ptr remote(new HeldRemote(context.home != nullptr ? *context.home : context, std::move(held)));
-  if (holds_mutables(remote->value_type())) remote->kin_ = Kinship(name, context.records);
+  // A second table's rows become named tuples, so any record that it gains is of the job's table.
+  const StreamContext& home = context.home != nullptr ? *context.home : context;
+  if (held->records != &home.records) {
+    const auto moved = std::make_shared<HeldCollection>(*held);
+    moved->job = &home.table;
+    moved->records = &home.records;
+    held = moved;
+  }
+  Ptr remote(new HeldRemote(home, std::move(held)));
+  if (holds_mutables(remote->value_type())) remote->kin_ = Kinship(name, home.records);
   remote->kin_.add(kin);
   return remote;
 }
@@ -236,7 +244,7 @@ std::optional<std::vector<py::object>> HeldRemote::fetch(std::span<const py::obj
 }
 
 HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& name) {
-  if (kin_.is_shared() || !kin_.lends_only_through(outlet_)) return nullptr;
+  if (kin_.is_shared() || kin_.has_repeats() || !kin_.lends_only_through(outlet_)) return nullptr;
   std::vector<Overlay::Entry> changes = overlay.written;
   if (!is_intact()) std::ranges::copy(overlay.given, std::back_inserter(changes));
   if (changes.size() > kFewChanges + size_ / kCostOfChange && fits_in_driver()) return nullptr;

@@ -50,7 +50,12 @@ bool Kinship::overlaps(const Kinship& other) const {
   return std::ranges::find_first_of(families_, other.families_) != families_.end();
 }
 
+void Kinship::require_no_repeats() const {
+  if (repeats_) give_up();
+}
+
 void Kinship::add(const Kinship& other) {
+  repeats_ = repeats_ || other.repeats_ || overlaps(other);
   for (const auto& family : other.families_) {
     if (std::ranges::count(families_, family) == 0) families_.push_back(family);
   }
@@ -77,6 +82,7 @@ void Kinship::lend_unwatched(Outlet outlet) {
 }
 
 void Kinship::open(Family& family, Outlet outlet) const {
+  require_no_repeats();
   if (family.outdated || (family.outlet != 0 && family.outlet != outlet)) give_up();
   family.outlet = outlet;
 }

@@ -25,7 +25,11 @@ class Kinship {
   bool empty() const { return families_.empty(); }
   bool is_shared() const;
   bool overlaps(const Kinship& other) const;
+  // If the two overlap, one collection may now have two copies of an element.
   void add(const Kinship& other);
+  bool has_repeats() const { return repeats_; }
+  // Before elements are changed, or leave the cluster. Starts the job again otherwise.
+  void require_no_repeats() const;
 
   // An outlet gives the driver at most one copy of each element, and has a number of its own.
   using Outlet = uint64_t;
@@ -55,6 +59,7 @@ class Kinship {
   void open(Family& family, Outlet outlet) const;
 
   std::vector<std::shared_ptr<Family>> families_;
+  bool repeats_ = false;
 };
 
 }  // namespace chunkwise

@@ -110,6 +110,7 @@ class Solo {
       const std::string& name = loop_.lowered.program.variables[index].name;
       const Scope& scope = *loop->enclosing_scope().scope;
       if (!scope.locals.contains(name) || scope.introspects || scope.escaping.contains(name) ||
+          loop_.closed_over.contains(loop_.places[index]) ||
           Place::in_frame(frame, name) != loop_.places[index]) {
         continue;
       }
@@ -128,7 +129,8 @@ class Solo {
       const Kinship& kin = remote->kin();
       const bool leaves =
           plan_.results.contains(index) || std::ranges::count(plan_.changes_elements, index) > 0;
-      if ((leaves && (kin.is_shared() || kin.has_loans())) || kin.has_lent(loop_.mutables) ||
+      if ((leaves && (kin.is_shared() || kin.has_loans() || kin.has_repeats())) ||
+          kin.has_lent(loop_.mutables) ||
           std::ranges::any_of(others, [&](const Kinship* other) { return kin.overlaps(*other); })) {
         throw Declined{fmt::format("the elements of `{}` are also reached in another way",
                                    plan_.program.variables[index].name)};

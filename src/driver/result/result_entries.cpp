@@ -32,7 +32,9 @@ void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& t
 }  // namespace
 
 std::optional<ResultEntries> ResultEntries::of(py::handle value) {
-  if (const HeldRemote::Ptr remote = HeldRemote::of(value)) {
+  const bool is_whole = StandIn::of(value) != nullptr;  // And no view of one.
+  if (const HeldRemote::Ptr remote = is_whole ? HeldRemote::of(value) : nullptr) {
+    remote->kin().require_no_repeats();
     const auto like = py::reinterpret_borrow<py::object>(StandIn::of(value)->original());
     return ResultEntries{like, remote, *remote->size(),
                          [remote, like](const Take& take) { read_held(*remote, like, take); }};

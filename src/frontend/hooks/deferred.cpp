@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "analysis/infer/inference.h"
+#include "analysis/survey.h"
 #include "base/probe.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
@@ -13,8 +13,6 @@
 
 namespace chunkwise {
 namespace {
-
-constexpr const char* kDeferredLists = "<deferred lists>";
 
 // A list that is looped over this often had better be built.
 constexpr int kMaxRecomputations = 32;
@@ -45,24 +43,20 @@ py::object with_own_cells(py::handle function) {
 py::object recomputing(py::object make, py::object source, py::object length,
                        const std::shared_ptr<Inputs>& inputs) {
   CW_PROBE("frontend.deferred_list");
-  auto iterate = [=, uses = 0, items = py::object()]() mutable -> py::object {
-    if (items) return py::iter(items);
-    py::object stage =
-        NativeType<Stage>::make({.generator = make(source),
-                                 .model = kDeferredLists,
-                                 .out_of_step = true,
-                                 .is_current = [inputs] { return inputs->unchanged(); }});
-    if (++uses < kMaxRecomputations) return stage;
-    items = Models::get().helper("to_list")(stage);
-    return py::iter(items);
+  const auto iterate = [=] {
+    return NativeType<Stage>::make({.generator = make(source),
+                                    .model = kDeferredLists,
+                                    .out_of_step = true,
+                                    .is_current = [inputs] { return inputs->unchanged(); }});
   };
-  return NativeType<Table>::make({.iterate = std::move(iterate), .length = std::move(length)});
+  return NativeType<Table>::make(
+      {.iterate = iterate, .length = std::move(length), .loops_left = kMaxRecomputations});
 }
 
 // Whether a change to one of the items could be told from a change to a copy.
 bool gathers_mutables(const Nest& nest, const LiveLoop& loop, const std::string& name) {
-  const analysis::Loop lowered(loop.lowered);
-  const analysis::Inference inference(lowered);
+  const analysis::Survey survey(loop.lowered);
+  const analysis::Inference& inference = survey.inference;
   const auto items = std::ranges::find(loop.places, *Place::in_frame(nest.back().frame, name));
   if (items == loop.places.end()) return false;
   const analysis::Abstract& list = inference.variables[items - loop.places.begin()];
@@ -81,15 +75,13 @@ bool may_see_group_read_ahead(const NestedLoop& level, const LiveLoop& loop) {
   const auto items = index_of("group");
   const auto label = index_of("current");
   if (!items || !label) return false;
-  const analysis::Loop lowered(loop.lowered);
-  const analysis::Inference inference(lowered);
+  const analysis::Survey survey(loop.lowered);
+  const analysis::Inference& inference = survey.inference;
   const analysis::Heap& heap = inference.heap;
   return inference.reach[*label].intersects(inference.mutated) ||
          heap.mutable_reach(heap.iterated(inference.variables[*items]))
              .intersects(inference.mutated) ||
-         std::ranges::any_of(inference.behaviours, [](const auto& entry) {
-           return entry.second.reached && !entry.second.unsafe.empty();
-         });
+         inference.has_refusals();
 }
 
 // Whether the nest changes nothing but what its last loop gathers.
@@ -206,7 +198,7 @@ py::object defer_list(py::handle make, py::handle source, ListSite site) {
 py::object defer_copy(py::handle source) {
   const Table& table = NativeType<Table>::of(source.ptr());
   // A list that has been built may yet be changed.
-  if (table.iterate && table.items) return {};
+  if ((table.iterate && table.items) || current_run().banned.contains(kDeferredLists)) return {};
   if (table.iterate) return NativeType<Table>::make(table);
   return NativeType<Table>::make({
       .iterate = [whole = py::reinterpret_borrow<py::object>(source)]() -> py::object {

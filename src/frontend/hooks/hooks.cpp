@@ -13,11 +13,13 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/place.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/by_position.h"
 #include "frontend/remote/hooks.h"
 #include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
+#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 namespace {
@@ -47,12 +49,22 @@ PyObject* hook_take(PyObject* /*module*/, PyObject* /*nothing*/) {
   return for_python([] { return std::move(current_run().offered); });
 }
 
+// Whether what the running function returns goes to callers that only read it as a sequence.
+bool is_returned_to_readers() {
+  for (py::object frame = running_frame();; frame = caller_of(frame)) {
+    const Node* const call = current_run().source.call_by_name(frame);
+    const SequenceUse use =
+        call != nullptr ? use_as_sequence(*call, Models::get().last_names()) : SequenceUse::kOther;
+    if (use != SequenceUse::kOnlyReadInUnit) return use == SequenceUse::kOnlyRead;
+  }
+}
+
 PyObject* hook_defer(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
     CW_CHECK(count == 5);
     const Scoped held(current_run().holding,
                       HoldingCall::of(Models::get().helper("to_list"), arguments[4]));
-    const bool may_escape = arguments[3] == Py_True && current_run().source.is_spread();
+    const bool may_escape = arguments[3] == Py_True && !is_returned_to_readers();
     return defer_list(arguments[0], arguments[1], {arguments[2] == Py_True, may_escape});
   });
 }
@@ -139,7 +151,7 @@ class HookedCall {
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
     if ((name_ == "builtins.next" && !takes_iterator) ||
         (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
-        (name_ == "builtins.zip" && !zips_with_own_count(arguments))) {
+        (name_ == "builtins.zip" && !zips_with_own_count(arguments)) || extends_first_argument()) {
       name_.clear();
     }
     std::tie(arguments_, keywords_) = unpack_call(arguments, names);
@@ -159,12 +171,22 @@ class HookedCall {
       return model->lazy ? start_stage(*model) : consume(*model);
     }
     for (size_t i = 0; i < arguments_.size(); ++i) {
-      if (is_deferred(arguments_[i])) arguments_[i] = Table::as_list(arguments_[i]);
+      const py::object argument = arguments_[i];
+      if (!is_deferred(argument)) continue;
+      arguments_[i] = Table::as_list(argument);
+      // It may be the job's own function, under the name of one that only reads.
+      if (model_name(function_, receiver_).empty() || extends_first_argument())
+        NativeType<Table>::of(argument.ptr()).is_handed_over = true;
     }
     return function_(*arguments_, **keywords_);
   }
 
  private:
+  // As in list.extend(items, more).
+  bool extends_first_argument() const {
+    return function_.is(library_object("builtins.list").attr("extend"));
+  }
+
   const Model* find(const std::string& name, size_t extra) const {
     if (current_run().banned.contains(name)) return nullptr;
     std::vector<std::string> names;
@@ -241,9 +263,17 @@ class HookedCall {
     }
     const py::object real = function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
-    return make_shell(py::type::handle_of(real),
-                      NativeType<Stage>::make(
-                          {model.function(*arguments_, **keywords_), name_, model.errors_differ}));
+    Stage stage{.model = name_, .out_of_step = model.errors_differ};
+    py::list given;
+    for (const py::handle argument : arguments_) {
+      const bool is_held = streams_entries(argument);
+      if (is_held && stage.out_of_step) stage.check = check_of_source(argument, name_);
+      // All but chain make their iterators at once, which then notice a change of size.
+      const bool starts = is_held && !is_held_list(argument) && name_ != "itertools.chain";
+      given.append(starts ? py::object(py::iter(argument)) : argument);
+    }
+    stage.generator = model.function(*given, **keywords_);
+    return make_shell(py::type::handle_of(real), NativeType<Stage>::make(std::move(stage)));
   }
 
   py::object consume(const Model& model) const {
@@ -289,7 +319,9 @@ py::object zip_neighbours(py::handle zip, Stack arguments) {
       draws_on_table(items) && library_name(zip) == "builtins.zip" &&
       !current_run().banned.contains(kName)) {
     return make_shell(zip,
-                      NativeType<Stage>::make({Models::get().helper("pairwise")(items), kName}));
+                      NativeType<Stage>::make({.generator = Models::get().helper("pairwise")(items),
+                                               .model = kName,
+                                               .check = check_of_source(items, kName)}));
   }
   if (arguments.size() > 1) return {};
   const py::object all = is_deferred(items) ? Table::as_list(items) : real_object(items, "zip()");

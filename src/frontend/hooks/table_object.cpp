@@ -11,6 +11,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/place.h"
+#include "frontend/remote/held_entries.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
 
@@ -27,7 +28,8 @@ std::unique_ptr<TableRun>& the_run() {
 PyObject* next_record(PyObject* self) {
   return for_python([&] {
     const Scoped looking(splitter_is_looking, true);
-    const auto& stream = NativeType<TableIterator>::of(self).stream;
+    const auto& [stream, check] = NativeType<TableIterator>::of(self);
+    if (check) check();
     py::object record = stream ? stream->next(Asker(self)) : py::object();
     if (!record) return record;
     const std::optional<RareFeature>& feature = current_run().rare_feature;
@@ -39,9 +41,17 @@ PyObject* next_record(PyObject* self) {
 
 PyObject* iterate_table(PyObject* self) {
   return for_python([&]() -> py::object {
-    const Table& table = NativeType<Table>::of(self);
-    if (table.iterate) return table.items ? py::iter(table.items) : table.iterate();
-    return iterator_over(current_run().open());
+    Table& table = NativeType<Table>::of(self);
+    if (!table.iterate) return iterator_over(current_run().open());
+    if (table.items || (table.loops_left && --*table.loops_left == 0))
+      return py::iter(Table::as_list(self));
+    py::object iterator = table.iterate();
+    if (NativeType<Stage>::is(iterator.ptr())) {
+      NativeType<Stage>::of(iterator.ptr()).check = check_of_source(self, kDeferredLists);
+    } else if (NativeType<TableIterator>::is(iterator.ptr())) {
+      NativeType<TableIterator>::of(iterator.ptr()).check = check_of_source(self, kDeferredLists);
+    }
+    return iterator;
   });
 }
 
@@ -172,11 +182,19 @@ PyObject* next_of_stage(PyObject* self) {
   return for_python([&] {
     Stage& stage = NativeType<Stage>::of(self);
     if (stage.failed) give_up_model(stage.model);
+    if (stage.check) stage.check();
+    // Between two loops the job may change what has been read ahead.
+    if (stage.out_of_step) {
+      const uint64_t asker = Asker(self).identity();
+      const uint64_t before = std::exchange(stage.asker, asker);
+      if (before != 0 && before != asker) give_up_model(stage.model);
+    }
     auto item = py::reinterpret_steal<py::object>(PyIter_Next(stage.generator.ptr()));
     const bool for_loop =
         LoopLink::innermost != nullptr && LoopLink::innermost->iterator.ptr() == self;
     if (stage.out_of_step && PyErr_Occurred() == nullptr && !(for_loop && stage.approved))
       give_up_model(stage.model);
+    if (stage.check && PyErr_Occurred() == nullptr) stage.check();
     if (item || PyErr_Occurred() == nullptr) return item;
     stage.failed = true;
     py::error_already_set error;
@@ -228,9 +246,22 @@ TableRun& current_run() {
 
 HoldingCall HoldingCall::of(py::handle model, py::handle name) {
   if (name.is_none()) return {};
-  return {model.attr("__code__"),
-          py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame())),
-          name.cast<std::string>()};
+  return {model.attr("__code__"), running_frame(), name.cast<std::string>()};
+}
+
+SoleArguments SoleArguments::of(py::handle function, const py::dict& parameters,
+                                const JobSource& source) {
+  if (!PyFunction_Check(function.ptr())) return {};
+  SoleArguments arguments{source.definition_of(PyFunction_GET_CODE(function.ptr()))};
+  for (const auto [name, value] : parameters) {
+    if (Py_REFCNT(value.ptr()) == 1) arguments.by_name[name.cast<std::string>()] = value.ptr();
+  }
+  return arguments;
+}
+
+bool SoleArguments::has(const Node& owner, const std::string& name, py::handle value) const {
+  const auto given = by_name.find(name);
+  return &owner == function && given != by_name.end() && given->second == value.ptr();
 }
 
 TableRun* running() {
@@ -274,6 +305,22 @@ std::vector<PyType_Slot> Stage::slots() {
   return {slot(Py_tp_iter, PyObject_SelfIter), slot(Py_tp_iternext, next_of_stage)};
 }
 
+std::function<void()> check_of_source(py::handle source, std::string model) {
+  const auto object = py::reinterpret_borrow<py::object>(source);
+  if (NativeType<Table>::is(source.ptr())) {
+    return [object, model = std::move(model)] {
+      if (NativeType<Table>::of(object.ptr()).is_handed_over) give_up_model(model);
+    };
+  }
+  HeldEntries::of(source);  // So that earlier writes do not count.
+  return [object, model = std::move(model),
+          entries = std::weak_ptr(stand_in_behind(source)->remote())] {
+    const StandIn* const now = stand_in_behind(object);
+    if (now == nullptr || now->is_written() || now->remote() != entries.lock())
+      give_up_model(model);
+  };
+}
+
 void give_up_model(std::string name) {
   CW_PROBE("frontend.model_unfaithful");
   throw ModelUnfaithful{std::move(name)};
@@ -297,7 +344,7 @@ uint64_t Asker::identity() const {
 Nest Asker::nest(const JobSource& source) const {
   Nest nest;
   if (identity() == 0) return nest;
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  auto frame = running_frame();
   for (const LoopLink* link = LoopLink::innermost; link != nullptr; link = link->outer) {
     if (!nest.empty()) {
       PyObject* iterator = link->iterator.ptr();

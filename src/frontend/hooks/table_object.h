@@ -32,6 +32,17 @@ struct WalkCount {
   uint64_t next_look = 0;
 };
 
+// The arguments of the job's function that nothing else held when it was called.
+struct SoleArguments {
+  static SoleArguments of(py::handle function, const py::dict& parameters, const JobSource& source);
+
+  // Whether the variable `name` of the function `owner` is the parameter that was given `value`.
+  bool has(const Node& owner, const std::string& name, py::handle value) const;
+
+  const Node* function = nullptr;
+  std::map<std::string, const PyObject*> by_name;  // The caller keeps them alive.
+};
+
 // What lasts for one run of a job.
 struct TableRun {
   JobTable::Open open;
@@ -56,6 +67,7 @@ struct TableRun {
   // end.
   std::multiset<std::string> put_off_loops;
   WalkCount walk;
+  SoleArguments arguments;
   HoldingCall holding;
   bool holds_any_size = false;
   std::vector<CollectionNote> notes;
@@ -74,6 +86,9 @@ inline constexpr const char* kComprehensions = "<comprehensions>";
 // anything but a record.
 inline constexpr const char* kCopies = "<copies>";
 
+// The name under which deferred lists are banned.
+inline constexpr const char* kDeferredLists = "<deferred lists>";
+
 inline constexpr Py_ssize_t kGlimpseRecords = 1000;
 
 // The table, or a list that stands for something computed from it (see deferred.h).
@@ -87,8 +102,10 @@ struct Table {
   std::function<py::object()> iterate;  // Empty for the table itself.
   py::object length;
   py::object items;
-  py::object head;            // The first items, if they are at hand.
-  bool in_key_order = false;  // A deferred list of records, in the table's order.
+  py::object head;                // The first items, if they are at hand.
+  bool in_key_order = false;      // A deferred list of records, in the table's order.
+  std::optional<int> loops_left;  // Until a deferred list had better be built.
+  bool is_handed_over = false;    // The job's own code has been given `items`, and may change them.
 };
 
 struct TableIterator {
@@ -100,6 +117,7 @@ struct TableIterator {
   ~TableIterator();
 
   std::unique_ptr<RecordStream> stream;
+  std::function<void()> check;  // As in Stage.
 };
 
 // Stands between one run of a for statement and its iterator, to say who is asking.
@@ -125,9 +143,16 @@ struct Stage {
   // that this is harmless, so it gives items only to loops, and only once they are `approved`.
   bool out_of_step = false;
   std::function<bool()> is_current;  // If set: whether what it reads is still as it must be.
+  // If set, it is called before and after each item, and gives a model up if what is being read has
+  // changed.
+  std::function<void()> check;
+  uint64_t asker = 0;  // Of one that is out of step: the run of loops that takes its items.
   bool approved = false;
   bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
 };
+
+// For Stage::check. `source` is the table, a deferred list, or a held collection or a view of one.
+std::function<void()> check_of_source(py::handle source, std::string model);
 
 [[noreturn]] void give_up_model(std::string name);
 

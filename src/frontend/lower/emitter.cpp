@@ -2,6 +2,8 @@
 
 #include <iterator>
 
+#include "frontend/lower/operand.h"
+
 namespace chunkwise {
 
 Register Emitter::value(Instruction instruction) {
@@ -45,6 +47,11 @@ void Emitter::jump(const Jump& jump) {
 }
 
 Emitter::Built Emitter::build(const Body& body) {
+  // Everything that goes through a program recurses as deeply as it nests.
+  constexpr uint32_t kMaxDepth = 600;
+  if (depth_ == kMaxDepth)
+    throw Unsupported{"so long a chain of tests; look the value up in a dict"};
+  const Scoped depth(depth_, depth_ + 1);
   Built built;
   const Scoped target(block_, &built.block);
   const Scoped reachable(reachable_, reachable_);
@@ -83,6 +90,15 @@ void Emitter::block(Label label, const Body& body) {
   Instruction instruction{.op = Op::kBlock, .index = label};
   instruction.blocks.push_back(std::move(built.block));
   compound(std::move(instruction), true);
+}
+
+Label Emitter::marked_block(const Body& body) {
+  Instruction instruction{.op = Op::kBlock, .index = new_label()};
+  const Label label = instruction.index;
+  Built built = build(body);
+  instruction.blocks.push_back(std::move(built.block));
+  compound(std::move(instruction), built.falls_through);
+  return label;
 }
 
 void Emitter::loop(Label label, const Body& body) {

@@ -23,6 +23,7 @@ struct Jump {
 class Emitter {
  public:
   using Body = std::function<void()>;
+  using Wrapper = std::function<void(const Body&)>;
 
   // `line` is read for each instruction.
   Emitter(std::string name, const SourceLine& line) : function_{std::move(name)}, line_(line) {}
@@ -40,6 +41,7 @@ class Emitter {
 
   void branch(Register test, const Body& then, const Body& otherwise = {});
   void block(Label label, const Body& body);
+  Label marked_block(const Body& body);  // One that is kept, though nothing leaves it.
   void loop(Label label, const Body& body);
   void for_each(Label label, Register iterable, const std::function<void(Register)>& body);
   void try_except(std::vector<Register> classes, const Body& body,
@@ -79,6 +81,8 @@ class Emitter {
   bool reachable_ = true;
   Label next_label_ = 0;
   std::set<Label> left_;
+
+  uint32_t depth_ = 0;
   uint32_t loop_depth_ = 0;
   uint32_t try_depth_ = 0;
   std::vector<Cleanup*> cleanups_;

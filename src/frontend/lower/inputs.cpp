@@ -19,6 +19,13 @@ void add_outline(py::handle object, std::vector<py::object>& outline) {
   if (PyDict_Check(object.ptr()) || PyList_Check(object.ptr())) add_all(object);
   if (PyFunction_Check(object.ptr())) {
     add_all(py::make_tuple(object.attr("__code__"), object.attr("__defaults__")));
+    add_outline(object.attr("__kwdefaults__"), outline);
+  }
+  for (const char* part : {"__func__", "fget", "fset"}) {
+    const bool wraps = PyMethod_Check(object.ptr()) || Py_IS_TYPE(object.ptr(), &PyProperty_Type) ||
+                       Py_IS_TYPE(object.ptr(), &PyStaticMethod_Type) ||
+                       Py_IS_TYPE(object.ptr(), &PyClassMethod_Type);
+    if (wraps) add_outline(py::getattr(object, part, py::none()), outline);
   }
   if (is_job_class(py::type::handle_of(object))) {
     add_all(py::getattr(object, "__dict__", py::tuple()));
@@ -29,6 +36,7 @@ void add_outline(py::handle object, std::vector<py::object>& outline) {
     for (auto [name, member] : py::dict(base.attr("__dict__"))) {
       // Copying an instance adds this one.
       if (!name.equal(py::str("__slotnames__"))) add_all(py::make_tuple(member));
+      if (is_behaviour(member) && is_job_class(base)) add_outline(member, outline);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "analysis/route/sides.h"
+#include "analysis/survey.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/text.h"
@@ -51,11 +51,9 @@ bool has_no_group_yet(py::handle frame, const Node& loop) {
 
 // The variables that the loop may change through any of their names. All, if that is not known.
 analysis::IndexSet changing_variables(const LoweredLoop& lowered) {
-  analysis::Loop loop(lowered);
-  if (lowered.source) analysis::read_source(loop, *lowered.source);
-  const analysis::Inference inference(loop);
-  const bool is_known = std::ranges::all_of(
-      inference.behaviours, [](const auto& entry) { return entry.second.unsafe.empty(); });
+  const analysis::Survey survey(lowered);
+  const analysis::Inference& inference = survey.inference;
+  const bool is_known = !inference.has_refusals();
   analysis::IndexSet changing = inference.written;
   for (VariableIndex index = 0; index < lowered.facts.size(); ++index) {
     if (!is_known ||
@@ -64,6 +62,15 @@ analysis::IndexSet changing_variables(const LoweredLoop& lowered) {
     }
   }
   return changing;
+}
+
+// Whether the loop may change the held collection that it goes through, or anything in it.
+bool changes_source(const LiveLoop& loop, py::handle source) {
+  const analysis::Survey survey(loop.lowered);
+  return loop.sets_entries || std::ranges::any_of(loop.stand_ins, [&](const auto& entry) {
+           return stand_in_behind(entry.second) == StandIn::of(source) &&
+                  survey.changes_object_in(entry.first);
+         });
 }
 
 // A pass frees what the loop lets go of at another time, if at all.
@@ -140,6 +147,7 @@ std::optional<LiveLoop> Lowerer::run() {
   describe_variables();
   check_assumptions();
   if (!outdated_) check_receivers();
+  if (!outdated_) check_timing();
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
   refuse_finalisers(nest_, result_);
@@ -149,6 +157,7 @@ std::optional<LiveLoop> Lowerer::run() {
   for (size_t i = 0; rest_ != nullptr && i < mutables_.size(); ++i) {
     std::ranges::copy(mutables_[i], std::back_inserter(result_.mutables));
   }
+  result_.closed_over = assumptions_.closed_over;
   result_.settled.assign(settled_.begin(), settled_.end());
   for (size_t level = 0; level < nest_.size(); ++level) {
     const bool keys_early = level + 2 == nest_.size() && takes_sort_keys_early(nest_);
@@ -277,6 +286,7 @@ void Lowerer::check_receivers() {
   };
   outdated_ = !std::ranges::equal(found, assumptions_.receivers, same);
   assumptions_.receivers = std::move(found);
+  if (!outdated_) check_hidden_members(flow);
 }
 
 // The inner loops must keep to themselves what they change, and use nothing that the outer change.
@@ -297,7 +307,8 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
       return false;
     }
   }
-  return first_printing_level_ > last_inner && !stops_for_code_;
+  return first_printing_level_ > last_inner && !stops_for_code_ &&
+         !(entries_ && changes_source(result_, entries_->owner));
 }
 
 bool takes_sort_keys_early(const Nest& nest) {
@@ -313,7 +324,7 @@ SourcePosition position_of(const Nest& nest, const JobSource& source) {
     if (!Models::get().holds(loop) && loop.filename() != kSecondTablesFile)
       return {loop.filename(), loop.line};
   }
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
+  auto frame = running_frame();
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
     auto filename = frame.attr("f_code").attr("co_filename").cast<std::string>();
     const int line = PyFrame_GetLineNumber(reinterpret_cast<PyFrameObject*>(frame.ptr()));
@@ -343,7 +354,8 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
   if (const auto& feature = current_run().rare_feature) return NotLowered{feature->reason};
   if (library_is_patched()) {
     return NotLowered{
-        "the job has changed a class of the standard library; make a subclass instead"};
+        "the job has changed a class of the standard library, or one of its tables; make a "
+        "subclass or a copy instead"};
   }
   if (nest.empty() || (!may_yield && yields_in(*nest.back().loop))) {
     return NotLowered{
@@ -358,6 +370,9 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
   current_run().may_hold_copies = true;
   Assumptions assumptions{.closes_groups = last_group == LastGroup::kClosed &&
                                            !(entries && entries->write_back)};
+  for (const NestedLoop& level : nest) {
+    assumptions.closed_over.merge(Place::closed_over_in(level.frame));
+  }
   try {
     for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
       if (auto loop = Lowerer(nest, source, records, entries, rest, assumptions).run())

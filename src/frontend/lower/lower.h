@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -27,6 +28,9 @@ struct LiveLoop {
   std::vector<Place> places;          // By variable.
   std::vector<const void*> mutables;  // For a RestOfLoop: the objects that they reach.
   std::vector<Place> settled;  // Others, whose functions and classes are built into the program.
+  // The nest's variables that a living function or generator holds. Scope::escaping goes by the
+  // names of the functions that those are given to, and so may miss some.
+  std::set<Place> closed_over;
   Writes writes;
   // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
   std::map<Place, py::object> shortlists;

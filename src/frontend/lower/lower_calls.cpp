@@ -59,12 +59,27 @@ bool takes_tuples(const Node& call) {
          makers.contains(last_name(arguments[0]->at("func")));
 }
 
-const Node& root_of(const Node& expression) {
-  const Node* node = &expression;
-  while (node->kind == Syntax::kAttribute || node->kind == Syntax::kSubscript) {
-    node = node->child("value");
-  }
-  return *node;
+// Whether `test` holds for any part of the call's arguments.
+bool has_in_arguments(const Node& call, bool (*test)(const Node&)) {
+  bool found = false;
+  walk(call, [&](const Node& node) {
+    if (&node == call.child("func")) return false;
+    found = found || (&node != &call && test(node));
+    return !found;
+  });
+  return found;
+}
+
+bool has_call_in_arguments(const Node& call) {
+  return has_in_arguments(call, [](const Node& node) { return node.kind == Syntax::kCall; });
+}
+
+// Whether evaluating them can neither raise nor change anything.
+bool has_plain_arguments(const Node& call) {
+  return !has_in_arguments(call, [](const Node& node) {
+    return node.kind != Syntax::kName && node.kind != Syntax::kConstant &&
+           node.kind != Syntax::kTuple && node.type != "keyword";
+  });
 }
 
 }  // namespace
@@ -101,8 +116,15 @@ Operand Lowerer::call_expression(const Node& node) {
   if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {
     return call_here(attribute(receiver, name, &function));
   }
-  return with_arguments(
-      node, {}, [&](Arguments given) { return call_method(node, receiver, std::move(given)); });
+  // CPython looks the method up before it evaluates the arguments.
+  if ((out_->try_depth() > 0 || function_ != program_.body) && !has_plain_arguments(node))
+    require_method(receiver, function);
+  const size_t assignments = set_attributes_.count(name);
+  return with_arguments(node, {}, [&](Arguments given) {
+    if (set_attributes_.count(name) != assignments)
+      throw Unsupported{"a call whose arguments assign " + name};
+    return call_method(node, receiver, std::move(given));
+  });
 }
 
 Operand Lowerer::call(const Operand& callee, Arguments arguments) {
@@ -113,7 +135,11 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
     return call(callee.items[1], std::move(arguments));
   }
   if (callee.form == Form::kInstance || (callee.form == Form::kRegister && callee.object)) {
-    return call(attribute(callee, "__call__", nullptr), std::move(arguments));
+    const py::object type =
+        callee.form == Form::kInstance ? py::type::of(callee.object) : callee.object;
+    const auto member = find_member(type, "__call__");
+    if (!member || !is_job_class(member->owner)) throw Unsupported{"a call of this object"};
+    return call(bind_member(*member, "__call__", callee, type), std::move(arguments));
   }
   if (!arguments.names.empty()) throw Unsupported{"keywords for a function that is not known"};
   arguments.prepend(callee);
@@ -148,8 +174,16 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   const std::string& name = function.word("attr");
   const auto typed = [&](const Operand& object) {
     const auto member = find_member(object.object, name);
-    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple)
+    if (name == "_replace" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
+        definition(Operand::live(member->value)) == nullptr) {
+      if (definition(Operand::live(py::getattr(find_member(object.object, "_make")->value,
+                                               "__func__", py::none()))) != nullptr)
+        throw Unsupported{"_replace beside the class's own _make"};
       return replace_fields(object, arguments);
+    }
+    if (member && Py_IS_TYPE(member->value.ptr(), &PyProperty_Type) &&
+        has_call_in_arguments(call_node))
+      throw Unsupported{"a call of what a property gives"};
     if (name == "_asdict" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
         definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
       return fields_as_dict(object, false);
@@ -159,9 +193,6 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
     return call(attribute(object, name, nullptr), arguments);
   };
   const auto otherwise = [&](const Operand& object) {
-    // A container takes the items as they come, which a list of them imitates unless the
-    // generator looks at that container.
-    const bool takes_all = name == "extend" || name == "update";
     const bool lazy =
         arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
     Arguments given = arguments;
@@ -181,10 +212,9 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
     }
     if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});
-    const Node& root = root_of(function);
-    const bool blind =
-        root.kind == Syntax::kName && !mentions(call_node.at("args"), root.word("id"));
-    if (lazy && (name == "join" || (takes_all && blind && out_->try_depth() == 0))) {
+    if (lazy && name == "update" && given.names.empty())
+      return update_from(object, given.positional.front());
+    if (lazy && name == "join") {
       given.positional.front() = call_helper("to_list", {given.positional.front()});
     }
     return call_builtin_method(object, name, std::move(given));
@@ -310,6 +340,9 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
   if (function.object.is(Models::get().helper("members"))) {
     return call_helper("each", std::move(arguments.positional));
   }
+  if (function.object.is(Models::get().helper("is_subclassed"))) {
+    return call_helper("is_enum_member", std::move(arguments.positional));
+  }
   if (function.object.is(Models::get().helper("unfaithful"))) {
     out_->stop("");
     return Operand::none();
@@ -389,11 +422,15 @@ void Lowerer::run_generator(const Operand& generator, std::function<void(const O
     throw Unsupported{"a generator that is used more than once"};
   }
   const std::vector<const Activation*> callers = inlining_;
-  callee.on_yield = [&](const Operand& item) {
-    const Scoped stack(inlining_, callers);
-    consume(item);
+  const auto run = [&](const Emitter::Wrapper& as_consumer) {
+    callee.on_yield = [&](const Operand& item) {
+      const Scoped stack(inlining_, callers);
+      as_consumer([&] { consume(item); });
+    };
+    stop_on("builtins.StopIteration", [&] { inline_body(callee, callee.function->list("body")); });
   };
-  stop_on("builtins.StopIteration", [&] { inline_body(callee, callee.function->list("body")); });
+  if (callee.callable.is(Models::get().helper("grouped"))) return run_ahead(run);
+  run([](const Body& body) { body(); });
 }
 
 }  // namespace chunkwise

@@ -185,7 +185,46 @@ Operand Lowerer::short_circuit(Nodes values, bool conjunction, bool as_condition
   return choose(first, conjunction ? rest : settled, conjunction ? settled : rest);
 }
 
+// CPython compiles `"%s %r" % (a, b)` as an f-string, so it has a's text before it evaluates b.
+std::optional<Operand> Lowerer::percent_as_fstring(const Node& node) {
+  const py::object& format = node.at("left").constant;
+  const Nodes items = node.at("right").list("elts");
+  if (node.word("op") != "Mod" || node.at("left").kind != Syntax::kConstant ||
+      !PyUnicode_Check(format.ptr()) || node.at("right").kind != Syntax::kTuple ||
+      items.size() < 2 || std::ranges::count(items, Syntax::kStarred, &Node::kind) > 0) {
+    return std::nullopt;
+  }
+  bool calls = false;
+  for (const Node* item : items.subspan(1)) {
+    walk(*item, [&](const Node& part) { return !(calls = calls || part.kind == Syntax::kCall); });
+  }
+  if (!calls) return std::nullopt;
+  const py::module_ re = py::module_::import("re");
+  constexpr const char* kField = R"((%%)|(%[-+ #0]*[0-9]{0,2}(?:\.[0-9]{0,2})?)([sra])|(%))";
+  std::vector<std::string> conversions;
+  for (const py::handle field : re.attr("findall")(kField, format)) {
+    if (py::len(field[py::int_(3)]) > 0) return std::nullopt;
+    if (py::len(field[py::int_(2)]) > 0)
+      conversions.push_back(field[py::int_(2)].cast<std::string>());
+  }
+  if (conversions.size() != items.size()) return std::nullopt;
+  std::vector<Operand> texts;
+  for (size_t i = 0; i < items.size(); ++i) {
+    texts.push_back(
+        emit(Op::kFormat, {expression(*items[i]), Operand::constant(py::str())}, conversions[i]));
+  }
+  const py::cpp_function as_text([](py::handle field) -> py::object {
+    const py::object start = field[py::int_(2)];
+    return start.is_none() ? field[py::int_(0)] : start + py::str("s");
+  });
+  return emit(Op::kBinary,
+              {Operand::constant(re.attr("sub")(kField, as_text, format)),
+               Operand::tuple(std::move(texts))},
+              "%");
+}
+
 Operand Lowerer::binary(const Node& node) {
+  if (auto text = percent_as_fstring(node)) return *text;
   std::vector<Operand> sides = {expression(node.at("left")), expression(node.at("right"))};
   const auto is_class = [](const Operand& side) {
     return side.form == Form::kLive ? PyType_Check(side.object.ptr())
@@ -370,8 +409,8 @@ Operand Lowerer::formatted(const Node& node) {
 }
 
 Operand Lowerer::comprehension(const Node& node) {
-  const Operand source = expression(node.at("iter"));
-  if (node.kind == Syntax::kGeneratorExp && !is_started_at_once(node)) require_iterable(source);
+  Operand source = expression(node.at("iter"));
+  if (node.kind == Syntax::kGeneratorExp && !is_started_at_once(node)) source = waiting(source);
   Operand generator = call_function({.form = Form::kClosure, .node = &node, .activation = here_},
                                     {.positional = {source}});
   if (node.kind == Syntax::kGeneratorExp) return generator;

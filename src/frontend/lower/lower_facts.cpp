@@ -85,7 +85,7 @@ void Lowerer::describe_variables() {
   for (const auto& [index, spot] : result_.spots) {
     facts[index].keys_seen =
         (spot.uses().searched || spot.uses().whole) &&
-        !(spot.holders() == 1 &&
+        !(spot.holders() == 1 && !assumptions_.closed_over.contains(result_.places[index]) &&
           is_only_indexed_from_now(nest_, result_.places[index], program_.variables[index].name));
   }
   // The driver runs code that was not lowered, which may look at anything.
@@ -185,7 +185,9 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   }
   const Scope& scope = *frame->function->scope;
   const std::string& name = program_.variables[index].name;
-  if (scope.introspects || scope.escaping.contains(name)) return;
+  if (scope.introspects || scope.escaping.contains(name) ||
+      assumptions_.closed_over.contains(result_.places[index]))
+    return;
   facts.used_after = read_after(*frame->loop, name);
   facts.leaders = find_leaders(index);
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };

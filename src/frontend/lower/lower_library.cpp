@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/purity.h"
@@ -98,29 +99,6 @@ Operand Lowerer::of_dataclass(Operand object, const Typed& use) {
   });
 }
 
-// A group of groupby, or a pure generator expression over one.
-bool Lowerer::may_read_ahead(const Operand& generator) const {
-  const Activation& made = *generator.activation;
-  if (made.callable.is(Models::get().helper("each"))) return true;
-  const auto source = made.locals.find(".0");
-  return source != made.locals.end() && source->second.operand &&
-         is_generator(*source->second.operand) && may_read_ahead(*source->second.operand) &&
-         !source_.is_spread() && is_pure_function(*made.function);
-}
-
-// Whether groupby's source and key do not care when they run.
-bool Lowerer::may_group_ahead(const Arguments& arguments) const {
-  if (arguments.positional.empty()) return false;
-  const Operand& source = arguments.positional.front();
-  if (is_generator(source) && !may_read_ahead(source)) return false;
-  const Operand& key =
-      arguments.values.empty() ? arguments.positional.back() : arguments.values.front();
-  const Node* function = definition(key);
-  if (function == nullptr)
-    return &key == &source || key.form == Form::kConstant || key.form == Form::kLive;
-  return !source_.is_spread() && is_pure_function(*function);
-}
-
 // Whether the call makes an iterator that native code lacks, and which is used on the spot.
 bool Lowerer::is_better_inlined(const std::string& name) {
   static const Names native = {"builtins.enumerate", "itertools.islice", "itertools.pairwise"};
@@ -138,7 +116,7 @@ void Lowerer::require_iterable(const Operand& value) {
 
 // The real function checks its arguments when it is called, and a generator when it is started.
 // False if that cannot be made up for.
-bool Lowerer::check_early(const Model& model, const Arguments& arguments) {
+bool Lowerer::check_early(const Model& model, Arguments& arguments) {
   static const Names iterables = {"iterable", "iterables", "lefts", "rights", "data", "selectors"};
   static const Names others = {"start", "step", "times", "first", "second"};
   const Operand function = Operand::live(model.function);
@@ -150,8 +128,11 @@ bool Lowerer::check_early(const Model& model, const Arguments& arguments) {
                            values[i].object.attr("bit_length")().cast<int>() < 62;
     if (others.contains(names[i]) && !is_number && model.only == Where::kBody) return false;
   }
-  for (size_t i = 0; i < names.size(); ++i) {
-    if (iterables.contains(names[i])) require_iterable(values[i]);
+  for (size_t i = 0; i < std::min(names.size(), arguments.positional.size()); ++i) {
+    if (iterables.contains(names[i])) arguments.positional[i] = waiting(arguments.positional[i]);
+  }
+  for (size_t i = 0; i < arguments.names.size(); ++i) {
+    if (iterables.contains(arguments.names[i])) arguments.values[i] = waiting(arguments.values[i]);
   }
   return true;
 }
@@ -187,11 +168,12 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
       name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
       name == "functools.reduce" || name == "itertools.groupby" || name.starts_with("bisect.") ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
-  if (name == "itertools.groupby" && !may_group_ahead(arguments)) return std::nullopt;
+  if (name == "itertools.groupby" && assumptions_.keeps_step) return std::nullopt;
   if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&
       is_generator(given[0]) != is_generator(given[1])) {
     if (call_site_ == nullptr || !is_started_at_once(*call_site_)) {
-      require_iterable(given[is_generator(given[0]) ? 1 : 0]);
+      Operand& other = arguments.positional[is_generator(given[0]) ? 1 : 0];
+      other = waiting(other);
     }
     return call_helper(is_generator(given[0]) ? "zip_generator_first" : "zip_generator_second",
                        given);
@@ -282,8 +264,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
 // equal as keys but differ, as 1 and 1.0 do. CPython keys a lone int apart from those.
 Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
   const Operand function = Operand::live(callee.attr("__wrapped__"));
-  const Node* node = definition(function);
-  if (node == nullptr || source_.is_spread() || !is_pure_function(*node)) {
+  if (!is_pure_function(function.object, source_, current_run().arguments)) {
     throw Unsupported{"the cached function " + name_for_people(callee) +
                       ", which is not plainly pure"};
   }
@@ -334,6 +315,9 @@ Operand Lowerer::print(const Arguments& arguments) {
   std::vector<Operand> parts;
   for (const Operand& value : arguments.positional) {
     if (!parts.empty()) parts.push_back(options["sep"]);
+    // What comes before an argument is written even if its text raises, and the job may go on.
+    if (!parts.empty() && (out_->try_depth() > 0 || function_ != program_.body))
+      write_to(file.attr("write"), emit(Op::kConcatenate, std::exchange(parts, {})));
     parts.push_back(emit(Op::kFormat, {value, Operand::constant(py::str())}, "s"));
   }
   parts.push_back(options["end"]);

@@ -26,6 +26,19 @@ bool has_one_source(const Node& region, const std::string& name) {
   return safe;
 }
 
+// By `del`, or at the end of `except ... as name`.
+bool may_be_read_once_deleted(const Node& function, const std::string& name) {
+  bool is_deleted = false;
+  bool is_used_elsewhere = false;
+  walk(function, [&](const Node& node) {
+    const bool handles = node.kind == Syntax::kExceptHandler && node.word("name") == name;
+    is_deleted |= handles || (node.is_name(name) && node.word("ctx") == "Del");
+    is_used_elsewhere |= node.is_name(name);
+    return !handles;
+  });
+  return is_deleted && is_used_elsewhere;
+}
+
 bool is_namespace(py::handle object) {
   return std::string_view(Py_TYPE(object.ptr())->tp_name) == "types.SimpleNamespace";
 }
@@ -52,10 +65,13 @@ Local& Lowerer::local_of(Activation& activation, const std::string& name) {
   const bool only_here = !scope.written_inside.contains(name);
   if (const Node* loop = activation.loop) {
     const bool fresh = count_bindings(*loop, name) > 0 && !read_across_turns(*loop, name);
-    const bool seen = scope.introspects || scope.escaping.contains(name) || read_after(*loop, name);
+    const std::optional<Place> place = Place::in_frame(activation.frame, name);
+    const bool seen = scope.introspects || scope.escaping.contains(name) ||
+                      (place && assumptions_.closed_over.contains(*place)) ||
+                      read_after(*loop, name);
     local.single = fresh && only_here && has_one_source(*loop, name);
     if (!name.starts_with('.') && (!fresh || seen)) {
-      local.place = Place::in_frame(activation.frame, name);
+      local.place = place;
       if (!local.place) throw Unsupported{"the variable " + name};
     }
   } else if (is_parameter(function, name)) {
@@ -64,6 +80,10 @@ Local& Lowerer::local_of(Activation& activation, const std::string& name) {
     local.bound = out_->new_register();
   } else {
     local.single = only_here && has_one_source(function, name);
+  }
+  if (may_be_read_once_deleted(function, name)) {
+    local.single = false;
+    if (!local.place && local.bound == kNoRegister) local.bound = out_->new_register();
   }
   if (!local.single && !local.place) local.reg = out_->new_register();
   return local;

@@ -12,8 +12,39 @@
 namespace chunkwise {
 namespace {
 
+// It is decided when `dataclass` writes __init__, whatever the class gains or loses later.
+bool calls_post_init(py::handle type) {
+  const py::object code = type.attr("__init__").attr("__code__");
+  return py::handle(reinterpret_cast<PyCodeObject*>(code.ptr())->co_names)
+      .contains("__post_init__");
+}
+
 bool is_property(py::handle member) {
   return Py_IS_TYPE(member.ptr(), &PyProperty_Type);
+}
+
+// Whether it is a property or another descriptor that an instance's attribute cannot hide.
+bool comes_before_own(py::handle member) {
+  return Py_TYPE(member.ptr())->tp_descr_set != nullptr && is_behaviour(member);
+}
+
+using NoteAttribute = std::function<void(int64_t type, std::string_view name)>;
+
+void for_each_attribute(const Value& value, const NoteAttribute& note) {
+  const std::span<const Value> items = value.items();
+  for (size_t i = 0; i < items.size(); ++i) {
+    if (value.kind() == Kind::kObject && i % 2 == 0) note(value.number(), items[i].text());
+    for_each_attribute(items[i], note);
+  }
+}
+
+void for_each_attribute(const Type& type, const NoteAttribute& note) {
+  for (const Shape& shape : type.shapes) {
+    for (size_t i = 0; i < shape.parts.size(); ++i) {
+      if (shape.kind == Kind::kObject) note(shape.number, shape.names.at(i));
+      for_each_attribute(shape.parts[i], note);
+    }
+  }
 }
 
 bool has_own(py::handle instance, const std::string& name) {
@@ -73,8 +104,10 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
     if (name == "__class__") return Operand::live(value.object);
     if (has_member_attribute(value.object, name)) return enum_attribute(value, name);
     if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
-    if (!is_property(member->value) && source_.assigns_attribute(value.object, name)) {
-      throw Unsupported{name + ", which both a class and its instances may have"};
+    if (!is_property(member->value)) {
+      if (assumptions_.hidden.contains({value.object.ptr(), name}))
+        throw Unsupported{name + ", which both a class and its instances may have"};
+      unhidden_.emplace(value.object.ptr(), name);
     }
     return bind_member(*member, name, value, value.object);
   };
@@ -123,7 +156,7 @@ Operand Lowerer::instance_attribute(const Operand& object, const std::string& na
   const py::object type = py::type::of(object.object);
   if (name == "__class__") return Operand::live(type);
   const auto member = find_member(type, name);
-  if (!(member && is_property(member->value)) && has_own(object.object, name)) {
+  if (!(member && comes_before_own(member->value)) && has_own(object.object, name)) {
     return read_place(Place::attribute(object.object, name), object.names.front() + "." + name);
   }
   if (member && is_job_class(member->owner) &&
@@ -157,6 +190,7 @@ Operand Lowerer::bind_member(const Member& member, const std::string& name, cons
 void Lowerer::set_attribute(const Operand& object, const std::string& name, const Operand& value,
                             const Node* site) {
   if (object.form == Form::kLive) throw Unsupported{"an assignment to a class or module"};
+  set_attributes_.insert(name);
   const auto plain = [&](const Operand& target) {
     out_->effect({.op = Op::kSetAttribute, .arguments = regs({target, value}), .name = name});
     return Operand::none();
@@ -205,6 +239,42 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
                   [&] { return from(i + 1); });
   };
   return from(0);
+}
+
+// Goes through all the attributes that instances have at the loop's entry, or may be given in it.
+void Lowerer::check_hidden_members(ClassFlow& flow) {
+  if (unhidden_.empty()) return;
+  const NoteAttribute note = [&](int64_t type, std::string_view name) {
+    for (const auto& member : unhidden_) {
+      if (member.second != name || member.first != result_.definitions.classes.at(type).ptr())
+        continue;
+      assumptions_.hidden.insert(member);
+      outdated_ = true;
+    }
+  };
+  const auto note_held = [&](const std::optional<HeldShape>& held) {
+    if (!held) return;
+    for_each_attribute(held->key, note);
+    for_each_attribute(held->value, note);
+  };
+  note_held(result_.lowered.source);
+  for (const VariableFacts& facts : result_.lowered.facts) {
+    for_each_attribute(facts.value, note);
+    note_held(facts.held);
+  }
+  for (FunctionIndex function = 0; function < program_.functions.size(); ++function) {
+    for_each_instruction(program_.functions[function].body, [&](const Instruction& step) {
+      for_each_attribute(step.constant, note);
+      for (const std::string& name : step.keywords) {
+        if (step.op == Op::kMakeObject) note(step.index, name);
+      }
+      if (step.op != Op::kSetAttribute) return;
+      const std::set<uint32_t> types = flow.of(function, step.arguments[0]).first;
+      for (const uint32_t type : types) {
+        note(type, step.name);
+      }
+    });
+  }
 }
 
 Operand Lowerer::super_member(const std::string& name) {
@@ -277,7 +347,10 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
   }
   Operand object = make_object(type, std::move(names), values);
   assign_local(callee, self, object);
-  if (!body.empty()) inline_body(callee, body);
+  if (!body.empty()) {
+    const Operand result = inline_body(callee, body);
+    when(compare("is", result, Operand::none()), {}, [&] { out_->stop(""); });
+  }
   return object;
 }
 
@@ -310,7 +383,7 @@ Operand Lowerer::construct_from_fields(const py::object& type, Arguments argumen
   }
   if (positions != arguments.positional.size() || keywords != arguments.names.size()) throw wrong();
   Operand object = make_object(type, std::move(names), values);
-  if (kind_of_class(type) == ClassKind::kDataclass && find_member(type, "__post_init__")) {
+  if (kind_of_class(type) == ClassKind::kDataclass && calls_post_init(type)) {
     call(attribute(object, "__post_init__", nullptr), {});
   }
   return object;
@@ -383,7 +456,9 @@ void Lowerer::add_members(uint32_t index) {
     if (is_enum && (!is_special(name) || name.starts_with("__new"))) continue;
     const auto member = find_member(type, name);
     if (!member || !is_job_class(member->owner)) continue;
-    if (!is_special(name)) {
+    if (name == "keys" && is_behaviour(member->value) && py::hasattr(type, "__getitem__")) {
+      program_.classes[index].methods[name] = stopping_function(name);  // dict() looks for it.
+    } else if (!is_special(name)) {
       if (is_literal(member->value) && !name.starts_with("_field")) {
         program_.classes[index].constants[name] = to_value(member->value, result_.definitions);
       }

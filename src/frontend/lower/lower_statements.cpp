@@ -13,6 +13,24 @@ namespace {
 // Inlining can multiply code; past this the rest becomes stops.
 constexpr size_t kMaxStatements = 5000;
 
+// The globals that CPython reads for a function's annotations, and that might be missing.
+std::vector<const Node*> names_in_annotations(const Node& function) {
+  std::vector<const Node*> names;
+  walk(function, [&](const Node& part) {
+    if (part.role != "annotation" && part.role != "returns")
+      return &part == &function || part.role != "body";
+    walk(part, [&](const Node& node) {
+      if (node.kind == Syntax::kCall) throw Unsupported{"a call in an annotation"};
+      if (node.kind == Syntax::kName &&
+          owner_of(node.word("id"), function.enclosing_scope()) == nullptr)
+        names.push_back(&node);
+      return true;
+    });
+    return false;
+  });
+  return names;
+}
+
 bool is_starred(const Node* node) {
   return node->kind == Syntax::kStarred;
 }
@@ -51,7 +69,10 @@ void Lowerer::statement(const Node& node) {
       return;
     }
     case Syntax::kAnnAssign:
-      if (node.child("value") != nullptr) assign(node.at("target"), expression(node.at("value")));
+      if (node.child("value") != nullptr)
+        return assign(node.at("target"), expression(node.at("value")));
+      if (node.at("target").kind != Syntax::kName)
+        throw Unsupported{"an annotation without a value"};
       return;
     case Syntax::kAugAssign:
       return augmented_assignment(node);
@@ -80,10 +101,19 @@ void Lowerer::statement(const Node& node) {
       return here_->on_return ? here_->on_return(value_or_none(node)) : out_->stop("");
     case Syntax::kRaise:
       return raise(node.child("exc"), [&] {
-        if (node.child("cause") != nullptr) expression(node.at("cause"));
-        if (node.child("exc") != nullptr) return class_test(expression(node.at("exc"))).reg;
-        if (here_->handling.empty()) throw Unsupported{"a bare raise outside except"};
-        return here_->handling.back();
+        if (node.child("exc") == nullptr) {
+          if (here_->handling.empty()) throw Unsupported{"a bare raise outside except"};
+          return here_->handling.back();
+        }
+        const Register exception = class_test(expression(node.at("exc"))).reg;
+        const Operand cause =
+            node.child("cause") != nullptr ? expression(node.at("cause")) : Operand::none();
+        const Operand base = Operand::live(library_object("builtins.BaseException"));
+        when(compare("is", cause, Operand::none()), {}, [&] {
+          when(emit(Op::kCallLibrary, {cause, base}, "builtins.isinstance"), {},
+               [&] { out_->stop(""); });
+        });
+        return exception;
       });
     case Syntax::kAssert:
       return when(condition(node.at("test")), {}, [&] {
@@ -95,6 +125,9 @@ void Lowerer::statement(const Node& node) {
       });
     case Syntax::kFunctionDef:
       if (!node.list("decorator_list").empty()) throw Unsupported{"a decorator"};
+      for (const Node* name : names_in_annotations(node)) {
+        expression(*name);
+      }
       return write_name(node.word("name"), closure(node));
     case Syntax::kImport:
     case Syntax::kImportFrom:

@@ -67,6 +67,11 @@ Leaders Lowerer::find_leaders(VariableIndex index) {
   caller.builtins = caller.frame.attr("f_builtins");
   const auto resolve = [&](const Node& callee) { return library_callee(caller, callee); };
   if (resolve(call.at("func")) != "collections.Counter") return {};
+  if (const Node* const target = call.parent->child("targets")) {
+    const std::set<Place> closed_over = Place::closed_over_in(caller.frame);
+    const std::optional<Place> place = Place::in_frame(caller.frame, target->word("id"));
+    if (place && closed_over.contains(*place)) return {};
+  }
   return leaders_of(find_top_counts(call, resolve), dict, caller.frame);
 }
 

@@ -22,7 +22,12 @@ void Lowerer::stop_on(const char* error, const Body& body) {
 
 void Lowerer::try_statement(const Node& node) {
   if (node.list("finalbody").empty()) return try_except(node);
-  out_->try_finally([&] { try_except(node); }, [&] { statements(node.list("finalbody")); });
+  out_->try_finally([&] { try_except(node); },
+                    [&] {
+                      // A bare raise here is not of the exception that an outer clause handles.
+                      const Scoped unknown(here_->handling, std::vector<Register>());
+                      statements(node.list("finalbody"));
+                    });
 }
 
 void Lowerer::try_except(const Node& node) {

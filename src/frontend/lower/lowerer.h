@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "analysis/infer/inference.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lower.h"
@@ -22,6 +23,14 @@ struct Assumptions {
   std::set<PyObject*> whole;  // Instances that are not used through their attributes alone.
   // The classes of the objects on which methods and properties are looked up.
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
+  // Classes, with members that some instance in the loop hides by an attribute of its own.
+  std::set<std::pair<PyObject*, std::string>> hidden;
+  std::set<Place> closed_over;  // As in LiveLoop.
+  // For a method that is looked up late, the kinds of receivers that may lack it.
+  std::map<const Node*, analysis::Kinds> lacking;
+  bool keeps_all_items = false;  // Some list's sort keys may not be taken at its appends.
+  bool keeps_step = false;       // Some generator may not be run ahead of what takes its items.
+  bool keeps_iterators = false;  // Some container changes while an iterator over it waits.
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
   bool iterators_are_real = false;    // Likewise some other iterator of the library's.
   bool closes_groups = false;         // A pass leaves no group of groupby to the driver.
@@ -56,6 +65,21 @@ class Lowerer {
     FunctionIndex function = 0;
     Register receiver = kNoRegister;
     std::string member;
+  };
+
+  // Code that runs earlier than CPython would run it, as the labels of blocks.
+  struct ReadAhead {
+    FunctionIndex function = 0;
+    Label ahead = 0;
+    std::vector<Label> overtaken;
+    bool may_be_skipped = false;  // CPython might never run some of it.
+  };
+
+  // An append to a list of (key, item) pairs.
+  struct ShortlistAppend {
+    VariableIndex pairs = 0;
+    const Node* key = nullptr;
+    bool ends_turn = false;
   };
 
   // lower.cpp: the nest.
@@ -140,6 +164,14 @@ class Lowerer {
 
   // lower_shortlist.cpp
   std::optional<Operand> append_to_shortlist(const Node& call);
+  bool has_steady_keys(const ShortlistAppend& append, const analysis::Inference& inference) const;
+
+  // lower_timing.cpp: code that runs earlier or later than CPython would run it.
+  Operand update_from(const Operand& container, const Operand& generator);
+  void run_ahead(const std::function<void(const Emitter::Wrapper&)>& generator);
+  Operand waiting(const Operand& iterable);
+  void require_method(const Operand& receiver, const Node& method);
+  void check_timing();
 
   // outputs.cpp
   void write_to(const py::object& method, const Operand& argument);
@@ -167,6 +199,7 @@ class Lowerer {
                  const std::function<Operand()>& otherwise);
   Operand short_circuit(Nodes values, bool conjunction, bool as_condition);
   Operand binary(const Node& node);
+  std::optional<Operand> percent_as_fstring(const Node& node);
   Operand unary(const Node& node);
   Operand comparisons(const Node& node, const Operand& left, size_t first);
   Operand compare(const std::string& relation, const Operand& left, const Operand& right);
@@ -186,6 +219,7 @@ class Lowerer {
   Operand call_expression(const Node& node);
   Operand call(const Operand& callee, Arguments arguments);
   Operand call_live(const py::object& callee, Arguments arguments);
+
   Operand call_method(const Node& call, const Operand& receiver, Arguments arguments);
   Operand call_builtin_method(const Operand& receiver, const std::string& name,
                               Arguments arguments);
@@ -231,14 +265,13 @@ class Lowerer {
   std::optional<Operand> call_model(const std::string& name, const py::object& callee,
                                     Arguments arguments);
   void require_iterable(const Operand& value);
-  bool check_early(const Model& model, const Arguments& arguments);
+  bool check_early(const Model& model, Arguments& arguments);
   bool is_better_inlined(const std::string& name);
   std::optional<Operand> call_with_star(const Operand& callee, const Node& call);
   std::optional<Operand> call_intrinsic(const std::string& name, const Arguments& arguments);
   Operand call_cached(const py::object& callee, Arguments arguments);
   Operand of_dataclass(Operand object, const Typed& use);
-  bool may_read_ahead(const Operand& generator) const;
-  bool may_group_ahead(const Arguments& arguments) const;
+
   Operand print(const Arguments& arguments);
   Operand call_adapter(const py::object& callee, Arguments arguments);
   static std::string name_for_people(py::handle callable);
@@ -268,6 +301,7 @@ class Lowerer {
                      const Node* site);
   Operand dispatch(const Operand& receiver, const std::string& member, const Node* site,
                    const Typed& typed, const Typed& otherwise);
+  void check_hidden_members(ClassFlow& flow);
   Operand super_member(const std::string& name);
   Operand construct(const py::object& type, Arguments arguments);
   Operand construct_from_fields(const py::object& type, Arguments arguments);
@@ -294,6 +328,13 @@ class Lowerer {
   std::set<Place> settled_;       // Places whose values were relied on.
   std::set<PyObject*> exploded_;  // Instances whose attributes are variables.
   std::vector<Site> sites_;
+  // The members of classes that were taken to be what any instance gives for their names.
+  std::set<std::pair<PyObject*, std::string>> unhidden_;
+  std::multiset<std::string> set_attributes_;  // One for each assignment so far.
+  std::vector<ShortlistAppend> shortlist_appends_;
+  std::vector<ReadAhead> read_aheads_;
+  std::vector<std::tuple<FunctionIndex, Register, const Node*>> late_lookups_;
+  std::set<std::pair<FunctionIndex, Register>> dropped_iterators_;
 
   Register entry_key_ = kNoRegister;
   Register entry_now_ = kNoRegister;  // The entry's value, as the turn has set it.

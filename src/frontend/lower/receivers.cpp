@@ -51,6 +51,12 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
     for_each_instruction(program_.functions[f].body,
                          [&](const Instruction& instruction) { visit(f, instruction); });
   }
+  // What looks like a container's method may be a function in an instance's attribute.
+  for (const auto& [call, result, arguments] : method_calls_) {
+    if (!attributes_.contains(call->name) || at(arguments[0]).classes.empty()) continue;
+    unite(attribute(call->name), unknown_);
+    lose_track(result, std::span(arguments).subspan(1));
+  }
   propagate_marks();
   if (lost_ || !std::ranges::all_of(program_.classes, only_inspects)) {
     for (Id id = 0; id < sets_.size(); ++id) {
@@ -258,6 +264,7 @@ void ClassFlow::visit(FunctionIndex function, const Instruction& instruction) {
     case Op::kRaise:
       return lose_track(result, arguments);
     case Op::kCallMethod:
+      method_calls_.push_back({&instruction, result, arguments});
       return visit_method(instruction.name, result, arguments);
     case Op::kCallLibrary:
       return visit_library(instruction, result, arguments);
@@ -288,6 +295,8 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
     case Op::kGetAttribute:
       attribute_reads_.emplace_back(arguments[0], result);
       lost_ = lost_ || instruction.name == "__dict__";
+      // A dict's bound method, whose results are the dict's items.
+      if (instruction.name == "get") unite(items(result), items(arguments[0]));
       return unite(result, attribute(instruction.name));
     case Op::kSetAttribute:
       return unite(arguments[1], attribute(instruction.name));

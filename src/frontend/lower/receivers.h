@@ -48,6 +48,12 @@ class ClassFlow {
     bool ordered = false;  // It may be a list or a set.
   };
 
+  struct MethodCall {
+    const Instruction* call = nullptr;
+    Id result = 0;
+    std::vector<Id> arguments;
+  };
+
   Id make();
   Id find(Id id);
   Set& at(Id id) { return sets_[find(id)]; }
@@ -80,6 +86,7 @@ class ClassFlow {
   std::map<std::pair<FunctionIndex, Register>, Id> registers_;
   std::map<std::string, Id> attributes_;
   std::set<Id> slices_;
+  std::vector<MethodCall> method_calls_;
   std::vector<std::pair<Id, Id>> attribute_reads_;  // The object and the result.
   std::vector<std::pair<Id, Id>> orders_;           // An operator's operand and result.
   bool lost_ = false;  // Values move in ways that are not followed, so all are in `unknown_`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "frontend/classes.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {
@@ -27,35 +28,23 @@ bool is_only_searched(const Node& region, const std::string& name) {
 }
 
 bool is_sealed(const NestedLoop& level, const std::string& name, py::handle object,
-               bool has_other_holders, const SoleArguments& arguments) {
+               bool has_other_holders, bool is_closed_over) {
   const Node& function = level.loop->enclosing_scope();
   const Node* const owner = owner_of(name, function);
   if (owner == nullptr || owner->scope->introspects) return false;
   if (!has_other_holders) {
     // A frame in the nest runs nothing but its loop.
-    const bool is_own = owner == &function && !owner->scope->escaping.contains(name);
+    const bool is_own =
+        owner == &function && !owner->scope->escaping.contains(name) && !is_closed_over;
     return is_only_searched(is_own ? *level.loop : *owner, name);
   }
-  const auto given = arguments.by_name.find(name);
-  return owner == arguments.function && given != arguments.by_name.end() &&
-         given->second == object.ptr() && is_only_searched(*owner, name);
+  return current_run().arguments.has(*owner, name, object) && is_only_searched(*owner, name);
 }
 
 }  // namespace
 
-SoleArguments SoleArguments::of(py::handle function, const py::dict& parameters,
-                                const JobSource& source) {
-  if (!PyFunction_Check(function.ptr())) return {};
-  SoleArguments arguments{source.definition_of(PyFunction_GET_CODE(function.ptr()))};
-  for (const auto [name, value] : parameters) {
-    if (Py_REFCNT(value.ptr()) == 1) arguments.by_name[name.cast<std::string>()] = value.ptr();
-  }
-  return arguments;
-}
-
 analysis::IndexSet find_sealed(const Nest& nest, const LiveLoop& loop,
-                               const analysis::IndexSet& variables,
-                               const SoleArguments& arguments) {
+                               const analysis::IndexSet& variables) {
   analysis::IndexSet sealed;
   for (const VariableIndex index : variables) {
     const std::string& name = loop.lowered.program.variables[index].name;
@@ -64,7 +53,8 @@ analysis::IndexSet find_sealed(const Nest& nest, const LiveLoop& loop,
       return Place::in_frame(each.frame, name) == loop.places[index];
     });
     if (level != nest.end() && is_flat(object) &&
-        is_sealed(*level, name, object, loop.lowered.facts[index].elements_escape, arguments)) {
+        is_sealed(*level, name, object, loop.lowered.facts[index].elements_escape,
+                  loop.closed_over.contains(loop.places[index]))) {
       sealed.insert(index);
     }
   }

@@ -14,6 +14,7 @@ The build joins the files of this folder into one module, without their imports 
 import collections
 import datetime
 import decimal
+import enum
 from collections.abc import Callable, Iterable
 from typing import Any, NoReturn, TypeVar
 
@@ -45,6 +46,15 @@ def require_fixed(value: Any) -> None:
             require_fixed_part(part)
     else:
         require_fixed_part(value)
+
+
+def is_subclassed(number: Any) -> bool:
+    """Of int or float. The lowering calls `is_enum_member`, as pieces meet no other subclass."""
+    return isinstance(number, (int, float)) and type(number) not in (int, float, bool)
+
+
+def is_enum_member(number: Any) -> bool:
+    return isinstance(number, enum.Enum)
 
 
 def checked_length(result: Any) -> Any:

@@ -6,7 +6,7 @@ import math
 import operator
 from typing import Any
 
-from .containers import Function, Items, model, unfaithful
+from .containers import Function, Items, is_subclassed, model, unfaithful
 
 
 def length(iterable: Items) -> int:
@@ -33,6 +33,8 @@ def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0
     floats = others = False
     for item in iterable:
         if isinstance(item, float):
+            if is_subclassed(item):
+                unfaithful()
             floats = True
             after = running + item
             lost += (

@@ -5,7 +5,7 @@ import statistics
 from fractions import Fraction
 from typing import Any
 
-from .containers import Function, Items, model, to_counter, to_list, unfaithful
+from .containers import Function, Items, is_subclassed, model, to_counter, to_list, unfaithful
 
 
 @model("statistics.fmean", errors_differ=True, only="driver")
@@ -33,7 +33,9 @@ def moments(data: Items, squared: bool) -> tuple[int, Fraction, Fraction, bool, 
     count = floats = whole = whole_squares = 0
     exact_addends, exact_highs, exact_middles, exact_lows, others = [], [], [], [], []
     for item in data:
-        if isinstance(item, float) and (1e-120 < abs(item) < 1e120 or item == 0):
+        if is_subclassed(item):
+            others.append(item)
+        elif isinstance(item, float) and (1e-120 < abs(item) < 1e120 or item == 0):
             floats += 1
             exact_addends.append(item)
             if squared:

@@ -376,7 +376,7 @@ class CollectionFlow::Tracer {
     const auto calls = calls_of(value.enclosing_scope());
     if (!calls) return false;
     uses.whole |= calls->empty();
-    if (marks != kFresh) hooks.try_emplace(&value, FlowHook::kGive);
+    if (marks != kFresh) hooks.try_emplace(&value, FlowHook::kResult);
     for (const Node* call : *calls) {
       pass_on(*call, marks);
     }
@@ -397,7 +397,7 @@ class CollectionFlow::Tracer {
       targets.push_back(target->list("elts")[position_in(parts, value)]);
     }
     if (marks != kFresh && tuple.parent->kind == Syntax::kReturn) {
-      hooks.try_emplace(&value, FlowHook::kGive);
+      hooks.try_emplace(&value, FlowHook::kResult);
     }
     return bind(value, targets, marks);
   }

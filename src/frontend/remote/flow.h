@@ -21,7 +21,7 @@ struct CollectionUses {
 };
 
 // What rewrite() puts around an expression; see remote/hooks.h.
-enum class FlowHook : uint8_t { kNone, kReal, kGive, kCallee, kGroups };
+enum class FlowHook : uint8_t { kNone, kReal, kGive, kResult, kCallee, kGroups };
 
 class CollectionFlow {
  public:

@@ -6,6 +6,7 @@
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/place.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/operators.h"
 
@@ -22,6 +23,18 @@ PyObject* hook_give(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
     if (current_run().source.is_spread()) return real_object(object, "code in another file");
     return py::reinterpret_borrow<py::object>(object);
+  });
+}
+
+// The flow has followed a function's result only to the calls that name it, and to the job's end.
+PyObject* hook_result(PyObject* module, PyObject* object) {
+  if (!is_stand_in(object)) return Py_NewRef(object);
+  return for_python([&] {
+    const py::object frame = running_frame();
+    if (caller_of(frame) && current_run().source.call_by_name(frame) == nullptr) {
+      return real_object(object, "a caller that does not name its function");
+    }
+    return checked(hook_give(module, object));
   });
 }
 
@@ -109,9 +122,9 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
 
 void add_stand_in_hooks(const py::dict& builtins) {
   static std::array hooks = {
-      method("<real>", hook_real, METH_O), method("<give>", hook_give, METH_O),
-      method("<callee>", hook_callee, METH_FASTCALL), method("<groups>", hook_groups, METH_O),
-      method("<operate>", hook_operate, METH_FASTCALL)};
+      method("<real>", hook_real, METH_O),     method("<give>", hook_give, METH_O),
+      method("<result>", hook_result, METH_O), method("<callee>", hook_callee, METH_FASTCALL),
+      method("<groups>", hook_groups, METH_O), method("<operate>", hook_operate, METH_FASTCALL)};
   for (PyMethodDef& hook : hooks) {
     builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }

@@ -3,6 +3,7 @@
 //
 //   <real>(x)             what x stands for, filled
 //   <give>(x)             the same if another unit might get it; else x
+//   <result>(x)           the same, or if it is returned to a call that does not name its function
 //   <callee>(f, name)     f if the flow followed its arguments; else f behind <real>
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
 //   <operate>(op, a, b)   a op b, or what `a op= b` assigns to the variable a

@@ -171,6 +171,9 @@ py::object update_set(const Operator& operation, py::handle left, py::handle rig
   if (is_stand_in(left) && name == "BitOr" && py::len(right) == 0) {
     return py::reinterpret_borrow<py::object>(left);
   }
+  if (StandIn* const held = StandIn::of(left);
+      held != nullptr && !is_stand_in(right) && !held->is_worth_rewriting())
+    return {};
   const auto one = Members::of_any(left);
   const auto other = Members::of_any(right);
   if (!one || !other) return {};

@@ -175,6 +175,12 @@ bool StandIn::fetch(std::span<const py::object> keys) {
   return true;
 }
 
+// A few such passes cost as much as filling would.
+bool StandIn::is_worth_rewriting() {
+  constexpr uint64_t kFreeRewrites = 4;
+  return ++rewrites_ <= kFreeRewrites || !remote_ || remote_->fill_cost() == UINT64_MAX;
+}
+
 std::optional<uint64_t> StandIn::size() {
   if (!remote_) return std::nullopt;
   if (const auto size = std::shared_ptr(remote_)->size()) return *size + growth_;

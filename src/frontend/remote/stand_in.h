@@ -57,6 +57,9 @@ class StandIn {
   std::optional<uint64_t> size();
   // Fetches the keys or indexes that are about to be looked up.
   void prefetch(py::handle keys);
+  // To be asked before each pass that makes all of it anew, for a change that the driver has.
+  bool is_worth_rewriting();
+
   // These follow a `find` of the same key.
   void put(py::handle key, py::handle value);
   void erase(py::handle key);
@@ -82,6 +85,7 @@ class StandIn {
   LookAhead ahead_;
   uint64_t trips_ = 0;
   uint64_t spent_ = 0;
+  uint64_t rewrites_ = 0;
 };
 
 inline bool is_stand_in(py::handle object) {

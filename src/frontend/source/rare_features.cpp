@@ -9,6 +9,7 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -83,31 +84,54 @@ bool has_finaliser(PyObject* object) {
          py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
 }
 
-std::vector<py::dict> members_of_library_classes() {
-  std::vector<py::dict> all;
-  for (const char* module : {"collections", "fractions", "json", "numbers", "statistics"}) {
+// The classes of the library's modules that pieces use, and the tables in those modules and
+// classes.
+std::vector<py::object> changeable_parts_of_library() {
+  std::vector<py::object> all;
+  const auto add_table = [&](py::handle name, py::handle object) {
+    const std::string word = text_of(name);
+    const bool is_table = PyList_CheckExact(object.ptr()) || PyDict_CheckExact(object.ptr()) ||
+                          PySet_CheckExact(object.ptr());
+    if (is_table && !is_special(word) && word.find("cache") == std::string::npos)
+      all.push_back(py::reinterpret_borrow<py::object>(object));
+  };
+  for (const char* module :
+       {"calendar", "collections", "difflib", "fractions", "html", "html.entities", "ipaddress",
+        "json", "numbers", "shlex", "statistics", "string", "textwrap", "urllib.parse"}) {
     for (auto [name, object] : py::dict(py::module_::import(module).attr("__dict__"))) {
+      add_table(name, object);
       if (!PyType_Check(object.ptr())) continue;
       auto* const type = reinterpret_cast<PyTypeObject*>(object.ptr());
       if (PyType_HasFeature(type, Py_TPFLAGS_IMMUTABLETYPE)) continue;
-      all.push_back(py::reinterpret_borrow<py::dict>(type->tp_dict));
+      const auto members = py::reinterpret_borrow<py::dict>(type->tp_dict);
+      all.push_back(members);
+      for (auto [member_name, member] : members) {
+        add_table(member_name, member);
+      }
     }
   }
   return all;
 }
 
 // CPython adds these two to a class by itself.
-size_t digest_of(const std::vector<py::dict>& classes) {
+bool is_cache_of_class(py::handle name, py::handle member) {
+  const auto is = [&](const char* own) {
+    return PyUnicode_Check(name.ptr()) && PyUnicode_CompareWithASCIIString(name.ptr(), own) == 0;
+  };
+  return PyList_CheckExact(member.ptr()) ? is("__slotnames__")
+                                         : PyDict_CheckExact(member.ptr()) && is("__annotations__");
+}
+
+size_t digest_of(const std::vector<py::object>& tables) {
   size_t digest = 0;
-  for (const py::dict& members : classes) {
-    for (auto [name, member] : members) {
-      const auto is = [&](const char* own) {
-        return PyUnicode_CompareWithASCIIString(name.ptr(), own) == 0;
-      };
-      const bool is_cache = PyList_CheckExact(member.ptr())
-                                ? is("__slotnames__")
-                                : PyDict_CheckExact(member.ptr()) && is("__annotations__");
-      if (!is_cache) digest += absl::HashOf(name.ptr(), member.ptr());
+  const auto add = [&](py::handle part) { digest = absl::HashOf(digest, part.ptr()); };
+  for (const py::object& table : tables) {
+    if (!PyDict_Check(table.ptr())) {
+      std::for_each(table.begin(), table.end(), add);
+      continue;
+    }
+    for (auto [name, member] : py::reinterpret_borrow<py::dict>(table)) {
+      if (!is_cache_of_class(name, member)) add(name), add(member);
     }
   }
   return digest;
@@ -116,9 +140,9 @@ size_t digest_of(const std::vector<py::dict>& classes) {
 }  // namespace
 
 bool library_is_patched() {
-  static const auto& classes = *new std::vector<py::dict>(members_of_library_classes());
-  static const size_t unpatched = digest_of(classes);
-  return digest_of(classes) != unpatched;
+  static const auto& tables = *new std::vector<py::object>(changeable_parts_of_library());
+  static const size_t unpatched = digest_of(tables);
+  return digest_of(tables) != unpatched;
 }
 
 std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {

@@ -110,6 +110,8 @@ class Rewriter {
         return call("<real>", object, object);
       case FlowHook::kGive:
         return call("<give>", object, object);
+      case FlowHook::kResult:
+        return call("<result>", object, object);
       case FlowHook::kGroups:
         return call("<groups>", object, object);
       case FlowHook::kCallee:

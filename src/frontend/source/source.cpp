@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/codec.h"
 #include "base/schema.h"
+#include "cpython/convert.h"
 #include "frontend/hooks/models.h"
+#include "frontend/place.h"
 #include "frontend/source/rewrite.h"
+#include "frontend/text_of.h"
 #include "frontend/uses/queues.h"
 
 namespace chunkwise {
@@ -36,14 +40,6 @@ void index_code(py::handle code, const std::map<Header, const Node*>& functions,
     }
     index_code(inner, functions, unit);
   }
-}
-
-// The name of the class, if `object` is the `self` of one of its methods.
-std::string class_of_self(const Node& object) {
-  const Node& method = object.enclosing_scope();
-  if (!object.is_name("self") || method.kind != Syntax::kFunctionDef) return "";
-  return method.enclosing_scope().kind == Syntax::kClassDef ? method.enclosing_scope().word("name")
-                                                            : "";
 }
 
 // What may be an attribute is also added after a dot.
@@ -84,9 +80,6 @@ py::object compile_part(const SourceUnit& part, py::handle source, int flags) {
 void index_attributes(CompiledUnit& unit) {
   for (const Node& node : unit.tree->nodes) {
     unit.uses_getattr = unit.uses_getattr || node.is_name("getattr");
-    if (node.kind == Syntax::kAttribute && node.word("ctx") != "Load") {
-      unit.assigned_attributes.emplace(node.word("attr"), class_of_self(node.at("value")));
-    }
   }
 }
 
@@ -189,16 +182,40 @@ bool JobSource::uses_getattr() const {
   return std::ranges::any_of(units_, [](const auto& unit) { return unit->uses_getattr; });
 }
 
-bool JobSource::assigns_attribute(py::handle type, const std::string& name) const {
-  Names classes = {""};
-  for (py::handle base : type.attr("__mro__")) {
-    classes.insert(base.attr("__name__").cast<std::string>());
-  }
-  return std::ranges::any_of(units_, [&](const auto& unit) {
-    const auto [begin, end] = unit->assigned_attributes.equal_range(name);
-    return std::any_of(begin, end,
-                       [&](const auto& entry) { return classes.contains(entry.second); });
+bool JobSource::has_word(std::string_view word) const {
+  const auto has_it = [&](const auto& part) { return part.second.contains(word); };
+  return std::ranges::any_of(
+      units_, [&](const auto& unit) { return std::ranges::any_of(unit->words, has_it); });
+}
+
+bool JobSource::names_decimal_context() const {
+  return has_word("getcontext") || has_word("setcontext") || has_word("localcontext");
+}
+
+const Node* JobSource::call_by_name(py::handle frame) const {
+  const auto code_of_frame = [](py::handle each) {
+    return checked(
+        reinterpret_cast<PyObject*>(PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(each.ptr()))));
+  };
+  const py::object caller = caller_of(frame);
+  if (!caller) return nullptr;
+  const py::object code = code_of_frame(caller);
+  const Node* const function = definition_of(code_of_frame(frame));
+  const Node* const around = definition_of(code);
+  if (function == nullptr || around == nullptr || around->tree != function->tree) return nullptr;
+  auto* const raw = reinterpret_cast<PyCodeObject*>(code.ptr());
+  int start = 0;
+  int line = 0;
+  int column = 0;
+  PyCode_Addr2Location(raw, PyFrame_GetLasti(reinterpret_cast<PyFrameObject*>(caller.ptr())),
+                       &start, &start, &line, &column);
+  const auto call = std::ranges::find_if(function->tree->nodes, [&](const Node& node) {
+    return node.kind == Syntax::kCall && std::cmp_equal(node.end_line, line) &&
+           std::cmp_equal(node.end_column, column) &&
+           last_name(node.at("func")) == function->word("name") &&
+           node.filename() == text_of(raw->co_filename);
   });
+  return call != function->tree->nodes.end() ? &*call : nullptr;
 }
 
 std::vector<ColumnIndex> JobSource::columns_named(const Schema& schema,

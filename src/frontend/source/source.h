@@ -24,8 +24,7 @@ struct CompiledUnit {
   // Each function and lambda, by its code object. A generator expression has the module.
   std::unordered_map<PyObject*, const Node*> definitions;
   bool uses_getattr = false;
-  // Each attribute that is assigned, with the class if that is to `self` in one of its methods.
-  std::multimap<std::string, std::string> assigned_attributes;
+
   // The names, attribute names and short strings of each top-level function and class. Those of all
   // other code are under the empty name.
   std::map<std::string, Names> words;
@@ -56,8 +55,10 @@ class JobSource {
   const std::vector<std::shared_ptr<const CompiledUnit>>& units() const { return units_; }
   bool owns_file(std::string_view filename) const;
   bool uses_getattr() const;
-  // Whether the job may give an instance of `type` its own attribute of this name.
-  bool assigns_attribute(py::handle type, const std::string& name) const;
+  bool has_word(std::string_view word) const;  // Among CompiledUnit::words.
+  bool names_decimal_context() const;
+  // The call that is running `frame`. Null unless it is in the function's own unit, and names it.
+  const Node* call_by_name(py::handle frame) const;
 
   // In order, the columns that are named in code which `function` may reach.
   std::vector<ColumnIndex> columns_named(const Schema& schema, const std::string& function) const;

@@ -70,6 +70,7 @@ struct Node {
   uint32_t id = 0;
   uint32_t line = 0;
   uint32_t end_line = 0;
+  uint32_t end_column = 0;  // Of a call.
   const SyntaxTree* tree = nullptr;
   const Node* parent = nullptr;
   std::string_view role;  // The parent's field that holds it.

@@ -2,6 +2,11 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+#include "cpython/convert.h"
+#include "cpython/scalars.h"
+#include "frontend/classes.h"
+#include "frontend/place.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {
@@ -32,22 +37,73 @@ bool is_flat_literal(const Node& value) {
   return flat;
 }
 
+bool is_immutable(py::handle object) {
+  if (PyTuple_CheckExact(object.ptr()))
+    return std::all_of(object.begin(), object.end(), is_immutable);
+  return is_literal(object) || scalar_to_value(object).bound() ||
+         library_name(py::type::handle_of(object)) == "re.Pattern";
+}
+
+bool is_flat_container(py::handle object) {
+  PyObject* const raw = object.ptr();
+  if (!PyDict_CheckExact(raw) && !PyList_CheckExact(raw) && !PySet_CheckExact(raw)) return false;
+  return std::all_of(object.begin(), object.end(), [&](py::handle item) {
+    return is_immutable(item) &&
+           (!PyDict_Check(raw) || is_immutable(PyDict_GetItem(raw, item.ptr())));
+  });
+}
+
+// Whether `use`, which gives `value`, leads through modules to a constant or to the library's code.
+// Pieces call only those of its functions that are pure, but for the ones that they model.
+bool is_fixed_in_library(const Node& use, const py::object& value) {
+  static const Names impure = {"builtins.print", "builtins.list",      "builtins.set",
+                               "builtins.dict",  "builtins.bytearray", "builtins.setattr"};
+  const std::optional<std::string> name = library_name(value);
+  if (!PyModule_Check(value.ptr())) {
+    return is_immutable(value) || is_list_of_names(value) ||
+           (name && is_code(value) && !impure.contains(*name));
+  }
+  const Node& user = *use.parent;
+  const py::object part = py::getattr(value, user.word("attr").c_str(), py::handle());
+  return name && part && is_fixed_in_library(user, part);
+}
+
+// Null if it is unbound.
+py::object value_of_free_name(py::handle function, const std::string& name, bool is_global) {
+  if (is_global) {
+    const py::object own = Place::in_dict(PyFunction_GET_GLOBALS(function.ptr()), name).get();
+    return own ? own : Place::in_dict(function.attr("__builtins__"), name).get();
+  }
+  const py::object position = function.attr("__code__").attr("co_freevars").attr("index")(name);
+  return Place::in_cell(function.attr("__closure__")[position]).get();
+}
+
 class Purity {
  public:
-  bool of(const Node& function) {
-    if (!visited_.insert(&function).second) return true;
-    bool pure = !function.scope->generator || function.is_comprehension();
+  Purity(const JobSource& source, const SoleArguments& arguments)
+      : source_(source), arguments_(arguments) {}
+
+  bool of(py::handle live) {
+    const Node* const definition = PyFunction_Check(live.ptr())
+                                       ? source_.definition_of(PyFunction_GET_CODE(live.ptr()))
+                                       : nullptr;
+    if (definition == nullptr || definition->kind == Syntax::kModule) return false;
+    if (!visited_.insert(live.ptr()).second) return true;
+    const Node& function = *definition;
+    bool pure = !function.scope->generator;
     for (const Node* statement : function.list("body")) {
-      walk(*statement, [&](const Node& node) { return pure = pure && allows(node, function); });
+      walk(*statement,
+           [&](const Node& node) { return pure = pure && allows(node, function, live); });
     }
-    if (function.is_comprehension()) return pure;
-    return pure && std::ranges::all_of(function.at("args").list("defaults"), [](const Node* value) {
-             return value->kind == Syntax::kConstant;
-           });
+    const auto is_constant = [](const Node* value) {
+      return value == nullptr || value->kind == Syntax::kConstant;
+    };
+    return pure && std::ranges::all_of(function.at("args").list("defaults"), is_constant) &&
+           std::ranges::all_of(function.at("args").list("kw_defaults"), is_constant);
   }
 
  private:
-  bool allows(const Node& node, const Node& function) {
+  bool allows(const Node& node, const Node& function, py::handle live) {
     switch (node.kind) {
       case Syntax::kList:
       case Syntax::kSet:
@@ -62,16 +118,22 @@ class Purity {
         return node.word("ctx") == "Load";
       case Syntax::kName: {
         const Node* owner = owner_of(node.word("id"), node.enclosing_scope());
-        return (owner != nullptr && owner->is_inside(function)) || is_fixed(node, owner);
+        return (owner != nullptr && owner->is_inside(function)) ||
+               is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr));
       }
+      case Syntax::kImport:
+      case Syntax::kImportFrom:
+        return std::ranges::none_of(node.list("names"), [&](const Node* alias) {
+          return among(node.kind == Syntax::kImport ? alias->word("name") : node.word("module"),
+                       {"sys", "builtins"});
+        });
       default:
         return node.kind != Syntax::kGlobal && node.kind != Syntax::kNonlocal;
     }
   }
 
   // Whether a name from outside the function always means the same.
-  bool is_fixed(const Node& use, const Node* owner) {
-    static const Names impure = {"print", "list", "set", "dict", "bytearray", "setattr"};
+  bool is_fixed(const Node& use, const Node* owner, const py::object& value) {
     const std::string& name = use.word("id");
     std::vector<const Node*> bindings;
     bool looked_at = true;
@@ -83,35 +145,40 @@ class Purity {
       }
       return true;
     });
-    if (bindings.empty() && owner != nullptr) {
-      // A parameter that is never assigned, and only computed with.
-      return looked_at;
-    }
-    if (bindings.empty()) {
-      return !impure.contains(name) && py::hasattr(py::module_::import("builtins"), name.c_str());
-    }
+    const bool is_parameter =
+        owner != nullptr && std::ranges::count(signature_of(*owner).names, name) > 0;
+    if (!value || bindings.size() + (is_parameter ? 1 : 0) > 1) return false;
+    if (is_parameter)
+      return is_immutable(value) ||
+             (looked_at && is_flat_container(value) && arguments_.has(*owner, name, value));
+    if (bindings.empty() || bindings.front()->type == "alias")
+      return is_fixed_in_library(use, value);
     const Node& binding = *bindings.front();
-    if (bindings.size() > 1) return false;
-    if (binding.kind == Syntax::kFunctionDef) return of(binding);
-    if (binding.type == "alias") return true;
-    const Node* value = binding.parent->child("value");
-    return value != nullptr && is_flat_literal(*value) &&
-           (value->kind == Syntax::kConstant || looked_at);
+    if (binding.kind == Syntax::kFunctionDef) {
+      const bool is_cached =
+          library_name(py::type::handle_of(value)) == "functools._lru_cache_wrapper";
+      return use.parent->kind != Syntax::kAttribute &&
+             of(is_cached ? value.attr("__wrapped__") : value);
+    }
+    const Node* const written = binding.parent->child("value");
+    // Its holders are the variable and `value`.
+    return written != nullptr && is_flat_literal(*written) &&
+           (is_immutable(value) ||
+            (looked_at && is_flat_container(value) && value.ref_count() == 2));
   }
 
-  std::set<const Node*> visited_;
+  const JobSource& source_;
+  const SoleArguments& arguments_;
+  std::set<PyObject*> visited_;
 };
 
 }  // namespace
 
-bool is_pure_function(const Node& function) {
+bool is_pure_function(py::handle function, const JobSource& source,
+                      const SoleArguments& arguments) {
   // The cache would be looked at, or would hold what was computed under another Decimal context.
-  static const Names telling = {"cache_info", "getcontext", "setcontext", "localcontext"};
-  const bool inspected = std::ranges::any_of(function.tree->nodes, [](const Node& node) {
-    return telling.contains(node.type == "alias" ? std::string_view(node.word("name"))
-                                                 : last_name(node));
-  });
-  return !inspected && Purity().of(function);
+  return !source.is_spread() && !source.has_word("cache_info") && !source.names_decimal_context() &&
+         Purity(source, arguments).of(function);
 }
 
 }  // namespace chunkwise

@@ -1,11 +1,13 @@
-// Whether a function's source shows that it computes its result from its arguments and constants,
-// and does nothing else. A cache around such a function may be left out.
+// Whether a function computes its result from its arguments and from values that never change, and
+// does nothing else. A cache around such a function may be left out.
 #pragma once
 
-#include "frontend/source/syntax.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/source/source.h"
 
 namespace chunkwise {
 
-bool is_pure_function(const Node& function);
+// Goes by the function's source, and by the live objects that its free names stand for.
+bool is_pure_function(py::handle function, const JobSource& source, const SoleArguments& arguments);
 
 }  // namespace chunkwise

@@ -16,24 +16,13 @@ const Node* method_statement(const Node& use, std::string_view method) {
   return fits ? attribute.parent : nullptr;
 }
 
-// Whether nothing in this turn of the loop can run after the statement.
-bool ends_turn(const Node& statement, const Node& loop) {
-  for (const Node* node = &statement; node != &loop; node = node->parent) {
-    const bool simple = node->parent == &loop || node->parent->kind == Syntax::kIf;
-    if (!simple || node != node->parent->list(node->role).back()) return false;
-  }
-  return true;
-}
-
-// An item that has a name could be changed after its key was taken.
 bool only_appends(const Node& loop, const std::string& name) {
   bool only = true;
   walk(loop, [&](const Node& node) {
     if (!only || !node.is_name(name)) return only;
     const Node* call = method_statement(node, "append");
     only = call != nullptr && &node.enclosing_scope() == &loop.enclosing_scope() &&
-           call->fields.size() == 2 && call->list("args").size() == 1 &&
-           (call->at("args").kind != Syntax::kName || ends_turn(*call->parent, loop));
+           call->fields.size() == 2 && call->list("args").size() == 1;
     return only;
   });
   return only;
@@ -85,6 +74,14 @@ std::optional<Shortlist> sorted_in_place(std::span<const Node* const> uses, cons
   return alike ? std::optional(shortlist) : std::nullopt;
 }
 
+// Whether it runs at most once in a call of its function.
+bool runs_once(const Node& use, const Node& function) {
+  for (const Node* node = &use; node->parent != &function; node = node->parent) {
+    if ((node->parent->is_loop() || node->parent->scope) && node->role != "iter") return false;
+  }
+  return true;
+}
+
 std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
   const Node& call = *use.parent;
   Shortlist shortlist;
@@ -114,6 +111,14 @@ bool is_measured(const Node& use, const Resolver& resolve) {
 
 }  // namespace
 
+bool ends_turn(const Node& statement, const Node& loop) {
+  for (const Node* node = &statement; node != &loop; node = node->parent) {
+    const bool simple = node->parent == &loop || node->parent->kind == Syntax::kIf;
+    if (!simple || node != node->parent->list(node->role).back()) return false;
+  }
+  return true;
+}
+
 const Node* end_of_slice(const Node& value) {
   const Node& user = *value.parent;
   if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load")
@@ -139,7 +144,9 @@ std::optional<Shortlist> find_shortlist(const Node& loop, const std::string& nam
   }
   if (uses.empty()) return std::nullopt;
   auto shortlist = sorted_in_place(uses, function);
-  if (!shortlist && uses.size() == 1) shortlist = selected(*uses.front(), resolve);
+  // A second sort would see what was done to the items that the first picked.
+  if (!shortlist && uses.size() == 1 && runs_once(*uses.front(), function))
+    shortlist = selected(*uses.front(), resolve);
   if (shortlist) shortlist->lengths = std::move(lengths);
   if (!shortlist || shortlist->limit->kind == Syntax::kConstant) return shortlist;
   const std::string& limit = shortlist->limit->word("id");

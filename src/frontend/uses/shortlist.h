@@ -20,6 +20,9 @@ struct Shortlist {
   std::vector<const Node*> lengths;  // The calls of len(), which must count the other items too.
 };
 
+// Whether nothing in this turn of the loop can run after the statement.
+bool ends_turn(const Node& statement, const Node& loop);
+
 // `k`, if the value is used as value[:k].
 const Node* end_of_slice(const Node& value);
 

@@ -1,0 +1,23 @@
+// All that a lowered loop may read, keep and change, whichever plan it gets.
+//
+// A plain inference ends a path at a step that pieces cannot run. But a later rewrite may make that
+// step runnable, so whoever relies on what a loop does not do must ask here.
+#pragma once
+
+#include "analysis/infer/inference.h"
+
+namespace chunkwise::analysis {
+
+struct Survey {
+  explicit Survey(const LoweredLoop& lowered);
+  Survey(const Survey&) = delete;
+  Survey& operator=(const Survey&) = delete;
+  ~Survey() = default;
+
+  bool changes_object_in(VariableIndex variable) const;
+
+  const Loop loop;  // With the lowered loop's registers, labels and variables.
+  const Inference inference;
+};
+
+}  // namespace chunkwise::analysis

@@ -1,0 +1,134 @@
+"""Jobs that only just miss the conditions of a rewrite (docs/rewrites.md), against CPython."""
+
+import pytest
+import tables
+from harness import check, split
+from test_language import load
+
+KINDS = ["attributes", "top_k", "timing", "shared_elements", "names", "types", "statements"]
+
+
+@pytest.mark.parametrize("source", [case for kind in KINDS for case in load(f"near/{kind}.txt")])
+def test_gets_the_answer_of_cpython(source):
+    for threshold in (0, 20):
+        check(source, tables.awkward(), cuts=(3, 60), thresholds=[threshold])
+
+
+@pytest.mark.parametrize("source", load("near/still_parallel.txt"))
+def test_is_parallel_where_the_conditions_hold(source):
+    run = check(source, tables.awkward(), cuts=(3, 60))
+    assert run.modes == {"parallel"} and run.engines == {"native"}, run.reasons
+
+
+@pytest.mark.parametrize("links", [150, 250, 3000])
+@pytest.mark.parametrize(
+    "head, link, tail",
+    [
+        ("", "\n  if c == {0}: return {0} % 7", "\n  return 9"),
+        ("\n  match c:", "\n    case {0}: return {0} % 7", "\n  return 9"),
+        ("\n  return c < 0", " or c == {0} * 3", ""),
+        ("\n  if c >= 0", " and c != {0} * 3", ": return 1\n  return 2"),
+    ],
+)
+def test_a_long_chain_of_tests(head, link, tail, links):
+    chain = "".join(link.format(i) for i in range(links))
+    job = "\ndef job(txns): return sum(risk(t.seq) for t in txns)"
+    check("def risk(c):" + head + chain + tail + job, tables.awkward(), cuts=[100])
+
+
+def test_a_long_chain_of_elifs():
+    chain = "".join(f"\n  elif c == {i}: r = {i % 7}" for i in range(250))
+    job = "\n  return r\ndef job(txns): return sum(risk(t.seq) for t in txns)"
+    check("def risk(c):\n  r = 9\n  if c < 0: r = 0" + chain + job, tables.awkward(), cuts=[100])
+
+
+@pytest.mark.parametrize(
+    "first, last",
+    [
+        ("owed = t.x", "total += owed"),
+        ("owed = start", "total += owed * t.x"),
+        ("owed = total + t.x", "total = owed / 2"),
+        ("owed = by[t.tag] + t.x", "by[t.tag] = owed / 2"),
+        ("owed = t.x", "total = max(total, owed)"),
+    ],
+)
+def test_a_value_that_is_used_twice_in_each_of_many_steps(first, last):
+    source = f"""
+        from collections import Counter
+        def job(txns, start):
+            total, by = 0.0, Counter()
+            for t in txns:
+                {first}
+                for month in range(48):
+                    owed += owed * 0.01
+                {last}
+            return total, by
+        """
+    check(source, tables.awkward(), cuts=[100], start=2.5)
+
+
+@pytest.mark.parametrize("change", ["left -= ring", "left |= ring", "left.update(ring)"])
+def test_small_changes_to_a_large_set_do_not_each_make_a_pass(change):
+    source = f"""
+        def job(txns):
+            left = {{t.seq for t in txns}}
+            for start in range(0, 400, 4):
+                ring = {{start, start + 1}}
+                {change}
+            return list(left)
+        """
+    check(source, tables.awkward(), cuts=[100], thresholds=[20])
+    assert len(split(source, tables.awkward(), threshold=20).passes) < 20
+
+
+@pytest.mark.parametrize("part", ["items", "keys", "values"])
+def test_a_view_of_a_held_dict_is_returned_like_that_of_a_small_one(part):
+    source = f"def job(txns):\n  d = {{t.seq: t.k for t in txns}}\n  return d.{part}()"
+    held, small = (split(source, tables.awkward(), threshold=n) for n in (0, 10**9))
+    assert (held.value, held.failure, held.exception) == (
+        small.value,
+        small.failure,
+        small.exception,
+    )
+
+
+@pytest.mark.parametrize(
+    "table, change, undo, call",
+    [
+        (
+            "calendar",
+            "calendar.mdays[2] = 30",
+            "calendar.mdays[2] = 28",
+            "calendar.monthrange(2021, t.k % 2 + 1)",
+        ),
+        (
+            "html.entities",
+            "html.entities.html5['a;'] = 'X'",
+            "del html.entities.html5['a;']",
+            "html.unescape(f'&{t.tag};')",
+        ),
+        (
+            "urllib.parse",
+            "urllib.parse.uses_relative.append('s3')",
+            "urllib.parse.uses_relative.pop()",
+            "urllib.parse.urljoin('s3://bucket/day/', t.tag)",
+        ),
+        (
+            "ipaddress",
+            "ipaddress._IPv4Constants._private_networks.append(ipaddress.ip_network('9.0.0.0/8'))",
+            "ipaddress._IPv4Constants._private_networks.pop()",
+            "ipaddress.ip_address(f'9.0.0.{t.k}').version",
+        ),
+    ],
+)
+def test_a_change_to_a_table_of_the_library_keeps_loops_in_the_driver(table, change, undo, call):
+    source = f"""
+        import {table}
+        def job(txns):
+            {change}
+            try:
+                return [{call} for t in txns]
+            finally:
+                {undo}
+        """
+    assert check(source, tables.awkward(), cuts=[100]).modes == {"sequential"}
