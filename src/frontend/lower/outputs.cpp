@@ -18,8 +18,13 @@ bool is_of_type(py::handle object, std::string_view name) {
   return object && Py_TYPE(object.ptr())->tp_name == name;
 }
 
+// The job's printed output has attributes that hide its methods for reading.
 bool is_text_buffer(py::handle object) {
-  return is_of_type(object, "_io.StringIO") && py::len(object.attr("__dict__")) == 0;
+  const auto is_hidden = [&](const char* method) {
+    return object.attr("__dict__").contains(method);
+  };
+  return is_of_type(object, "_io.StringIO") &&
+         std::ranges::none_of(std::array{"write", "writelines", "flush"}, is_hidden);
 }
 
 // It holds its file's method `write`.
