@@ -67,4 +67,11 @@ std::vector<Address> ClusterFile::addresses() const {
   return all;
 }
 
+std::vector<Address> ClusterFile::seeds() const {
+  constexpr size_t kSeeds = 5;
+  std::vector<Address> seeds = addresses();
+  seeds.resize(nodes.size() == 1 ? 0 : std::min(nodes.size(), kSeeds));
+  return seeds;
+}
+
 }  // namespace chunkwise

@@ -26,6 +26,8 @@ struct ClusterFile {
   // It gets a numbered folder that is not in use.
   void add_node(Address address);
   std::vector<Address> addresses() const;
+  // Those that each node is started with. One node has none.
+  std::vector<Address> seeds() const;
 
   std::filesystem::path folder;
   bool founded = false;  // Once it is set, no start creates a log again.

@@ -24,8 +24,8 @@ void apply(const CLI::ConfigItem& item, NodeOptions& options) {
     options.seeds = absl::StrSplit(value, ',', absl::SkipWhitespace());
   } else if (name == "found") {
     throw Error(ErrorCode::kInvalidInput,
-                "found cannot be kept in a file, or a node that lost its disk could start a second "
-                "history; give --found once, on the command line");
+                "found cannot be kept in a file, as a cluster is created only once; "
+                "give --found once, on the command line");
   } else {
     options.settings.push_back(name + '=' + value);
     ServerSettings::from(options.settings);

@@ -8,6 +8,7 @@
 #include "base/protocol.h"
 #include "cli/commands.h"
 #include "cli/node_process.h"
+#include "server/founding_record.h"
 #include "server/settings.h"
 
 namespace chunkwise {
@@ -17,7 +18,6 @@ namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
 constexpr uint32_t kDefaultNodes = 3;
-constexpr size_t kSeeds = 5;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kPortReleaseTimeout = 5s;
 constexpr Duration kExtraTimePerNode = 200ms;
@@ -102,11 +102,12 @@ class Launch {
 
   void run() {
     require_same_protocol();
+    // Here it is cluster.json that says whether the cluster has been created.
+    if (!file_.founded) fs::remove(FoundingRecord(file_.folder).path());
     try {
-      start_nodes();
-      for (const LocalNode& node : started_) {
-        wait_until_joined(node);
-      }
+      // After a reboot, new and empty seeds could not vouch for the disk of a node that was alone.
+      if (file_.nodes.size() == 1 && file_.founded && growing_) start_nodes(1);
+      start_nodes(wanted_nodes_);
       wait_until_serving();
     } catch (...) {
       if (!file_.founded) stop_nodes(started_);
@@ -132,19 +133,27 @@ class Launch {
   }
 
   // All ports are taken before any node starts, so that no node finds a seed's port closed.
-  void start_nodes() {
+  void start_nodes(size_t count) {
     std::map<size_t, Descriptor> sockets;
     for (size_t i = 0; i < file_.nodes.size(); ++i) {
       if (liveness_of(file_.nodes[i]) != Liveness::kRunning)
         sockets[i] = listen_again(file_.nodes[i].address);
     }
-    while (file_.nodes.size() < wanted_nodes_) {
+    while (file_.nodes.size() < count) {
       auto [address, socket] = listen_on_free_port();
       if (std::ranges::count(file_.nodes, address, &LocalNode::address) > 0) continue;
       sockets[file_.nodes.size()] = std::move(socket);
       file_.add_node(address);
     }
     file_.write();
+    spawn_nodes(sockets);
+    sockets.clear();
+    for (const LocalNode& node : started_) {
+      wait_until_joined(node);
+    }
+  }
+
+  void spawn_nodes(const std::map<size_t, Descriptor>& sockets) {
     const absl::Cleanup record_pids = [this] { capture([this] { file_.write(); }); };
     for (const auto& [index, socket] : sockets) {
       LocalNode& node = file_.nodes[index];
@@ -158,12 +167,13 @@ class Launch {
     std::vector<std::string> arguments = {
         "--address=" + file_.nodes[index].address,
         "--credentials=" + file_.folder.string(),
+        "--local",
         fmt::format("--socket={}", kInheritedSocket),
         fmt::format("--set=workers={}", cores_each),
         fmt::format("--set=cpu_threads={}", cores_each + 1),
         fmt::format("--set=node_memory_bytes={}", default_node_memory_bytes(wanted_nodes_))};
-    for (size_t seed = 0; seed < std::min(kSeeds, file_.nodes.size()); ++seed) {
-      arguments.push_back("--seed=" + file_.nodes[seed].address);
+    for (const Address& seed : file_.seeds()) {
+      arguments.push_back("--seed=" + seed);
     }
     for (const std::string& assignment : file_.settings) {
       arguments.push_back("--set=" + assignment);

@@ -1,5 +1,7 @@
 #include "cluster/membership.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "io/backoff.h"
@@ -16,6 +18,10 @@ Task<> Membership::join(std::vector<Stamp> held) {
       co_await reload_layout(co_await try_join(held));
     });
     if (joined) co_return;
+    if (joined.error().code() == ErrorCode::kInvalidInput &&
+        std::exchange(refusal_, joined.error().what()) != joined.error().what()) {
+      spdlog::warn("{} cannot join yet: {}", env_.address(), refusal_);
+    }
     co_await env_.sleep(backoff.next(env_.random()));
   }
 }

@@ -29,6 +29,9 @@ class Membership {
   // Replaces the view's layout with a newer one, for a node that is behind the trim epoch.
   Task<> reload_layout(Epoch at_least);
 
+  // Why the log last turned it away, if it has.
+  const std::string& refusal() const { return refusal_; }
+
   // Joins again whenever the node finds that it was given up for dead, unless it was drained.
   Task<> stay_joined();
 
@@ -41,6 +44,7 @@ class Membership {
   Env& env_;
   Neighbours node_;
   const ClusterSettings& settings_;
+  std::string refusal_;
   Sponsors sponsors_{env_, node_.view, node_.log, node_.health, settings_};
 };
 

@@ -44,6 +44,7 @@ class ChunkFiles {
 
   // How many copies have failed their checksums.
   uint64_t losses() const { return losses_; }
+  bool has_files() const { return !files_.empty(); }
   bool failing() const { return env_.now() < failing_until_; }
 
  private:

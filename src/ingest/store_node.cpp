@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/admission.h"
 #include "cluster/log_announcer.h"
 #include "cluster/overseer.h"
 #include "cluster/replica_copier.h"
@@ -59,13 +60,17 @@ struct StoreNode::Parts {
         settings(std::move(given)),
         log(env, seeds, settings.log),
         member(env, state, seeds, settings.log),
-        announcer(env, member, log, state, overseer.census(), seeds, settings.cluster) {}
+        announcer(env, member, log, state, overseer.census(), seeds, settings.cluster),
+        admission(env, member, state.layout(), overseer.census(), settings.cluster,
+                  [seeds] { return seeds; }) {}
 
   Task<> start(bool found);
   Task<> open_disk();
   Task<> scrub_log_forever();
   std::string trouble() const {
-    return disk_trouble.empty() ? "waits for the commit log: " + log.trouble() : disk_trouble;
+    if (!disk_trouble.empty()) return disk_trouble;
+    if (!membership.refusal().empty()) return "was turned away: " + membership.refusal();
+    return "waits for the commit log: " + log.trouble();
   }
   Task<> wait_until_joined(Time deadline);
 
@@ -83,6 +88,7 @@ struct StoreNode::Parts {
   Membership membership{env, {log, member, members, route, health, client, view}, settings.cluster};
   Overseer overseer{env, member, state, client, settings.cluster};
   LogAnnouncer announcer;
+  Admission admission;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   CopyCounter counter{env, member, state, overseer.census(), keeper};
   Fetcher fetcher{env, view, log, members, route, health, settings.ingest};
@@ -108,7 +114,13 @@ Task<> StoreNode::Parts::start(bool found) {
     co_await env.sleep(1s);
   }
   disk_trouble.clear();
+  Epoch held{files->has_files() ? 1U : 0U};
+  for (const ReplicaPtr& replica : store->replicas()) {
+    held = std::max(held, replica->complete());
+  }
+  member.note_data_held(held);
   co_await membership.join(store->histories());
+  admission.require_seeds(view.layout());
   store->take_history_from([this] { return log.seen(); });
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
@@ -142,6 +154,10 @@ StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings setting
 }
 
 StoreNode::~StoreNode() = default;
+
+void StoreNode::expect_seeds(std::function<std::vector<Address>()> seeds) {
+  parts_->admission.take_seeds_from(std::move(seeds));
+}
 
 Task<> StoreNode::ready() {
   return as_task(parts_->ready.future());

@@ -33,9 +33,12 @@ struct WriteRequest {
 class StoreNode {
  public:
   // Starts at once. `seeds` are a few nodes of the cluster. With `found`, it creates the cluster
-  // unless it or a seed has a log already.
+  // unless it or a seed knows of one. Without seeds it is a cluster of one; see Admission.
   StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found = false);
   ~StoreNode();
+
+  // For a node whose later starts will have other seeds than this one.
+  void expect_seeds(std::function<std::vector<Address>()> seeds);
 
   // Waits until the node has joined and opened its replicas. Everything may be called earlier.
   Task<> ready();

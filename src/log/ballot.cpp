@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "log/last_resort.h"
+
 namespace chunkwise::raft {
 
 Ballot::Ballot(bool trial, std::vector<Address> voters, const std::vector<Address>& asked,
@@ -57,7 +59,7 @@ std::string Ballot::describe(const Address& address) const {
   const std::optional<Answer>& answer = answers_.at(address);
   if (!answer) return address + " does not answer";
   if (answer->verdict == Verdict::kMarkIsAhead) {
-    return address + " has lost entries that it once held";
+    return address + " has lost entries that it once held or knew of";
   }
   switch (answer->standing) {
     case Standing::kBlank:
@@ -72,22 +74,22 @@ std::string Ballot::describe(const Address& address) const {
 
 std::string Ballot::explain() const {
   std::vector<std::string> members;
+  std::vector<Address> missing;
   Tally answered(voters_.size());
   for (const auto& [address, answer] : answers_) {
     const bool voter = std::ranges::count(voters_, address) > 0;
     if (voter && answer) answered.add(Standing::kSound);
+    if (voter && !answer) missing.push_back(address);
     if (voter || (answer && answer->verdict == Verdict::kMarkIsAhead)) {
       members.push_back(describe(address));
     }
   }
   return fmt::format(
-      "an election needs {} sound members of {}, or {} with their disks, and {}. Start the members "
-      "that are down, or restore the network{}",
+      "an election needs {} sound members of {}, or all of them and {} with their disks, and {}. "
+      "{}",
       answered.majority(), voters_.size(), answered.wide_quorum(), fmt::join(members, "; "),
-      answered.has_sound_majority() ? ". If no better disk can be had, `chunkwise trust-disks "
-                                      "--accept-loss` goes on with these, and may "
-                                      "lose acknowledged writes"
-                                    : "");
+      answered.has_sound_majority() ? last_resort(missing)
+                                    : "Start the members that are down, or restore the network");
 }
 
 }  // namespace chunkwise::raft

@@ -50,7 +50,10 @@ struct StoredLandmark {
   ClusterId cluster;
   Stamp stamp;
   std::vector<Address> voters;
-  CW_FIELDS(cluster, stamp, voters)
+  // Version 1 ends here.
+  bool seeded = false;   // The node had seeds, so others may have joined it since.
+  bool trusted = false;  // An operator has accepted that its log may lack what others have seen.
+  CW_FIELDS(cluster, stamp, voters, seeded, trusted)
 };
 
 }  // namespace chunkwise::raft

@@ -15,22 +15,28 @@ Landmark::Landmark(Env& env) : env_(env) {
 }
 
 void Landmark::note(Stamp stamp, std::vector<Address> voters) {
-  if (stamp.epoch > stamp_.epoch) {
-    stamp_ = stamp;
+  if (stamp.epoch > stored_.stamp.epoch) {
+    stored_.stamp = stamp;
     changed_.notify();
   }
   if (voters.empty() || stamp.epoch <= voters_known_at_) return;
   voters_known_at_ = stamp.epoch;
-  if (voters == voters_) return;
-  voters_ = std::move(voters);
-  changed_.notify();
-  urgent_.notify();
+  if (voters == stored_.voters) return;
+  stored_.voters = std::move(voters);
+  write_at_once();
 }
 
 void Landmark::forget() {
-  stamp_ = {};
-  voters_.clear();
+  stored_ = {.cluster = stored_.cluster, .seeded = stored_.seeded, .trusted = true};
   voters_known_at_ = {};
+  write_at_once();
+}
+
+void Landmark::set_seeded(bool seeded) {
+  if (std::exchange(stored_.seeded, seeded) != seeded && stamp().epoch) write_at_once();
+}
+
+void Landmark::write_at_once() {
   changed_.notify();
   urgent_.notify();
 }
@@ -40,16 +46,13 @@ Task<> Landmark::load_and_keep() {
   Result<std::optional<Bytes>> bytes = co_await attempt(env_.disk().read(kLandmarkFile));
   auto stored = capture([&] { return read_landmark(bytes ? bytes->value_or("") : ""); });
   if (!stored) env_.halt(stored.error().what());
-  if (stored->cluster == env_.cluster_id()) {
-    stamp_ = stored->stamp;
-    voters_ = stored->voters;
-    voters_known_at_ = stamp_.epoch;
-  }
+  if (stored->cluster == env_.cluster_id()) stored_ = stored.take();
+  stored_.cluster = env_.cluster_id();
+  voters_known_at_ = stored_.stamp.epoch;
   loaded_.advance(true);
   while (true) {
     co_await changed_.wait();
-    Bytes contents = encode_landmark({env_.cluster_id(), stamp_, voters_});
-    if (!co_await attempt(env_.disk().replace(kLandmarkFile, std::move(contents)))) {
+    if (!co_await attempt(env_.disk().replace(kLandmarkFile, encode_landmark(stored_)))) {
       changed_.notify();
     }
     co_await within(kBetweenWrites, urgent_.wait());

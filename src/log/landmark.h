@@ -6,7 +6,7 @@
 #include "io/env.h"
 #include "io/sync.h"
 #include "io/task_group.h"
-#include "log/state_machine.h"
+#include "log/durable.h"
 
 namespace chunkwise::raft {
 
@@ -17,24 +17,28 @@ class Landmark {
   // The rest means nothing before this has finished.
   Task<> loaded() { return loaded_.reach(true); }
   // The default if the node knows of none.
-  Stamp stamp() const { return stamp_; }
-  const std::vector<Address>& voters() const { return voters_; }
+  Stamp stamp() const { return stored_.stamp; }
+  const std::vector<Address>& voters() const { return stored_.voters; }
+  // See StoredLandmark.
+  bool seeded() const { return stored_.seeded; }
+  bool trusted() const { return stored_.trusted; }
+  void set_seeded(bool seeded);
 
   // `stamp` is committed, in the same history as the landmark. `voters` are those at it, or none.
   void note(Stamp stamp, std::vector<Address> voters = {});
   // Writes its file again.
   void rewrite() {
-    if (stamp_.epoch) changed_.notify();
+    if (stamp().epoch) changed_.notify();
   }
   // An operator has accepted that it may be lost.
   void forget();
 
  private:
   Task<> load_and_keep();
+  void write_at_once();
 
   Env& env_;
-  Stamp stamp_;
-  std::vector<Address> voters_;
+  StoredLandmark stored_;
   Epoch voters_known_at_;
   Watch<bool> loaded_;
   Signal changed_;

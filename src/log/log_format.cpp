@@ -20,9 +20,9 @@ struct Header {
 constexpr size_t kCheckedBytes = 24;
 constexpr size_t kHeaderBytes = kCheckedBytes + sizeof(uint64_t);
 
-Bytes frame(std::string_view payload) {
+Bytes frame(std::string_view payload, uint32_t version = kFormatVersion) {
   Bytes bytes(kMagic);
-  bytes += encode(Header{.size = payload.size(), .payload_checksum = checksum(payload)});
+  bytes += encode(Header{version, payload.size(), checksum(payload)});
   bytes += encode(checksum(bytes));
   bytes += payload;
   return bytes;
@@ -36,14 +36,15 @@ std::optional<Header> header_of(std::string_view bytes) {
 }
 
 // Removes one frame from the front of `bytes`, if a good one is there.
-std::optional<std::string_view> take_frame(std::string_view& bytes) {
+std::optional<std::string_view> take_frame(std::string_view& bytes,
+                                           uint32_t newest = kFormatVersion) {
   const std::optional<Header> header = header_of(bytes);
   if (!header) return std::nullopt;
-  if (header->version != kFormatVersion) {
+  if (header->version == 0 || header->version > newest) {
     throw Error(ErrorCode::kInvalidInput,
                 "the commit log has format version {} and this build reads version {}; run the "
                 "build that wrote it",
-                header->version, kFormatVersion);
+                header->version, newest);
   }
   const std::string_view payload = bytes.substr(kHeaderBytes, header->size);
   if (payload.size() != header->size || checksum(payload) != header->payload_checksum) {
@@ -113,12 +114,18 @@ std::optional<Mark> read_mark(std::string_view bytes) {
 }
 
 Bytes encode_landmark(const StoredLandmark& landmark) {
-  return frame(encode(landmark));
+  return frame(encode(landmark), kLandmarkVersion);
 }
 
 StoredLandmark read_landmark(std::string_view bytes) {
-  const std::optional<std::string_view> payload = take_frame(bytes);
-  return payload ? decode<StoredLandmark>(*payload) : StoredLandmark{};
+  const std::optional<Header> header = header_of(bytes);
+  const std::optional<std::string_view> payload = take_frame(bytes, kLandmarkVersion);
+  if (!payload) return {};
+  if (header->version > 1) return decode<StoredLandmark>(*payload);
+  StoredLandmark landmark;
+  Decoder decoder(*payload);
+  decoder(landmark.cluster, landmark.stamp, landmark.voters);
+  return landmark;
 }
 
 }  // namespace chunkwise::raft

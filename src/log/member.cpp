@@ -30,6 +30,11 @@ class LogMember::Impl {
     client.steer_by(landmark_);
   }
 
+  void screen_questions(std::function<void(std::string_view)> screen) {
+    screen_ = std::move(screen);
+  }
+  void note_data_held(Epoch through) { data_held_ = through; }
+
   std::vector<Address> voters() const {
     return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
   }
@@ -54,10 +59,15 @@ class LogMember::Impl {
       co_await changed_.wait();
     }
     if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
-    for (const auto& reply : co_await raft::ask_all(env_, seeds_, settings_.election_timeout)) {
-      if (reply.status.term > 0) co_return false;
+    std::vector<Task<Result<raft::Testimony>>> calls;
+    calls.reserve(seeds_.size());
+    for (const Address& seed : seeds_) {
+      calls.push_back(ask_witness(seed));
     }
-    if (raft_->has_history()) co_return false;
+    for (Result<raft::Testimony>& testimony : co_await when_all(std::move(calls))) {
+      if (testimony && (testimony->term || !testimony->is_blank())) co_return false;
+    }
+    if (raft_->has_history() || landmark_.stamp().epoch) co_return false;
     raft_->found(std::move(commands));
     work_.notify();
     co_await reach({1});
@@ -91,6 +101,8 @@ class LogMember::Impl {
     co_await landmark_.loaded();
     raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
     raft_->set_landmark(landmark_.stamp());
+    if (!seeds_.empty()) landmark_.set_seeded(true);
+    if (landmark_.seeded()) raft_->require_informed_witness();
     serve();
     tasks_.spawn(call_witnesses());
     tasks_.spawn(run());
@@ -110,16 +122,16 @@ class LogMember::Impl {
     service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
     service_.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
-      if (raft_->trust_disk()) {
-        landmark_.forget();
-        trusted_ = true;
-      }
+      if (raft_->trust_disk()) landmark_.forget();
       work_.notify();
       return status();
     });
-    service_.serve<raft::Testify>([this](raft::Testify /*call*/) {
+    service_.serve<raft::Testify>([this](raft::Testify /*call*/, const Address& from) {
+      // A seed may be another name for the node that asks.
+      if (from == env_.address()) return raft::Testimony{};
       raft::Testimony testimony = raft_->testify();
       if (referrer_ != nullptr) testimony.add({.committed = referrer_->seen().epoch});
+      testimony.add({.committed = data_held_});
       return testimony;
     });
     service_.serve<raft::Disown>([this](raft::Disown call, const Address& from) {
@@ -130,14 +142,15 @@ class LogMember::Impl {
 
   // Only a member with no seed that knew better can get this far.
   void stop_if_astray(Stamp landmark, const Address& witness) {
-    if (!is_leader() || trusted_ || has_applied(landmark) ||
+    if (!is_leader() || landmark_.trusted() || has_applied(landmark) ||
         !needs_witnesses(raft_->log().membership())) {
       return;
     }
     env_.halt(fmt::format(
-        "this node was started on an old disk: it leads a commit log that lacks epoch {}, which {} "
-        "has seen. Keep a copy of this node's folder, for the writes that it has taken since. Then "
-        "put its newer disk back or empty the folder, and give it other nodes as seeds",
+        "this node was started on an old disk: it leads a commit log that lacks epoch {0}, which "
+        "{1} has seen. If its folder was restored on purpose, stop {1} and start this node again. "
+        "Otherwise move the folder aside, as it alone has the writes that it has taken since, and "
+        "start it on its newer disk or a new folder, with other nodes as seeds",
         landmark.epoch, witness));
   }
 
@@ -154,9 +167,13 @@ class LogMember::Impl {
     }
   }
 
+  Task<Result<raft::Testimony>> ask_witness(Address witness) {
+    return attempt(
+        env_.rpc().call(std::move(witness), raft::Testify{}, settings_.election_timeout));
+  }
+
   Task<> call_witness(Address witness) {
-    auto testimony =
-        co_await attempt(env_.rpc().call(witness, raft::Testify{}, settings_.election_timeout));
+    Result<raft::Testimony> testimony = co_await ask_witness(witness);
     if (!testimony) co_return;
     raft_->hear(witness, *testimony);
     work_.notify();
@@ -189,6 +206,8 @@ class LogMember::Impl {
         env_.halt(applied.error().what());
       }
       note_leader();
+      // Its disk is then known to be the newest, and has no seeds to grow by.
+      if (seeds_.empty() && is_leader()) landmark_.set_seeded(false);
       std::optional<Time> seal_again;
       if (is_leader()) seal_again = proposals_.seal(*raft_, settings_.message_bytes, env_.now());
       for (const raft::Envelope& envelope : raft_->take_messages()) {
@@ -341,6 +360,7 @@ class LogMember::Impl {
       answer.missing = call.seen;
     } else if (call.question) {
       try {
+        if (screen_) screen_(*call.question);
         answer.reply.bytes = machine_.query(*call.question);
       } catch (const Error& error) {
         answer.refusal = error.code();
@@ -367,7 +387,8 @@ class LogMember::Impl {
   const LogClient* referrer_ = nullptr;
 
   raft::Landmark landmark_{env_};
-  bool trusted_ = false;            // By an operator, since its start.
+  Epoch data_held_;
+  std::function<void(std::string_view)> screen_;
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
   Stamp applied_;
@@ -397,6 +418,12 @@ Task<bool> LogMember::bootstrap(std::vector<Bytes> commands) {
 
 void LogMember::refer_to(LogClient& client) {
   impl_->refer_to(client);
+}
+void LogMember::screen_questions(std::function<void(std::string_view)> screen) {
+  impl_->screen_questions(std::move(screen));
+}
+void LogMember::note_data_held(Epoch through) {
+  impl_->note_data_held(through);
 }
 bool LogMember::is_leader() const {
   return impl_->is_leader();

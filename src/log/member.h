@@ -3,6 +3,7 @@
 // go through a LogClient, on members too. For the node's thread only.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -19,19 +20,27 @@ class LogMember {
  public:
   // Starts at once, from the file and the mark named "commit-log". `machine` must be in its initial
   // state. `seeds` are a few other nodes, which may know more of the log than this node's disk.
-  // After a reboot, a log of one or two voters waits to hear from them all.
+  // After a reboot, a log of one or two voters waits to hear from them all, and from one other
+  // node that knows the log. With no seeds, now and when it last could vouch for its disk, it
+  // waits for nobody, so it must be given no other member.
   LogMember(Env& env, StateMachine& machine, std::vector<Address> seeds, LogSettings settings = {});
   ~LogMember();
 
   // Creates a log whose only member is this node, and whose epoch 1 holds `commands`. Call it on
   // one node, on an operator's word, and add the others with set_voters. Returns false and does
-  // nothing if this node or a seed has a log or a mark of one.
+  // nothing if this node or a seed knows of a log.
   Task<bool> bootstrap(std::vector<Bytes> commands);
 
   // Lets a node outside the log tell others, for whom it is a seed, of the members that `client`
   // knows, and keeps `client` from a log that has gone back to earlier voters. The client must
   // live for as long as this member runs, and be used no longer.
   void refer_to(LogClient& client);
+
+  // While it leads, `screen` sees each question before the machine does, and may throw a refusal.
+  void screen_questions(std::function<void(std::string_view)> screen);
+
+  // The node holds data through this epoch of the log, which it tells those who ask.
+  void note_data_held(Epoch through);
 
   // True from when it has applied all that earlier leaders committed. It may have been replaced
   // without knowing, so a leader's commands must still be conditional.

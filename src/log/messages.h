@@ -27,7 +27,7 @@ enum class Verdict : uint8_t {
   kGranted,
   kRefused,      // It has a leader, has voted, or is a learner that is ahead.
   kLogIsAhead,   // It is a voter, and would make a better leader.
-  kMarkIsAhead,  // It has lost entries that the candidate lacks too.
+  kMarkIsAhead,  // It once held, or knows of, entries that the candidate lacks too.
 };
 
 struct VoteReply {

@@ -26,6 +26,7 @@ class Progress {
   Incarnation incarnation() const { return incarnation_; }
   Standing standing() const { return standing_; }
   Epoch synced() const { return synced_; }
+  uint64_t fence() const { return fence_; }
   uint64_t round() const { return round_; }
   std::optional<Duration> heard() const { return heard_; }
 

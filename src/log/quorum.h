@@ -1,8 +1,9 @@
 // Who is enough to elect, to commit or to confirm a read. One rule serves all three: a majority of
-// sound voters, or one more than a majority of voters that have a disk or a mark to go by. The
-// larger set meets every other quorum in two members, so one of them may have lost writes without
-// knowing. One or two voters have no such larger set, so there a doubtful one counts only once
-// other nodes have borne witness to it. tests/model checks this rule. Plain values.
+// sound voters, or else all the voters, with one more than a majority that have a disk or a mark to
+// go by. A voter that is left out might be the only one that still has an entry, since a minority
+// may have lost writes without knowing. One or two voters have no such larger set, so there a
+// doubtful one counts only once other nodes have borne witness to it. tests/model checks this rule.
+// Plain values.
 #pragma once
 
 #include <algorithm>
@@ -24,6 +25,7 @@ class Tally {
   bool needs_witnesses() const { return wide_quorum() == majority(); }
 
   void add(Standing standing) {
+    ++heard_;
     sound_ += standing == Standing::kSound ? 1 : 0;
     trusted_ += standing == Standing::kTrusted ? 1 : 0;
     doubtful_ += standing == Standing::kDoubtful && !needs_witnesses() ? 1 : 0;
@@ -32,11 +34,13 @@ class Tally {
 
   bool has_sound_majority() const { return sound_ >= majority(); }
   bool has_quorum() const {
-    return sound_ + trusted_ >= majority() || sound_ + trusted_ + doubtful_ >= wide_quorum();
+    return sound_ + trusted_ >= majority() ||
+           (heard_ == voters_ && sound_ + trusted_ + doubtful_ >= wide_quorum());
   }
 
  private:
   size_t voters_;
+  size_t heard_ = 0;
   size_t sound_ = 0;
   size_t trusted_ = 0;
   size_t doubtful_ = 0;

@@ -188,12 +188,8 @@ void Raft::finish_recovery() {
 std::string Raft::waiting() const {
   if (!leader_.empty()) return "";
   if (log_.position() < state_.floor) {
-    return fmt::format(
-        "{} has lost entries: its disk ends at epoch {}, and it once held {}. Start a member that "
-        "has them, or put its newer disk back. If neither can be had, `chunkwise trust-disks "
-        "--accept-loss` goes "
-        "on without them, and may lose acknowledged writes",
-        self(), log_.last(), state_.floor.epoch);
+    return fmt::format("{} has lost entries: its disk ends at epoch {}, and it once held {}. {}",
+                       self(), log_.last(), state_.floor.epoch, way_out());
   }
   if (removed_at_ > log_.membership().epoch || !log_.membership().is_voter(self())) return "";
   if (std::string reason = doubts(); !reason.empty()) return reason;

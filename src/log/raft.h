@@ -38,6 +38,9 @@ class Raft {
   // False if it has a leader, and so does nothing.
   bool trust_disk();
   void set_landmark(Stamp landmark) { landmark_ = landmark; }
+  // Others may have joined since its disk was written. So, with one or two voters, it leads after a
+  // reboot only on the word of another node that knows the log.
+  void require_informed_witness() { needs_informed_witness_ = true; }
   // What it knows itself.
   Testimony testify() const;
   // Those to ask for testimony next, once all earlier calls have ended.
@@ -112,7 +115,9 @@ class Raft {
 
   // raft_witness.cpp
   std::vector<Address> silent_witnesses() const;
+  std::string way_out() const;
   Epoch known_committed() const;
+  bool lacks_informed_witness() const;
   bool is_witnessed() const;
   Standing standing_in_term() const;
   Standing standing_as_voter(Term term, Position candidate) const;
@@ -148,7 +153,8 @@ class Raft {
   void append_membership(std::vector<Seat> seats);
   LeaderView view() const;
   template <class T, class Read>
-  std::optional<T> agreed(T own, Read read) const;
+  std::optional<T> agreed(T own, Read read, uint64_t since_round) const;
+  uint64_t newest_fence() const;
   void on(const Address& from, Term term, const Report& report);
   void tick_leader();
   void commit_what_is_synced();
@@ -176,6 +182,7 @@ class Raft {
   bool has_history_;
 
   Stamp landmark_;
+  bool needs_informed_witness_ = false;
   bool second_round_ = false;
   std::map<Address, Testimony> witnesses_;  // Those heard in this round.
   Testimony testimony_;                     // The sum of all that it has heard.

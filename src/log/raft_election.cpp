@@ -69,7 +69,8 @@ void Raft::count_ballot() {
 Verdict Raft::judge(const VoteRequest& request, Term term) const {
   if (request.last < state_.floor) return Verdict::kMarkIsAhead;
   if (request.last < log_.position()) return may_stand() ? Verdict::kLogIsAhead : Verdict::kRefused;
-  if (term < state_.term || request.last.epoch < known_committed()) return Verdict::kRefused;
+  if (request.last.epoch < known_committed()) return Verdict::kMarkIsAhead;
+  if (term < state_.term) return Verdict::kRefused;
   const bool may_vote = state_.vote.empty() ? leader_.empty() : voted_for_ == request.candidacy;
   const bool free = request.trial ? !has_live_leader() : may_vote;
   return free ? Verdict::kGranted : Verdict::kRefused;

@@ -51,13 +51,26 @@ LeaderView Raft::view() const {
   return {log_, settings_, committed_, leadership_->round, now_};
 }
 
-// The greatest value that a quorum has reached; `read` gives a follower's.
+// Recovering members count together only if all have answered since the last of them came back.
+// Otherwise they might have gone back and recovered in turn, while this leader was paused.
+uint64_t Raft::newest_fence() const {
+  uint64_t round = 0;
+  for (const auto& [address, progress] : leadership_->followers) {
+    if (log_.membership().is_voter(address)) round = std::max(round, progress.fence());
+  }
+  return round;
+}
+
+// The greatest value that a quorum has reached; `read` gives a follower's. One that is not sound
+// has reached nothing unless it has answered `since_round`.
 template <class T, class Read>
-std::optional<T> Raft::agreed(T own, Read read) const {
+std::optional<T> Raft::agreed(T own, Read read, uint64_t since_round) const {
   std::vector<std::pair<T, Standing>> voters{{own, standing_in_term()}};
   for (const auto& [address, progress] : leadership_->followers) {
     if (log_.membership().is_voter(address)) {
-      voters.emplace_back(std::invoke(read, progress), progress.standing());
+      const bool counts =
+          progress.standing() == Standing::kSound || progress.round() >= since_round;
+      voters.emplace_back(counts ? std::invoke(read, progress) : T{}, progress.standing());
     }
   }
   return quorum_value(std::move(voters));
@@ -73,7 +86,7 @@ void Raft::on(const Address& from, Term term, const Report& report) {
 }
 
 void Raft::commit_what_is_synced() {
-  const Epoch epoch = agreed(synced_, &Progress::synced).value_or(Epoch{});
+  const Epoch epoch = agreed(synced_, &Progress::synced, newest_fence()).value_or(Epoch{});
   if (epoch < leadership_->first) return;
   lost_elections_ = 0;
   advance_commit(epoch);
@@ -97,7 +110,7 @@ void Raft::name_incarnations() {
 
 void Raft::tick_leader() {
   const std::optional<Duration> heard =
-      agreed(std::optional(now_), &Progress::heard).value_or(std::nullopt);
+      agreed(std::optional(now_), &Progress::heard, 0).value_or(std::nullopt);
   const bool has_quorum = heard && now_ - *heard <= settings_.election_timeout * 3 / 2;
   if (!has_quorum && now_ >= leadership_->grace_until) {
     CW_PROBE("log.leader_lost_quorum");
@@ -122,7 +135,7 @@ uint64_t Raft::request_round() {
 }
 
 uint64_t Raft::confirmed_round() const {
-  return agreed(leadership_->round, &Progress::round).value_or(0);
+  return agreed(leadership_->round, &Progress::round, newest_fence()).value_or(0);
 }
 
 void Raft::replicate() {

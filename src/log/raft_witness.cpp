@@ -3,31 +3,54 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
+#include "log/last_resort.h"
 #include "log/raft.h"
 
 namespace chunkwise::raft {
 
+namespace {
+
+std::vector<Address> seats_of(const Membership& membership) {
+  std::vector<Address> addresses(membership.seats.size());
+  std::ranges::transform(membership.seats, addresses.begin(), &Seat::address);
+  return addresses;
+}
+
+}  // namespace
+
 Testimony Raft::testify() const {
   return {state_.term, std::max(log_.position(), state_.floor),
-          std::max(committed_, landmark_.epoch), log_.position() < state_.floor};
+          std::max(committed_, landmark_.epoch), log_.position() < state_.floor,
+          seats_of(log_.membership())};
 }
 
 std::vector<Address> Raft::silent_witnesses() const {
-  if (state_.standing != Standing::kDoubtful) return {};
-  std::vector<Address> silent = log_.membership().voters();
-  for (const Address& seed : seeds_) {
-    if (std::ranges::count(silent, seed) == 0) silent.push_back(seed);
+  // A learner may have become a voter with the help of this member alone.
+  std::set<Address> silent(seeds_.begin(), seeds_.end());
+  std::ranges::copy(seats_of(log_.membership()), std::inserter(silent, silent.end()));
+  for (const auto& [witness, testimony] : witnesses_) {
+    if (testimony.last > log_.position())
+      silent.insert(testimony.seats.begin(), testimony.seats.end());
   }
   std::erase_if(silent,
                 [&](const Address& each) { return each == self() || witnesses_.contains(each); });
-  return silent;
+  return {silent.begin(), silent.end()};
+}
+
+bool Raft::lacks_informed_witness() const {
+  return needs_informed_witness_ && testimony_.is_blank();
 }
 
 // In one round, an entry could reach a follower after its testimony, be committed, and be lost in a
 // crash by its leader, which had not synced it, before that one's.
 std::vector<Address> Raft::next_witnesses() {
-  if (silent_witnesses().empty() && !std::exchange(second_round_, true)) witnesses_.clear();
+  if (state_.standing != Standing::kDoubtful) return {};
+  if (silent_witnesses().empty() &&
+      (lacks_informed_witness() || !std::exchange(second_round_, true))) {
+    witnesses_.clear();
+  }
   return silent_witnesses();
 }
 
@@ -46,7 +69,7 @@ Epoch Raft::known_committed() const {
 
 bool Raft::is_witnessed() const {
   return standing_ == Standing::kDoubtful && state_.standing == Standing::kDoubtful &&
-         second_round_ && silent_witnesses().empty();
+         second_round_ && !lacks_informed_witness() && silent_witnesses().empty();
 }
 
 // A leader of an earlier term may have been replaced, with a vote that this member has forgotten.
@@ -64,24 +87,37 @@ bool Raft::would_lose_landmark(Epoch replaced) const {
   return landmark_.epoch && replaced <= landmark_.epoch && log_.contains(landmark_);
 }
 
+// For a member that lacks entries.
+std::string Raft::way_out() const {
+  for (const auto& [witness, testimony] : witnesses_) {
+    if (!testimony.behind_mark && testimony.last >= std::max(state_.floor, testimony_.last) &&
+        testimony.last.epoch >= known_committed() && testimony.last > log_.position()) {
+      return fmt::format("{} has those entries. Start the other members, or restore the network",
+                         witness);
+    }
+  }
+  return last_resort(silent_witnesses());
+}
+
 std::string Raft::doubts() const {
-  constexpr std::string_view kLastResort =
-      "`chunkwise trust-disks --accept-loss` goes on with this disk, and may lose acknowledged "
-      "writes";
   if (needs_witnesses(log_.membership()) && standing_ == Standing::kDoubtful) {
     for (const auto& [witness, testimony] : witnesses_) {
       if (testimony.last <= log_.position() && testimony.committed <= log_.last()) continue;
-      return fmt::format(
-          "{} has an old disk: {} has seen more of the log. Start the other members, or put its "
-          "newer disk back. If neither can be had, {}",
-          self(), witness, kLastResort);
+      return fmt::format("{} has an old disk: {} has seen more of the log. {}", self(), witness,
+                         way_out());
     }
+    const std::string rebooted = fmt::format(
+        "{} was rebooted and cannot vouch for its disk, which may be from before others joined",
+        self());
     if (const std::vector<Address> silent = silent_witnesses(); !silent.empty()) {
-      return fmt::format(
-          "{} was rebooted and cannot vouch for its disk, which may be from before others joined, "
-          "until it hears from {}. Start them, or take those that are gone for good out of its "
-          "seeds. Otherwise {}",
-          self(), fmt::join(silent, ", "), kLastResort);
+      return fmt::format("{}, until it hears from {}. {}", rebooted, fmt::join(silent, ", "),
+                         last_resort(silent));
+    }
+    if (lacks_informed_witness()) {
+      return rebooted +
+             ", and none of its seeds is another node that knows the cluster. Start the other "
+             "nodes, and give it one as a seed. Only if no other ever joined it does `trust-disks` "
+             "lose nothing; a node that is to stay alone should then run without seeds";
     }
   }
   if (log_.last() >= known_committed()) return "";
@@ -89,13 +125,11 @@ std::string Raft::doubts() const {
   for (const auto& [witness, testimony] : witnesses_) {
     if (testimony.behind_mark) losers += witness + " has lost entries that it once held. ";
   }
-  const std::string behind = fmt::format(
-      "{} has a log that ends at epoch {}, and knows that {} was committed. Start or reach a "
-      "member that has it",
-      self(), log_.last(), known_committed());
   // A former member is behind too, and in a mere partition nothing needs to be given up.
-  return losers.empty() ? behind
-                        : fmt::format("{}{}. If there is none, {}", losers, behind, kLastResort);
+  const bool is_lost = !losers.empty() || silent_witnesses().empty();
+  return fmt::format("{}{} has a log that ends at epoch {}, and knows that {} was committed. {}",
+                     losers, self(), log_.last(), known_committed(),
+                     is_lost ? way_out() : "Start or reach a member that has it");
 }
 
 }  // namespace chunkwise::raft

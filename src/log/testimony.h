@@ -13,13 +13,17 @@ struct Testimony {
   Position last;    // Where a log ends, or once ended. That may never have been committed.
   Epoch committed;  // Known to be committed.
   bool behind_mark = false;
+  std::vector<Address> seats;  // The voters and learners where its log ends.
+
+  // As from an empty folder, which may have held anything.
+  bool is_blank() const { return !last.epoch && !committed; }
 
   void add(const Testimony& other) {
     term = std::max(term, other.term);
     last = std::max(last, other.last);
     committed = std::max(committed, other.committed);
   }
-  CW_FIELDS(term, last, committed, behind_mark)
+  CW_FIELDS(term, last, committed, behind_mark, seats)
 };
 
 }  // namespace chunkwise::raft

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "cluster/expirer.h"
 #include "server/api_server.h"
+#include "server/founding_record.h"
 #include "server/logging.h"
 #include "server/settings.h"
 #include "server/time_units.h"
@@ -21,6 +22,11 @@ Descriptor open_socket(const NodeOptions& options, const Credentials& credential
   if (options.socket >= 0) return Descriptor(options.socket);
   return listen_on(options.listen.empty() ? options.address : options.listen,
                    credentials.tls() ? Reach::kAnywhere : Reach::kLoopback);
+}
+
+[[noreturn]] void exit_at_once() {
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_SUCCESS);
 }
 
 // Keeps a node from reading another cluster's files as its own. A label that is damaged, or cannot
@@ -44,18 +50,30 @@ Task<> claim_folder(Env& env, std::filesystem::path folder) {
   co_await attempt(env.disk().replace(name, ours));
 }
 
+// Where the founding cannot be recorded, a command line with --found never serves, and so cannot
+// be a service's.
+Task<> found_and_stop(Env& env, StoreNode& store, Duration listen) {
+  co_await env.sleep(listen);
+  const bool founded = co_await store.member().bootstrap({});
+  spdlog::info("{}. Now start this node without --found",
+               founded ? "the cluster is created" : "the cluster exists already");
+}
+
 class Node {
  public:
-  Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings)
+  Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings, bool found)
       : env_(env),
-        store_(env, options.seeds, settings.store, options.found),
+        store_(env, options.seeds, settings.store, found),
         balancer_(env, store_, settings.balance),
         expirer_(
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
             [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
-        api_(env, store_, jobs_, settings, options.folder) {}
+        api_(env, store_, jobs_, settings, options.folder) {
+    if (options.later_seeds) store_.expect_seeds(options.later_seeds);
+    tasks_.spawn(record_founding_once_joined(options.credentials));
+  }
 
   Task<> run_until_stopped() {
     co_await env_.reactor().wait_for_stop_signal();
@@ -65,6 +83,13 @@ class Node {
   }
 
  private:
+  // So that --found is spent on every machine that can keep the record, not only the founder's.
+  Task<> record_founding_once_joined(std::filesystem::path credentials) {
+    co_await store_.ready();
+    co_await attempt(env_.offload([credentials] { return FoundingRecord(credentials).claim(); },
+                                  Haste::kUpkeep));
+  }
+
   Task<Epoch> check_retention(TableInfo table, int64_t now) {
     const ReadPoint point = co_await jobs_.open(table.name, {});
     if (point.table.id != table.id) throw table_dropped_error();
@@ -79,6 +104,7 @@ class Node {
   std::unique_ptr<Executor> executor_;
   JobService jobs_;
   ApiServer api_;
+  TaskGroup tasks_;
 };
 
 }  // namespace
@@ -96,14 +122,33 @@ void run_node(const NodeOptions& options) {
   spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
                options.folder.string(), settings.node_memory_bytes >> 20);
   const Scheduler::Scope scope(env);
-  Node node(env, options, settings);
+  if (options.seeds == std::vector{options.address}) {
+    spdlog::warn(
+        "this node's only seed is itself, so after a reboot it may wait for an operator. Give it "
+        "other nodes as seeds, or none if it is to stay alone");
+  }
+  const FoundingRecord record(options.credentials);
+  Result<bool> found = capture([&] { return options.found && record.claim(); });
+  if (!found) {
+    spdlog::info("this node will create the cluster and stop: {}", found.error().what());
+    StoreNode store(env, options.seeds, settings.store);
+    // A living cluster's leader calls out to the nodes that it misses.
+    env.run(found_and_stop(env, store, 4 * settings.store.cluster.heartbeat_interval));
+    exit_at_once();
+  }
+  if (options.found && !*found) {
+    spdlog::warn(
+        "--found is ignored: {} says that this cluster was created already, so the node looks for "
+        "it. For a new cluster, make new credentials with `chunkwise init`",
+        record.path().string());
+  }
+  Node node(env, options, settings, *found);
   try {
     env.run(node.run_until_stopped());
   } catch (const std::exception& error) {
     env.halt(error.what());
   }
-  spdlog::default_logger()->flush();
-  std::_Exit(EXIT_SUCCESS);
+  exit_at_once();
 }
 
 }  // namespace chunkwise

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "io/network.h"
@@ -15,6 +16,7 @@ struct NodeOptions {
   Address listen;   // Where it listens, if not there.
   int socket = -1;  // Or a socket that is listening already.
   std::vector<Address> seeds;
+  std::function<std::vector<Address>()> later_seeds;  // See StoreNode::expect_seeds; or empty.
   bool found = false;
   std::vector<std::string> settings;
 };

@@ -51,7 +51,7 @@ Task<> use_log(Env& env, LogClient& client, Promises& promises) {
 }
 
 // A reckless run damages so many disks that the log may have to wait for an operator. It must still
-// lose nothing in silence. No run has two hidden rollbacks at once, which is the stated limit.
+// lose nothing in silence. Two hidden rollbacks at once are left to the named tests.
 class Nemesis {
  public:
   Nemesis(LogCluster& log, size_t voters, bool reckless)
@@ -60,8 +60,7 @@ class Nemesis {
         voters_(voters),
         reckless_(reckless),
         nodes_(log.addresses.size()) {
-    // A reckless run may empty all other disks, and the founding disk is then a new cluster's.
-    for (size_t i = 0; i < nodes_.size() && !reckless; ++i) {
+    for (size_t i = 0; i < nodes_.size(); ++i) {
       nodes_[i].copies = log.past[i];
     }
   }
@@ -285,6 +284,11 @@ TEST(Faults, NothingAcknowledgedIsLostAndNoReadIsStale) {
 
 TEST(Faults, ASeedReplays) {
   EXPECT_EQ(run_seed(7), run_seed(7));
+}
+
+// It first showed what OldVoters.EmptiedSeedsDoNotVouchForAFounder spells out.
+TEST(Faults, TheSeedThatOnceFoundedAgain) {
+  run_seed(1207);
 }
 
 }  // namespace

@@ -100,7 +100,7 @@ TEST(Start, WithoutAMarkIsDoubtfulOrBlank) {
   EXPECT_THROW(recover({{8}, "n0", {43}}, read_file(file_of(5)), {}), Error);
 }
 
-TEST(Quorum, IsASoundMajorityOrOneMoreWithDisks) {
+TEST(Quorum, IsASoundMajorityOrAllWithOneMoreDisk) {
   using enum Standing;
   auto reached = [](std::vector<std::pair<int, Standing>> voters) {
     return quorum_value(std::move(voters)).value_or(0);
@@ -110,7 +110,7 @@ TEST(Quorum, IsASoundMajorityOrOneMoreWithDisks) {
   EXPECT_EQ(reached({{3, kSound}, {2, kDoubtful}, {1, kDoubtful}}), 1);
   EXPECT_EQ(reached({{3, kSound}, {2, kDoubtful}, {1, kBlank}}), 0);
   EXPECT_EQ(reached({{3, kSound}, {2, kTrusted}, {1, kBlank}}), 2);
-  EXPECT_EQ(reached({{5, kSound}, {4, kSound}, {3, kDoubtful}, {2, kDoubtful}, {1, kSound}}), 2);
+  EXPECT_EQ(reached({{5, kSound}, {4, kSound}, {3, kDoubtful}, {2, kDoubtful}, {1, kSound}}), 1);
 }
 
 }  // namespace

@@ -85,7 +85,7 @@ class LogCluster {
     for (size_t i = 0; i < voters + spares; ++i) {
       addresses.push_back(fmt::format("n{}", i));
     }
-    seeds.assign(addresses.size(), addresses);
+    seeds.assign(addresses.size(), addresses.size() > 1 ? addresses : std::vector<Address>());
     past.resize(addresses.size());
     for (size_t i = 0; i < addresses.size(); ++i) {
       simulator.add_node(addresses[i], [this, i, settings](Env& env) {

@@ -30,6 +30,14 @@ void start(LogCluster& log, size_t index) {
   keep_asking(log, index);
 }
 
+void run_without_seeds(LogCluster& log, size_t index) {
+  log.simulator.run_for(1s);
+  log.seeds[index] = {};
+  log.node(index).crash();
+  log.node(index).start();
+  log.simulator.run_for(2s);
+}
+
 void expect_one_history(LogCluster& log, size_t commands) {
   EXPECT_EQ(log.contents(30s).size(), commands);
   EXPECT_FALSE(log.history.forked());
@@ -122,7 +130,9 @@ TEST(OldVoters, ANodeThatIsReallyAloneGoesOn) {
     LogCluster log(1, voters, 3 - voters);
     log.set_voters({"n0"});
     log.write("kept");
-    // Its seeds answer, and know no better.
+    // Its seeds have seen the log, and know no better.
+    keep_asking(log, 1);
+    log.simulator.run_for(1s);
     power_cut(log);
     for (size_t i = 0; i < 3; ++i) {
       start(log, i);
@@ -134,18 +144,122 @@ TEST(OldVoters, ANodeThatIsReallyAloneGoesOn) {
     EXPECT_THAT(why_it_waits(log, 0), HasSubstr("trust-disks"));
     log.simulator.run(log.client->trust_disks());
     expect_one_history(log, 2);
-    // It has no other seed.
-    log.simulator.run_for(1s);
+    // It has no seeds.
+    run_without_seeds(log, 0);
     power_cut(log);
-    log.seeds[0] = {"n0"};
     start(log, 0);
     expect_one_history(log, 2);
   }
 }
 
-// Nothing can tell this founder from one that is really alone, until another node is back.
-TEST(OldVoters, AFounderWithNoOtherSeedIsStoppedAndNobodyJoinsIt) {
+TEST(OldVoters, AFounderWhoseOnlySeedIsItselfWaitsForTheOthers) {
   LogCluster log(1, 1, 2);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.seeds.assign(3, {"n0"});
+  start(log, 0);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("none of its seeds is another node"));
+  start(log, 1);
+  start(log, 2);
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, EmptiedSeedsDoNotVouchForAFounder) {
+  LogCluster log(1, 1, 4);
+  const DiskCopy alone = log.node(0).copy_disk();
+  const DiskCopy empty = log.node(1).copy_disk();
+  log.set_voters({"n2", "n3", "n4"});
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.node(1).restore_disk(empty);
+  log.seeds[0] = {"n0", "n1"};
+  start(log, 0);
+  start(log, 1);
+  log.simulator.run_for(10s);
+  EXPECT_EQ(log.leader(), std::nullopt);
+  for (size_t i = 2; i < 5; ++i) {
+    start(log, i);
+  }
+  expect_one_history(log, 2);
+}
+
+// The second voter knows the third only as a learner, and neither of the two has it as a seed.
+TEST(OldVoters, TwoVotersWaitForALearnerThatMayHaveBeenPromoted) {
+  LogCluster log(1, 2, 1);
+  const DiskCopy of_two = log.node(0).copy_disk();
+  log.node(2).crash();
+  log.simulator.spawn_on(log.node(0), [&]() -> Task<> {
+    co_await attempt(log.member(0).set_voters(log.addresses, log.node(0).env().now() + 1min));
+  });
+  log.simulator.run_for(1s);
+  const DiskCopy laggard = log.node(1).copy_disk();
+  log.node(2).start();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(of_two);
+  log.node(1).restore_disk(laggard);
+  log.seeds.assign(3, {"n0", "n1"});
+  start(log, 0);
+  start(log, 1);
+  EXPECT_THAT(why_it_waits(log, 1), HasSubstr("until it hears from n2"));
+  start(log, 2);
+  expect_one_history(log, 2);
+}
+
+TEST(OldVoters, ASeedOutsideTheLogPreventsASecondFounding) {
+  LogCluster log(1, 3, 2);
+  keep_asking(log, 3);
+  log.simulator.run_for(1s);
+  log.seeds[4] = {"n3"};
+  log.node(4).crash();
+  log.node(4).start();
+  EXPECT_FALSE(log.simulator.run_on(log.node(4), log.member(4).bootstrap({})));
+}
+
+TEST(OldVoters, TakingTheSeedsOffDoesNotVouchForADiskThatHadThem) {
+  LogCluster log(1, 1, 2);
+  log.simulator.run_for(1s);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("kept");
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.seeds[0] = {};
+  start(log, 0);
+  EXPECT_THAT(why_it_waits(log, 0), HasSubstr("none of its seeds is another node"));
+}
+
+TEST(OldVoters, AStrayNodeNeverStopsALogWhoseLossWasAccepted) {
+  LogCluster log(1, 1, 2);
+  log.simulator.run_for(1s);
+  const DiskCopy alone = log.node(0).copy_disk();
+  log.set_voters(log.addresses);
+  log.write("given up");
+  power_cut(log);
+  log.node(0).restore_disk(alone);
+  log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
+  start(log, 0);
+  log.simulator.run_for(1s);
+  log.simulator.run(log.client->trust_disks());
+  log.write("kept");
+  log.simulator.run_for(2s);
+  log.node(0).crash();
+  start(log, 0);
+  start(log, 1);
+  log.simulator.run_for(10s);
+  EXPECT_EQ(log.node(0).halt_reason(), "");
+  EXPECT_TRUE(log.contents().contains("kept"));
+}
+
+// Both its disk and its command line are those of a cluster of one.
+TEST(OldVoters, AFounderWithoutSeedsIsStoppedAndNobodyJoinsIt) {
+  LogCluster log(1, 1, 2);
+  run_without_seeds(log, 0);
   const DiskCopy alone = log.node(0).copy_disk();
   log.set_voters(log.addresses);
   log.write("kept");
@@ -195,11 +309,13 @@ TEST(OldVoters, NoEarlierMomentStartsASecondHistory) {
       const size_t victim = order[0];
       if (!log.past[victim].empty()) log.node(victim).restore_disk(random.pick(log.past[victim]));
       if (random.chance(0.3)) random.shuffle(order);
+      log.seeds[victim] = random.chance(0.3) ? std::vector{log.addresses[victim]} : log.addresses;
       for (const size_t index : order) {
         start(log, index);
         log.simulator.run_for(random.between(0s, 3s));
       }
       expect_one_history(log, commands);
+      log.seeds[victim] = log.addresses;
     }
   }
 }

@@ -64,30 +64,101 @@ TEST(Recovery, AnOrdinaryRestartVotesAtOnce) {
   EXPECT_EQ(log.contents().size(), 101U);
 }
 
-TEST(Recovery, APowerCutNeedsOneMoreThanAMajority) {
-  for (const auto [size, needed] : {std::pair<size_t, size_t>{1, 1}, {3, 3}, {5, 4}}) {
+TEST(Recovery, APowerCutNeedsEveryMember) {
+  for (const size_t size : {1, 3, 5}) {
     LogCluster log(1, size);
     write_hundred(log);
     power_cut(log);
-    start(log, needed - 1);
+    start(log, size - 1);
     if (size > 1) EXPECT_THAT(why_it_waits(log), HasSubstr("cannot vouch for its disk"));
-    start(log, needed);
+    start(log, size);
     EXPECT_EQ(log.contents().size(), 101U);
-    EXPECT_TRUE(log.simulator.run_until([&] { return log.is_sound(needed - 1); }, 5s));
+    EXPECT_TRUE(log.simulator.run_until([&] { return log.is_sound(size - 1); }, 5s));
   }
 }
 
-TEST(Recovery, APowerCutToleratesOneRollbackThatNoMarkReveals) {
+// Of the three that have the writes, one goes back, and so does a second or it loses its disk.
+TEST(Recovery, FiveMembersTolerateTwoDiskFaultsThatNoMarkReveals) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     LogCluster log(seed, 5);
     const DiskCopy old = log.node(2).copy_disk();
+    const DiskCopy other = seed % 2 == 0 ? log.node(3).copy_disk() : DiskCopy{};
     log.simulator.partition({"n0", "n1"});
     write_hundred(log);
     power_cut(log);
     log.simulator.heal();
     log.node(2).restore_disk(old);
+    log.node(3).restore_disk(other);
+    log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
     start(log, 4);
+    EXPECT_THAT(why_it_waits(log), HasSubstr("n4"));
+    start(log, 5);
     EXPECT_EQ(log.contents().size(), 101U);
+  }
+}
+
+TEST(Recovery, APausedLeaderGetsNoQuorumFromTwoOfFiveThatWentBack) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    LogCluster log(seed, 5);
+    ASSERT_EQ(log.wait_for_leader(), 0U);
+    const std::array old{log.node(2).copy_disk(), log.node(3).copy_disk()};
+    log.node(0).pause();
+    log.node(1).pause();
+    log.simulator.partition({"n0", "n1"});
+    write_hundred(log);
+    log.node(4).pause();
+    log.replace_disk(2, old[0], /*keep_mark=*/false);
+    log.replace_disk(3, old[1], /*keep_mark=*/false);
+    log.simulator.heal();
+    log.simulator.partition({"n4"});
+    log.node(0).resume();
+    log.node(1).resume();
+    log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
+    why_it_waits(log);
+    log.simulator.heal();
+    log.node(4).resume();
+    EXPECT_EQ(log.contents().size(), 101U);
+    EXPECT_FALSE(log.history.forked());
+  }
+}
+
+TEST(Recovery, ASeedOutsideTheLogStopsMembersThatAllWentBack) {
+  LogCluster log(1, 3, 1);
+  const std::array old{log.node(0).copy_disk(), log.node(1).copy_disk(), log.node(2).copy_disk()};
+  write_hundred(log);
+  LogClient& outsider = log.node(3).program<LogNode>().client;
+  log.simulator.run_on(log.node(3), outsider.read_index(log.after(1s)));
+  log.simulator.run_for(2s);
+  power_cut(log);
+  for (size_t i = 0; i < 3; ++i) {
+    log.node(i).restore_disk(old[i]);
+  }
+  log.client = std::make_unique<LogClient>(log.simulator.env(), log.addresses);
+  start(log, 4);
+  why_it_waits(log);
+}
+
+// A silent node may have everything, so nothing is to be given up yet.
+TEST(Recovery, NoMemberAdvisesAcceptingALossWhileAnotherIsOnlyCutOff) {
+  for (const size_t voters : {1, 2, 3, 5}) {
+    for (const bool keep_mark : {true, false}) {
+      LogCluster log(1, voters, 1);
+      std::vector<DiskCopy> old;
+      for (size_t i = 0; i < voters; ++i) {
+        old.push_back(log.node(i).copy_disk());
+      }
+      write_hundred(log);
+      log.simulator.partition({log.addresses[voters == 1 ? 1 : voters - 1]});
+      for (size_t i = 0; i < std::max<size_t>(voters - 1, 1); ++i) {
+        log.replace_disk(i, old[i], keep_mark);
+      }
+      log.simulator.run_for(10s);
+      for (size_t i = 0; i < voters; ++i) {
+        const std::string waiting = log.member(i).status().waiting;
+        EXPECT_THAT(waiting, HasSubstr("restore the network"));
+        EXPECT_THAT(waiting, testing::Not(HasSubstr("--accept-loss")));
+      }
+    }
   }
 }
 
@@ -162,6 +233,7 @@ TEST(Recovery, TrustStillPicksTheBestDiskThatAnswers) {
     log.node(1).restore_disk({});
     start(log, 3);
     EXPECT_THAT(why_it_waits(log), HasSubstr("n1 came back with an empty or damaged disk"));
+    EXPECT_THAT(why_it_waits(log), HasSubstr("trust-disks --accept-loss"));
     log.simulator.run(log.client->trust_disks());
     EXPECT_EQ(log.contents().size(), 101U);
   }

@@ -42,11 +42,12 @@ else
   hash_bits=22
   check holds 3 1 3 2
   check holds 3 2 3 1
-  check holds 5 1 3 1
+  check holds 5 1 3 2
   check fails 3 1 3 1 WEAK_VOTE_AT_ONCE
   check fails 5 1 3 1 WEAK_CATCH_UP_ONLY
   check fails 3 1 3 1 WEAK_PLAIN_MAJORITY
   check fails 3 1 3 2 WEAK_TWO_HIDDEN_ROLLBACKS
+  check fails 5 1 3 2 WEAK_SOME_LEFT_OUT
   check fails 3 1 3 2 WEAK_MARK_IS_NO_FLOOR
   check_voters holds 3 1 4 1
   check_voters holds 3 1 3 3

@@ -39,7 +39,12 @@
 #ifdef WEAK_TWO_HIDDEN_ROLLBACKS
 #define HIDDEN_ROLLBACKS 2
 #else
-#define HIDDEN_ROLLBACKS 1
+#define HIDDEN_ROLLBACKS (MEMBERS - MAJORITY)
+#endif
+#ifdef WEAK_SOME_LEFT_OUT
+#define MUST_ANSWER WIDE_QUORUM
+#else
+#define MUST_ANSWER (WIDE_QUORUM > MAJORITY -> MEMBERS : MAJORITY)
 #endif
 
 #define BLANK 0
@@ -65,7 +70,8 @@ typedef Member {
   byte standing;
   byte floor;     /* The log that its mark says it once had. */
   byte born;      /* While it recovers: the first entry made after its restart. */
-  /* What it has sent, by its standing at the time. Sent messages outlive every fault. */
+  /* What it has sent, by its standing at the time: a sound member's is in both sets, a doubtful
+   * one's in the first alone and a blank one's in the second. Sent messages outlive every fault. */
   byte votes;
   byte sound_votes;
   byte acks;
@@ -79,17 +85,27 @@ bool started;
 
 #define me member[_pid]
 
-hidden int i, j, all, sound, quorum, order, known, not_ahead;
+hidden int i, j, all, heard, sound, quorum, order, known, not_ahead;
 hidden Member spare;
 
-#define count(any_set, sound_set, item)                  \
-  all = 0;                                               \
-  sound = 0;                                             \
-  for (i : 0 .. MEMBERS - 1) {                           \
-    all = all + ((member[i].any_set >> item) & 1);       \
-    sound = sound + ((member[i].sound_set >> item) & 1)  \
-  };                                                     \
-  quorum = (sound >= MAJORITY || all >= WIDE_QUORUM)
+#define count(any_set, sound_set, item)                                          \
+  all = 0;                                                                       \
+  sound = 0;                                                                     \
+  heard = 0;                                                                     \
+  for (i : 0 .. MEMBERS - 1) {                                                   \
+    all = all + ((member[i].any_set >> item) & 1);                               \
+    sound = sound + (((member[i].any_set & member[i].sound_set) >> item) & 1);   \
+    heard = heard + (((member[i].any_set | member[i].sound_set) >> item) & 1)    \
+  };                                                                             \
+  quorum = (sound >= MAJORITY || (all >= WIDE_QUORUM && heard >= MUST_ANSWER))
+
+#define send(any_set, sound_set, item)                                           \
+  if                                                                             \
+  :: me.standing == SOUND || !(me.any_set & BIT(item)) ->                        \
+     me.any_set = me.any_set | (me.standing != BLANK -> BIT(item) : 0);          \
+     me.sound_set = (me.standing != DOUBTFUL -> me.sound_set | BIT(item) : me.sound_set & ~BIT(item)) \
+  :: else                                                                        \
+  fi
 
 inline copy(to, from) {
   to.term = from.term; to.log = from.log; to.standing = from.standing; to.floor = from.floor;
@@ -173,8 +189,7 @@ inline vote(ballot) {
      POSITION(ballot_log[ballot]) >= POSITION(me.floor) ->
      printf("%d (term %d, log %d) votes in ballot %d\n", _pid, me.term, me.log, ballot);
      me.term = ballot_term[ballot];
-     me.votes = me.votes | (me.standing >= DOUBTFUL -> BIT(ballot) : 0);
-     me.sound_votes = me.sound_votes | (me.standing == SOUND -> BIT(ballot) : 0)
+     send(votes, sound_votes, ballot)
   :: else
   fi
 }
@@ -211,8 +226,7 @@ inline follow(entry) {
      for (each : 1 .. entry) {
        if
        :: entry_term[each] == me.term ->
-          me.acks = me.acks | (me.standing >= DOUBTFUL -> BIT(each) : 0);
-          me.sound_acks = me.sound_acks | (me.standing == SOUND -> BIT(each) : 0);
+          send(acks, sound_acks, each);
           commit_if_synced(each)
        :: else
        fi

@@ -169,3 +169,20 @@ def test_node_that_returns_after_trust_disks_never_joins_with_its_lost_history(s
                 assert "has lost history" in returned.communicate(timeout=30)[0]
         assert segment_files(cluster.nodes[2])
         assert ids(table) == list(range(200, 400))
+
+
+@pytest.mark.known_issue("loss-14")
+def test_every_copy_of_a_write_goes_back_in_a_reboot(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    cluster.connect().create_table("t", COLUMNS, ["id"])
+    cluster.kill_all()
+    for node in (0, 1):
+        shutil.copytree(cluster.nodes[node]["dir"], tmp_path / str(node))
+    with started(cluster, 0), started(cluster, 1):
+        cluster.connect().table("t").write(rows(0, 1))
+    erase_marks(cluster, 0, 1)
+    for node in (0, 1):
+        shutil.rmtree(cluster.nodes[node]["dir"])
+        shutil.copytree(tmp_path / str(node), cluster.nodes[node]["dir"])
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == [0]

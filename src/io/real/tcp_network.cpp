@@ -94,11 +94,11 @@ Task<> TcpNetwork::open(Connection& connection) {
         co_await Stream::connect(reactor_, connection.peer, credentials_.tls()));
   }
   connection.stream->give_up_when_unacknowledged();
-  Address peer = co_await shake_hands(*connection.stream, dialled);
+  connection.sender = co_await shake_hands(*connection.stream, dialled);
   if (dialled) co_return;
   // The newest connection is the one to use: an older one may lead to a machine that lost power.
-  routes_[peer] = &connection;
-  connection.peer = std::move(peer);
+  connection.peer = connection.sender;
+  routes_[connection.peer] = &connection;
 }
 
 Task<Address> TcpNetwork::shake_hands(Stream& stream, bool dialled) {
@@ -144,7 +144,7 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
         connection->heard_goodbye = true;
         retire(*connection);
       } else if (receiver_ != nullptr) {
-        receiver_->on_message(connection->peer, std::move(*message));
+        receiver_->on_message(connection->sender, std::move(*message));
       }
     }
     connection->stream->consume(size);

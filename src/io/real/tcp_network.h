@@ -34,6 +34,7 @@ class TcpNetwork final : public Network {
   struct Connection {
     Address peer;  // Of an adopted one, empty until the peer has proved itself.
     FrameWriter outgoing;
+    Address sender;  // What the peer calls itself. It may have been dialled by another name.
     std::optional<Stream> stream;
     Signal has_output;
     bool used = true;  // Since it was last looked at.

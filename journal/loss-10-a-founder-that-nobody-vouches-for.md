@@ -1,0 +1,73 @@
+# A founder that nobody vouches for
+
+Found in the project's own documents.
+
+## The problem
+
+[Witnesses](earlier-voters.md) left two ways to a second history, and the guarantees admitted both. A founder whose only seed was itself, or whose
+seeds were all empty, took silence for consent: on a disk from when it was alone it acknowledged writes. And `--found` on an empty
+folder created a cluster whenever no seed objected. `tests/system/test_founding.py` shows each.
+
+Nothing on a disk can say that the disk is old, and an emptied folder is just what a first start finds. So each fix needs a fact from elsewhere.
+
+## Being alone
+
+| option | why not |
+|---|---|
+| a node with no *other* seed refuses joiners | the first idea. It breaks `--seed db1` on every machine, which is common and which our own test of deployment did. And a machine image holds the configuration from before the seed was added, so the fork comes back |
+| a lone voter always waits after a reboot, unless it has `--alone` | the simplest command line would need an operator after each reboot |
+| a note beside the credentials that the cluster has grown | it goes back with a machine image, and often cannot be written |
+| **no seeds means alone; any seed means that another node must vouch** | chosen. `--seed db1` everywhere still forms a cluster, and is safe even if the configuration goes back too |
+
+The price: one node that names itself as a seed waits after a reboot, until its disk is trusted. A new cluster whose founder is rebooted before any other
+node has run now needs `trust-disks`. I had counted that as too dear; but it is rare, has nothing to lose, and is byte for byte the fork.
+The log's random test now uses founding disks in the runs that damage any number of disks, which it had to leave out, and runs seed 1207 by name.
+
+`up` grows a cluster of one without restarting its node. It takes the seeds of every start from `cluster.json`, so the node admits others once that file lists
+them. If the node is down, `up` starts it alone first, as new, empty seeds could not vouch for it after a reboot.
+
+Reading the rule again for its whole kind found three more holes:
+
+- A seed that is another name for the node answered as a witness. A node now tells itself nothing. Its test found an outage too: votes that
+  came over a connection dialled by that name were put down to it, and not counted. Messages now bear the name that the peer gave in its greeting.
+- With voters {A, B} and no other seed, A and C can commit C's promotion without B. A goes back, and A and B vouch for each other. B does know
+  C as a learner, so learners are witnesses too, and so are the seats of any witness with a longer log.
+- Founding asked seeds for their terms, and a living node outside the log has none. It now asks for their testimony.
+
+I first took a node with no log and no landmark for empty. Then a two-node cluster made by 348de94, which wrote no landmarks, did not open after a
+reboot. So a node that holds replicas or chunks knows the cluster too.
+
+`voters.pml` is unchanged: there every node is a seed of every other and none is empty, and the new rules only withhold a standing that it grants.
+
+## Founding once
+
+| option | why not |
+|---|---|
+| wait until all seeds answer | emptied seeds do answer, and the documented steps found before the others run |
+| refuse `--found` on a folder that has a log | it catches the flag at the first restart, with an outage, and not at all if that restart is the one with the empty folder |
+| `--found` always creates the log and exits | safe, but breaks the documented command for everybody |
+| **a record beside the secret; where none can be written, create and exit** | chosen. The secret is the cluster's identity, so that is what may be founded once. A flag left on a service is either spent or never serves |
+
+The record is made before the log, so a crash between the two costs a new `init` and not a second cluster. Joiners make it too, which covers
+clusters from earlier releases and the flag on the wrong machine.
+
+## Making the rest unreachable
+
+- **Seeds that are taken off.** An old disk that waits tempts an operator to start it without seeds. The landmark now records that the node had seeds, and only
+  leading without them, which needs a mark or `trust-disks`, clears that.
+- **Seeds that slept through the growth** would vouch for the founder in ignorance. A log of one or two voters now admits a node only if that node is a seed,
+  or a seed that has joined is up, or none has joined (`cluster/admission.h`). I chose refusing the join over refusing the vote, which would leave data on
+  three nodes and the log on one. To replace the dead half of a cluster of two, the new node must first be made a seed.
+
+Tests: `tests/log/old_voters_test.cpp`, `tests/ingest/joining_test.cpp` and `tests/system/test_founding.py`.
+
+## What is left
+
+Two starts have the bytes, arguments and silence of a legitimate one, so no rule on that machine can refuse them:
+
+- A machine gets back both its disk and its seedless command line from when it was alone. That is a cluster of one after a reboot.
+- A machine gets fresh credentials, an empty folder and `--found` while its seeds are down. That is a first start.
+
+In both, no other node joins the second history, the first that meets it stops it, and its folder stays as it is.
+
+The admission goes by heartbeats and by addresses. So it misses a seed that dies in the second before the cluster grows, or that is given by another name.

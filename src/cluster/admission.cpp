@@ -1,0 +1,56 @@
+#include "cluster/admission.h"
+
+#include <fmt/ranges.h>
+
+#include "cluster/state.h"
+#include "log/quorum.h"
+
+namespace chunkwise {
+
+Admission::Admission(Env& env, LogMember& member, const Layout& layout, const Census& census,
+                     const ClusterSettings& settings, Seeds seeds)
+    : env_(env),
+      member_(member),
+      layout_(layout),
+      census_(census),
+      settings_(settings),
+      seeds_(std::move(seeds)) {
+  member.screen_questions([this](std::string_view bytes) {
+    if (!raft::Tally(member_.voters().size()).needs_witnesses()) return;
+    const auto question = decode<Question>(bytes);
+    if (const auto* join = std::get_if<AskIncarnation>(&question)) check(join->address);
+  });
+}
+
+void Admission::require_seeds(const Layout& layout) const {
+  if (layout.nodes().size() == 1 || !seeds_().empty()) return;
+  env_.halt(
+      "this node has no seeds, and its cluster has other nodes. Start it with a few of them as "
+      "--seed, so that they can tell it if its disk is ever an old one");
+}
+
+void Admission::check(const Address& joiner) const {
+  if (joiner == env_.address() || layout_.node_at(joiner) != nullptr) return;
+  const std::vector<Address> witnesses = seeds_();
+  if (witnesses.empty()) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{} was started without seeds, as a cluster of one. Restart it with `--seed {}`",
+                env_.address(), joiner);
+  }
+  // A seed that has never joined vouches for nothing, but one that misses the growth would.
+  std::vector<Address> asleep;
+  for (const Address& seed : witnesses) {
+    if (seed == joiner) return;
+    const NodeInfo* node = layout_.node_at(seed);
+    if (node == nullptr || seed == env_.address()) continue;
+    if (census_.silence(node->id, env_.now()) <= 2 * settings_.heartbeat_interval) return;
+    asleep.push_back(seed);
+  }
+  if (asleep.empty()) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "no seed of {0} would see the cluster grow. Start {1}, or restart {0} with `--seed "
+              "{2}`",
+              env_.address(), fmt::join(asleep, " or "), joiner);
+}
+
+}  // namespace chunkwise

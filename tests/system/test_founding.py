@@ -1,0 +1,177 @@
+"""Nodes started by hand: no old or emptied folder, and no --found, starts a second history."""
+
+import os
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import chunkwise
+import pytest
+from chunkwise.command import find_program
+from live_writes import COLUMNS, ids, rows
+from local_cluster import wait_until
+
+
+class Deployment:
+    """Each node has its own copy of the credentials, as on a machine of its own."""
+
+    def __init__(self, folder, size):
+        self.folder = folder
+        self.program = [find_program()]
+        self.processes = {}
+        keys = folder / "keys"
+        subprocess.run([find_program(), "init", "--dir", keys, "--host", "localhost"], check=True)
+        self.login = {"token": (keys / "token").read_text().strip(), "ca_file": keys / "ca.pem"}
+        with ExitStack() as probes:
+            free = [
+                probes.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(size)
+            ]
+            self.addresses = [f"localhost:{each.getsockname()[1]}" for each in free]
+        for node in range(size):
+            shutil.copytree(keys, folder / f"keys{node}")
+
+    def start(self, node, seeds, *options):
+        line = [*self.program, "node", "--dir", self.folder / f"data{node}", *options]
+        line += ["--credentials", self.folder / f"keys{node}", "--address", self.addresses[node]]
+        line += [f"--seed={self.addresses[seed]}" for seed in seeds]
+        with open(self.folder / f"log{node}", "w") as log:
+            self.processes[node] = subprocess.Popen(line, stdout=log, stderr=log)
+
+    def log(self, node):
+        return (self.folder / f"log{node}").read_text()
+
+    def kill(self, *nodes):
+        for node in nodes:
+            self.processes[node].kill()
+            self.processes[node].wait()
+
+    def power_off(self, *nodes):
+        self.kill(*nodes)
+        for node in nodes:
+            shutil.rmtree(self.marks() / self.addresses[node])
+
+    def marks(self):
+        cluster = next(self.folder.glob("data*/cluster-id")).read_text().split()[0]
+        return Path(f"/dev/shm/chunkwise-{os.geteuid()}") / cluster
+
+    def connect(self, node):
+        return chunkwise.connect(self.addresses[node], **self.login)
+
+    def wait_for_voters(self, count):
+        with self.connect(0) as db:
+            wait_until(lambda: len(db.status()["log"]["voters"]) == count)
+
+    def write(self):
+        with self.connect(0) as db:
+            db.create_table("t", COLUMNS, ["id"]).write(rows(0, 10))
+
+    def assert_does_not_serve(self, node):
+        wait_until(lambda: "starting at" in self.log(node))
+        with pytest.raises(chunkwise.Unavailable, match="has not joined"):
+            chunkwise.connect(self.addresses[node], timeout=4, **self.login)
+
+    def assert_has_the_writes(self, node):
+        with self.connect(node) as db:
+            assert ids(db.table("t")) == list(range(10))
+
+
+@pytest.fixture
+def nodes(tmp_path):
+    deployment = Deployment(tmp_path, 3)
+    yield deployment
+    deployment.kill(*deployment.processes)
+    shutil.rmtree(deployment.marks())
+    for node in deployment.processes:
+        print(deployment.log(node))
+
+
+@pytest.mark.parametrize("alias", [False, True])
+def test_founder_whose_only_seed_is_itself_waits_on_an_old_disk(nodes, tmp_path, alias):
+    nodes.start(0, [0], "--found")
+    nodes.wait_for_voters(1)
+    nodes.kill(0)
+    shutil.copytree(tmp_path / "data0", tmp_path / "old")
+    for node in range(3):
+        nodes.start(node, [0])
+    nodes.wait_for_voters(3)
+    nodes.write()
+    nodes.power_off(0, 1, 2)
+    shutil.rmtree(tmp_path / "data0")
+    (tmp_path / "old").rename(tmp_path / "data0")
+
+    other_name = nodes.addresses[0].replace("localhost", "127.0.0.1")
+    nodes.start(0, [0], *([f"--seed={other_name}"] if alias else []))
+    nodes.assert_does_not_serve(0)
+    nodes.start(1, [0])
+    nodes.start(2, [0])
+    nodes.assert_has_the_writes(0)
+
+
+def test_node_without_seeds_survives_a_reboot_and_says_how_to_grow(nodes):
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.write()
+    nodes.power_off(0)
+    nodes.start(0, [])
+    nodes.start(1, [0])
+    nodes.assert_has_the_writes(0)
+    wait_until(lambda: f"Restart it with `--seed {nodes.addresses[1]}`" in nodes.log(1))
+    nodes.kill(0)
+    nodes.start(0, [1])
+    nodes.assert_has_the_writes(1)
+
+
+@pytest.mark.parametrize("given_to", [0, 1])
+def test_found_is_spent_when_all_seeds_are_emptied(nodes, tmp_path, given_to):
+    for node in range(3):
+        nodes.start(node, [0, 1], *(["--found"] if node == 0 else []))
+    nodes.wait_for_voters(3)
+    wait_until((tmp_path / "keys1/founded").exists)
+    nodes.power_off(0, 1, 2)
+    for node in (0, 1):
+        shutil.rmtree(tmp_path / f"data{node}")
+        nodes.start(node, [0, 1], *(["--found"] if node == given_to else []))
+    nodes.assert_does_not_serve(given_to)
+    assert "--found is ignored" in nodes.log(given_to)
+
+
+def test_founding_that_cannot_be_recorded_does_not_serve(nodes, tmp_path):
+    (tmp_path / "keys0").chmod(0o500)
+    if os.geteuid() == 0:
+        nodes.program = ["setpriv", "--bounding-set=-dac_override", find_program()]
+    nodes.start(0, [], "--found")
+    assert nodes.processes[0].wait(60) == 0
+    assert "the cluster is created. Now start this node without --found" in nodes.log(0)
+    nodes.start(0, [])
+    nodes.write()
+    nodes.assert_has_the_writes(0)
+
+
+def test_up_grows_one_node_after_a_reboot(start_cluster):
+    cluster = start_cluster(1)
+    cluster.connect().create_table("t", COLUMNS, ["id"]).write(rows(0, 10))
+    cluster.kill(0)
+    shutil.rmtree(cluster.nodes[0]["marks"])
+    cluster.command("up", "--nodes", 3)
+    assert len(cluster.status()["log"]["voters"]) == 3
+    assert ids(cluster.connect().table("t")) == list(range(10))
+
+
+@pytest.mark.known_issue("loss-10")
+def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path):
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.kill(0)
+    shutil.copytree(tmp_path / "data0", tmp_path / "old")
+    for node in range(3):
+        nodes.start(node, range(3))
+    nodes.wait_for_voters(3)
+    nodes.write()
+    nodes.power_off(0, 1, 2)
+    shutil.rmtree(tmp_path / "data0")
+    (tmp_path / "old").rename(tmp_path / "data0")
+    nodes.start(0, [])
+    with pytest.raises(chunkwise.Unavailable):
+        chunkwise.connect(nodes.addresses[0], timeout=15, **nodes.login)
