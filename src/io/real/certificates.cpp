@@ -78,6 +78,18 @@ Buffer open_pem(const posix::Path& path) {
   return file;
 }
 
+// The key and the name stay, so the old and the new certificate each vouch for what the other does.
+void renew_if_due(const Identity& authority, const posix::Path& path) {
+  X509* certificate = authority.certificate.get();
+  int days_left = 0;
+  require(ASN1_TIME_diff(&days_left, nullptr, nullptr, X509_get0_notAfter(certificate)) == 1);
+  if (days_left >= kValidDays - 1 || X509_self_signed(certificate, 1) != 1) return;
+  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), secure_random_number() | 1);
+  require(X509_sign(certificate, authority.key.get(), EVP_sha256()) > 0);
+  write_pem(path, certificate, nullptr);
+}
+
 Identity authority_in(const posix::Path& folder) {
   if (!exists(folder / "ca.pem")) {
     const Identity authority = issue("Chunkwise cluster authority",
@@ -92,6 +104,7 @@ Identity authority_in(const posix::Path& folder) {
       PrivateKey(
           PEM_read_bio_PrivateKey(open_pem(folder / "ca.key").get(), nullptr, nullptr, nullptr))};
   require(authority.certificate && authority.key);
+  renew_if_due(authority, folder / "ca.pem");
   return authority;
 }
 
