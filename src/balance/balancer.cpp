@@ -94,10 +94,16 @@ class Reign {
   void plan_members(const Layout& layout, const balance::Survey& survey) {
     const std::vector<Address> current = store_.member().voters();
     std::vector<Address> voters = balance::choose_voters(layout, survey, current);
-    // A learner may be left over from a change that is no longer wanted.
+    std::vector<Address> learners = balance::choose_learners(layout, voters);
+    // A learner may also be left over from a change that is no longer wanted.
+    std::vector<Address> learning;
+    const LogStatus log = store_.member().status();
+    for (const LogSeatStatus& seat : log.seats) {
+      if (!seat.voter) learning.push_back(seat.address);
+    }
     if (!std::ranges::is_permutation(voters, current) ||
-        store_.member().status().seats.size() != current.size()) {
-      member_change_.spawn(change_voters(std::move(voters)));
+        !std::ranges::is_permutation(learners, learning)) {
+      member_change_.spawn(change_voters(std::move(voters), std::move(learners)));
       return;
     }
     DedicateNodes dedicate{balance::choose_dedicated(layout, survey, current, settings_)};
@@ -111,9 +117,10 @@ class Reign {
     }
   }
 
-  Task<> change_voters(std::vector<Address> voters) {
+  Task<> change_voters(std::vector<Address> voters, std::vector<Address> learners) {
     const Time deadline = env_.now() + kVoterChangeTimeout;
-    if (!co_await attempt(store_.member().set_voters(voters, deadline))) co_return;
+    if (!co_await attempt(store_.member().set_voters(voters, deadline, std::move(learners))))
+      co_return;
     CW_PROBE("balance.voters_changed");
     spdlog::info("the commit log's members are now {}", fmt::join(voters, ", "));
     finished_.notify();

@@ -20,6 +20,8 @@ std::vector<Action> plan(const Layout& layout, const Survey& survey,
 // keeps those of `current` that it can, and drops none without a replacement.
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
                                    std::vector<Address> current);
+// A lone voter's disk must not be the only one with the log, so the other node keeps a copy.
+std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters);
 
 // The voters, if the cluster has so many other nodes that it can keep them for the log alone.
 std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,

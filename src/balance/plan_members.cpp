@@ -95,6 +95,15 @@ std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
   return Electorate(layout, survey, std::move(current)).choose();
 }
 
+std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters) {
+  std::vector<Address> learners;
+  if (voters.size() > 1 || layout.nodes().size() > kCopies) return learners;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.address != voters.front()) learners.push_back(node.address);
+  }
+  return learners;
+}
+
 std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
                                   std::span<const Address> voters,
                                   const BalanceSettings& settings) {

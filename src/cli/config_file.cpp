@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "server/settings.h"
 
@@ -12,6 +13,9 @@ namespace {
 void apply(const CLI::ConfigItem& item, NodeOptions& options) {
   const std::string name = item.fullname();
   const std::string value = absl::StrJoin(item.inputs, ",");
+  if ((name == "dir" || name == "credentials") && item.inputs.size() > 1) {
+    throw Error(ErrorCode::kInvalidInput, "put {} in quotes, as it has a space or a comma", name);
+  }
   if (name == "dir") {
     options.folder = value;
   } else if (name == "credentials") {
@@ -59,6 +63,12 @@ NodeOptions complete_options(NodeOptions given, const std::filesystem::path& fil
     throw Error(ErrorCode::kInvalidInput,
                 "a node needs dir, credentials and address, as options or in its --config file");
   }
+  // `up` takes the seeds of every start from cluster.json, and lists a node before it starts it.
+  given.later_seeds = [folder = given.credentials, self = given.address, seeds = given.seeds] {
+    const std::optional<ClusterFile> local = ClusterFile::read(folder);
+    const bool is_listed = local && std::ranges::count(local->addresses(), self) > 0;
+    return is_listed && local->nodes.size() > 1 ? local->seeds() : seeds;
+  };
   return given;
 }
 

@@ -167,7 +167,6 @@ class Launch {
     std::vector<std::string> arguments = {
         "--address=" + file_.nodes[index].address,
         "--credentials=" + file_.folder.string(),
-        "--local",
         fmt::format("--socket={}", kInheritedSocket),
         fmt::format("--set=workers={}", cores_each),
         fmt::format("--set=cpu_threads={}", cores_each + 1),

@@ -6,7 +6,6 @@
 #include <csignal>
 
 #include "base/optimisation.h"
-#include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "server/node.h"
 #include "worker/zygote.h"
@@ -267,18 +266,10 @@ class CommandLine {
     node.add_option("--address", node_.address,
                     "HOST:PORT, where others reach it; it must not change");
     node.add_option("--listen", node_.listen, "HOST:PORT to listen on, if that differs");
-    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes; none for a cluster of one")
+    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes of the cluster")
         ->delimiter(',');
-    node.add_flag("--found", node_.found, "Create the cluster, once for these credentials");
+    node.add_flag("--found", node_.found, "Create the cluster: for one node's first start only");
     add_list(node, "--set", node_.settings, "NAME=VALUE");
-    // `up` takes the seeds of every start from cluster.json, and lists a node before it starts it.
-    node.add_flag_callback("--local",
-                           [this] {
-                             node_.later_seeds = [this] {
-                               return ClusterFile::require(node_.credentials).seeds();
-                             };
-                           })
-        ->group("");
     node.add_option("--socket", node_.socket, "A listening descriptor to use")->group("");
 
     CLI::App& init = add_command("init", "Make a deployment's secret, token and certificates",

@@ -31,24 +31,27 @@ void Admission::require_seeds(const Layout& layout) const {
 
 void Admission::check(const Address& joiner) const {
   if (joiner == env_.address() || layout_.node_at(joiner) != nullptr) return;
-  const std::vector<Address> witnesses = seeds_();
+  std::vector<Address> witnesses = seeds_();
   if (witnesses.empty()) {
     throw Error(ErrorCode::kInvalidInput,
                 "{} was started without seeds, as a cluster of one. Restart it with `--seed {}`",
                 env_.address(), joiner);
   }
+  const LogStatus log = member_.status();
+  std::ranges::transform(log.seats, std::back_inserter(witnesses), &LogSeatStatus::address);
   // A seed that has never joined vouches for nothing, but one that misses the growth would.
-  std::vector<Address> asleep;
+  std::set<Address> asleep;
   for (const Address& seed : witnesses) {
     if (seed == joiner) return;
     const NodeInfo* node = layout_.node_at(seed);
     if (node == nullptr || seed == env_.address()) continue;
     if (census_.silence(node->id, env_.now()) <= 2 * settings_.heartbeat_interval) return;
-    asleep.push_back(seed);
+    asleep.insert(seed);
   }
   if (asleep.empty()) return;
   throw Error(ErrorCode::kInvalidInput,
-              "no seed of {0} would see the cluster grow. Start {1}, or restart {0} with `--seed "
+              "no seed or fellow member of {0} would see the cluster grow. Start {1}, or restart "
+              "{0} with `--seed "
               "{2}`",
               env_.address(), fmt::join(asleep, " or "), joiner);
 }

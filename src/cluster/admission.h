@@ -1,6 +1,6 @@
 // Keeps a cluster from growing where its first node could never learn, after a reboot, that its
-// disk is from before the growth. With one or two voters, only its seeds can tell it that. For the
-// node's thread only.
+// disk is from before the growth. With one or two voters, only its seeds and fellow members can
+// tell it that. For the node's thread only.
 #pragma once
 
 #include <functional>

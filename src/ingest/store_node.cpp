@@ -104,7 +104,12 @@ struct StoreNode::Parts {
 };
 
 Task<> StoreNode::Parts::start(bool found) {
-  while (found && !co_await attempt(member.bootstrap({}))) {
+  while (found) {
+    Result<bool> created = co_await attempt(member.bootstrap({}));
+    if (created && !*created) {
+      spdlog::warn("--found is ignored: this node, its marks or a seed knows of the cluster");
+    }
+    if (created) break;
     co_await env.sleep(1s);
   }
   for (Result<> opened; !(opened = co_await attempt(open_disk()));) {

@@ -28,6 +28,22 @@ bool is_bare_read(const raft::Propose& /*propose*/) {
   return false;
 }
 
+Epoch own_end(const LogStatus& status) {
+  const auto seat = std::ranges::find(status.seats, status.address, &LogSeatStatus::address);
+  return seat == status.seats.end() ? Epoch{} : seat->synced;
+}
+
+// The learner with the longest log, if the only voter has answered with a shorter one.
+const LogStatus* find_heir(const std::vector<LogStatus>& statuses) {
+  const auto best = std::ranges::max_element(statuses, {}, own_end);
+  if (best == statuses.end() || std::ranges::count(best->seats, true, &LogSeatStatus::voter) != 1) {
+    return nullptr;
+  }
+  const Address& voter = std::ranges::find(best->seats, true, &LogSeatStatus::voter)->address;
+  const auto answer = std::ranges::find(statuses, voter, &LogStatus::address);
+  return answer != statuses.end() && own_end(*answer) < own_end(*best) ? &*best : nullptr;
+}
+
 Error lost_history(const Answer& answer) {
   return {ErrorCode::kInternal,
           "the commit log has lost history: epoch {} was seen before, and the log, now at epoch "
@@ -167,9 +183,15 @@ class LogClient::Impl {
     const bool led = std::ranges::any_of(
         statuses, [](const LogStatus& status) { return status.leader == status.address; });
     if (led) co_return statuses;
+    const LogStatus* heir = find_heir(statuses);
+    raft::TrustDisk trust;
+    if (heir != nullptr) {
+      trust.take_over_in_term = std::ranges::max_element(statuses, {}, &LogStatus::term)->term + 1;
+    }
     for (LogStatus& status : statuses) {
-      auto trusted = co_await attempt(
-          env_.rpc().call(status.address, raft::TrustDisk{}, 2 * settings_.election_timeout));
+      if (heir != nullptr && heir != &status) continue;
+      auto trusted =
+          co_await attempt(env_.rpc().call(status.address, trust, 2 * settings_.election_timeout));
       if (trusted) status = trusted.take();
     }
     co_return statuses;

@@ -1,4 +1,4 @@
-// What a member that waits says about giving up. A pure function.
+// What a member that waits says about giving up. Pure functions.
 #pragma once
 
 #include <fmt/format.h>
@@ -10,6 +10,17 @@
 #include "io/network.h"
 
 namespace chunkwise::raft {
+
+inline constexpr std::string_view kNoLogLeft =
+    "this member has no log, so it can only follow one that has. If none has, make new credentials "
+    "with `chunkwise init`, create a new cluster with them, and restore a backup";
+
+inline std::string learner_can_take_over(const Address& learner) {
+  return fmt::format(
+      "Only if the voter is running and has lost its disk, `trust-disks` goes on from the copy of "
+      "the log on {}",
+      learner);
+}
 
 // `silent` are the nodes that may have more of the log. While there is one, a plain cut explains
 // the wait, and giving up would lose writes that are safe.

@@ -74,9 +74,9 @@ class LogMember::Impl {
     co_return true;
   }
 
-  Task<> set_voters(std::vector<Address> voters) {
+  Task<> set_voters(std::vector<Address> voters, std::vector<Address> learners) {
     const Term term = leading_;
-    for (require_leader(term); !raft_->steer(voters); require_leader(term)) {
+    for (require_leader(term); !raft_->steer(voters, learners); require_leader(term)) {
       work_.notify();
       co_await env_.sleep(settings_.heartbeat() / 10);
     }
@@ -121,8 +121,11 @@ class LogMember::Impl {
         [this](raft::Propose call, const Address& from) { return propose(std::move(call), from); });
     service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
-    service_.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
-      if (raft_->trust_disk()) landmark_.forget();
+    service_.serve<raft::TrustDisk>([this](raft::TrustDisk call) {
+      if (raft_->trust_disk()) {
+        landmark_.forget();
+        raft_->take_over({call.take_over_in_term});
+      }
       work_.notify();
       return status();
     });
@@ -450,9 +453,10 @@ Task<> LogMember::hand_over() {
   return impl_->hand_over();
 }
 
-Task<> LogMember::set_voters(std::vector<Address> voters, Time deadline) {
+Task<> LogMember::set_voters(std::vector<Address> voters, Time deadline,
+                             std::vector<Address> learners) {
   CW_CHECK(!voters.empty() && std::set(voters.begin(), voters.end()).size() == voters.size());
-  if (!co_await until(deadline, impl_->set_voters(std::move(voters)))) {
+  if (!co_await until(deadline, impl_->set_voters(std::move(voters), std::move(learners)))) {
     throw Error(ErrorCode::kTimeout, "the commit log's new members have not caught up yet");
   }
 }

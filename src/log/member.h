@@ -60,7 +60,8 @@ class LogMember {
   // On the leader: adds, promotes and removes members one at a time until `voters` are the only
   // ones. If it is not among them itself, it hands over to one that is and throws kStale, as it
   // does whenever it is not the leader. Throws kTimeout at the deadline. Calling again is safe.
-  Task<> set_voters(std::vector<Address> voters, Time deadline);
+  // `learners` keep a copy of the log, and get no vote.
+  Task<> set_voters(std::vector<Address> voters, Time deadline, std::vector<Address> learners = {});
   // Lets the most up-to-date other voter lead, as before a planned stop. Returns once this member
   // is not the leader, or after an election timeout.
   Task<> hand_over();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "log/last_resort.h"
 
 namespace chunkwise::raft {
 
@@ -60,6 +61,18 @@ bool Raft::trust_disk() {
   state_.floor = {};
   promise();
   return true;
+}
+
+void Raft::take_over(Term term) {
+  if (term <= state_.term || log_.membership().find(self()) == nullptr) return;
+  CW_PROBE("log.learner_took_over");
+  enter_term(term);
+  state_.vote = self();
+  std::vector<Seat> seats = log_.membership().seats;
+  for (Seat& seat : seats) {
+    seat.voter = seat.address == self();
+  }
+  become_leader({.membership = Membership{.seats = std::move(seats)}});
 }
 
 void Raft::tick(Duration elapsed) {
@@ -187,11 +200,19 @@ void Raft::finish_recovery() {
 
 std::string Raft::waiting() const {
   if (!leader_.empty()) return "";
+  if (!log_.last() && standing_ == Standing::kTrusted) return std::string(kNoLogLeft);
   if (log_.position() < state_.floor) {
     return fmt::format("{} has lost entries: its disk ends at epoch {}, and it once held {}. {}",
                        self(), log_.last(), state_.floor.epoch, way_out());
   }
-  if (removed_at_ > log_.membership().epoch || !log_.membership().is_voter(self())) return "";
+  if (removed_at_ > log_.membership().epoch) return "";
+  if (const std::vector<Address> voters = log_.membership().voters();
+      voters.size() == 1 && voters[0] != self() && log_.membership().find(self()) != nullptr) {
+    return fmt::format(
+        "{} is the only voter, and does not lead. Start it, or restore the network. {}", voters[0],
+        learner_can_take_over(self()));
+  }
+  if (!log_.membership().is_voter(self())) return "";
   if (std::string reason = doubts(); !reason.empty()) return reason;
   return last_ballot_.empty() ? "an election is under way" : last_ballot_;
 }

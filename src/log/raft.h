@@ -37,6 +37,8 @@ class Raft {
   void found(std::vector<Bytes> commands);
   // False if it has a leader, and so does nothing.
   bool trust_disk();
+  // For the learner of a lone voter that has lost its log: it leads this term, as the only voter.
+  void take_over(Term term);
   void set_landmark(Stamp landmark) { landmark_ = landmark; }
   // Others may have joined since its disk was written. So, with one or two voters, it leads after a
   // reboot only on the word of another node that knows the log.
@@ -69,7 +71,8 @@ class Raft {
   uint64_t request_round();
   uint64_t confirmed_round() const;
   // Takes the next safe step towards these voters, if there is one now. True when they are reached.
-  bool steer(const std::vector<Address>& voters);
+  // `learners` get the log and no vote.
+  bool steer(const std::vector<Address>& voters, const std::vector<Address>& learners);
   // Picks the most up-to-date of `candidates` that is in touch, if any.
   void hand_over(const std::vector<Address>& candidates);
 
@@ -165,9 +168,9 @@ class Raft {
   // raft_membership.cpp
   bool in_touch(const Address& address) const;
   bool is_fit(const Address& address) const;
-  bool set_learners(const std::vector<Address>& voters);
+  bool set_learners(const std::vector<Address>& seated);
   bool remove_voter(const std::vector<Address>& voters);
-  bool promote_learner();
+  bool promote_learner(const std::vector<Address>& voters);
   bool change_voters(std::vector<Seat> seats);
 
   LogSettings settings_;

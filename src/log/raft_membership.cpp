@@ -29,11 +29,13 @@ bool Raft::is_fit(const Address& address) const {
          progress.synced().value + kMaxLagEpochs >= committed_.value;
 }
 
-bool Raft::steer(const std::vector<Address>& voters) {
+bool Raft::steer(const std::vector<Address>& voters, const std::vector<Address>& learners) {
   // Without an entry of its own term committed, a leader could start a second change beside one
   // that an earlier leader began.
   if (!established() || handing_over() || log_.membership().epoch > committed_) return false;
-  if (set_learners(voters) || remove_voter(voters) || promote_learner()) return false;
+  std::vector<Address> seated = voters;
+  seated.insert(seated.end(), learners.begin(), learners.end());
+  if (set_learners(seated) || remove_voter(voters) || promote_learner(voters)) return false;
   const std::vector<Address> current = log_.membership().voters();
   const bool all_vote =
       std::ranges::all_of(voters, [&](const Address& voter) { return among(current, voter); });
@@ -41,12 +43,12 @@ bool Raft::steer(const std::vector<Address>& voters) {
   return all_vote && current.size() == voters.size();
 }
 
-bool Raft::set_learners(const std::vector<Address>& voters) {
+bool Raft::set_learners(const std::vector<Address>& seated) {
   std::vector<Seat> seats = log_.membership().seats;
   bool changed = std::erase_if(seats, [&](const Seat& seat) {
-                   return !seat.voter && !among(voters, seat.address);
+                   return !seat.voter && !among(seated, seat.address);
                  }) > 0;
-  for (const Address& address : voters) {
+  for (const Address& address : seated) {
     if (log_.membership().find(address) != nullptr) continue;
     seats.push_back({.address = address});
     changed = true;
@@ -69,10 +71,11 @@ bool Raft::remove_voter(const std::vector<Address>& voters) {
   return change_voters(std::move(seats));
 }
 
-bool Raft::promote_learner() {
+bool Raft::promote_learner(const std::vector<Address>& voters) {
   std::vector<Seat> seats = log_.membership().seats;
-  auto learner = std::ranges::find_if(
-      seats, [&](const Seat& seat) { return !seat.voter && is_fit(seat.address); });
+  auto learner = std::ranges::find_if(seats, [&](const Seat& seat) {
+    return !seat.voter && among(voters, seat.address) && is_fit(seat.address);
+  });
   if (learner == seats.end()) return false;
   learner->voter = true;
   return change_voters(std::move(seats));

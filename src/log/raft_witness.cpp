@@ -92,11 +92,19 @@ std::string Raft::way_out() const {
   for (const auto& [witness, testimony] : witnesses_) {
     if (!testimony.behind_mark && testimony.last >= std::max(state_.floor, testimony_.last) &&
         testimony.last.epoch >= known_committed() && testimony.last > log_.position()) {
-      return fmt::format("{} has those entries. Start the other members, or restore the network",
-                         witness);
+      return fmt::format("{} has those entries. {}", witness,
+                         testimony.seats.size() == 2
+                             ? learner_can_take_over(witness)
+                             : "Start the other members, or restore the network");
     }
   }
-  return last_resort(silent_witnesses());
+  const std::vector<Address> silent = silent_witnesses();
+  const auto has_log = [](const auto& witness) { return !witness.second.seats.empty(); };
+  if (silent.empty() && !log_.last() && std::ranges::none_of(witnesses_, has_log)) {
+    return "No node has a log any more. Make new credentials with `chunkwise init`, create a new "
+           "cluster with them, and restore a backup";
+  }
+  return last_resort(silent);
 }
 
 std::string Raft::doubts() const {

@@ -49,9 +49,12 @@ struct Locate {
   CW_FIELDS(after, wait)
 };
 
-struct TrustDisk : Empty {
+struct TrustDisk {
   static constexpr std::string_view kMethod = "log.trust_disk";
   using Reply = LogStatus;
+
+  uint64_t take_over_in_term = 0;  // See Raft::take_over; 0 for a member that need not.
+  CW_FIELDS(take_over_in_term)
 };
 
 // Any node answers.

@@ -261,5 +261,15 @@ TEST(Recovery, ACopyOfAnotherMembersDiskIsNoEvidence) {
   EXPECT_THAT(why_it_waits(log), HasSubstr("n1 came back with an empty or damaged disk"));
 }
 
+TEST(Recovery, WithNoLogLeftItSaysToRestoreABackup) {
+  LogCluster log(1, 3);
+  for (size_t i = 0; i < 3; ++i) {
+    log.replace_disk(i, {}, /*keep_mark=*/true);
+  }
+  EXPECT_THAT(why_it_waits(log), HasSubstr("restore a backup"));
+  log.simulator.run(log.client->trust_disks());
+  EXPECT_THAT(why_it_waits(log), HasSubstr("restore a backup"));
+}
+
 }  // namespace
 }  // namespace chunkwise

@@ -63,6 +63,10 @@ class Deployment:
         with self.connect(0) as db:
             wait_until(lambda: len(db.status()["log"]["voters"]) == count)
 
+    def members(self, node):
+        with self.connect(node) as db:
+            return db.status()["log"]["members"]
+
     def write(self):
         with self.connect(0) as db:
             db.create_table("t", COLUMNS, ["id"]).write(rows(0, 10))
@@ -175,3 +179,36 @@ def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path
     nodes.start(0, [])
     with pytest.raises(chunkwise.Unavailable):
         chunkwise.connect(nodes.addresses[0], timeout=15, **nodes.login)
+
+
+@pytest.mark.parametrize("rebooted", [False, True])
+def test_cluster_of_two_goes_on_without_the_disk_of_its_voter(nodes, tmp_path, rebooted):
+    nodes.start(0, [0, 1], "--found")
+    nodes.start(1, [0, 1])
+    with nodes.connect(1) as db:
+        nodes.write()
+        epoch = db.status()["epoch"]
+        wait_until(lambda: [each["epoch"] >= epoch for each in nodes.members(1)] == [True, True])
+        wait_until(
+            lambda: db.status()["ranges_short_of_copies"] == 0 and db.status()["copies"] == 2
+        )
+        nodes.power_off(0) if rebooted else nodes.kill(0)
+        shutil.rmtree(tmp_path / "data0")
+        nodes.start(0, [0, 1])
+        wait_until(
+            lambda: len(nodes.members(1)) == 2 and "trust-disks" in db.status()["log"]["waiting"]
+        )
+    trust = [find_program(), "trust-disks", "--accept-loss", "--address", nodes.addresses[1]]
+    subprocess.run([*trust, "--credentials", tmp_path / "keys"], check=True)
+    nodes.assert_has_the_writes(0)
+
+
+def test_cluster_of_two_with_one_seed_comes_back_from_a_power_cut(nodes):
+    nodes.start(0, [0], "--found")
+    nodes.start(1, [0])
+    wait_until(lambda: [m["standing"] for m in nodes.members(1)] == ["sound"] * 2)
+    nodes.write()
+    nodes.power_off(0, 1)
+    nodes.start(0, [0])
+    nodes.start(1, [0])
+    nodes.assert_has_the_writes(1)

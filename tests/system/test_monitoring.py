@@ -87,7 +87,11 @@ def test_a_node_starts_from_the_packaged_config_file(tmp_path):
     text += f"address = {address}\nseed = {address},{address}\nfailure_domain = rack7\n"
     line = [find_program(), "node", "--config", tmp_path / "node.conf"]
 
-    for mistake, complaint in [("found = true", "--found once"), ("worker = 2", "'worker'")]:
+    for mistake, complaint in [
+        ("found = true", "--found once"),
+        ("worker = 2", "'worker'"),
+        ("dir = /x/my data", "in quotes"),
+    ]:
         (tmp_path / "node.conf").write_text(f"{text}{mistake}\n")
         refusal = subprocess.run(line, capture_output=True, text=True).stderr
         assert "node.conf" in refusal and complaint in refusal
