@@ -125,8 +125,10 @@ class Executor {
   virtual Task<PieceResult> run_piece(PieceTask task) = 0;
 
   virtual const std::string& cpu_level() const = 0;
-  // Names the CPython and the libm that answers depend on. All pieces of a job must agree on it.
-  virtual const std::string& libraries() const = 0;
+  // Names the CPython, libm and files that the job's answer depends on. All its pieces must agree.
+  virtual std::string libraries_for(const JobRequest& request) const = 0;
+  // What this node has of the things that another's `libraries_for` names.
+  virtual std::string libraries_like(std::string_view others) const = 0;
 
   // These three take a while, and any thread may call them. All throw kCorrupt for bad bytes.
   virtual MachineCode compile(std::string_view program) const = 0;

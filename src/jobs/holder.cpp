@@ -329,11 +329,12 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
 }
 
 Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round) {
-  if (round.libraries != context_.executor.libraries()) {
+  if (const std::string own = context_.executor.libraries_like(round.libraries);
+      own != round.libraries) {
     throw Error(ErrorCode::kUnavailable,
                 "{} has {}, which may give other answers than the driver's {}; install the same "
                 "versions everywhere, or set portable_math if processors differ",
-                context_.env.address(), context_.executor.libraries(), round.libraries);
+                context_.env.address(), own, round.libraries);
   }
   RoundCode code{++rounds_,    round.user,         round.code, round.machine_code.object,
                  round.bounds, round.source.places};

@@ -163,6 +163,7 @@ struct JobService::Parts {
   Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader,
                               jobs::Admission::Entry& entry) {
     reader.claim_cores();
+    reader.set_libraries(context.executor.libraries_for(request));
     jobs::ReadAhead link(reader);
     Completions<JobOutcome> first;
     first.add(context.executor.drive(std::move(user), request, link));

@@ -17,7 +17,7 @@ constexpr std::string_view kReusedChunk = "reused";
 // first.
 Bytes name_of(const Round& round) {
   return encode(round.user) + encode(round.table) + encode(round.code) + encode(round.bounds) +
-         encode(round.keep_cuts);
+         encode(round.keep_cuts) + encode(round.libraries);
 }
 
 // The same for two views that hold the same records because they have the same layers.

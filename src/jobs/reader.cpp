@@ -132,7 +132,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .code = std::move(request.code),
                            .annex = annex,
                            .machine_code = std::move(machine_code),
-                           .libraries = context_.executor.libraries(),
+                           .libraries = libraries_,
                            .bounds = std::move(request.bounds),
                            .keep_cuts = request.keep_cuts,
                            .merge = request.merge && !request.relay,

@@ -44,6 +44,9 @@ class Reader final : public JobLink {
   // For a job that has run out of memory. False if there is nothing more to try.
   bool be_thriftier();
 
+  // What the driver that is about to start has, and its pieces must have too.
+  void set_libraries(std::string libraries) { libraries_ = std::move(libraries); }
+
   // Counts the job's driver among those that want this node's cores, until the next attempt.
   void claim_cores() {
     claim_.emplace(context_.job_order, JobOrder::Part::kDriver, space_->id(), user_,
@@ -84,6 +87,7 @@ class Reader final : public JobLink {
   Spans& spans_;
   ReadPoint point_;
   std::string user_;
+  std::string libraries_;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   std::optional<exchange::Space> space_;

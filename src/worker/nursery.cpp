@@ -81,6 +81,12 @@ uint64_t Nursery::Child::private_bytes() const {
   return born_ ? resident_bytes_ - std::min(resident_bytes_, born_->inherited_bytes) : 0;
 }
 
+void Nursery::kill_all() {
+  for (const auto& [id, child] : children_) {
+    child->kill();
+  }
+}
+
 void Nursery::measure_all() {
   for (const auto& [id, child] : children_) {
     child->measure();

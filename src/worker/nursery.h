@@ -72,6 +72,7 @@ class Nursery {
   std::unique_ptr<Child> fork(Role role, bool is_paged = false);
   void set_background_user(std::string user);
 
+  void kill_all();
   void measure_all();
   // Of the zygote and all its children, as last measured.
   uint64_t resident_bytes() const;

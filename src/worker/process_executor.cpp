@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <gnu/libc-version.h>
 
+#include "base/probe.h"
 #include "codegen/compile.h"
 #include "exchange/space.h"
 #include "io/real/real_env.h"
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
+#include "worker/library_files.h"
 #include "worker/worker_pool.h"
 
 namespace chunkwise {
@@ -20,6 +22,8 @@ constexpr size_t kIdleWorkersPerSlot = 4;
 constexpr uint64_t kMemoryPerEntry = 2048;
 constexpr uint64_t kFewEntries = 64;
 constexpr uint64_t kMemoryPerAddendByte = 8;
+constexpr Duration kLibraryCheckInterval = 1s;
+constexpr std::string_view kWithZones = ", and time zones ";
 constexpr Duration kPacingInterval = 50ms;
 
 // glibc picks among variants of exp, log and others by what the processor has, and their last bits
@@ -95,8 +99,6 @@ class ProcessExecutor final : public Executor {
       : env_(env),
         settings_(settings),
         slots_(settings.workers),
-        libraries_(fmt::format("CPython {} with glibc {} ({})", CHUNKWISE_PYTHON_VERSION,
-                               gnu_get_libc_version(), libm_variant(settings))),
         nursery_(env, settings_),
         drivers_(env, nursery_, settings.worker_idle_time),
         memory_(env, nursery_, settings.job_memory_bytes,
@@ -106,11 +108,24 @@ class ProcessExecutor final : public Executor {
                  .shared_bytes = [this] { return workers_.shelf_bytes(); }}),
         workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time,
                  std::min(settings.kept_addend_bytes * slots_,
-                          env.memory().limit() / kMemoryPerAddendByte)) {}
+                          env.memory().limit() / kMemoryPerAddendByte)) {
+    tasks_.spawn(follow_library_files());
+  }
 
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
-  const std::string& libraries() const override { return libraries_; }
+
+  std::string libraries_for(const JobRequest& request) const override {
+    const auto names_zones = [](std::string_view text) {
+      return text.find("zoneinfo") != text.npos;
+    };
+    return describe_libraries(names_zones(request.parameters) ||
+                              std::ranges::any_of(request.sources, names_zones, &SourceUnit::text));
+  }
+
+  std::string libraries_like(std::string_view others) const override {
+    return describe_libraries(others.find(kWithZones) != std::string_view::npos);
+  }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
     const Thrift thrift = link.memory().thrift;
@@ -176,15 +191,40 @@ class ProcessExecutor final : public Executor {
   }
 
  private:
+  // The zygote keeps the modules that it read at the start.
+  std::string describe_libraries(bool with_zones) const {
+    std::string text = fmt::format("CPython {} with glibc {} ({}) and standard library {:016x}",
+                                   CHUNKWISE_PYTHON_VERSION, gnu_get_libc_version(),
+                                   libm_variant(settings_), first_edition_.modules);
+    if (edition_.modules != first_edition_.modules) {
+      text += fmt::format(" (changed to {:016x} since the node started)", edition_.modules);
+    }
+    return with_zones ? fmt::format("{}{}{:016x}", text, kWithZones, edition_.zones) : text;
+  }
+
+  // Processes keep what they have read. Their pieces run again, and their jobs start again.
+  Task<> follow_library_files() {
+    while (true) {
+      co_await env_.sleep(kLibraryCheckInterval);
+      const auto edition = co_await env_.offload([files = files_] { return files->look(); });
+      if (std::exchange(edition_, edition) == edition) continue;
+      CW_PROBE("worker.library_files_changed");
+      nursery_.kill_all();
+    }
+  }
+
   Env& env_;
   WorkerSettings settings_;
   size_t slots_;
   std::string cpu_level_ = host_cpu_level();
-  std::string libraries_;
+  std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
+  LibraryFiles::Edition first_edition_ = files_->look();
+  LibraryFiles::Edition edition_ = first_edition_;
   Nursery nursery_;
   DriverPool drivers_;
   MemoryWatch memory_;
   WorkerPool workers_;
+  TaskGroup tasks_;
 };
 
 }  // namespace

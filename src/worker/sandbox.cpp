@@ -14,6 +14,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "worker/library_files.h"
 #include "worker/pipe.h"
 
 namespace chunkwise::worker {
@@ -21,7 +22,7 @@ namespace {
 
 // Extension modules of the standard library load shared libraries when they are imported.
 constexpr std::array kReadableFolders{CHUNKWISE_PYTHON_STDLIB, CHUNKWISE_SYSTEM_LIBRARIES,
-                                      "/usr/share/zoneinfo"};
+                                      kZoneFolder};
 
 constexpr std::array kFreeCalls{"access",          "brk",
                                 "clock_getres",    "clock_gettime",

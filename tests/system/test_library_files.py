@@ -1,0 +1,73 @@
+"""Nodes whose library files differ never mix their results."""
+
+import colorsys
+import shutil
+import subprocess
+from collections import Counter
+from datetime import datetime, timezone
+from zoneinfo import ZoneInfo
+
+import pytest
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through
+from local_cluster import wait_until
+
+from chunkwise.command import find_program
+
+RECORDS = 6000
+ZONE = "/usr/share/zoneinfo/America/Mexico_City"
+
+
+def hours(rows):
+    zone = ZoneInfo("America/Mexico_City")
+    return dict(Counter(r.at.astimezone(zone).hour for r in rows))
+
+
+def greys(rows):
+    return dict(Counter(colorsys.rgb_to_yiq(r.id % 1, 0, 1)[0] for r in rows))
+
+
+def total(rows):
+    return sum(r.id for r in rows)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    if subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("this user cannot make a mount namespace")
+    cluster = start_cluster(3, workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"id": "int", "at": "timestamp"}, "id")
+    table.presplit([{"id": n} for n in range(0, RECORDS, 200)], total_bytes=1 << 60)
+    moment = datetime(2025, 7, 1, 18, 30, tzinfo=timezone.utc)
+    table.write([{"id": n, "at": moment} for n in range(RECORDS)])
+    return cluster
+
+
+def restart_last_node_with(cluster, file, in_place_of):
+    cluster.kill(2)
+    script = 'mount --bind "$1" "$2" && exec "$3" up --dir "$4"'
+    words = [file, in_place_of, find_program(), cluster.folder]
+    subprocess.run(["unshare", "-m", "sh", "-c", script, "sh", *words], check=True)
+    return [connect_through(cluster, node).table("t") for node in (0, 2)]
+
+
+def test_zones_that_differ_or_change(cluster, tmp_path):
+    zone = shutil.copy("/usr/share/zoneinfo/America/Chicago", tmp_path / "zone")
+    usual, odd = restart_last_node_with(cluster, zone, ZONE)
+    # Jobs without zones still use every node.
+    wait_until(lambda: usual.submit(total).receipt["passes"][0]["nodes"] == 3)
+    for _ in range(5):
+        assert (usual.run(hours), odd.run(hours)) == ({12: RECORDS}, {13: RECORDS})
+
+    shutil.copyfile(ZONE, zone)
+    wait_until(lambda: odd.run(hours) == {12: RECORDS})
+    wait_until(lambda: usual.submit(hours).receipt["passes"][0]["nodes"] == 3)
+    assert usual.run(hours) == {12: RECORDS}
+
+
+def test_modules_that_differ(cluster, tmp_path):
+    module = tmp_path / "colorsys.py"
+    module.write_text("def rgb_to_yiq(r, g, b): return 0.5, 0, 0\n")
+    usual, _ = restart_last_node_with(cluster, module, colorsys.__file__)
+    for _ in range(20):
+        job = usual.submit(greys)
+        assert job.result() == {0.11: RECORDS} and job.receipt["passes"][0]["nodes"] < 3
