@@ -77,7 +77,10 @@ Task<ReplicaTicket> Executor::copy(RangeVersion range, NodeId target) {
     if (ticket) co_return *ticket;
     // Asking again joins the copy that is under way.
     const ErrorCode code = ticket.error().code();
-    if (code == ErrorCode::kTimeout && is_up(target) && env_.now() < deadline) continue;
+    if (code == ErrorCode::kTimeout && is_up(target) && !store_.census().is_failing(node(target)) &&
+        env_.now() < deadline) {
+      continue;
+    }
     if (code != ErrorCode::kStale) observer_.note_failed_copy(target, env_.now());
     throw ticket.error();
   }

@@ -22,10 +22,11 @@ News Observer::take_news(const Layout& layout, const Census& census, Time now, b
   news.now = now;
   news.survey.pressed = pressed;
   for (const auto& [id, node] : layout.nodes()) {
+    const NodeReport* report = census.report(node);
     const NodeInfo* known = view_.layout().node(id);
-    news.survey.nodes[id] = {health(node, census, now), census.is_failing(node),
-                             shunned_until_.contains(id),
-                             known != nullptr && view_.is_spared(*known)};
+    news.survey.nodes[id] = {
+        health(node, census, now), census.is_failing(node), shunned_until_.contains(id),
+        known != nullptr && view_.is_spared(*known), report == nullptr || !report->may_leave};
   }
   return news;
 }

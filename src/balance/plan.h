@@ -27,7 +27,7 @@ std::vector<Address> choose_learners(const Layout& layout, std::span<const Addre
 std::set<NodeId> choose_dedicated(const Layout& layout, const Survey& survey,
                                   std::span<const Address> voters, const BalanceSettings& settings);
 
-// Nodes that are drained or long gone, and hold neither a range nor a vote.
+// Nodes that are drained or long gone, and hold no range, vote or job.
 std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
                                     std::span<const Address> voters);
 

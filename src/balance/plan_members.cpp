@@ -137,7 +137,10 @@ std::vector<NodeId> nodes_to_remove(const Layout& layout, const Survey& survey,
                                     std::span<const Address> voters) {
   std::vector<NodeId> leaving;
   for (const auto& [id, node] : layout.nodes()) {
-    const bool done = node.draining || survey.nodes.at(id).health == Health::kForgotten;
+    const NodeCondition& condition = survey.nodes.at(id);
+    const bool is_drained =
+        node.draining && (!condition.in_use || condition.health >= Health::kLost);
+    const bool done = is_drained || condition.health == Health::kForgotten;
     if (done && layout.count_on(id) == 0 && std::ranges::count(voters, node.address) == 0) {
       leaving.push_back(id);
     }

@@ -46,7 +46,8 @@ class Repairs {
       }
     }
     std::ranges::sort(leaving, {}, [&](NodeId node) {
-      return std::pair(has(range.condition->whole, node), node);
+      return std::tuple(has(range.condition->whole, node), !draft_.condition(node).disk_failing,
+                        node);
     });
     return leaving;
   }
@@ -162,9 +163,13 @@ class Repairs {
     if (patient.leaving.empty()) return false;
     DraftRange& range = *patient.range;
     const NodeId node = patient.leaving.front();
-    const bool hopeless =
-        draft_.condition(node).health >= beyond_hope || has(range.condition->broken, node);
-    if (!hopeless || range.condition->whole.size() < majority_of(kCopies)) return false;
+    const NodeCondition& condition = draft_.condition(node);
+    const bool hopeless = condition.health >= beyond_hope || has(range.condition->broken, node) ||
+                          (condition.disk_failing && draft_.is_pressed());
+    const auto sound = std::ranges::count_if(range.condition->whole, [&](NodeId other) {
+      return other != node && !draft_.condition(other).disk_failing;
+    });
+    if (!hopeless || std::cmp_less(sound, majority_of(kCopies))) return false;
     CW_PROBE("balance.holder_given_up");
     return draft_.add(*patient.table, range, {.swaps = {{.removed = node}}});
   }

@@ -78,7 +78,7 @@ RangeCondition Planner::examine(const Range& range, const Layout& layout, const 
     if (survey.nodes.at(holder.node).health != Health::kUp) continue;
     if (census.holds(*layout.node(holder.node), range.id)) {
       condition.whole.push_back(holder.node);
-      continue;
+      if (!survey.nodes.at(holder.node).disk_failing) continue;
     }
     const Time since = history.lacking_since.try_emplace(holder.node, now).first->second;
     lacking_since[holder.node] = since;

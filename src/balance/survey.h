@@ -23,17 +23,19 @@ struct NodeCondition {
   bool disk_failing = false;
   bool shunned = false;  // A copy to it has just failed.
   bool spared = false;   // It has enough to do without a repair.
+  bool in_use = false;   // It has not said that it may leave.
 };
 
 struct RangeCondition {
   std::optional<uint64_t> bytes;
-  double growth = 0;           // Bytes a second, lately.
-  double read_load = 0;        // Cores that jobs have kept busy on it, lately.
-  std::vector<NodeId> whole;   // Holders that are up and have all of it.
-  std::vector<NodeId> broken;  // Holders that are up and have long failed to mend their copy.
-  bool settled = false;        // Unchanged for long enough to merge.
-  bool uncuttable = false;     // A holder has lately found nowhere to cut it.
-  bool resting = false;        // An action on it has just failed.
+  double growth = 0;          // Bytes a second, lately.
+  double read_load = 0;       // Cores that jobs have kept busy on it, lately.
+  std::vector<NodeId> whole;  // Holders that are up and have all of it.
+  std::vector<NodeId>
+      broken;               // Holders that are up and have long failed to mend or sync their copy.
+  bool settled = false;     // Unchanged for long enough to merge.
+  bool uncuttable = false;  // A holder has lately found nowhere to cut it.
+  bool resting = false;     // An action on it has just failed.
 };
 
 // It has an entry for each node and range of the layout.

@@ -29,13 +29,19 @@ std::string_view role_in(const Json& log, const Json& address) {
   return std::count(log["voters"].begin(), log["voters"].end(), address) > 0 ? "voter" : "";
 }
 
+std::string_view state_of(const Json& node) {
+  if (node["up"] == false) return "down";
+  if (node.value("disk_failing", false)) return "bad disk";
+  return node["draining"] == true ? "draining" : "up";
+}
+
 void print_nodes(const Json& status) {
   constexpr std::string_view kRow = "{:>5}  {:<22} {:<9} {:>4} {:>7}  {}\n";
   fmt::print(kRow, "node", "address", "state", "cell", "ranges", "log");
   for (const Json& node : status["nodes"]) {
-    const char* state = node["up"] == false ? "down" : node["draining"] == true ? "draining" : "up";
-    fmt::print(kRow, text_of(node["id"]), text_of(node["address"]), state, text_of(node["cell"]),
-               text_of(node["ranges"]), role_in(status["log"], node["address"]));
+    fmt::print(kRow, text_of(node["id"]), text_of(node["address"]), state_of(node),
+               text_of(node["cell"]), text_of(node["ranges"]),
+               role_in(status["log"], node["address"]));
   }
 }
 

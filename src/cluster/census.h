@@ -11,7 +11,7 @@
 
 namespace chunkwise {
 
-// Only for a replica that is whole and following the log.
+// Only for a replica that is whole, and follows the log or is held back only by its disk.
 struct ReplicaReport {
   RangeId range;
   uint64_t bytes = 0;
@@ -37,18 +37,20 @@ struct NodeReport {
   Epoch synced;
   bool disk_failing = false;            // Its disk is full or failing: give it nothing new.
   std::vector<ReplicaReport> replicas;  // By rising range.
-  // Ranges that `synced` leaves out, with their own epochs: they are missing, parked, or wait for a
-  // chunk that no holder supplies.
+  // Ranges that `synced` leaves out, with their own epochs: they are missing, parked, cannot be
+  // synced, or wait for a chunk that no holder supplies.
   std::map<RangeId, Epoch> behind;
   Vouched chunks;
   bool has_all = false;  // Every range that the view gives it is in `replicas`.
+  bool may_leave =
+      false;  // It is drained, has no jobs or results that anybody wants, and takes none.
   // On its way to the leader, `replicas` may have only what has changed since version `since`.
   uint64_t version = 0;
   uint64_t since = 0;
   std::vector<RangeId> gone;
 
   CW_FIELDS(node, incarnation, epoch, synced, disk_failing, replicas, behind, chunks, has_all,
-            version, since, gone)
+            may_leave, version, since, gone)
 };
 
 class Census {

@@ -67,7 +67,7 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
   return {.id = {env_.random().nonzero()},
           .name = std::move(name),
           .schema = std::move(schema),
-          .avoid = suspects(),
+          .avoid = nodes_to_avoid(),
           .creator = std::move(creator),
           .draft = draft};
 }
@@ -87,7 +87,7 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
 }
 
 Task<> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
-  co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), suspects()}, deadline);
+  co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), nodes_to_avoid()}, deadline);
 }
 
 Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {
@@ -127,8 +127,10 @@ Task<> ClusterClient::reach(Epoch epoch, Time deadline) {
               env_.address());
 }
 
-std::vector<NodeId> ClusterClient::suspects() const {
-  return {view_.suspects().begin(), view_.suspects().end()};
+std::vector<NodeId> ClusterClient::nodes_to_avoid() const {
+  std::vector<NodeId> nodes;
+  std::ranges::set_union(view_.suspects(), view_.failing_disks(), std::back_inserter(nodes));
+  return nodes;
 }
 
 }  // namespace chunkwise

@@ -52,7 +52,7 @@ class ClusterClient {
 
  private:
   Task<> change(Command command, Time deadline);
-  std::vector<NodeId> suspects() const;
+  std::vector<NodeId> nodes_to_avoid() const;
 
   Env& env_;
   LogClient& log_;

@@ -13,6 +13,11 @@ size_t ClusterView::cell_size() const {
   return nodes == layout_.cells().end() ? 0 : nodes->second.size();
 }
 
+bool ClusterView::is_drained() const {
+  const NodeInfo* node = layout_.node(self_);
+  return node == nullptr || (node->draining && layout_.count_on(self_) == 0);
+}
+
 Task<> ClusterView::reach(Epoch epoch) {
   want(epoch);
   return epoch_.reach(epoch);
@@ -93,19 +98,21 @@ Task<> ClusterView::require_majority(TableId table, KeySet keys, Time deadline) 
 }
 
 const std::vector<const Range*>& ClusterView::ranges_without_majority() const {
-  if (without_majority_) return *without_majority_;
-  without_majority_.emplace();
-  for (NodeId suspect : suspects_) {
-    for (const Range* range : layout_.ranges_on(suspect)) {
-      std::vector<NodeId> down = range->nodes();
-      std::erase_if(down, [&](NodeId node) { return !is_suspect(node); });
-      const size_t up = range->holders.size() - down.size();
-      if (down.front() == suspect && up < majority_of(range->holders.size())) {
-        without_majority_->push_back(range);
-      }
+  if (!without_majority_) without_majority_ = ranges_without_majority(suspects_);
+  return *without_majority_;
+}
+
+std::vector<const Range*> ClusterView::ranges_without_majority(const std::set<NodeId>& down) const {
+  std::vector<const Range*> ranges;
+  for (const NodeId node : down) {
+    for (const Range* range : layout_.ranges_on(node)) {
+      std::vector<NodeId> lost = range->nodes();
+      std::erase_if(lost, [&](NodeId holder) { return !down.contains(holder); });
+      const size_t up = range->holders.size() - lost.size();
+      if (lost.front() == node && up < majority_of(range->holders.size())) ranges.push_back(range);
     }
   }
-  return *without_majority_;
+  return ranges;
 }
 
 Error ClusterView::no_majority_error(const Range& range) const {
@@ -143,6 +150,7 @@ void ClusterView::advance(const std::vector<LayoutChange>& changes, const Horizo
 void ClusterView::set_health(Health health) {
   // So a node that has no reader also notices when its relay falls behind.
   want(health.epoch);
+  health_time_ = env_.now();
   failing_ = std::move(health.failing);
   if (health.suspects == suspects_) return;
   suspects_ = std::move(health.suspects);

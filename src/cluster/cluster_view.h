@@ -38,6 +38,8 @@ class ClusterView {
   Incarnation incarnation() const { return incarnation_; }
   CellId cell() const { return cell_; }
   size_t cell_size() const;
+  // It has left the cluster, or is draining and has no range left.
+  bool is_drained() const;
 
   // The layout as of epoch().
   const Layout& layout() const { return layout_; }
@@ -58,6 +60,8 @@ class ClusterView {
   // Nodes that have missed their heartbeats for a few seconds, in any cell.
   const std::set<NodeId>& suspects() const { return suspects_; }
   bool is_suspect(NodeId node) const { return suspects_.contains(node); }
+  // Whether the leader's word on them is recent. Without a leader they stay as they were.
+  bool knows_health() const { return env_.now() - health_time_ <= settings_.suspect_after(); }
   const std::set<NodeId>& failing_disks() const { return failing_; }
   // It seems to be up, and to have a disk that works.
   bool can_store(NodeId node) const { return !is_suspect(node) && !failing_.contains(node); }
@@ -79,6 +83,8 @@ class ClusterView {
   Task<> require_majority(TableId table, KeySet keys, Time deadline);
   // The ranges that lack one now; nearly always none.
   const std::vector<const Range*>& ranges_without_majority() const;
+  // Those that would if just these nodes were down.
+  std::vector<const Range*> ranges_without_majority(const std::set<NodeId>& down) const;
   Error no_majority_error(const Range& range) const;
 
   // For those who feed the view. Anything older than what it has is ignored.
@@ -104,6 +110,7 @@ class ClusterView {
   Horizon horizon_;
   std::set<NodeId> suspects_;
   std::set<NodeId> failing_;
+  Time health_time_;
   mutable std::optional<std::set<CellId>> dead_cells_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;

@@ -378,8 +378,12 @@ void ReplicaHost::note_read(TableId table, const KeyInterval& keys, Duration tim
   }
 }
 
+bool ReplicaHost::cannot_sync() const {
+  return disk_failing_ || env_.disk().longest_running() > settings_.disk_timeout;
+}
+
 NodeReport ReplicaHost::report() const {
-  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), disk_failing_};
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), cannot_sync()};
   const std::vector<const Range*> given = view_.layout().ranges_on(view_.self());
   for (const Range* range : given) {
     const bool whole = missing(range->table, range->keys).empty();
@@ -387,7 +391,7 @@ NodeReport ReplicaHost::report() const {
     const bool blocked = std::ranges::any_of(replicas, [&](const ReplicaPtr& replica) {
       return unavailable_at(replica->complete().next()) != nullptr;
     });
-    if (whole && !blocked && !range->parked_after) {
+    if (whole && !blocked && !range->parked_after && !report.disk_failing) {
       report.synced = std::min(report.synced, synced(*range, {}));
     } else {
       report.behind[range->id] = synced(*range, {});
@@ -400,11 +404,14 @@ NodeReport ReplicaHost::report() const {
       following = following && replica->complete() >= view_.epoch();
     }
     const auto read = read_seconds_.find(range->id);
-    if (following) {
+    // One that waits for room on the disk can still be copied elsewhere.
+    if (following || (report.disk_failing && !blocked)) {
       report.replicas.push_back({range->id, bytes, read == read_seconds_.end() ? 0 : read->second});
     }
   }
   report.has_all = report.replicas.size() == given.size();
+  // Copies that it will never finish must not hold the trim epoch.
+  if (report.disk_failing) return report;
   for (const auto& [id, reservation] : reservations_) {
     const Range* range = view_.layout().range(id);
     if (range == nullptr || range->parked_after || env_.now() > reservation.holds_until) continue;
@@ -423,7 +430,8 @@ Task<> ReplicaHost::sync_forever() {
     }
     follow_view();
     const uint64_t limit = settings_.untrimmed_limit(view_.layout().nodes().size());
-    const bool pressed = view_.horizon().untrimmed_bytes > limit / 4;
+    const bool pressed =
+        std::exchange(sync_wanted_, false) || view_.horizon().untrimmed_bytes > limit / 4;
     if (!pressed && !disk_failing_ && env_.now() - last_sync < settings_.flush_interval) continue;
     const bool unsynced = std::ranges::any_of(in_use_, [](const auto& entry) {
       return entry.second.replica->synced() < entry.second.replica->complete();

@@ -79,6 +79,11 @@ class ReplicaHost {
   void note_read(TableId table, const KeyInterval& keys, Duration time);
   NodeReport report() const;
 
+  // The last sync failed, or some operation on the disk hangs.
+  bool cannot_sync() const;
+  // Does not wait for flush_interval.
+  void sync_soon() { sync_wanted_ = true; }
+
  private:
   struct Reservation {
     Epoch version;
@@ -127,6 +132,7 @@ class ReplicaHost {
   Signal more_to_settle_;
   bool tables_changed_ = false;
   bool disk_failing_ = false;
+  bool sync_wanted_ = false;
   Epoch followed_trim_;
   WaitList changed_;
   Signal damage_found_;

@@ -25,6 +25,8 @@ void ClusterSettings::declare(Settings& settings) {
                "How long a node takes to check every byte of its replicas once.");
   settings.add("rehome_after", rehome_after,
                "How long a node may be silent before its intake chunks are copied to another.");
+  settings.add("disk_timeout", disk_timeout,
+               "How long one operation on the disk may take before the disk counts as failing.");
   settings.add("load_timeout", load_timeout,
                "How long a bulk load may stage nothing before it is abandoned.");
 }

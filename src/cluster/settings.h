@@ -20,6 +20,7 @@ struct ClusterSettings {
   Duration snapshot_retention = 2min;
   Duration scrub_interval = 24h;
   Duration rehome_after = 10s;
+  Duration disk_timeout = 15s;
   Duration load_timeout = 30min;
   // Follows from node_memory_bytes, as all that is on its way may be for one range.
   uint64_t most_undelivered_bytes = UINT64_MAX;

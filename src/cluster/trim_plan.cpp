@@ -70,7 +70,7 @@ struct Planner {
       const NodeReport* report = census.report(node);
       return census.silence(node.id, now) >= settings.rehome_after ||
              (report != nullptr && report->behind.contains(range.id) &&
-              !census.holds(node, range.id));
+              (report->disk_failing || !census.holds(node, range.id)));
     });
   }
 

@@ -8,6 +8,7 @@
 #include "cluster/replica_copier.h"
 #include "ingest/bulk_loader.h"
 #include "ingest/copy_counter.h"
+#include "ingest/disk_watch.h"
 #include "ingest/subscriber.h"
 #include "ingest/trimmer.h"
 
@@ -29,11 +30,15 @@ struct StoreNode::Parts {
           holder(node.env, node.view, node.log, *node.files, *node.store, node.offers,
                  host.damage_found(), node.settings.ingest),
           copier(node.env, node.view, node.log, *node.store, host, node.settings.cluster),
+          disk(
+              node.env, [this, &node] { return host.cannot_sync() || node.files->failing(); },
+              node.settings.ingest.chunk_bytes, 2 * node.settings.cluster.heartbeat_interval),
           heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
                      [this, &node] {
                        NodeReport report = host.report();
-                       report.disk_failing = report.disk_failing || node.files->failing();
+                       report.disk_failing = disk.failing();
                        report.chunks = holder.vouched();
+                       report.may_leave = node.view.is_drained() && !node.has_jobs();
                        return report;
                      }),
           relay(node.env, node.view, node.fetcher, node.offers, heartbeats, node.settings.ingest),
@@ -49,6 +54,7 @@ struct StoreNode::Parts {
     ReplicaHost host;
     ChunkHolder holder;
     ReplicaCopier copier;
+    DiskWatch disk;
     Heartbeats heartbeats;
     Relay relay;
     Subscriber subscriber;
@@ -97,6 +103,7 @@ struct StoreNode::Parts {
   BulkLoader loader{env, view, log, client, intake, health, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
+  std::function<bool()> has_jobs = [] { return false; };
   std::optional<Joined> joined;
   std::string disk_trouble;
   Promise<> ready;
@@ -212,6 +219,10 @@ void StoreNode::report_corrupt(TableId table, const KeyInterval& keys) {
 
 void StoreNode::note_read(TableId table, const KeyInterval& keys, Duration time) {
   if (parts_->joined) parts_->joined->host.note_read(table, keys, time);
+}
+
+void StoreNode::stay_for(std::function<bool()> has_jobs) {
+  parts_->has_jobs = std::move(has_jobs);
 }
 
 ClusterView& StoreNode::view() {

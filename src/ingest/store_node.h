@@ -72,6 +72,9 @@ class StoreNode {
   // Tells the balancer of time that a job spent on these keys.
   void note_read(TableId table, const KeyInterval& keys, Duration time);
 
+  // A drained node stays in the cluster while this holds.
+  void stay_for(std::function<bool()> has_jobs);
+
   ClusterView& view();
   PeerHealth& health();
   ClusterClient& client();

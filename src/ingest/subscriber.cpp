@@ -45,7 +45,9 @@ Subscriber::Subscriber(Env& env, Neighbours neighbours, const StorageSettings& s
 
 Task<> Subscriber::follow_forever() {
   while (true) {
-    co_await wait_for_memory();
+    while (lacks_memory() && !node_.host.cannot_sync()) {
+      co_await wait_for_flush();
+    }
     const Epoch before = node_.view.epoch();
     const Result<> followed = co_await attempt(follow_once());
     if (followed) {
@@ -76,7 +78,9 @@ Task<> Subscriber::wait_for_turn() {
 }
 
 Task<> Subscriber::follow_once() {
-  if (joining_) {
+  // A node that cannot flush still follows the layout, to learn that its ranges have left.
+  const bool is_full = lacks_memory();
+  if (joining_ && !is_full) {
     Position position = node_.host.lagging([&](const Replica& replica) {
       return replica.complete() >= joining_->complete && is_in(joining_->keys, replica);
     });
@@ -85,7 +89,7 @@ Task<> Subscriber::follow_once() {
       co_await attempt(catch_up(std::move(position), node_.view.epoch(), /*fetch_parts=*/false));
     }
   }
-  const Position position = node_.host.current();
+  const Position position = is_full ? Position{{}, node_.view.epoch()} : node_.host.current();
   Arrival arrival;
   if (node_.view.has_relays()) {
     arrival = co_await from_relays(position);
@@ -193,7 +197,9 @@ Task<> Subscriber::catch_up_forever() {
   Time retry_at;
   std::optional<Backoff> backoff;
   while (true) {
-    co_await wait_for_memory();
+    while (lacks_memory()) {
+      co_await wait_for_flush();
+    }
     const Position position =
         node_.host.lagging([&](const Replica& replica) { return !is_in(set_aside, replica); });
     if (position.keys.empty() && set_aside.empty()) {
@@ -285,11 +291,14 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
   }
 }
 
-Task<> Subscriber::wait_for_memory() {
-  while (node_.store.memory_bytes() > 2 * storage_.memory_bytes) {
-    CW_PROBE("ingest.delivery_held_back");
-    co_await env_.sleep(10ms);
-  }
+bool Subscriber::lacks_memory() const {
+  return node_.store.memory_bytes() > 2 * storage_.memory_bytes;
+}
+
+Task<> Subscriber::wait_for_flush() {
+  CW_PROBE("ingest.delivery_held_back");
+  node_.host.sync_soon();
+  co_await env_.sleep(10ms);
 }
 
 Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,

@@ -58,7 +58,8 @@ class Subscriber {
   Task<Epoch> catch_up(Position position, Epoch through, bool fetch_parts);
   Task<> obtain_parts(const Delivery& delivery);
   void apply(const Position& position, const Delivery& delivery);
-  Task<> wait_for_memory();
+  bool lacks_memory() const;
+  Task<> wait_for_flush();
 
   bool is_complete(TableId table, const KeyInterval& keys, Epoch snapshot) const;
   Error lag_error(TableId table, const KeyInterval& keys, Epoch snapshot) const;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "io/clock.h"
 #include "io/future.h"
 #include "io/image.h"
 
@@ -55,6 +56,9 @@ class Disk {
   // The files in and below `folder`, sorted by name; none if it is missing. "" is all of them.
   virtual Future<std::vector<FileInfo>> list(std::string folder) = 0;
   virtual Future<DiskSpace> space() = 0;
+
+  // For how long it has been at work on its oldest unfinished operation, not counting any queue.
+  virtual Duration longest_running() const = 0;
 };
 
 // A few small values in memory outside the node's folder. They survive a crash of the process and

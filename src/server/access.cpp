@@ -3,6 +3,11 @@
 #include "base/probe.h"
 
 namespace chunkwise {
+namespace {
+
+constexpr std::string_view kScheme = "Bearer ";
+
+}  // namespace
 
 Access::Access(RealEnv& env, StoreNode& store, uint32_t requests_per_second)
     : env_(env),
@@ -17,7 +22,6 @@ Task<std::string> Access::authenticate(std::string_view authorization, Time dead
 }
 
 Task<std::string> Access::identify(std::string_view authorization, Time deadline) {
-  constexpr std::string_view kScheme = "Bearer ";
   if (!authorization.starts_with(kScheme)) {
     throw Error(ErrorCode::kDenied,
                 "the token is missing; send \"Authorization: Bearer \" and your token");
@@ -35,6 +39,13 @@ Task<std::string> Access::identify(std::string_view authorization, Time deadline
   }
   renew_ahead();
   co_return user->name;
+}
+
+Task<bool> Access::is_in_doubt(std::string_view authorization) {
+  const Result<std::string> user =
+      co_await attempt(identify(authorization, env_.now() + kAccessLease));
+  co_return !user.ok() && user.error().code() == ErrorCode::kUnavailable &&
+      users().with_token(digest_of(authorization.substr(kScheme.size()))) != nullptr;
 }
 
 bool Access::is_admin(const std::string& user) const {

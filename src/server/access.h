@@ -22,6 +22,8 @@ class Access {
   Task<std::string> authenticate(std::string_view authorization, Time deadline);
   // The same, for a request that has been counted.
   Task<std::string> identify(std::string_view authorization, Time deadline);
+  // Whether the token was a user's when this node last knew, and the lease cannot be renewed now.
+  Task<bool> is_in_doubt(std::string_view authorization);
 
   // These two go by the view as it is.
   bool is_admin(const std::string& user) const;

@@ -49,6 +49,7 @@ Task<Bytes> read_body(ApiCall& call) {
 ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
                      const ServerSettings& settings, const std::filesystem::path& folder)
     : context_{env, store, jobs, settings, folder} {
+  store.stay_for([this] { return context_.book.is_in_use(); });
   tasks_.spawn(
       env.serve_clients([this](Stream stream) { return serve_connection(std::move(stream)); }));
   tasks_.spawn([this]() -> Task<> {
@@ -118,6 +119,10 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
 
 Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
   HttpConnection& connection = call.connection;
+  if (route.need == Need::kLastKnownUser && connection.body_size() == 0 &&
+      co_await context_.access.is_in_doubt(call.request.header("authorization"))) {
+    co_return;
+  }
   if (route.need != Need::kNothing || connection.body_size() > 0) {
     call.user = co_await context_.access.authenticate(call.request.header("authorization"),
                                                       call.deadline());

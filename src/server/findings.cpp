@@ -111,6 +111,8 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
       co_return co_await context.audit.search(std::move(inquiry));
     case Topic::kProgress:
       co_return find_progress(context, inquiry);
+    case Topic::kPresence:
+      co_return std::vector<Finding>{};
     case Topic::kShares:
       co_return find_shares(context, inquiry);
   }
@@ -121,14 +123,17 @@ Task<Json> read_vitals(ApiContext& context) {
   auto space = co_await attempt(with_timeout(kDiskPatience, context.env.disk().space()));
   const ClusterView& view = context.store.view();
   const RpcStatistics& rpc = context.env.rpc().statistics();
+  const std::set<NodeId>& down = context.inquirer.down_nodes();
   co_return Json{{"joined", context.joined && view.self() ? 1 : 0},
                  {"log_leader", context.store.member().is_leader() ? 1 : 0},
                  {"epoch", view.epoch().value},
                  {"untrimmed_bytes", view.horizon().untrimmed_bytes},
                  {"nodes", view.layout().nodes().size()},
-                 {"nodes_down", view.suspects().size()},
+                 {"nodes_down", down.size()},
+                 {"disks_failing", view.failing_disks().size()},
+                 {"disk_failing", view.failing_disks().count(view.self())},
                  {"ranges", view.layout().ranges_on(view.self()).size()},
-                 {"ranges_without_majority", view.ranges_without_majority().size()},
+                 {"ranges_without_majority", view.ranges_without_majority(down).size()},
                  {"jobs_running", context.book.count(JobState::kRunning)},
                  {"jobs_queued", context.book.count(JobState::kQueued)},
                  {"disk_free_bytes", space.ok() ? space->free_bytes : 0},

@@ -6,6 +6,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kHeadsTried = 2;
+constexpr Duration kBetweenRolls = 2s;
 
 struct AskNode {
   static constexpr std::string_view kMethod = "server.ask_node";
@@ -80,6 +81,21 @@ Task<Findings> Inquirer::ask_all(Inquiry inquiry) {
   return merge_all(std::move(cells), std::move(inquiry));
 }
 
+Task<std::set<NodeId>> Inquirer::find_down_nodes() {
+  if (view_.knows_health()) {
+    last_asked_.reset();
+  } else if (!last_asked_ || env_.now() - *last_asked_ > kBetweenRolls) {
+    const Findings findings = co_await ask_all({Topic::kPresence});
+    silent_ = {findings.silent.begin(), findings.silent.end()};
+    last_asked_ = env_.now();
+  }
+  co_return down_nodes();
+}
+
+const std::set<NodeId>& Inquirer::down_nodes() const {
+  return view_.knows_health() || !last_asked_ ? view_.suspects() : silent_;
+}
+
 // The same head each time, so that a page that asks again and again opens no more connections.
 Task<Findings> Inquirer::ask_head(CellId cell, Inquiry inquiry) {
   const std::vector<NodeId> nodes = nodes_of(cell);
@@ -92,7 +108,8 @@ Task<Findings> Inquirer::ask_head(CellId cell, Inquiry inquiry) {
         env_.rpc().call(head->address, AskCell{cell, inquiry}, patience_for(inquiry) + 500ms));
     if (reply.ok()) co_return reply.take();
   }
-  co_return Findings{.silent = nodes};
+  // Its other nodes may be up.
+  co_return co_await ask_cell(cell, std::move(inquiry));
 }
 
 Task<Findings> Inquirer::ask_cell(CellId cell, Inquiry inquiry) {
@@ -105,7 +122,7 @@ Task<Findings> Inquirer::ask_cell(CellId cell, Inquiry inquiry) {
 
 Task<Findings> Inquirer::ask_node(NodeId node, Inquiry inquiry) {
   const NodeInfo* info = view_.layout().node(node);
-  if (info != nullptr && !view_.is_suspect(node)) {
+  if (info != nullptr && !(view_.is_suspect(node) && view_.knows_health())) {
     auto reply =
         co_await attempt(env_.rpc().call(info->address, AskNode{inquiry}, patience_for(inquiry)));
     if (reply.ok()) co_return reply.take();

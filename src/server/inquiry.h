@@ -14,6 +14,7 @@ enum class Topic : uint8_t {
   kAudit,     // The record of who did what.
   kProgress,  // Of one round of a job.
   kShares,    // Of a job's rounds, with their pieces.
+  kPresence,  // Nothing: only who is silent.
 };
 
 struct Inquiry {
@@ -56,6 +57,10 @@ class Inquirer {
   Inquirer(Env& env, ClusterView& view, Answerer answer);
 
   Task<Findings> ask_all(Inquiry inquiry);
+  // The suspects. Without the leader's word on those, it asks every node.
+  Task<std::set<NodeId>> find_down_nodes();
+  // The same as far as is known, without asking.
+  const std::set<NodeId>& down_nodes() const;
 
  private:
   Task<Findings> ask_head(CellId cell, Inquiry inquiry);
@@ -66,6 +71,8 @@ class Inquirer {
   Env& env_;
   ClusterView& view_;
   Answerer answer_;
+  std::set<NodeId> silent_;  // When it last asked.
+  std::optional<Time> last_asked_;
   Service service_;
 };
 

@@ -11,6 +11,7 @@
 namespace chunkwise {
 namespace {
 
+constexpr Duration kBetweenParts = 10s;  // Of a result that is being picked up.
 constexpr size_t kMostOnShelf = 1000;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
@@ -64,6 +65,7 @@ JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& ac
       metrics_(metrics),
       most_kept_bytes_(settings.kept_result_bytes),
       most_result_bytes_(settings.jobs.job_memory_bytes),
+      patience_for_pick_up_(settings.balance.forget_after),
       service_(env.rpc()) {
   service_.serve<DescribeJob>([this](const DescribeJob& ask) { return describe(ask.name); });
   service_.serve<ReadReply>([this](ReadReply ask) { return read_reply(std::move(ask)); });
@@ -80,6 +82,10 @@ JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& ac
 }
 
 JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, bool keep) {
+  if (view_.is_drained()) {
+    throw Error(ErrorCode::kUnavailable, "{} is leaving the cluster; try another node",
+                env_.address());
+  }
   const auto job = std::make_shared<JobEntry>();
   if (const uint64_t bytes = size_of(request); bytes > kSmallMessageBytes) {
     if (request_bytes_ > 0 && request_bytes_ + bytes > env_.memory().reservable() / 4) {
@@ -183,6 +189,12 @@ void JobBook::finish(JobEntry& job, JobReport report, Rope reply) {
   shelve(running_.extract(job.summary.id).mapped());
 }
 
+bool JobBook::is_in_use() const {
+  return !running_.empty() || std::ranges::any_of(all_, [&](const auto& entry) {
+    return env_.now() < entry.second->wanted_until;
+  });
+}
+
 uint64_t JobBook::kept_bytes() const {
   return std::min(most_kept_bytes_, env_.memory().reservable() / 2);
 }
@@ -192,6 +204,8 @@ void JobBook::shelve(const JobPtr& job) {
   job->bytes = size_of(*job->request) + (job->keep ? job->reply.size() : 0) +
                job->report.outcome.passes.size() * sizeof(PassReceipt);
   const bool unclaimed = job->keep && job->followers == 0;
+  if (job->keep)
+    job->wanted_until = env_.now() + (unclaimed ? patience_for_pick_up_ : kBetweenParts);
   Shelf& shelf = unclaimed ? unclaimed_ : recent_;
   const uint64_t budget = unclaimed ? kept_bytes() : kept_bytes() / 4;
   while (!shelf.jobs.empty() &&
@@ -327,7 +341,9 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
   const uint64_t offset = std::min<uint64_t>(request.offset, job->reply.size());
   // The asker has no memory set aside while it waits for the job to end.
   const uint64_t most = offset == 0 ? kSmallMessageBytes : kReplyPartBytes;
-  co_return ReplyPart{job->reply.read(offset, most), job->reply.size() - offset <= most};
+  const bool last = job->reply.size() - offset <= most;
+  job->wanted_until = last ? env_.now() : std::max(job->wanted_until, env_.now() + kBetweenParts);
+  co_return ReplyPart{job->reply.read(offset, most), last};
 }
 
 }  // namespace chunkwise

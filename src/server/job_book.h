@@ -32,6 +32,7 @@ struct JobEntry {
   Time started;
   Time deadline;
   bool keep = false;  // Its reply can be picked up.
+  Time wanted_until;  // For that, a drained node stays this long.
   bool audited_running = false;
   int followers = 0;
 
@@ -52,12 +53,15 @@ class JobBook {
   JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access, AuditLog& audit,
           Metrics& metrics, const ServerSettings& settings);
 
-  // Throws kUnavailable if the request is large, and too many such jobs have yet to end.
+  // Throws kUnavailable on a drained node, or if the request is large, and too many such jobs have
+  // yet to end.
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
   // Does nothing to a job that has ended, or is committing its result.
   void cancel(JobEntry& job, std::string_view why);
 
   size_t count(JobState state) const;
+  // Whether a job is under way, or a result waits to be picked up.
+  bool is_in_use() const;
   // Running jobs rank above all that have ended.
   std::vector<Finding> list(const Inquiry& inquiry) const;
 
@@ -94,6 +98,7 @@ class JobBook {
   Metrics& metrics_;
   uint64_t most_kept_bytes_;
   uint64_t most_result_bytes_;
+  Duration patience_for_pick_up_;
   uint64_t request_bytes_ = 0;          // Reserved by jobs that have yet to end.
   std::map<Age, uint64_t> collecting_;  // The bytes of results that are not yet whole.
   std::map<JobId, JobPtr> all_;

@@ -87,6 +87,15 @@ void Metrics::count_written(uint64_t records) {
   families_->records_written.Increment(static_cast<double>(records));
 }
 
+std::string Metrics::render_alerts(const Json& vitals) {
+  std::vector<prometheus::MetricFamily> families;
+  for (const char* name : {"joined", "log_leader", "nodes", "nodes_down", "ranges_without_majority",
+                           "disk_failing", "disks_failing"}) {
+    families.push_back(family_of(name, vitals.at(name).get<double>()));
+  }
+  return prometheus::TextSerializer().Serialize(families);
+}
+
 std::string Metrics::render(const Json& vitals) const {
   std::vector<prometheus::MetricFamily> families = families_->registry.Collect();
   for (const auto& [name, value] : vitals.items()) {

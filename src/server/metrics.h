@@ -17,6 +17,8 @@ class Metrics {
 
   // `vitals` are numbers by name. Those whose names end in _total are counters.
   std::string render(const Json& vitals) const;
+  // Only the few vitals that say whether the cluster serves.
+  static std::string render_alerts(const Json& vitals);
 
  private:
   struct Families;

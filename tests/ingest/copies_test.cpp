@@ -107,6 +107,21 @@ TEST_F(Copies, ALoadWaitsWhileItsPagesAreOnOneDisk) {
   EXPECT_EQ(read(1, epoch), (Pairs{{1, 1}}));
 }
 
+TEST_F(Copies, ALoadDoesNotCommitOnTheWordOfAHolderThatHasRestartedSince) {
+  start(3);
+  create_table();
+  stage({{1, 1}});
+  const Witnesses witnesses{{id_of(1), node(1).view().incarnation()}};
+  replace_disk_and_join(1);
+  const Error error = error_of([&] {
+    on(0, [&](StoreNode& store, Time end) {
+      return store.client().submit(FinishLoad{{kLoad, 1}, table, {}, witnesses}, end);
+    });
+  });
+  EXPECT_EQ(error.code(), ErrorCode::kStale);
+  expect_everywhere(commit(), {{1, 1}});
+}
+
 TEST_F(Copies, APageThatRottedWhileItsNodeWasDownIsNoCopy) {
   start(3);
   create_table();
@@ -171,11 +186,10 @@ TEST_F(Copies, ABatchOnTwoDisksIsShortUntilItHasItsThird) {
   start(3);
   create_table({10});
   simulator.run_for(1s);
-  machine(2).disk_faults().failed_sync = 1;
-  write(0, {{1, 1}});
-  machine(2).disk_faults().failed_sync = 0;
+  simulator.cut(address(1), address(2));
+  write(1, {{1, 1}});
+  simulator.heal();
   slow_disk(2, 2s);
-  simulator.run_for(3s);
   EXPECT_EQ(short_ranges(), 1);
   slow_disk(2, 1ms);
   ASSERT_TRUE(becomes_whole());

@@ -30,7 +30,23 @@ void RealDisk::enqueue(const OperationPtr& operation) {
 }
 
 void RealDisk::start(const OperationPtr& operation) {
-  pool_.submit(std::move(operation->work), [this, operation] { finish(*operation); });
+  pool_.submit([this, work = std::move(operation->work)] { run_timed(work); },
+               [this, operation] { finish(*operation); });
+}
+
+void RealDisk::run_timed(const std::function<void()>& work) {
+  std::unique_lock lock(mutex_);
+  const auto began = running_since_.insert(std::chrono::steady_clock::now());
+  lock.unlock();
+  work();
+  lock.lock();
+  running_since_.erase(began);
+}
+
+Duration RealDisk::longest_running() const {
+  const std::lock_guard lock(mutex_);
+  return running_since_.empty() ? Duration{}
+                                : std::chrono::steady_clock::now() - *running_since_.begin();
 }
 
 void RealDisk::finish(const Operation& operation) {

@@ -25,6 +25,7 @@ class RealDisk final : public Disk {
   Future<ImagePtr> map(std::string name) override;
   Future<std::vector<FileInfo>> list(std::string folder) override;
   Future<DiskSpace> space() override;
+  Duration longest_running() const override;
 
  private:
   // It starts once it is first in the queue of each of its names.
@@ -41,9 +42,13 @@ class RealDisk final : public Disk {
   void enqueue(const OperationPtr& operation);
   void start(const OperationPtr& operation);
   void finish(const Operation& operation);
+  // On one of the pool's threads.
+  void run_timed(const std::function<void()>& work);
 
   Folder folder_;
   std::map<std::string, std::deque<OperationPtr>> queues_;
+  mutable std::mutex mutex_;
+  std::multiset<Time> running_since_;  // Under `mutex_`.
   ThreadPool pool_;
 };
 

@@ -128,9 +128,11 @@ Future<std::invoke_result_t<Operation&>> Process::on_drive(std::initializer_list
   }
 
   auto promise = std::make_shared<Promise<T>>();
-  events_.at(start + half, [this, half, promise, operation = std::move(operation)] {
+  const auto work = disk_work_starts_.insert(start);
+  events_.at(start + half, [this, half, promise, work, operation = std::move(operation)] {
     if (!alive_) return;
-    events_.after(half, [this, promise, result = capture(operation)] {
+    events_.after(half, [this, promise, work, result = capture(operation)] {
+      disk_work_starts_.erase(work);
       enter([promise, result] { promise->resolve(result); });
     });
   });
@@ -181,6 +183,11 @@ Future<std::vector<FileInfo>> Process::list(std::string folder) {
 
 Future<DiskSpace> Process::space() {
   return on_drive({}, [this] { return drive_.space(); });
+}
+
+Duration Process::longest_running() const {
+  if (disk_work_starts_.empty()) return {};
+  return std::max(Duration{}, events_.now() - *disk_work_starts_.begin());
 }
 
 std::optional<Bytes> Process::get(const std::string& name) {

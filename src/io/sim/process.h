@@ -68,6 +68,7 @@ class Process final : public Env, Disk, Marks, Network {
   Future<ImagePtr> map(std::string name) override;
   Future<std::vector<FileInfo>> list(std::string folder) override;
   Future<DiskSpace> space() override;
+  Duration longest_running() const override;
 
   std::optional<Bytes> get(const std::string& name) override;
   void set(const std::string& name, std::string_view value) override;
@@ -87,6 +88,7 @@ class Process final : public Env, Disk, Marks, Network {
   std::vector<EventQueue::Action> backlog_;
   std::optional<Time> turn_at_;
   std::map<std::string, Time> file_busy_until_;
+  std::multiset<Time> disk_work_starts_;
   Receiver* receiver_ = nullptr;
   Rpc rpc_;
   std::shared_ptr<void> program_;

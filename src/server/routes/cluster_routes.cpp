@@ -13,14 +13,15 @@ void require_joined(const ApiCall& call) {
               call.context.env.address(), call.context.store.trouble());
 }
 
-Json describe_nodes(const ClusterView& view) {
+Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
   Json nodes = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
     nodes.push_back({{"id", id.value},
                      {"address", node.address},
                      {"cell", node.cell.value},
                      {"domain", node.domain},
-                     {"up", !view.is_suspect(id)},
+                     {"up", !down.contains(id)},
+                     {"disk_failing", view.failing_disks().contains(id)},
                      {"draining", node.draining},
                      {"log_only", node.dedicated},
                      {"ranges", view.layout().ranges_on(id).size()}});
@@ -50,14 +51,12 @@ Json describe_log(const std::vector<LogStatus>& members) {
   return log;
 }
 
-Task<> add_ranges_without_majority(const ApiCall& call, Listing& listing) {
+Task<> add_ranges_without_majority(const ApiCall& call, const std::set<NodeId>& down,
+                                   Listing& listing) {
   const ClusterView& view = call.context.store.view();
   std::vector<RangeId> ids;
-  for (const auto& [id, range] : view.layout().ranges()) {
-    const auto live = static_cast<size_t>(std::ranges::count_if(
-        range.holders, [&](const Holder& holder) { return !view.is_suspect(holder.node); }));
-    if (live < majority_of(range.holders.size())) ids.push_back(id);
-  }
+  std::ranges::transform(view.ranges_without_majority(down), std::back_inserter(ids), &Range::id);
+  std::ranges::sort(ids);
   co_await listing.add("ranges_without_majority", std::move(ids), [&](RangeId id) {
     const Range* range = view.layout().range(id);
     const bool named = range != nullptr && call.may_read(range->table);
@@ -98,13 +97,16 @@ Task<HttpResponse> health(ApiCall& call) {
 
 Task<HttpResponse> live_nodes(ApiCall& call) {
   require_joined(call);
+  const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const ClusterView& view = call.context.store.view();
-  Json addresses = Json::array();
+  Json sound = Json::array();
+  Json failing = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
-    if (!view.is_suspect(id) && !node.draining && !view.is_spared(node))
-      addresses.push_back(node.address);
+    if (down.contains(id) || node.draining || view.is_spared(node)) continue;
+    (view.failing_disks().contains(id) ? failing : sound).push_back(node.address);
   }
-  co_return json_response({{"nodes", addresses}});
+  // When every disk is full, a client must still be able to read, and to drop a table.
+  co_return json_response({{"nodes", sound.empty() ? failing : sound}});
 }
 
 Task<HttpResponse> status(ApiCall& call) {
@@ -114,6 +116,7 @@ Task<HttpResponse> status(ApiCall& call) {
   const std::vector<LogStatus> members = co_await store.log().survey();
   Json short_ranges;
   if (serving) short_ranges = co_await count_short_ranges(call);
+  const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const ClusterView& view = store.view();
   Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                          {"serving", serving},
@@ -122,10 +125,10 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"trim_epoch", view.trim().value},
                          {"oldest_snapshot", view.retention().value},
                          {"log", describe_log(members)},
-                         {"nodes", describe_nodes(view)},
+                         {"nodes", describe_nodes(view, down)},
                          {"copies", view.layout().copies()},
                          {"ranges_short_of_copies", short_ranges}});
-  co_await add_ranges_without_majority(call, listing);
+  co_await add_ranges_without_majority(call, down, listing);
   co_await add_tables(call, listing);
   co_return listing.finish();
 }

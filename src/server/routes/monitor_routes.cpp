@@ -44,17 +44,24 @@ Task<HttpResponse> ready(ApiCall& call) {
   co_await call.context.store.client().refresh(call.context.env.now() + kReadyTimeout);
   const ClusterView& view = call.context.store.view();
   const NodeInfo* self = view.layout().node(view.self());
+  if (view.failing_disks().contains(view.self())) {
+    throw Error(ErrorCode::kUnavailable, "the disk of {} is full, hung or broken",
+                call.context.env.address());
+  }
   if (self != nullptr && !self->draining) co_return json_response(Json::object());
   throw Error(ErrorCode::kUnavailable, "{} is leaving the cluster", call.context.env.address());
 }
 
 Task<HttpResponse> metrics(ApiCall& call) {
+  co_await call.context.inquirer.find_down_nodes();
   const Json vitals = co_await read_vitals(call.context);
   co_return HttpResponse{
-      {{{"content-type", "text/plain; version=0.0.4"}}, call.context.metrics.render(vitals)}};
+      {{{"content-type", "text/plain; version=0.0.4"}},
+       call.user.empty() ? Metrics::render_alerts(vitals) : call.context.metrics.render(vitals)}};
 }
 
 Task<HttpResponse> vitals(ApiCall& call) {
+  co_await call.context.inquirer.find_down_nodes();
   co_return (co_await call.context.inquirer.ask_all({Topic::kVitals})).to_response("nodes");
 }
 

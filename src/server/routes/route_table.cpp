@@ -19,7 +19,7 @@ constexpr ApiRoute kRoutes[] = {
     {"GET", "/web/*", routes::web_file, kNothing},
     {"GET", "/health", routes::health, kNothing},
     {"GET", "/ready", routes::ready, kNothing},
-    {"GET", "/metrics", routes::metrics, kUser},
+    {"GET", "/metrics", routes::metrics, kLastKnownUser},
     {"GET", "/v1/nodes", routes::live_nodes, kUser},
     {"GET", "/v1/status", routes::status, kUser},
     {"GET", "/v1/node", routes::node_counters, kUser},

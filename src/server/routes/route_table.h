@@ -8,6 +8,9 @@ namespace chunkwise {
 enum class Need : uint8_t {
   kNothing,
   kUser,  // The handler checks anything more.
+  // The same. But if the log cannot say whether a token that was good still is, the handler is
+  // called with no user.
+  kLastKnownUser,
   // On the table that the path names. The handler must get it from ApiCall, which checks.
   kRead,
   kWrite,

@@ -9,6 +9,7 @@ const LOW_DISK = 0.05;
 function stateOf(node) {
   if (!node.up) return "down";
   if (!node.vitals) return "silent";
+  if (node.disk_failing) return "failing";
   if (node.draining) return "draining";
   return node.vitals.disk_free_bytes < LOW_DISK * node.vitals.disk_size_bytes ? "full" : "up";
 }

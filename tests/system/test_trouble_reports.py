@@ -1,0 +1,89 @@
+"""What status, health checks and metrics say of bad disks, dead nodes and drained ones."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+from local_cluster import wait_until
+from test_monitoring import fetch
+from test_upkeep import call
+
+SMALL = {"node_memory_bytes": "512M", "workers": 1}
+JOBS = "def quick(t): return len(t)\ndef endless(t):\n    while True: pass\n"
+
+
+def listed(cluster, node):
+    return json.loads(fetch(cluster.nodes[node]["address"], "/v1/nodes", cluster.token)[1])["nodes"]
+
+
+def test_a_hung_disk_is_shown_and_loses_its_ranges(start_cluster):
+    cluster = start_cluster(4, disk_timeout="3s", **SMALL)
+    table = cluster.connect().create_table("t", {"id": "int"}, "id")
+    hung = cluster.nodes[1]
+    # Opening a pipe for writing waits for a reader.
+    Path(hung["dir"], "intake").mkdir(exist_ok=True)
+    os.mkfifo(Path(hung["dir"], "intake", "0000000001"))
+
+    def state():
+        table.write([{"id": 1}])
+        return next(n for n in cluster.status()["nodes"] if n["address"] == hung["address"])
+
+    wait_until(lambda: state().get("disk_failing"), what="a failing disk")
+    wait_until(lambda: state()["ranges"] == 0, what="its ranges' leaving")
+    assert "bad disk" in cluster.command("status").stdout
+    wait_until(lambda: fetch(hung["address"], "/ready")[0] == 503, what="a node that is not ready")
+    wait_until(lambda: cluster.metrics(1)["disk_failing"] == 1, what="its own gauge")
+    wait_until(lambda: cluster.metrics(0)["disks_failing"] == 1, what="the cluster's gauge")
+    wait_until(lambda: hung["address"] not in listed(cluster, 0), what="its leaving the list")
+
+
+@pytest.mark.parametrize(
+    "nodes, settings", [(3, {}), (7, {"cell_size": 3, "direct_nodes": 0})], ids=["small", "cells"]
+)
+def test_dead_nodes_are_shown_without_a_leader(start_cluster, nodes, settings):
+    cluster = start_cluster(nodes, **settings, **SMALL)
+    db = cluster.connect()
+    db.create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    scraper = db.users.add("prometheus")
+    address = cluster.nodes[-1]["address"]
+    wait_until(lambda: fetch(address, "/metrics", scraper)[0] == 200, what="a known token")
+    cluster.kill(*range(nodes - 1))
+
+    wait_until(lambda: [n["up"] for n in cluster.status()["nodes"]].count(True) == 1, what="deaths")
+    assert len(cluster.status()["ranges_without_majority"]) == 1
+    assert listed(cluster, -1) == [address]
+    status, text = fetch(address, "/metrics", scraper)
+    assert status == 200 and "requests_total" not in text
+    for line in (f"nodes_down {nodes - 1}", "ranges_without_majority 1", "log_leader 0"):
+        assert f"chunkwise_{line}\n" in text
+
+
+def test_a_drained_node_stays_for_its_jobs_and_results(start_cluster, tmp_path):
+    cluster = start_cluster(4, **SMALL)
+    cluster.connect().create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    drained = cluster.nodes[3]["address"]
+    (tmp_path / "jobs.py").write_text(JOBS)
+
+    def detach(function):
+        job = f"{tmp_path}/jobs.py:{function}"
+        where = ["--address", drained]
+        return cluster.command("run", job, "--table", "t", "--detach", *where, check=False)
+
+    def run_there():
+        job = {"sources": [{"module": "m", "filename": "m.py", "text": JOBS}], "function": "quick"}
+        return call(cluster, "POST", "/v1/tables/t/jobs", job, node=3)[0]
+
+    def is_listed():
+        return drained in [node["address"] for node in cluster.status()["nodes"]]
+
+    done, running = (detach(function).stdout.strip() for function in ("quick", "endless"))
+    cluster.command("drain", drained)
+    wait_until(lambda: fetch(drained, "/ready")[0] == 503, what="draining")
+    wait_until(lambda: "is leaving the cluster" in str(run_there()), what="a refusal")
+    assert running in cluster.command("jobs").stdout
+    cluster.command("cancel", running)
+    assert "cancel" in cluster.command("result", running, check=False).stderr
+    assert is_listed()
+    assert cluster.command("result", done).stdout.strip() == "1"
+    wait_until(lambda: not is_listed(), what="the node's removal")
