@@ -12,7 +12,7 @@ Days were multiplied by 24 after the check of their range.
 **Fix.** An expiry carries the snapshot that was checked, and spares later writes. An `int` over nine years old needs `--oldest-year`.
 [Retention](retention.md) has the options that were turned down. The log's saved state goes to format 2, and an expiry of format 1 keeps its meaning.
 
-**Tests.** `Writes.RecordsExpireAtAnEpochAndTheirSpaceIsFreed`, `Formats.AnExpiryNeedsItsCheckedSnapshot`, and in `test_table_commands.py`
+**Tests.** `Retention.RecordsExpireAtAnEpochAndTheirSpaceIsFreed`, `Formats.AnExpiryNeedsItsCheckedSnapshot`, and in `test_table_commands.py`
 `test_a_count_from_another_year_is_not_taken_for_old` and `test_an_age_that_overflows_is_refused`.
 
 **Cost.** A record that is written during a check lives until the next expiry. A stored rule that would delete an `int` over nine years old

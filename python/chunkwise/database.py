@@ -213,7 +213,7 @@ def connect(
     if not token:
         raise Denied("pass token=, or set CHUNKWISE_TOKEN; it is in the cluster's file 'token'")
     transport = Transport(lambda: addresses, token.strip(), ca_file)
-    transport.add_nodes(transport.get_json("/v1/nodes", timeout)["nodes"])
+    transport.learn_nodes(timeout)
     return Database(transport)
 
 

@@ -40,6 +40,7 @@ SUSPICION = 5.0  # How long a node that failed is tried last.
 MAX_PAUSE = 0.25
 MAX_IDLE_CONNECTIONS = 64  # For each node.
 FEW_NODES = 8
+LEARN_INTERVAL = 5.0  # Seconds between a busy client's questions for new nodes.
 
 
 @dataclass
@@ -128,11 +129,18 @@ class Transport:
         self._seen = (0, "")
         self._recent = (-RECENT, 0)  # A time, and an epoch that was the newest then or later.
         self._closed = False
+        self._learnt_at: float | None = None
+        self._has_connected = False
         self.add_nodes(addresses())
 
     def add_nodes(self, addresses: Sequence[str]) -> None:
         with self._lock:
             self._addresses = list(dict.fromkeys([*self._addresses, *addresses]))
+
+    def learn_nodes(self, timeout: float) -> None:
+        """Asks the cluster for its nodes, now and from time to time while it is in use."""
+        self.add_nodes(self.get_json("/v1/nodes", timeout)["nodes"])
+        self._learnt_at = time.monotonic()
 
     def command_options(self) -> tuple[list[str], dict[str, str]]:
         """The options and environment with which the chunkwise program reaches this cluster."""
@@ -175,7 +183,9 @@ class Transport:
             )
             started = time.monotonic()
             try:
-                return send(attempt)
+                answer = send(attempt)
+                self._learn_again(address)
+                return answer
             except NodeFailure as failure:
                 unanswered |= failure.sent
                 silent = address
@@ -282,6 +292,17 @@ class Transport:
         finally:
             self._release(attempt.address, connection, response is not None and response.isclosed())
 
+    def _learn_again(self, address: str) -> None:
+        """It cannot wait for a failure: by then all the nodes that it knows may have gone."""
+        if self._learnt_at is None or time.monotonic() - self._learnt_at < LEARN_INTERVAL:
+            return
+        self._learnt_at = time.monotonic()
+        with contextlib.suppress(Error, NodeFailure):
+            reply = self.send(
+                Attempt(address, FIRST_SHARE, LEARN_INTERVAL), Request("GET", "/v1/nodes")
+            )
+            self.add_nodes(json.loads(reply[0])["nodes"])
+
     def _choose(self, tried: set[str]) -> str:
         """The next node in turn that has not failed lately, or else the one that failed first.
 
@@ -327,12 +348,15 @@ class Transport:
         except http.client.InvalidURL as error:
             raise InvalidInput(f"{address!r} is not an address of the form host:port") from error
         except ssl.SSLCertVerificationError as error:
+            if self._has_connected:  # So the fault is this node's, and another may do.
+                raise NodeFailure(address, error, sent=False) from error
             raise Denied(f"{address} has no certificate of this cluster: {error}") from error
         except OSError as error:
             raise NodeFailure(address, error, sent=False) from error
         if not self._tls and not _is_loopback(peer):
             connection.close()
             raise Denied(f"{address} is not on loopback, so it needs TLS: give ca_file")
+        self._has_connected = True
         return connection
 
     def _release(self, address: str, connection: http.client.HTTPConnection, clean: bool) -> None:

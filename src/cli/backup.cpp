@@ -10,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "cli/commands.h"
+#include "cli/interruption.h"
 #include "cli/restore_limits.h"
 #include "cli/table_draft.h"
 #include "io/posix.h"
@@ -127,6 +128,7 @@ void load_table(const Target& target, ApiClient& client, const fs::path& folder,
   const Schema schema = schema_from_json(table.at("columns"), table.at("key"));
   std::atomic<size_t> sent = 0;
   in_parallel(target, pages.size(), [&](ApiClient& own, size_t number) {
+    Interruption::check();
     const fs::path file = folder / pages[number].file;
     std::optional<Bytes> bytes = posix::read_file(file);
     if (!bytes || checksum_text(*bytes) != pages[number].checksum) {
@@ -197,6 +199,7 @@ void restore(const Target& target, const fs::path& folder, const std::vector<std
   const Json backup = read_listing(folder);
   const std::vector<Json> tables = choose_tables(backup, names);
   const std::unique_ptr<ApiClient> client = target.connect();
+  const Interruption interruption;
   TableDraft draft(*client);
   std::vector<Json> made(tables.size());
   std::ranges::transform(tables, made.begin(), std::bind_front(&TableDraft::add, &draft));

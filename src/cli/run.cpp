@@ -7,6 +7,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr double kDefaultTimeoutSeconds = 600;
+
 Json word_parameters(const std::vector<std::string>& assignments) {
   Json words = Json::object();
   for (const std::string& assignment : assignments) {
@@ -125,6 +127,14 @@ class ResponseReader {
   ProgressLine bar_;
 };
 
+// Whether the job's node ended it before its timeout, for a trouble that another may not have.
+bool was_given_up(const Json& report, const RunOptions& options) {
+  return report.contains("error") &&
+         error_from_json(report["error"]).code() == ErrorCode::kUnavailable &&
+         report["receipt"]["seconds"]["total"] <
+             options.timeout_seconds.value_or(kDefaultTimeoutSeconds);
+}
+
 HttpResponse send(ApiClient& client, const std::string& method, const std::string& path,
                   Bytes request, const RunOptions& options) {
   const bool saves = !options.save_as.empty() && !options.explain;
@@ -132,13 +142,16 @@ HttpResponse send(ApiClient& client, const std::string& method, const std::strin
                : client.send(method, path, std::move(request), kJsonType);
 }
 
-bool follow(ApiClient& client, const std::string& method, const std::string& path, Bytes request,
-            const RunOptions& options) {
+bool follow(ApiClient& client, const std::string& method, const std::string& path,
+            const Bytes& request, const RunOptions& options) {
   ResponseReader reader;
   client.watch_bodies([&](std::string_view body) { reader.read(body); });
-  std::string line = reader.finish(send(client, method, path, std::move(request), options).body);
+  std::string line = reader.finish(send(client, method, path, request, options).body);
   const std::string value = take_value(line);
   const Json report = Json::parse(line);
+  if (method == "POST" && was_given_up(report, options) && client.move_on()) {
+    return follow(client, method, path, request, options);
+  }
 
   fmt::print(options.as_json ? stderr : stdout, "{}", report.value("printed", ""));
   if (options.show_receipt && report.contains("receipt")) {

@@ -1,5 +1,7 @@
 #include "cli/table_draft.h"
 
+#include "cli/interruption.h"
+
 namespace chunkwise {
 
 // If this fails too, the cluster drops the tables by itself after a while.
@@ -16,6 +18,7 @@ Json TableDraft::add(const Json& table) {
 }
 
 Json TableDraft::publish() {
+  Interruption::check();
   Json ack = client_.change("POST", fmt::format("/v1/drafts/{}/publish", number_));
   needs_discarding_ = false;
   return ack;

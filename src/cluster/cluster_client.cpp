@@ -69,7 +69,8 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
           .schema = std::move(schema),
           .avoid = nodes_to_avoid(),
           .creator = std::move(creator),
-          .draft = draft};
+          .draft = draft,
+          .quota = kMaxTables / 2};
 }
 
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,

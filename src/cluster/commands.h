@@ -64,8 +64,9 @@ struct CreateTable {
   std::vector<NodeId> avoid;  // They seem to be down.
   std::string creator;        // A user, who gets every right on it.
   DraftId draft;              // If any.
+  uint32_t quota = 0;         // Of tables on which that user may have every right, if any.
 
-  CW_GROWN_FIELDS((id, name, schema, cuts, avoid, creator), draft)
+  CW_GROWN_FIELDS((id, name, schema, cuts, avoid, creator), draft, quota)
 };
 
 // Gives all the draft's tables their names, or none if one is taken. It may be taken by `replaces`,
@@ -200,14 +201,15 @@ struct CommitChunk {
 
 // The parts of one page of a bulk load are synced on their holders. A page's first staging counts.
 struct StagePage {
-  static constexpr std::string_view kName = "StagePage";
+  static constexpr std::string_view kName = "StagePage.2";
   LoadId load;
   TableId table;
   uint64_t page = 0;
   std::vector<ChunkInfo> parts;
   std::vector<Witnesses> witnesses;  // Of each part.
+  std::string user;
 
-  CW_FIELDS(load, table, page, parts, witnesses)
+  CW_GROWN_FIELDS((load, table, page, parts, witnesses), user)
 };
 
 // Commits the load's pages in the order of their numbers, if it has exactly `pages` of them. This

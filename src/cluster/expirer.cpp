@@ -71,7 +71,12 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
 }
 
 Task<int64_t> Expirer::agreed_time() {
-  const std::vector<Address> voters = member_.voters();
+  std::vector<Address> voters = member_.voters();
+  // The log of a cluster of two has one member, whose clock must not decide alone.
+  for (const auto& [id, node] : view_.layout().nodes()) {
+    if (voters.size() >= kCopies) break;
+    if (std::ranges::count(voters, node.address) == 0) voters.push_back(node.address);
+  }
   Completions<int64_t> calls;
   for (const Address& voter : voters) {
     calls.add(env_.rpc().call(voter, AskTime{}, kCallTimeout));
@@ -95,8 +100,9 @@ std::optional<ExpireRecords> Expirer::due(const TableInfo& table, int64_t now) c
   if (__builtin_mul_overflow(now - keep, units, &before)) return std::nullopt;
   const int64_t step = std::max({std::min(keep / kExpiriesPerLifetime, kLongestStepSeconds),
                                  settings_.snapshot_retention / 4s, int64_t{1}});
+  // One that lies far ahead came from clocks that were wrong, and must not stop the rule.
   if (table.last_expiry() > table.retention_set &&
-      now - keep < table.expiries.back().before / units + step) {
+      std::abs(now - keep - table.expiries.back().before / units) < step) {
     return std::nullopt;
   }
   return ExpireRecords{table.id, rule, before, table.last_expiry()};

@@ -151,6 +151,12 @@ void Layout::apply(const LayoutChange& change) {
     remove_node(id);
   }
   users_.apply(change.users);
+  if (change.creator.empty()) return;
+  auto& rights = users_.rights_of(change.creator);
+  std::erase_if(rights, [&](const auto& right) { return !tables_.contains(right.first); });
+  for (const TableInfo& table : change.tables) {
+    rights[table.id] = Right::kAdmin;
+  }
 }
 
 LayoutChange Layout::as_change() const {

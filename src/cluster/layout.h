@@ -109,13 +109,16 @@ struct LayoutChange {
   std::vector<TableId> removed_tables;
   std::vector<NodeId> removed_nodes;
   UsersChange users;
+  std::string creator;  // A user, who gets every right on `tables`.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
            !users.version;
   }
 
-  CW_FIELDS(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users)
+  CW_GROWN_FIELDS((epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes,
+                   users),
+                  creator)
 };
 
 class Layout {

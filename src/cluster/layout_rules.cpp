@@ -144,12 +144,24 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
     throw Error(ErrorCode::kLimitExceeded, "a cluster can have at most {} tables; drop one first",
                 kMaxTables);
   }
+  const UserInfo* creator = layout.users().named(create.creator);
+  const auto is_owned = [&](const auto& right) {
+    return right.second == Right::kAdmin && layout.table(right.first) != nullptr;
+  };
+  if (create.quota > 0 && layout.users().has_quota(create.creator) &&
+      std::ranges::count_if(creator->rights, is_owned) >= create.quota) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "a user who is no administrator can have at most {} tables; drop one first",
+                create.quota);
+  }
   return {.tables = {{.id = create.id,
                       .name = create.name,
                       .schema = create.schema,
                       .created = epoch,
                       .draft = create.draft}},
-          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid)};
+          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid),
+          .users = {creator != nullptr ? epoch : Epoch{}},
+          .creator = creator != nullptr ? creator->name : ""};
 }
 
 LayoutChange LayoutRules::operator()(const PublishDraft& publish) const {

@@ -25,14 +25,26 @@ void Load::check_numbers() const {
   throw Error(ErrorCode::kInvalidInput, "the load's page {} has not been staged", missing);
 }
 
-void Loads::stage(const StagePage& stage, Epoch epoch, bool late) {
-  if (!loads_.contains(stage.load) && std::ranges::count_if(loads_, [](const auto& entry) {
-                                        return !entry.second.closed;
-                                      }) >= std::ptrdiff_t{kMaxOpenLoads}) {
-    throw Error(ErrorCode::kLimitExceeded, "{} loads are already under way; wait for one to finish",
-                kMaxOpenLoads);
+// A user with a quota may take half of the places.
+void Loads::require_place(const std::string& user) const {
+  size_t open = 0;
+  size_t own = 0;
+  for (const auto& [id, load] : loads_) {
+    if (load.closed) continue;
+    ++open;
+    if (!user.empty() && load.user == user) ++own;
   }
-  Load& load = loads_.try_emplace(stage.load, Load{stage.table, epoch}).first->second;
+  if (open < kMaxOpenLoads && own < kMaxOpenLoads / 2) return;
+  throw Error(ErrorCode::kLimitExceeded, "{} loads{} are already under way; wait for one to finish",
+              open < kMaxOpenLoads ? own : open, open < kMaxOpenLoads ? " of yours" : "");
+}
+
+void Loads::stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota) {
+  const std::string user = has_quota ? stage.user : "";
+  if (!loads_.contains(stage.load)) require_place(user);
+  Load& load =
+      loads_.try_emplace(stage.load, Load{.table = stage.table, .touched = epoch, .user = user})
+          .first->second;
   if (load.committed) throw Error(ErrorCode::kInvalidInput, "the load has already been committed");
   if (load.closed) throw abandoned_error();
   if (load.table != stage.table) {

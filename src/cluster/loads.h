@@ -16,18 +16,19 @@ struct Load {
   bool closed = false;
   Epoch committed;  // None if it was abandoned.
   std::map<uint64_t, std::vector<CommittedChunk>>
-      pages;  // Each part with the epoch of its staging.
+      pages;         // Each part with the epoch of its staging.
+  std::string user;  // If it counts toward a quota.
 
   // Throws kInvalidInput if a page is missing below the last.
   void check_numbers() const;
 
-  CW_FIELDS(table, touched, expiry, closed, committed, pages)
+  CW_GROWN_FIELDS((table, touched, expiry, closed, committed, pages), user)
 };
 
 class Loads {
  public:
   // These throw their refusal. A `late` page counts only as a repeat.
-  void stage(const StagePage& stage, Epoch epoch, bool late);
+  void stage(const StagePage& stage, Epoch epoch, bool late, bool has_quota);
   // Returns the parts in order; none if it had committed already.
   std::vector<ChunkInfo> commit(const CommitLoad& commit, Epoch epoch);
   // Null if it is not known. Throws kInvalidInput if `table` is given, and the load is for another.
@@ -49,6 +50,8 @@ class Loads {
   CW_FIELDS(loads_)
 
  private:
+  void require_place(const std::string& user) const;
+
   std::map<LoadId, Load> loads_;
 };
 

@@ -109,15 +109,7 @@ void ClusterState::run(const EndAttempt& end, CommandResult& result) {
 void ClusterState::run(const CreateTable& create, CommandResult& /*result*/) {
   // A late repeat must not bring a dropped table back.
   if (writes_.dropped_tables.contains(create.id)) return;
-  LayoutChange change = rules()(create);
-  const UserInfo* creator = layout_.users().named(create.creator);
-  if (creator != nullptr && !change.tables.empty()) {
-    change.users = {epoch(), {*creator}};
-    auto& rights = change.users.users.front().rights;
-    std::erase_if(rights, [&](const auto& right) { return layout_.table(right.first) == nullptr; });
-    rights[create.id] = Right::kAdmin;
-  }
-  change_layout(std::move(change));
+  change_layout(rules()(create));
 }
 
 void ClusterState::run(const ChangeUsers& command, CommandResult& /*result*/) {
@@ -195,7 +187,7 @@ void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
   }
   const bool late =
       std::ranges::any_of(stage.parts, [&](const ChunkInfo& part) { return is_too_late(part); });
-  writes_.loads.stage(stage, epoch(), late);
+  writes_.loads.stage(stage, epoch(), late, layout_.users().has_quota(stage.user));
 }
 
 void ClusterState::run(const CommitLoad& commit, CommandResult& result) {

@@ -54,10 +54,17 @@ class Users {
   const std::map<std::string, UserInfo>& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
+  // Whether the user may take only a share of the cluster's tables and loads.
+  bool has_quota(const std::string& name) const {
+    const UserInfo* user = named(name);
+    return user != nullptr && !user->admin;
+  }
   // Throws kDenied. With no table, kAdmin is for administrators. A name that no user has had stands
   // for the cluster's own token.
   void require(const std::string& name, TableId table, Right right) const;
 
+  // The user must exist.
+  std::map<TableId, Right>& rights_of(const std::string& name) { return users_.at(name).rights; }
   void apply(const UsersChange& change);
   UsersChange as_change() const;
 

@@ -19,7 +19,7 @@ constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 }  // namespace
 
 Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBatch records,
-                         Time deadline, bool deletes) {
+                         Time deadline, bool deletes, std::string user) {
   const TableInfo table = co_await client_.find_table(table_id, deadline);
   const uint64_t bytes = records.byte_size();
   const Semaphore::Permit room = co_await intake_.admit(bytes, deadline);
@@ -32,7 +32,7 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
       },
       Haste::kJob);
   while (true) {
-    StagePage command{load, table.id, page};
+    StagePage command{.load = load, .table = table.id, .page = page, .user = user};
     for (StoredChunk& part : co_await store_page(table, sorted, deadline)) {
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));

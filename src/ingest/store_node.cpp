@@ -190,9 +190,10 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
-                             Time deadline, bool deletes) {
+                             Time deadline, bool deletes, std::string user) {
   co_await parts_->wait_until_joined(deadline);
-  co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes);
+  co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes,
+                                std::move(user));
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,

@@ -56,7 +56,7 @@ class StoreNode {
   // load_timeout setting is abandoned.
   // With `deletes`, `records` are keys to delete.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
-                    bool deletes = false);
+                    bool deletes = false, std::string user = {});
   // The fence is for the table that `change` names, which must be the load's.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change = {},
                           LoadFence fence = {});

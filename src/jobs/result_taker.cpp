@@ -132,8 +132,8 @@ Task<> ResultTaker::begin_load() {
 
 Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
   if (records.size == 0) co_return;
-  stages_.add(
-      context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_, deletes));
+  stages_.add(context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_,
+                                        deletes, change_.user));
   co_await await_stages(kPagesInFlight - 1);
 }
 

@@ -30,8 +30,7 @@ Task<std::string> Access::identify(std::string_view authorization, Time deadline
   if (secrets_match(token, root_token_)) co_return std::string(kRootUser);
 
   const std::string digest = digest_of(token);
-  const bool leased = current_at_ && env_.now() - *current_at_ < kAccessLease;
-  if (!leased || users().with_token(digest) == nullptr) co_await renew(deadline);
+  if (!is_leased() || users().with_token(digest) == nullptr) co_await renew(deadline);
   const UserInfo* user = users().with_token(digest);
   if (user == nullptr) {
     throw Error(ErrorCode::kDenied,
@@ -46,6 +45,10 @@ Task<bool> Access::is_in_doubt(std::string_view authorization) {
       co_await attempt(identify(authorization, env_.now() + kAccessLease));
   co_return !user.ok() && user.error().code() == ErrorCode::kUnavailable &&
       users().with_token(digest_of(authorization.substr(kScheme.size()))) != nullptr;
+}
+
+Task<> Access::keep_current(std::string user, Time deadline) {
+  if (user != kRootUser && !is_leased()) co_await renew(deadline);
 }
 
 bool Access::is_admin(const std::string& user) const {

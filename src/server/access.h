@@ -25,6 +25,9 @@ class Access {
   // Whether the token was a user's when this node last knew, and the lease cannot be renewed now.
   Task<bool> is_in_doubt(std::string_view authorization);
 
+  // Renews the lease if it has run out, and the user's rights depend on it.
+  Task<> keep_current(std::string user, Time deadline);
+
   // These two go by the view as it is.
   bool is_admin(const std::string& user) const;
   Right right_on(const std::string& user, TableId table) const;
@@ -43,6 +46,7 @@ class Access {
   };
 
   const Users& users() const { return store_.view().layout().users(); }
+  bool is_leased() const { return current_at_ && env_.now() - *current_at_ < kAccessLease; }
   Task<> renew(Time deadline);
   void renew_ahead();
   void count_request(const std::string& user);

@@ -109,7 +109,8 @@ class ApiCall {
   const std::string subject;  // What the path names: a table, a user or a job.
   std::string user;
   Right right = Right::kAdmin;
-  bool is_settled = false;  // Its refusal holds for its earlier attempts too.
+  std::string audited_table;  // If the path does not name it.
+  bool is_settled = false;    // Its refusal holds for its earlier attempts too.
 
  private:
   TableId wanted_table() const;

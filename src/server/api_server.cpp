@@ -148,7 +148,7 @@ void ApiServer::record(const ApiRoute& route, const ApiCall& call, std::string_v
   const std::string& target = call.request.target;
   context_.audit.add(
       {{"user", call.user},
-       {"table", route.is_on_table() ? call.subject : ""},
+       {"table", route.is_on_table() ? call.subject : call.audited_table},
        {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
        {"body", body},
        {"status", status}});

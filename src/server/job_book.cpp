@@ -15,6 +15,8 @@ constexpr Duration kBetweenParts = 10s;  // Of a result that is being picked up.
 constexpr size_t kMostOnShelf = 1000;
 constexpr Duration kShelfLife = 24h;
 constexpr Duration kTendInterval = 1s;
+constexpr Duration kRightsTimeout = 5s;
+constexpr std::string_view kForbidden = "its user may no longer read the table";
 constexpr Duration kReplyWait = 250ms;
 constexpr Duration kCollectInterval = 20ms;
 constexpr size_t kMostCauseBytes = 500;
@@ -55,8 +57,8 @@ Error no_such_job_error(JobId job) {
           "you have no job {}; it may have been forgotten, or its node restarted", to_text(job)};
 }
 
-JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access,
-                 AuditLog& audit, Metrics& metrics, const ServerSettings& settings)
+JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, Access& access, AuditLog& audit,
+                 Metrics& metrics, const ServerSettings& settings)
     : env_(env),
       view_(view),
       jobs_(jobs),
@@ -98,7 +100,9 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
   const JobId id = point.progress->job = new_job_id(view_.self(), env_.random());
   job->summary = {id,          std::move(user),     point.table.name, request.function,
                   absl::Now(), point.snapshot.epoch};
-  job->table = point.table.id;
+  job->tables = {point.table.id};
+  std::ranges::transform(point.second_tables, std::back_inserter(job->tables), &TableInfo::id);
+  job->is_retried_save = request.save_as && point.attempt.number > 0;
   job->request = std::make_shared<const JobRequest>(std::move(request));
   job->progress = point.progress;
   job->started = point.started;
@@ -137,6 +141,7 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
       keep_part(parts.kept, std::move(part), most_result_bytes_);
       co_return co_await wait_to_collect(age, parts.kept.size());
     }
+    co_await check_rights(job, job.deadline);
     if (!part.bytes.empty()) last_sent = {false, part.total_entries, part.total_entries};
     if (part.bytes.empty() && part.first) last_sent.reset();
     co_await send(std::move(part));
@@ -145,6 +150,12 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
     JobRequest request = co_await offload_if_large(
         env_, size_of(*job.request), [request = job.request] { return *request; }, Haste::kJob);
     report = co_await jobs_.run(std::move(point), job.summary.user, std::move(request));
+    const bool has_data = !job.request->save_as || report.outcome.exception;
+    if (has_data && !report.outcome.failure) {
+      Result<> allowed = co_await attempt(check_rights(job, job.deadline));
+      if (!allowed)
+        report.outcome = {.failure = {{allowed.error().code(), allowed.error().what()}}};
+    }
     if (last_sent && final_state(report.outcome) == JobState::kDone) {
       last_sent->bytes = std::exchange(report.outcome.value, {});
       parts.streamed = true;
@@ -166,11 +177,20 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
 }
 
 void JobBook::cancel(JobEntry& job, std::string_view why) {
+  stop(job, {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)});
+}
+
+void JobBook::give_up(JobEntry& job, std::string_view why) {
+  stop(job, {job.is_retried_save ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+             fmt::format("{} {}; submit the job to another node", env_.address(), why)});
+}
+
+void JobBook::stop(JobEntry& job, JobFailure failure) {
   if (job.summary.ended() || job.progress->committing) return;
   CW_PROBE("server.job_cancelled");
   job.task.cancel();
   JobReport report{.total_seconds = to_seconds(env_.now() - job.started)};
-  report.outcome.failure = {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)};
+  report.outcome.failure = std::move(failure);
   Rope reply = format_report(*job.request, report, job.summary.snapshot, {});
   finish(job, std::move(report), std::move(reply));
 }
@@ -251,19 +271,27 @@ Task<> JobBook::tend() {
 }
 
 // A result is the table's data too, so it goes with the right to read it.
+bool JobBook::is_forbidden(const JobEntry& job) const {
+  const std::string& user = job.summary.user;
+  if (user != kRootUser && view_.layout().users().named(user) == nullptr) return true;
+  return std::ranges::any_of(job.tables, [&](TableId table) {
+    return view_.layout().table(table) != nullptr && access_.right_on(user, table) < Right::kRead;
+  });
+}
+
+Task<> JobBook::check_rights(const JobEntry& job, Time deadline) {
+  co_await access_.keep_current(job.summary.user, deadline);
+  if (is_forbidden(job))
+    throw Error(ErrorCode::kCancelled, "the job was cancelled: {}", kForbidden);
+}
+
 void JobBook::enforce_rights() {
-  const auto forbidden = [&](const JobEntry& job) {
-    const std::string& user = job.summary.user;
-    if (user != kRootUser && view_.layout().users().named(user) == nullptr) return true;
-    return view_.layout().table(job.table) != nullptr &&
-           access_.right_on(user, job.table) < Right::kRead;
-  };
   for (const auto& [id, job] : std::map(running_)) {
-    if (forbidden(*job)) cancel(*job, "its user may no longer read the table");
+    if (is_forbidden(*job)) cancel(*job, kForbidden);
   }
   for (Shelf* shelf : {&recent_, &unclaimed_}) {
     for (size_t i = shelf->jobs.size(); i-- > 0;) {
-      if (forbidden(*shelf->jobs[i]))
+      if (is_forbidden(*shelf->jobs[i]))
         forget(*shelf, shelf->jobs.begin() + static_cast<ptrdiff_t>(i));
     }
   }
@@ -338,6 +366,7 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
   if (!job->summary.ended() && !co_await within(kReplyWait, job->ended.future())) {
     co_return ReplyPart{.progress = *job->progress};
   }
+  if (!request.name.admin) co_await check_rights(*job, env_.now() + kRightsTimeout);
   const uint64_t offset = std::min<uint64_t>(request.offset, job->reply.size());
   // The asker has no memory set aside while it waits for the job to end.
   const uint64_t most = offset == 0 ? kSmallMessageBytes : kReplyPartBytes;

@@ -26,13 +26,14 @@ struct JobEntry {
   };
 
   JobSummary summary;
-  TableId table;
+  std::vector<TableId> tables;  // That it may read.
   std::shared_ptr<const JobRequest> request;
   std::shared_ptr<JobProgress> progress;
   Time started;
   Time deadline;
   bool keep = false;  // Its reply can be picked up.
   Time wanted_until;  // For that, a drained node stays this long.
+  bool is_retried_save = false;
   bool audited_running = false;
   int followers = 0;
 
@@ -50,7 +51,7 @@ Error no_such_job_error(JobId job);
 
 class JobBook {
  public:
-  JobBook(Env& env, ClusterView& view, JobService& jobs, const Access& access, AuditLog& audit,
+  JobBook(Env& env, ClusterView& view, JobService& jobs, Access& access, AuditLog& audit,
           Metrics& metrics, const ServerSettings& settings);
 
   // Throws kUnavailable on a drained node, or if the request is large, and too many such jobs have
@@ -58,6 +59,8 @@ class JobBook {
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
   // Does nothing to a job that has ended, or is committing its result.
   void cancel(JobEntry& job, std::string_view why);
+  // The same, for a job that this node cannot go on with, but another could.
+  void give_up(JobEntry& job, std::string_view why);
 
   size_t count(JobState state) const;
   // Whether a job is under way, or a result waits to be picked up.
@@ -76,6 +79,7 @@ class JobBook {
 
   // For a job whose result has `bytes` so far, and is not sent as it comes.
   Task<> wait_to_collect(Age age, uint64_t bytes);
+  void stop(JobEntry& job, JobFailure failure);
   Task<> drive(JobEntry& job, ReadPoint point);
   void finish(JobEntry& job, JobReport report, Rope reply);
   uint64_t kept_bytes() const;
@@ -83,6 +87,9 @@ class JobBook {
   void forget(Shelf& shelf, std::deque<JobPtr>::iterator job);
   std::deque<JobPtr>::iterator oldest_of_greediest_user();
   Task<> tend();
+  bool is_forbidden(const JobEntry& job) const;
+  // Before any of the job's result leaves the node. Throws kCancelled or kUnavailable.
+  Task<> check_rights(const JobEntry& job, Time deadline);
   void enforce_rights();
 
   JobSummary summarize(const JobEntry& job) const;
@@ -93,7 +100,7 @@ class JobBook {
   Env& env_;
   ClusterView& view_;
   JobService& jobs_;
-  const Access& access_;
+  Access& access_;
   AuditLog& audit_;
   Metrics& metrics_;
   uint64_t most_kept_bytes_;

@@ -98,6 +98,25 @@ TEST_F(State, ADraftsTablesAppearTogetherOrNotAtAll) {
   EXPECT_EQ(state.layout().table_named("u")->created, published);
 }
 
+TEST_F(State, AUsersTablesAreLimitedAndEachAddsLittleToTheHistory) {
+  run(ChangeUsers{{.users = {{.name = "ann"}}}});
+  const auto create = [&](uint64_t id) {
+    return run(CreateTable{.id = TableId{id},
+                           .name = fmt::format("t{}", id),
+                           .schema = Schema::make({{"key"}}, {"key"}),
+                           .creator = "ann",
+                           .quota = 100});
+  };
+  for (uint64_t id = 100; id < 200; ++id) {
+    ASSERT_FALSE(create(id).refusal);
+  }
+  EXPECT_EQ(encode(state.changes().back()).size(), encode(state.changes().end()[-100]).size());
+  EXPECT_EQ(state.layout().users().named("ann")->right_on(TableId{199}), Right::kAdmin);
+  EXPECT_EQ(create(200).refusal, ErrorCode::kLimitExceeded);
+  run(DropTable{TableId{100}});
+  EXPECT_FALSE(create(200).refusal);
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

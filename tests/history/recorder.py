@@ -10,6 +10,7 @@ from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 from .record import COLUMNS, KEY, TABLE, Failure, Log
+from .steward import Steward
 from .workload import Analyst, Client, Designer, Detective, Reader, Writer
 
 
@@ -23,6 +24,7 @@ class Options:
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
+    stewards: int = 0  # In each process; see steward.py.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
@@ -51,6 +53,9 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
         (Detective(client, rngs[5]), 1),
         (Designer(client, rngs[6]), options.seconds / options.pause),  # About once.
     ]
+    for steward in range(options.stewards):
+        rngs.append(random.Random(f"{options.seed} {number} steward {steward}"))
+        roles.append((Steward(cluster.connect(), log, rngs[-1]), 1))
     threads = [
         threading.Thread(
             target=_repeat, args=(role, pauses * options.pause, rng, log, stop), daemon=True

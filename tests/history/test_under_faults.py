@@ -41,3 +41,13 @@ def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
     write.update(error="Unavailable", message="no node answered")
     rules = {violation.rule for violation in checker.check(ops, processes=2).violations}
     assert {"job_answer", "scan_answer"} <= rules
+
+
+def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
+    options = recorder.Options(seconds=25, processes=1, records=1000, pause=0.2, stewards=3)
+    with nemesis.LocalCluster(tmp_path / "cluster", nodes=3) as cluster:
+        faults = nemesis.Nemesis(cluster, options.seed, ("kill_leader", "pause"), longest=3)
+        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
+    report = checker.check(record.read(tmp_path / "record"), processes=1)
+    assert not report.violations, f"{tmp_path}\n{report}"
+    assert report.figures["faults"] and report.figures["tables"], str(report)

@@ -366,21 +366,58 @@ TEST_F(Writes, ALeaderRefusesACommandThatItDoesNotKnow) {
   expect_everywhere(write(1, {{1, 1}}), {{1, 1}});
 }
 
-TEST_F(Writes, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
+class Retention : public Writes {
+ protected:
+  // One on each node, with that node's time of day.
+  std::vector<std::shared_ptr<Expirer>> start_expirers(int nodes,
+                                                       const std::function<int64_t(int)>& time,
+                                                       const Duration& check_takes) {
+    std::vector<std::shared_ptr<Expirer>> expirers;
+    for (int i = 0; i < nodes; ++i) {
+      expirers.push_back(on(i, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
+        Env& env = machine(i).env();
+        co_return std::make_shared<Expirer>(
+            env, store.member(), store.view(), store.client(), settings.cluster,
+            [time, i] { return time(i); },
+            [&](TableInfo, int64_t) -> Task<Epoch> {
+              const Epoch checked = store.view().epoch();
+              co_await env.sleep(check_takes);
+              co_return checked;
+            });
+      }));
+    }
+    return expirers;
+  }
+};
+
+TEST_F(Retention, OneWrongClockOfTwoExpiresNothing) {
+  start(2);
+  create_table();
+  std::array<int64_t, 2> times{1'000'000, 1000};
+  const Duration check_takes = 0s;
+  const auto expirers = start_expirers(2, [&](int i) { return times.at(i); }, check_takes);
+  write(1, {{1, 100}, {2, 950}});
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.client().set_retention(table, RetentionRule{1, 100}, deadline);
+  });
+  simulator.run_for(5s);
+  expect_everywhere(node(0).view().epoch(), {{2, 950}});
+
+  // When both were wrong and are mended, the rule goes on.
+  times = {1'000'000, 1'000'000};
+  simulator.run_for(5s);
+  write(1, {{3, 100}, {4, 1950}});
+  times = {2000, 2000};
+  simulator.run_for(5s);
+  expect_everywhere(node(0).view().epoch(), {{4, 1950}});
+}
+
+TEST_F(Retention, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   start(3);
   create_table();
   int64_t time = 1000;
   Duration check_takes = 0s;
-  const auto expirer = on(0, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
-    co_return std::make_shared<Expirer>(
-        machine(0).env(), store.member(), store.view(), store.client(), settings.cluster,
-        [&] { return time; },
-        [&](TableInfo, int64_t) -> Task<Epoch> {
-          const Epoch checked = store.view().epoch();
-          co_await machine(0).env().sleep(check_takes);
-          co_return checked;
-        });
-  });
+  const auto expirers = start_expirers(3, [&](int) { return time; }, check_takes);
   const Epoch written = write(1, {{1, 100}, {2, 950}, {3, 990}});
   on(1, [&](StoreNode& store, Time deadline) {
     return store.client().set_retention(table, RetentionRule{1, 100}, deadline);

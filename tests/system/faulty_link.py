@@ -65,6 +65,9 @@ class FaultyLink:
         self._has_caught.clear()
         self._mark = mark
 
+    def has_caught(self):
+        return self._has_caught.is_set()
+
     def caught(self):
         assert self._has_caught.wait(SECONDS), f"no request had {self._mark}"
         return self._caught

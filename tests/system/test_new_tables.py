@@ -2,6 +2,7 @@
 later table of the same name is another table."""
 
 import json
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -86,6 +87,22 @@ def test_a_killed_command_leaves_no_table(start_cluster, tmp_path, how):
     assert [numbers_in(db, name) for name in made] == [[1]] * len(made)
 
 
+@pytest.mark.parametrize("mark, left", [(b"/write", []), (b"/publish", ["a"])])
+def test_an_interrupted_load_takes_all_back_or_reports_success(start_cluster, tmp_path, mark, left):
+    cluster = start_cluster(1)
+    (file := tmp_path / "rows.csv").write_text("n\n1\n")
+    with closing(FaultyLink(cluster, cluster.nodes[0]["address"])) as link:
+        link.catch(mark)
+        line = ["env", "--default-signal=INT", find_program(), "load", "a", file, "--key=n"]
+        line += [f"--address={link.address}", "--credentials", cluster.folder]
+        with subprocess.Popen(line) as command:
+            request = link.caught()
+            command.send_signal(signal.SIGINT)
+            request.cut()
+        assert command.returncode == (0 if left else -signal.SIGINT)
+        assert names(link.db) == left and link.db.status()["nodes"][0]["ranges"] == len(left)
+
+
 def test_a_restore_is_refused_if_its_table_is_made_and_written_meanwhile(start_cluster, tmp_path):
     cluster = start_cluster(1)
     db = cluster.connect()
@@ -103,6 +120,23 @@ def test_a_restore_is_refused_if_its_table_is_made_and_written_meanwhile(start_c
             request.cut()
         assert "made meanwhile" in str(restoring.exception())
     assert numbers_in(db, "t") == [2]
+
+
+def test_a_backup_has_every_table_of_its_snapshot(start_cluster):
+    db = start_cluster(1).connect()
+    for n in range(100):
+        db.create_table(
+            f"wide{n}", {f"feature_{i:04}": "float" for i in range(1000)}, "feature_0000"
+        )
+    archive = db.create_table("archive", COLUMNS, "n")
+    with ThreadPoolExecutor(1) as pool:
+        for day in range(10):
+            db.create_table("day", COLUMNS, "n")
+            backing_up = pool.submit(post, db, "/v1/backup")
+            archived = archive.write([{"n": day}]).snapshot
+            db.drop_table("day")
+            backup = backing_up.result()
+            assert backup["snapshot"] >= archived or "day" in [t["name"] for t in backup["tables"]]
 
 
 def test_a_failed_save_spares_what_another_has_saved_under_its_name(start_cluster):

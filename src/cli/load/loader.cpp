@@ -9,6 +9,7 @@
 
 #include "base/key_hashes.h"
 #include "cli/commands.h"
+#include "cli/interruption.h"
 #include "cli/load/inference.h"
 #include "cli/load/repeats.h"
 #include "cli/printing.h"
@@ -89,6 +90,7 @@ class Loader {
       return fmt::print("would load {} records into {} ({})\n", rows_, options_.table,
                         describe(schema_.columns));
     }
+    const Interruption interruption;
     const Json ack = exists_ ? send_records() : make_table();
     bar_.clear();
     note_repeated_keys();
@@ -291,6 +293,7 @@ class Loader {
       }
     }
     count(sorted_key_hashes(schema_, records.records()));
+    Interruption::check();
     return client_->write(path_of(table_, "write"), pack(schema_, records.records()), kPackedType);
   }
 
@@ -306,6 +309,7 @@ class Loader {
         std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes);
     map_blocks(files_, page_bytes, std::bind_front(&Loader::stage, this),
                [&](SurveyedFile&, const std::vector<uint64_t>& hashes) {
+                 Interruption::check();
                  ++pages;
                  count(hashes);
                  bar_.show(fmt::format("loading: {} records", sent_),

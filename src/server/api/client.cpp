@@ -70,6 +70,12 @@ uint64_t ApiClient::latest_snapshot() {
   return get("/v1/snapshot").at("snapshot");
 }
 
+bool ApiClient::move_on() {
+  connection_.reset();
+  current_ = (current_ + 1) % nodes_.size();
+  return ++moves_ < nodes_.size();
+}
+
 bool ApiClient::is_healthy() {
   Result<HttpResponse> response = try_once(make_request("GET", "/health"), kConnectTimeout);
   return response.ok();

@@ -27,6 +27,9 @@ class ApiClient {
   Json change(std::string method, std::string target, const Json& body = nullptr);
   Json write(const std::string& path, Bytes body, std::string_view type);
 
+  // The next call goes to another node. False once every node has had its turn.
+  bool move_on();
+
   // For every later response. Each attempt starts with an empty body.
   void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
 
@@ -49,6 +52,7 @@ class ApiClient {
   uint64_t writer_ = secure_random_number() | 1;
   uint64_t sequence_ = 0;
   size_t current_ = 0;
+  size_t moves_ = 0;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   SteadyScheduler scheduler_;
   Reactor reactor_;

@@ -167,7 +167,8 @@ Task<HttpResponse> import_page(ApiCall& call) {
         return decode_backup_page(schema, body, kMostPlainBytes);
       });
   const uint64_t records = page.size;
-  co_await store.stage_load(load, table.id, number, std::move(page), call.deadline());
+  co_await store.stage_load(load, table.id, number, std::move(page), call.deadline(),
+                            /*deletes=*/false, call.user);
   co_return json_response({{"records", records}});
 }
 

@@ -11,6 +11,7 @@ constexpr Duration kSignOfLifeInterval = 250ms;
 // Measuring progress asks every node, which a job that ends within a second should not pay for.
 constexpr uint64_t kBeatsPerMeasure = 4;
 constexpr Duration kJobNodePatience = 10s;
+constexpr Duration kCutOffPatience = 3s;
 constexpr uint64_t kDefaultListed = 100;
 constexpr uint64_t kMostListed = 2000;
 constexpr uint64_t kMostSharesShown = 4000;
@@ -106,6 +107,19 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
   }
 }
 
+// Returns once the job has stood still while this node has lost some others, and the log too.
+Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
+  while (true) {
+    const JobProgress before = progress;
+    co_await context.env.sleep(kCutOffPatience / 3);
+    if (context.store.health().silent().empty()) continue;
+    const Time deadline = context.env.now() + kCutOffPatience;
+    if (co_await attempt(context.store.log().read_index(deadline))) continue;
+    if (progress.rounds == before.rounds && progress.paged_records == before.paged_records)
+      co_return;
+  }
+}
+
 Inquiry listing(const ApiCall& call, Topic topic) {
   return {.topic = topic,
           .limit = std::min(call.number("limit").value_or(kDefaultListed), kMostListed),
@@ -146,6 +160,13 @@ Task<HttpResponse> run_job(ApiCall& call) {
     if (!keep) book.cancel(*job, "its client went away");
   };
   const JobEntry::Follower following(job);
+  // Its signs of life would keep the client from going to a node that can finish the job.
+  TaskGroup watching;
+  watching.spawn([&]() -> Task<> {
+    co_await wait_until_cut_off(call.context, *job->progress);
+    book.give_up(
+        *job, fmt::format("cannot reach the commit log ({})", call.context.store.log().trouble()));
+  });
   co_await call.connection.begin_response(response);
   while (!job->summary.ended() && !co_await within(kSignOfLifeInterval, job->ended.future())) {
     co_await heartbeat.send(*job->progress);

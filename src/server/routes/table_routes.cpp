@@ -65,6 +65,7 @@ Task<HttpResponse> list_tables(ApiCall& call) {
 Task<HttpResponse> create_table(ApiCall& call) {
   const JsonObject body = call.json_body({"name", "columns", "key", "exist_ok"});
   const std::string name = body.text("name");
+  call.audited_table = name.substr(0, kMaxNameBytes);
   const bool exist_ok = body.flag("exist_ok", false);
   const Schema schema = schema_from_json(body.require("columns", Json::value_t::object),
                                          body.texts("key").value_or(std::vector<std::string>()));

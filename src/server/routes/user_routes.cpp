@@ -208,6 +208,7 @@ Task<HttpResponse> revoke_token(ApiCall& call) {
 
 Task<HttpResponse> grant(ApiCall& call) {
   const JsonObject body = call.json_body({"table", "right"});
+  call.audited_table = body.text("table").substr(0, kMaxNameBytes);
   const Right right = parse_right(body.text("right"));
   Access& access = call.context.access;
   bool raised = false;

@@ -174,7 +174,8 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   const uint64_t number = call.required_number("page", 0);
   RecordBatch page = co_await body.read(table.schema, Content::kRecords, as_page);
   const uint64_t records = page.size;
-  co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline());
+  co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline(),
+                                         /*deletes=*/false, call.user);
   call.context.metrics.count_written(records);
   co_return json_response({{"records", records}});
 }

@@ -1,0 +1,89 @@
+"""Clients get away from a node that cannot serve them, and find the nodes that can."""
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from faulty_link import FaultyLink
+from ledgers import FIXED_RANGES, Ledger, connect_through, transport_to
+from local_cluster import LocalCluster, wait_until
+
+import chunkwise
+from chunkwise import transport
+from chunkwise.command import find_program
+from chunkwise.transport import Request
+
+ENDLESS = "def f(t):\n  while True: sum(r.amount for r in t)"
+
+
+def test_a_node_that_is_cut_off_gives_its_job_up(start_cluster):
+    cluster = start_cluster(5, replace_after="1h", **FIXED_RANGES)
+    db = connect_through(cluster, 0)
+    Ledger(db, accounts=100, ranges=20).fill(range(100), 2)
+    body = json.dumps({"source": ENDLESS, "function": "f"}).encode()
+    with closing(transport_to(cluster, 0)) as via, ThreadPoolExecutor(1) as pool:
+        running = pool.submit(via.call, Request("POST", "/v1/tables/ledger/jobs", body), 60, 60)
+        wait_until(lambda: any(job.state == "running" for job in db.jobs()))
+        for node in range(1, 5):
+            cluster.pause(node)
+        error = json.loads(running.result()[0])["error"]
+    assert error["code"] == "Unavailable" and "to another node" in error["message"]
+
+
+def test_a_node_that_lags_does_not_call_a_valid_write_invalid(start_cluster):
+    cluster = start_cluster(3)
+    db = cluster.connect()
+    db.create_table("t", {"n": "int"}, "n").write([{"n": 1}])
+    with closing(transport_to(cluster, 0)) as via:
+        via.get_json("/v1/tables/t")
+        cluster.pause(1)
+        cluster.pause(2)
+        # For all that it can tell, the others have added that column.
+        write = Request("POST", "/v1/tables/t/write", b'[{"n": 2, "note": "x"}]')
+        with pytest.raises(chunkwise.Unavailable):
+            via.call(write, 3, 3)
+
+
+def test_a_command_moves_on_from_a_node_that_stalls(shared_cluster, numbers, tmp_path):
+    """It takes the 35 s for which a command waits for a silent node."""
+    links = [FaultyLink(shared_cluster, node["address"]) for node in shared_cluster.nodes[:2]]
+    (job := tmp_path / "job.py").write_text("def f(t): return len(t)")
+    line = [find_program(), "run", f"{job}:f", "--table", numbers.name]
+    line += [
+        f"--credentials={shared_cluster.folder}",
+        *(f"--address={one.address}" for one in links),
+    ]
+    with closing(links[0]), closing(links[1]):
+        for link in links:
+            link.catch(b"/jobs")
+        with subprocess.Popen(line, stdout=subprocess.PIPE, text=True) as command:
+            wait_until(lambda: any(link.has_caught() for link in links))
+            for link in links:
+                link.catch(None)
+            assert command.communicate()[0] == "2\n"
+
+
+def test_a_client_learns_of_nodes_that_join_later(start_cluster, monkeypatch):
+    monkeypatch.setattr(transport, "LEARN_INTERVAL", 0.1, raising=False)
+    cluster = start_cluster(3)
+    with chunkwise.connect([cluster.nodes[0]["address"]], token=cluster.token) as db:
+        cluster.size = 4
+        cluster.up()
+        option = f"--address={cluster.nodes[3]['address']}"
+        wait_until(lambda: db.tables() == [] and option in db._transport.command_options()[0], 20)
+
+
+def test_a_client_passes_over_a_node_that_it_cannot_verify(tmp_path):
+    own, other = (LocalCluster(tmp_path / name, 1, {}) for name in ("own", "other"))
+    try:
+        for cluster in own, other:
+            cluster.command("up", "--nodes=1", "--tls")
+        db = own.connect()
+        assert db.tables() == []
+        db._transport.add_nodes([other.nodes[0]["address"]])
+        assert db.tables() == db.tables() == []
+    finally:
+        own.destroy()
+        other.destroy()
