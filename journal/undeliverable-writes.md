@@ -23,4 +23,5 @@ as a lost copy, and the chunk is parked unread.
 **Result.** A cluster that the first release had stopped with both batches answers again 2.3 s after it starts. With three of nine nodes
 killed under writes, no table with a majority failed in 8 rounds.
 
-**Left.** A chunk names only the hull of its keys in each table, so a missing chunk also stops ranges between its keys.
+**Left.** A chunk names only the hull of its keys in each table, so a missing chunk also stopped ranges between its keys, until
+[it listed its ranges](hang-11-missing-chunk-stopped-other-ranges.md).

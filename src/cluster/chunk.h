@@ -9,7 +9,7 @@
 
 #include "base/ids.h"
 #include "base/key.h"
-#include "cluster/layout.h"
+#include "cluster/touched_ranges.h"
 
 namespace chunkwise {
 
@@ -42,10 +42,11 @@ struct ChunkInfo {
   Epoch expiry;        // The last epoch in which it may commit.
   std::vector<NodeId> holders;
   std::map<TableId, KeyInterval> bounds;  // Of its keys.
+  TouchedRanges touched;
 
   // About what this description takes in a message.
   uint64_t described_bytes() const {
-    uint64_t size = 96;
+    uint64_t size = 116 + touched.described_bytes();
     for (const auto& [table, keys] : bounds) {
       size += 32 + keys.begin.bytes.size() + (keys.end ? keys.end->bytes.size() : 0);
     }
@@ -59,7 +60,7 @@ struct ChunkInfo {
     if (!from) holders.push_back(to);
     return true;
   }
-  CW_FIELDS(id, kind, checksum, bytes, expiry, holders, bounds)
+  CW_GROWN_FIELDS((id, kind, checksum, bytes, expiry, holders, bounds), touched)
 };
 
 struct ChunkRef {

@@ -190,7 +190,7 @@ struct BatchInfo {
 using Witnesses = std::map<NodeId, Incarnation>;
 
 struct CommitChunk {
-  static constexpr std::string_view kName = "CommitChunk";
+  static constexpr std::string_view kName = "CommitChunk.2";
   ChunkInfo chunk;
   Witnesses witnesses;
   std::vector<BatchInfo> batches;  // In the chunk's order.
@@ -289,7 +289,7 @@ struct DisownChunks {
 // Stuck ranges are parked, and other ranges no longer are. `kept` then takes the place of the
 // trimmed chunks: it is everything for the stuck ranges in (after, through], in order.
 struct Trim {
-  static constexpr std::string_view kName = "Trim";
+  static constexpr std::string_view kName = "Trim.2";
   Epoch after;  // The trim epoch that it replaces.
   Epoch through;
   Epoch layout_version;

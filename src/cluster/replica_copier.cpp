@@ -28,8 +28,9 @@ struct ReplicaCopier::OpenCopy {
   TableId table;
   KeyInterval keys;
   Epoch at_least;
+  bool all = false;  // It must hold all of them.
 
-  CW_FIELDS(table, keys, at_least)
+  CW_FIELDS(table, keys, at_least, all)
 };
 
 struct ReplicaCopier::ReadCopy {
@@ -84,6 +85,7 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, LogClient& log, Replic
     return Empty{};
   });
   tasks_.spawn(repair_forever());
+  tasks_.spawn(rescue_forever());
 }
 
 Task<ReplicaTicket> ReplicaCopier::prepare(PrepareReplica request) {
@@ -198,6 +200,33 @@ Task<> ReplicaCopier::fill_gaps(Range range) {
   }
 }
 
+// A chunk's holders are often back within moments, and then no copy is needed.
+Task<> ReplicaCopier::rescue_forever() {
+  while (true) {
+    const std::vector<ReplicaPtr> before = host_.blocked();
+    co_await env_.sleep(settings_.suspect_after());
+    for (const ReplicaPtr& replica : before) {
+      if (replica->retired() || host_.unavailable_at(replica->complete().next()) == nullptr) continue;
+      co_await attempt(rescue(replica));
+    }
+  }
+}
+
+// A peer may have applied the chunk before it was lost.
+Task<> ReplicaCopier::rescue(ReplicaPtr blocked) {
+  const Semaphore::Permit slot = co_await copy_slots_.acquire();
+  const OpenCopy request{blocked->label().table, blocked->keys(), blocked->complete().next(),
+                         /*all=*/true};
+  if (view_.layout().table(request.table) == nullptr) co_return;
+  for (const NodeId peer : view_.layout().range_at(request.table, request.keys.begin).nodes()) {
+    if (peer == view_.self() || view_.is_suspect(peer)) continue;
+    if (!co_await attempt(copy_from(view_.address_of(peer), request))) continue;
+    CW_PROBE("cluster.replica_rescued");
+    host_.reconcile(request.table, request.keys);
+    co_return;
+  }
+}
+
 Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
   auto [id, state, history] = co_await env_.rpc().call(peer, request, 2s);
   co_await log_.follow(history);
@@ -217,6 +246,7 @@ Task<> ReplicaCopier::copy_from(Address peer, OpenCopy request) {
 ReplicaCopier::OpenedCopy ReplicaCopier::on_open(const OpenCopy& request) {
   const std::vector<ReplicaPtr> replicas = host_.replicas_in(request.table, request.keys);
   if (replicas.empty() || !replicas[0]->keys().contains(request.keys.begin) ||
+      (request.all && !replicas[0]->keys().contains(request.keys)) ||
       replicas[0]->complete() < request.at_least) {
     throw Error(ErrorCode::kStale, "{} has no current copy either", env_.address());
   }

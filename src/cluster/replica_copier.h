@@ -1,5 +1,5 @@
-// Copies replicas between nodes. It fetches those of this node's ranges that are missing, damaged
-// or behind the trim epoch, prepares copies for the balancer, and serves this node's replicas to
+// Copies replicas between nodes. It fetches those of this node's ranges that are missing, damaged,
+// behind the trim epoch or stopped at a lost chunk, prepares copies for the balancer, and serves this node's replicas to
 // peers. For the node's thread only.
 #pragma once
 
@@ -32,6 +32,8 @@ class ReplicaCopier {
   Task<> repair_forever();
   Future<> fill(const Range& range);
   Task<> fill_gaps(Range range);
+  Task<> rescue_forever();
+  Task<> rescue(ReplicaPtr blocked);
   Task<> copy_from(Address peer, OpenCopy request);
 
   OpenedCopy on_open(const OpenCopy& request);

@@ -346,6 +346,17 @@ const std::vector<NodeId>* ReplicaHost::unavailable_at(Epoch epoch) const {
   return found == unavailable_.end() ? nullptr : &found->second;
 }
 
+std::vector<ReplicaPtr> ReplicaHost::blocked() const {
+  std::vector<ReplicaPtr> replicas;
+  if (unavailable_.empty()) return replicas;
+  for (const auto& [start, held] : in_use_) {
+    if (!held.reserved && unavailable_.contains(held.replica->complete().next())) {
+      replicas.push_back(held.replica);
+    }
+  }
+  return replicas;
+}
+
 void ReplicaHost::reserve(const Range& range, Time holds_until, Epoch promised) {
   expire_reservations();
   Reservation& reservation = reservations_[range.id];

@@ -63,6 +63,9 @@ class ReplicaHost {
   // The holders of the chunk of this epoch that was last unavailable; null if none was.
   const std::vector<NodeId>* unavailable_at(Epoch epoch) const;
 
+  // The replicas that have stopped at such a chunk.
+  std::vector<ReplicaPtr> blocked() const;
+
   // Gives the table's replicas any columns that they lack. Call it before applying records with
   // them.
   void widen(const TableInfo& table);

@@ -15,6 +15,27 @@ constexpr uint64_t kBytesChargedPerWrite = 1024;
 // A write that is about to time out must not cut short the others in its chunk.
 constexpr Duration kLeastTimeForChunk = 500ms;
 constexpr Duration kLongestUsualWait = 333ms;
+// Every relay reads every chunk's description, so only a large chunk may list more ranges.
+constexpr uint64_t kRangesListed = 256;
+constexpr uint64_t kBytesForEachFurther = 512;
+constexpr size_t kMostLookUps = 8192;
+
+TouchedRanges find_touched(const Layout& layout, const ChunkBatches& batches, uint64_t bytes) {
+  std::set<const Range*> ranges;
+  size_t look_ups = 0;
+  for (const auto& [table, batch] : batches) {
+    if (layout.table(table) == nullptr) return {};
+    for (size_t row = 0; row < batch->size();) {
+      const Range& range = layout.range_at(table, Key{Bytes(batch->key(row))});
+      ranges.insert(&range);
+      if (++look_ups > kMostLookUps || ranges.size() > kRangesListed + bytes / kBytesForEachFurther) {
+        return {};
+      }
+      row = range.keys.end ? batch->lower_bound(*range.keys.end) : batch->size();
+    }
+  }
+  return {layout, {ranges.begin(), ranges.end()}};
+}
 
 }  // namespace
 
@@ -197,11 +218,12 @@ Task<> Intake::save(std::vector<Queued> writes, Semaphore::Permit slot, Semaphor
 }
 
 Task<StoreChunk> Intake::pack(ChunkBatches batches) {
-  const ChunkInfo info{.id = ChunkId{env_.random().nonzero()}};
+  ChunkInfo info{.id = ChunkId{env_.random().nonzero()}};
   uint64_t bytes = 0;
   for (const TableBatch& each : batches) {
     bytes += each.batch->byte_size();
   }
+  info.touched = find_touched(view_.layout(), batches, bytes);
   return offload_if_large(
       env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
 }

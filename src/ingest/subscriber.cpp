@@ -277,7 +277,9 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
     }
     if (chunk.kind == ChunkKind::kLoadPart) CW_PROBE("ingest.load_part_elsewhere");
     for (const auto& [table, bounds] : chunk.bounds) {
-      gaps.push_back({write.epoch, table, bounds});
+      for (KeyInterval& keys : chunk.touched.within(node_.view.layout(), table, bounds)) {
+        gaps.push_back({write.epoch, table, std::move(keys)});
+      }
     }
   }
   for (const LayoutChange& change : delivery.changes) {

@@ -108,6 +108,73 @@ TEST_F(LostChunk, StopsNeitherTrimmingNorOtherWritesAndIsKeptUntilItIsDelivered)
   expect_everywhere(write(0, {{3, 3}}), {{1, 1}, {2, 2}, {3, 3}, {101, 199}});
 }
 
+// Its holders take it with them, and a restart makes every replica need it again.
+class ChunkOnDeadNodes : public TestCluster {
+ protected:
+  ChunkOnDeadNodes() {
+    settings.cluster.flush_interval = 1h;
+    start(3);
+    create_table({100, 200, 300});
+    write(0, {{1, 1}, {101, 1}, {201, 1}, {301, 1}});
+    for (size_t index = 3; index < 6; ++index) {
+      add(index);
+    }
+  }
+
+  void lose(const Pairs& pairs) {
+    lost = write(3, pairs);
+    simulator.run_for(1s);
+    for (size_t index = 3; index < 6; ++index) {
+      machine(index).crash();
+    }
+  }
+  void restart(size_t index) {
+    machine(index).crash();
+    machine(index).start();
+    simulator.run_on(machine(index), node(index).ready());
+  }
+  KeyInterval range_of(int64_t number) { return layout().range_at(table, key(number)).keys; }
+
+  Epoch lost;
+};
+
+TEST_F(ChunkOnDeadNodes, StopsNoRangeBetweenItsKeys) {
+  lose({{2, 2}, {302, 2}});
+  std::ranges::for_each(std::array{0, 1, 2}, [&](size_t index) { restart(index); });
+  EXPECT_EQ(read(1, lost, range_of(101)), (Pairs{{101, 1}}));
+  EXPECT_EQ(read(1, lost, range_of(201)), (Pairs{{201, 1}}));
+  for (const int64_t number : {2, 302}) {
+    EXPECT_EQ(error_of([&] { read(1, lost, range_of(number)); }).code(), ErrorCode::kTimeout);
+  }
+}
+
+TEST_F(ChunkOnDeadNodes, IsNotNeededWhileAPeerHasAppliedIt) {
+  lose({{2, 2}});
+  restart(1);
+  EXPECT_EQ(read(1, lost, range_of(2)), (Pairs{{1, 1}, {2, 2}}));
+}
+
+TEST_F(ChunkOnDeadNodes, OtherLayoutsThanTheWritersMissNoneOfItsRanges) {
+  const auto split = [&](int64_t cut) {
+    const Range range = layout().range_at(table, key(cut));
+    on(0, [&](StoreNode& store, Time deadline) {
+      return store.client().submit(SplitRange{range.id, range.version, {key(cut)}}, deadline);
+    });
+    return layout();
+  };
+  const Layout older = layout();
+  const Layout writers = split(50);
+  const Layout newer = split(350);
+  const TouchedRanges touched(
+      writers, {&writers.range_at(table, key(2)), &writers.range_at(table, key(360))});
+  const KeyInterval bounds{key(2), key(361)};
+  for (const Layout* each : {&older, &writers, &newer}) {
+    const KeySet keys(touched.within(*each, table, bounds));
+    EXPECT_TRUE(keys.contains(key(2)) && keys.contains(key(360)));
+    EXPECT_EQ(keys.contains(key(101)), each == &older);
+  }
+}
+
 using OversizedChunk = TestCluster;
 
 // The first release stored such chunks.

@@ -140,6 +140,7 @@ Reading Clients::draw_reading() {
   if (random_.chance(0.2)) {
     const uint64_t newest = world_.model.newest().value;
     reading.snapshot = {newest - random_.below(std::min<uint64_t>(newest, 40))};
+    reading.snapshot = std::max(reading.snapshot, world_.table_created);
   }
   return reading;
 }

@@ -38,6 +38,9 @@ void World::start() {
   std::vector<int64_t> cuts(random().below(4));
   std::ranges::generate(cuts, [&] { return static_cast<int64_t>(random().below(kKeys)); });
   table = create_table(kTable, cuts);
+  const Layout& layout = machines[0].server().store.view().layout();
+  await("the table shows", [&] { return layout.table(table) != nullptr; }, 30s);
+  table_created = layout.table(table)->created;
 }
 
 // Whenever a node's idea of the voters has changed.

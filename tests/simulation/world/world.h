@@ -101,6 +101,7 @@ class World {
   const Schema schema;
   Model model;
   TableId table;
+  Epoch table_created;
   std::function<void(Server&)> on_start;  // Of any node's process.
   std::deque<Machine> machines;
   Simulator simulator;

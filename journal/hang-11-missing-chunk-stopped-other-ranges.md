@@ -1,0 +1,18 @@
+# A missing chunk stopped ranges that it had no record for
+
+Found in the project's own documents. An independent tester (a model) wrote the case, and saw a wiped node wait for a lost chunk that its peers had applied.
+
+**How it showed.** A batch had one record in a table's first range and one in its last. With its chunk's three holders down, no range between could be read.
+
+**Cause.** The log knew only the hull of a chunk's keys. And a replica that was short of a chunk had no other source for it.
+
+**Fix.** A chunk whose bounds take in untouched ranges lists the ids of those that it touches (`cluster/touched_ranges.h`). An id names the same keys for
+ever, so the list stays true. It is used only with a layout at least as new as the writer's: with an older one, the parent of a touched range would
+seem untouched, and would skip a write. A replica that stays stopped for five heartbeats copies its range from a peer that is further on.
+
+**Tests.** `ChunkOnDeadNodes` in `tests/ingest/isolation_test.cpp`.
+
+**Cost.** `CommitChunk`, `StagePage`, `Trim` and the saved state have a second version. A chunk's description grows by 20 bytes, and 2 for each listed range.
+
+**Left.** Every relay reads every description, so the list is bounded: 256 ranges, and one more for every 512 bytes of the chunk. A chunk with tiny records
+in more ranges than that falls back on its hull. Lists of keys would survive splits, but are many times larger.
