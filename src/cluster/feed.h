@@ -15,7 +15,7 @@ namespace chunkwise {
 struct Horizon {
   Epoch epoch;
   Epoch trim;       // Intake chunks through this epoch are gone.
-  Epoch retention;  // Older snapshots have expired.
+  Epoch retention;  // Older snapshots have expired. None in a feed that stops short of the log.
   uint64_t untrimmed_bytes = 0;
   uint64_t parked_bytes = 0;
   uint64_t batches = 0;  // Ever committed.

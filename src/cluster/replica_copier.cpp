@@ -206,7 +206,8 @@ Task<> ReplicaCopier::rescue_forever() {
     const std::vector<ReplicaPtr> before = host_.blocked();
     co_await env_.sleep(settings_.suspect_after());
     for (const ReplicaPtr& replica : before) {
-      if (replica->retired() || host_.unavailable_at(replica->complete().next()) == nullptr) continue;
+      if (replica->retired() || host_.unavailable_at(replica->complete().next()) == nullptr)
+        continue;
       co_await attempt(rescue(replica));
     }
   }

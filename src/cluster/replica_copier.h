@@ -1,6 +1,6 @@
 // Copies replicas between nodes. It fetches those of this node's ranges that are missing, damaged,
-// behind the trim epoch or stopped at a lost chunk, prepares copies for the balancer, and serves this node's replicas to
-// peers. For the node's thread only.
+// behind the trim epoch or stopped at a lost chunk, prepares copies for the balancer, and serves
+// this node's replicas to peers. For the node's thread only.
 #pragma once
 
 #include "cluster/replica_calls.h"

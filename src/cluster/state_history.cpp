@@ -56,6 +56,8 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
     if (described >= kFeedBytes) through = change->epoch;
   }
   feed.chunks.erase(first_after(feed.chunks, through), feed.chunks.end());
+  // Merges forget the epochs of older writes, which an expiry beyond this feed may tell apart.
+  if (through < horizon().epoch) feed.horizon.retention = {};
   return feed;
 }
 

@@ -28,7 +28,8 @@ TouchedRanges find_touched(const Layout& layout, const ChunkBatches& batches, ui
     for (size_t row = 0; row < batch->size();) {
       const Range& range = layout.range_at(table, Key{Bytes(batch->key(row))});
       ranges.insert(&range);
-      if (++look_ups > kMostLookUps || ranges.size() > kRangesListed + bytes / kBytesForEachFurther) {
+      if (++look_ups > kMostLookUps ||
+          ranges.size() > kRangesListed + bytes / kBytesForEachFurther) {
         return {};
       }
       row = range.keys.end ? batch->lower_bound(*range.keys.end) : batch->size();

@@ -45,6 +45,19 @@ TEST_F(State, AChunkCommitsThroughItsExpiryEpochAndNoLater) {
   EXPECT_EQ(state.chunks().size(), 1);
 }
 
+TEST_F(State, AFeedThatStopsShortLetsNoMergeForgetWhatALaterExpiryNeeds) {
+  const RetentionRule rule{0, 60, 1};
+  run(SetRetention{kTable, rule, {}});
+  const Epoch checked = epoch();
+  const Epoch spared = commit(chunk(1)).epoch;
+  ASSERT_FALSE(run(ExpireRecords{kTable, rule, 5, {}, checked}).refusal);
+  run(AdvanceRetention{epoch()});
+  const Feed part = state.read_feed({checked, kLastEpoch, /*max_bytes=*/1});
+  ASSERT_EQ(part.horizon.epoch, spared);
+  EXPECT_LE(part.horizon.retention, checked);
+  EXPECT_GT(state.read_feed({spared, kLastEpoch, 1}).horizon.retention, spared);
+}
+
 TEST_F(State, AChunkDoesNotCommitOnceItsSyncedHolderHasRestarted) {
   run(JoinNode{"n1", "", Incarnation{11}, Incarnation{1}, 32});
   EXPECT_EQ(commit(chunk(1)).fate, BatchFate::kExpired);
