@@ -132,3 +132,17 @@ def test_a_change_to_a_table_of_the_library_keeps_loops_in_the_driver(table, cha
                 {undo}
         """
     assert check(source, tables.awkward(), cuts=[100]).modes == {"sequential"}
+
+
+def test_a_list_with_one_named_tuple_twice_stays_held():
+    source = """
+        from collections import namedtuple
+        Row = namedtuple("Row", "seq x")
+        def job(txns):
+            rows = []
+            for t in txns:
+                rows.append(Row(t.seq, t.x))
+            return (rows + rows)[5]
+        """
+    check(source, tables.awkward(), cuts=[100], thresholds=[20])
+    assert "cannot stay" not in str(split(source, tables.awkward(), threshold=20).collections)

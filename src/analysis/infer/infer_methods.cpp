@@ -6,6 +6,21 @@
 namespace chunkwise::analysis {
 namespace {
 
+// Whether one of the values is an iterator that goes through the object, or through another that
+// does.
+bool draws_on(const Heap& heap, const Abstract& values, uint32_t object) {
+  IndexSet sources;
+  for (IndexSet next = values.objects; !next.empty();) {
+    IndexSet found;
+    for (const uint32_t id : next) {
+      if (heap[id].kind == kIterator) found.merge(heap[id].factory.objects);
+    }
+    next = found - sources;
+    sources.merge(found);
+  }
+  return sources.contains(object);
+}
+
 // Whether str.format's template may have a field such as {0.name}.
 bool may_read_attributes(const Value* text) {
   if (text == nullptr || text->kind() != Kind::kStr) return true;
@@ -79,6 +94,10 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     const bool raises = object.is(kSequences | kDicts) && (receiver.kinds & kStr) != 0 &&
                         (is_of_container || yield_of(Op::kCallMethod, name));
     if (!value && !raises) unknown();
+    // Native code takes all of an iterator's items before it adds the first.
+    if (now_->mutated.contains(id) && draws_on(heap_, rest.all(), id)) {
+      refuse(fmt::format("it calls `.{}()` with an iterator over the same container", name));
+    }
     if (value) result.merge(*value);
     safe &= !now_->may_raise;
   }

@@ -9,6 +9,7 @@
 #include "driver/held/amend.h"
 #include "driver/held/arrange.h"
 #include "driver/held/entry_stream.h"
+#include "frontend/classes.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
@@ -55,6 +56,17 @@ std::function<py::object()> once(std::function<py::object()> build) {
   };
 }
 
+// As holds_mutables, but that named tuples count as tuples.
+bool holds_changeable(const Type& type, const HeldCollection& held) {
+  return std::ranges::any_of(type.shapes, [&](const Shape& shape) {
+    const bool is_tuple = shape.kind == Kind::kTuple ||
+                          (shape.kind == Kind::kObject &&
+                           kind_of_class(held.classes.at(shape.number)) == ClassKind::kNamedTuple);
+    const auto changes = [&](const Type& part) { return holds_changeable(part, held); };
+    return is_tuple ? std::ranges::any_of(shape.parts, changes) : holds_mutables({{shape}});
+  });
+}
+
 Type type_in(const HeldCollection& held, const std::optional<Packing>& packing) {
   return packing ? type_of(*packing, held.format.schema) : Type();
 }
@@ -77,6 +89,7 @@ HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::P
   Ptr remote(new HeldRemote(home, std::move(held)));
   if (holds_mutables(remote->value_type())) remote->kin_ = Kinship(name, home.records);
   remote->kin_.add(kin);
+  if (!holds_changeable(remote->value_type(), *remote->rows_.held)) remote->kin_.allow_repeats();
   return remote;
 }
 

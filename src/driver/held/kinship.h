@@ -28,6 +28,7 @@ class Kinship {
   // If the two overlap, one collection may now have two copies of an element.
   void add(const Kinship& other);
   bool has_repeats() const { return repeats_; }
+  void allow_repeats() { repeats_ = false; }  // For elements that cannot change.
   // Before elements are changed, or leave the cluster. Starts the job again otherwise.
   void require_no_repeats() const;
 

@@ -44,9 +44,12 @@ void require_progress(const Function& body, bool falls_through) {
   throw Unsupported{reason.empty() ? "the loop ends at its first record" : reason};
 }
 
+bool is_groupby(const Node& loop) {
+  return Models::get().holds(loop) && loop.enclosing_scope().word("name") == "grouped";
+}
+
 bool has_no_group_yet(py::handle frame, const Node& loop) {
-  return Models::get().holds(loop) && loop.enclosing_scope().word("name") == "grouped" &&
-         py::len(Place::in_frame(frame, "group")->get()) == 0;
+  return is_groupby(loop) && py::len(Place::in_frame(frame, "group")->get()) == 0;
 }
 
 // The variables that the loop may change through any of their names. All, if that is not known.
@@ -71,6 +74,35 @@ bool changes_source(const LiveLoop& loop, py::handle source) {
            return stand_in_behind(entry.second) == StandIn::of(source) &&
                   survey.changes_object_in(entry.first);
          });
+}
+
+// Whether the loop over a groupby at `level` may be left with a group that is read later.
+bool may_keep_group(const Nest& nest, size_t level, bool is_stored) {
+  if (!is_groupby(*nest[level].loop) || level + 1 == nest.size()) return false;
+  const Node& loop = *nest[level + 1].loop;
+  const Node& target = loop.at("target");
+  const std::string& group =
+      (target.list("elts").empty() ? &target : target.list("elts").back())->word("id");
+  const auto leaves = [&](const Node& exit) {
+    const Node* owner = exit.parent;
+    while (exit.kind == Syntax::kBreak && !owner->is_loop()) {
+      owner = owner->parent;
+    }
+    return exit.kind == Syntax::kBreak
+               ? owner == &loop
+               : exit.kind == Syntax::kReturn && &exit.enclosing_scope() == &loop.enclosing_scope();
+  };
+  bool keeps = false;
+  walk(loop, [&](const Node& exit) {
+    if (!leaves(exit)) return true;
+    keeps |= is_stored;
+    walk(exit, [&](const Node& node) {
+      keeps |= node.is_name(group) && node.role != "args" && node.role != "iter";
+      return true;
+    });
+    return false;
+  });
+  return keeps;
 }
 
 // A pass frees what the loop lets go of at another time, if at all.
@@ -296,14 +328,24 @@ bool Lowerer::may_be_out_of_step(size_t last_inner) const {
     if (!changing) changing = changing_variables(result_.lowered);
     return changing->contains(index);
   };
+  // Through such an object the outer loops may run code that was not lowered, and change anything.
+  const bool is_open = std::ranges::any_of(
+      result_.lowered.facts, [](const VariableFacts& facts) { return !facts.opaque.empty(); });
+  if (is_open && source_.assigns_outer_names()) return false;
+  if (source_.names_decimal_context() && analysis::Survey(result_.lowered).inference.has_refusals())
+    return false;
+  if (may_keep_group(nest_, last_inner, assumptions_.groups_are_iterators)) return false;
   for (VariableIndex index = 0; index < origins_.size(); ++index) {
     const VariableOrigin& origin = origins_[index];
     const VariableFacts& facts = result_.lowered.facts[index];
     if (origin.innermost > last_inner) continue;
-    const bool assigned = assumptions_.assigned.contains(result_.places[index]);
+    const Place& place = result_.places[index];
+    const bool is_private = place.is_slot() && !facts.elements_escape;
+    if (is_open && (place.owner() || (!mutables_[index].empty() && !is_private))) return false;
+    const bool assigned = assumptions_.assigned.contains(place);
     const bool shared = origin.outermost > last_inner || !facts.shares_with.empty();
     if ((shared && (assigned || (!mutables_[index].empty() && changes(index)))) ||
-        (assigned && !result_.places[index].is_slot()) || !facts.opaque.empty()) {
+        (assigned && !place.is_slot()) || !facts.opaque.empty()) {
       return false;
     }
   }

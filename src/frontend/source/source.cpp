@@ -188,6 +188,14 @@ bool JobSource::has_word(std::string_view word) const {
       units_, [&](const auto& unit) { return std::ranges::any_of(unit->words, has_it); });
 }
 
+bool JobSource::assigns_outer_names() const {
+  const auto declares = [](const Node& node) {
+    return node.kind == Syntax::kGlobal || node.kind == Syntax::kNonlocal;
+  };
+  return std::ranges::any_of(
+      units_, [&](const auto& unit) { return std::ranges::any_of(unit->tree->nodes, declares); });
+}
+
 bool JobSource::names_decimal_context() const {
   return has_word("getcontext") || has_word("setcontext") || has_word("localcontext");
 }
