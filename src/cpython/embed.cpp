@@ -3,11 +3,29 @@
 #include <pybind11/pybind11.h>
 
 #include <array>
+#include <cmath>
 
 #include "base/error.h"
 #include "cpython/nans.h"
 
 namespace chunkwise {
+namespace {
+
+template <binaryfunc PyNumberMethods::* kOperator>
+void keep_sign_of_nan() {
+  static const binaryfunc real = PyFloat_Type.tp_as_number->*kOperator;
+  PyFloat_Type.tp_as_number->*kOperator = [](PyObject* left, PyObject* right) {
+    PyObject* const result = real(left, right);
+    if (result != nullptr && PyLong_Check(right) && PyFloat_Check(left) &&
+        std::isnan(PyFloat_AS_DOUBLE(left))) {
+      double& value = reinterpret_cast<PyFloatObject*>(result)->ob_fval;
+      value = std::copysign(value, PyFloat_AS_DOUBLE(left));
+    }
+    return result;
+  };
+}
+
+}  // namespace
 
 std::span<const char* const> preloaded_modules() {
   static constexpr std::array kNames{
@@ -27,6 +45,11 @@ void start_python() {
 
   // Before 3.12 it is None's address, which would order a set otherwise in each process.
   Py_TYPE(Py_None)->tp_hash = [](PyObject* /*none*/) -> Py_hash_t { return 0xfca86420; };
+
+  // The library's compiler has made `x * -1` and `x / -1` negations, which change a NaN's sign. The
+  // builds of CPython that clients have leave it alone.
+  keep_sign_of_nan<&PyNumberMethods::nb_multiply>();
+  keep_sign_of_nan<&PyNumberMethods::nb_true_divide>();
 
   PyConfig config;
   PyConfig_InitIsolatedConfig(&config);

@@ -18,11 +18,11 @@ KEYS = dict(
         "0 -0.0 b'' () '' (0,False) Decimal('0.0')",
     ),
 )
-NONE_AS_KEY = "(None or None)"  # Spelled so that a job can be searched for it.
+
 ODD_KEYS = [
     "1.0",
     "True",
-    NONE_AS_KEY,
+    "None",
     "'a'",
     "2**70",
     "[]",

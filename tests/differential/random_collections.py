@@ -196,9 +196,6 @@ class Writer:
             ["out, shared = [], [7]", *self.lines, f"return {', '.join(['out', *shown])}"]
         )
         job = "\n".join([*self.helpers, f"def job(txns, floor, chosen):\n{indent(body)}\n"])
-        # None's hash is its address, so a set that holds it has no one order.
-        if re.search(r"set\(|keys\(\) [-|]", job) or any(c.kind == "set" for c in self.collections):
-            job = job.replace(algebra.NONE_AS_KEY, "b'none'")
         helpers = [text for name, text in HELPERS.items() if name in job]
         return "\n".join([PRELUDE, *helpers, re.sub(r"\bsee\(", "out.append(", job)])
 

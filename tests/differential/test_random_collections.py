@@ -5,6 +5,7 @@ import random_picks
 import random_searches
 import random_sets
 import random_sources
+import random_timings
 import random_views
 import random_walks
 from seeds import outcomes_of
@@ -39,3 +40,7 @@ def test_picked_records_count_only_while_their_guards_stand():
 
 def test_queues_and_frontiers_become_passes():
     assert outcomes_of(random_walks, 40).count("as passes") >= 15
+
+
+def test_lazy_iterators_and_sort_keys_see_changes_when_cpython_does():
+    assert outcomes_of(random_timings, 300).count("held") >= 60
