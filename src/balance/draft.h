@@ -37,7 +37,7 @@ struct DraftRange {
   double weight = 0;   // Its size, plus what it will soon be given, plus `reading`.
   double reading = 0;  // In bytes, how much more it is read than its size would suggest.
   bool busy = false;
-  bool scattered = false;  // It is part of one large key, and only plan_large_keys moves it.
+  bool scattered = false;  // It is much read or part of one large key, and moves only for that.
 };
 
 struct DraftTable {
@@ -127,6 +127,7 @@ void plan_splits_and_merges(Draft& draft);
 void plan_moves(Draft& draft);
 // The parts of plan_moves.
 void plan_large_keys(Draft& draft, DraftTable& table);
+void plan_much_read(Draft& draft, DraftTable& table);
 void plan_pool_shares(Draft& draft, DraftTable& table);
 
 }  // namespace chunkwise::balance

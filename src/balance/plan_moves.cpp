@@ -184,6 +184,7 @@ void plan_moves(Draft& draft) {
   limit_sets(draft);
   for (DraftTable& table : draft.tables()) {
     plan_large_keys(draft, table);
+    plan_much_read(draft, table);
     if (draft.pools().size() > 1) plan_pool_shares(draft, table);
     if (table.ranges.size() > 1) NodeShares(draft, table, table.loads).plan();
   }

@@ -24,7 +24,7 @@ class BalancerTest : public testing::Test {
  protected:
   static constexpr int kNodes = 8;
 
-  BalancerTest() {
+  explicit BalancerTest(uint64_t seed = 1) : simulator(seed) {
     spdlog::set_level(spdlog::level::off);
     for (int index = 0; index < kNodes; ++index) {
       simulator.add_node(fmt::format("n{}", index), [index](Env& env) {
@@ -56,7 +56,7 @@ class BalancerTest : public testing::Test {
   }
 
   const Schema schema = Schema::make({{"key"}}, {"key"});
-  Simulator simulator{1};
+  Simulator simulator;
   TableId table;
   int64_t last_key = 0;
   uint64_t batches = 0;
@@ -128,7 +128,14 @@ TEST_F(BalancerTest, TheTailOfGrowingKeysVisitsEveryNode) {
   EXPECT_GE(probe_counter("balance.tail_split") - tail_splits, 8U);
 }
 
-TEST_F(BalancerTest, MuchReadKeysEndUpOnMoreNodes) {
+class SeededBalancerTest : public BalancerTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  SeededBalancerTest() : BalancerTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, SeededBalancerTest, testing::Range<uint64_t>(1, 9));
+
+TEST_P(SeededBalancerTest, MuchReadKeysEndUpOnMoreNodes) {
   fill();
   const KeyInterval hot = layout().ranges_in(table)[5]->keys;
   std::map<NodeId, double> holders;  // With the share of those keys that each has.
@@ -145,9 +152,8 @@ TEST_F(BalancerTest, MuchReadKeysEndUpOnMoreNodes) {
     }
     simulator.run_for(1s);
   }
-  // They end up as four ranges, so some node must have two. Whether six, seven or eight nodes then
-  // have any is a matter of chance, and makes no job faster.
-  EXPECT_GE(holders.size(), 6U);
+  // They end up as four ranges, so some node must have two.
+  EXPECT_GE(holders.size(), kNodes - 1);
   for (const auto& [node, share] : holders) {
     EXPECT_LE(share, 0.5) << node.value;
   }

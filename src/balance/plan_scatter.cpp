@@ -1,6 +1,7 @@
-// Scattering the ranges of one value of the leading key, such as a hot account. As neighbours they
-// would share a few nodes of one pool, and those would do all the work of a job on that key. A move
-// is made only if it evens out how many of them the nodes have, so moving comes to an end.
+// Scattering ranges that one job needs all of: those of one value of the leading key, such as a hot
+// account, and those that are much read. Evening out sizes would leave them on a few nodes, which
+// would do all that job's work. A move is made only if it evens out how much of them the nodes
+// have, so moving comes to an end.
 #include <span>
 
 #include "balance/draft.h"
@@ -22,7 +23,7 @@ std::optional<std::string_view> only_key(const Schema& schema, const Range& rang
   return keys.begin.bytes.starts_with(key) ? std::optional(key) : std::nullopt;
 }
 
-// The set with the fewest of the key's ranges, in the pool with the fewest, and then the lightest.
+// The set with the least of those ranges, in the pool with the least, and then the lightest.
 const Nodes* emptiest_set(Draft& draft, const DraftTable& table, const Loads& counts) {
   const Nodes* best = nullptr;
   std::tuple<double, double, double> least;
@@ -39,24 +40,27 @@ const Nodes* emptiest_set(Draft& draft, const DraftTable& table, const Loads& co
   return best;
 }
 
-void scatter(Draft& draft, DraftTable& table, std::span<DraftRange> ranges) {
+// Each range comes with its share of the work, and moves only if that leaves it over `margin` less
+// of the others' on its nodes.
+void scatter(Draft& draft, DraftTable& table,
+             const std::vector<std::pair<DraftRange*, double>>& ranges, double margin) {
   Loads counts;
-  for (DraftRange& range : ranges) {
-    range.scattered = true;
-    counts.add(range.holders, 1);
+  for (const auto& [range, share] : ranges) {
+    counts.add(range->holders, share);
   }
-  for (DraftRange& range : ranges) {
-    if (draft.is_full()) return;
-    if (!draft.is_free(range) || range.weight < draft.settings().least_gap()) continue;
-    counts.add(range.holders, -1);
-    const double sharing = counts.sum(range.holders);
-    // One node in common with another range is not worth three copies.
-    const Nodes* target = sharing > 1 ? emptiest_set(draft, table, counts) : nullptr;
-    if (target != nullptr && counts.sum(*target) + 1 < sharing &&
-        draft.move(table, range, *target)) {
-      CW_PROBE("balance.large_key_scattered");
+  for (const auto& [range, share] : ranges) {
+    if (std::exchange(range->scattered, true) || draft.is_full() || !draft.is_free(*range) ||
+        range->weight < draft.settings().least_gap()) {
+      continue;
     }
-    counts.add(range.holders, 1);
+    counts.add(range->holders, -share);
+    const double sharing = counts.sum(range->holders);
+    const Nodes* target = sharing > margin ? emptiest_set(draft, table, counts) : nullptr;
+    if (target != nullptr && counts.sum(*target) + margin < sharing &&
+        draft.move(table, *range, *target)) {
+      CW_PROBE("balance.scattered");
+    }
+    counts.add(range->holders, share);
   }
 }
 
@@ -77,8 +81,25 @@ void plan_large_keys(Draft& draft, DraftTable& table) {
   }
   if (in_runs * kLargestShare > table.ranges.size()) return;
   for (const std::span<DraftRange> run : runs) {
-    scatter(draft, table, run);
+    std::vector<std::pair<DraftRange*, double>> ranges;
+    for (DraftRange& range : run) {
+      ranges.emplace_back(&range, 1);
+    }
+    // One node in common with another range is not worth three copies.
+    scatter(draft, table, ranges, /*margin=*/1);
   }
+}
+
+void plan_much_read(Draft& draft, DraftTable& table) {
+  std::vector<std::pair<DraftRange*, double>> ranges;
+  double reading = 0;
+  for (DraftRange& range : table.ranges) {
+    if (range.reading <= range.weight / 2) continue;
+    ranges.emplace_back(&range, range.reading);
+    reading += range.reading;
+  }
+  if (ranges.size() < 2) return;
+  scatter(draft, table, ranges, /*margin=*/reading / static_cast<double>(2 * ranges.size()));
 }
 
 }  // namespace chunkwise::balance
