@@ -164,7 +164,10 @@ class Balancer::Impl {
     while (true) {
       // A new leader commits an entry first, and a node outside the log never wakes.
       co_await store_.member().reach(store_.member().applied().epoch.next());
-      if (store_.member().is_leader()) co_await Reign(env_, store_, settings_).run();
+      // It may have been elected again during a reign's pause.
+      while (store_.member().is_leader()) {
+        co_await Reign(env_, store_, settings_).run();
+      }
     }
   }
 

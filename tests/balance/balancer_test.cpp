@@ -102,6 +102,35 @@ TEST_F(BalancerTest, ALostLeaderIsReplacedEverywhereWithinAMinute) {
   EXPECT_EQ(std::ranges::count(store().log().members(), "n0"), 0);
 }
 
+TEST_F(BalancerTest, ALeaderThatIsElectedAgainGoesOnRepairingAnIdleCluster) {
+  append(1);
+  simulator.run_for(1min);
+  const auto member = [&](const Address& address) -> LogMember& {
+    return simulator.node(address).program<BalancedNode>().store.member();
+  };
+  const Address first = store().log().leader();
+  // The lead goes round until one has it again, which takes less time than the balancer's pause.
+  Address leader = first;
+  for (std::set<Address> led; led.insert(leader).second;) {
+    simulator.run_on(simulator.node(leader), member(leader).hand_over());
+    const auto has_new_leader = [&] {
+      const std::vector<Address> voters = member(first).voters();
+      const auto found = std::ranges::find_if(voters, [&](const Address& voter) {
+        return voter != leader && member(voter).is_leader();
+      });
+      if (found != voters.end()) leader = *found;
+      return found != voters.end();
+    };
+    ASSERT_TRUE(simulator.run_until(has_new_leader, 5s));
+  }
+  simulator.run_for(1s);
+
+  const std::vector<NodeId> holders = layout().ranges_in(table).front()->nodes();
+  const NodeId lost = holders[layout().node(holders[0])->address == leader ? 1 : 0];
+  simulator.node(layout().node(lost)->address).kill();
+  EXPECT_TRUE(simulator.run_until([&] { return layout().count_on(lost) == 0; }, 30s));
+}
+
 TEST_F(BalancerTest, ARollingRestartCopiesNothing) {
   fill();
   const uint64_t swaps = probe_counter("balance.swap");
