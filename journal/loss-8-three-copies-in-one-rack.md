@@ -15,12 +15,14 @@ joining can give every cell three domains.
 - A write takes holders from other cells, and needs two domains to have synced. The keeper moves chunks and parts to a third.
 - Ranges now span cells in ordinary use, so a job no longer needs the first holder's cell to be alive.
 
+The refusal of writes that outrun delivery named no cell. The leader now passes the slowest on with its word on health.
+
 The same mistake was in three more places. The steps of a move were each judged against the holders before the first, so one could put two copies
 in a domain. A move that turned into a repair ignored domains. And the log could keep the only node of the third domain to itself.
 
 `CreateTable` and `PresplitTable` place ranges as they are applied, so stored ones must replay as they first ran. They do while every node in the layout has protocol 2 or less.
 
-**Tests.** `tests/balance/domains_test.cpp`, `tests/ingest/copies_test.cpp` and `tests/system/test_copies.py`. The simulator now also joins nodes rack by rack, and checks domains at the end.
+**Tests.** `tests/balance/domains_test.cpp`, `tests/ingest/copies_test.cpp`, `tests/ingest/back_pressure_test.cpp` and `tests/system/test_copies.py`. The simulator now also joins nodes rack by rack, and checks domains at the end.
 
 **Cost.** In a cluster of two domains, a write waits for the slower one, and when one of them dies writes wait about 3 s, until its nodes are suspects.
 A range in a pool of several cells passes through the relays of each. A cluster of the last release copies its misplaced ranges once.

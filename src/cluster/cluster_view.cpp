@@ -152,6 +152,7 @@ void ClusterView::set_health(Health health) {
   want(health.epoch);
   health_time_ = env_.now();
   failing_ = std::move(health.failing);
+  slowest_cell_ = health.slowest_cell;
   if (health.suspects == suspects_) return;
   suspects_ = std::move(health.suspects);
   forget_derived();

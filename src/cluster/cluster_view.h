@@ -21,8 +21,9 @@ struct Health {
   std::set<NodeId> suspects;
   Epoch epoch;               // That the log had reached.
   std::set<NodeId> failing;  // Their disks are full, hung or broken.
+  CellId slowest_cell;       // The last whose deliveries held writes back.
 
-  CW_FIELDS(suspects, epoch, failing)
+  CW_FIELDS(suspects, epoch, failing, slowest_cell)
 };
 
 class ClusterView {
@@ -63,6 +64,7 @@ class ClusterView {
   // Whether the leader's word on them is recent. Without a leader they stay as they were.
   bool knows_health() const { return env_.now() - health_time_ <= settings_.suspect_after(); }
   const std::set<NodeId>& failing_disks() const { return failing_; }
+  CellId slowest_cell() const { return slowest_cell_; }
   // It seems to be up, and to have a disk that works.
   bool can_store(NodeId node) const { return !is_suspect(node) && !failing_.contains(node); }
   // The cells that have only suspects; nearly always none.
@@ -110,6 +112,7 @@ class ClusterView {
   Horizon horizon_;
   std::set<NodeId> suspects_;
   std::set<NodeId> failing_;
+  CellId slowest_cell_;
   Time health_time_;
   mutable std::optional<std::set<CellId>> dead_cells_;
   mutable std::optional<std::vector<const Range*>> without_majority_;

@@ -102,7 +102,9 @@ Epoch CreditBank::delivered_through(const std::set<NodeId>& suspects, Time now) 
     std::ranges::nth_element(epochs, middle);
     CellProgress& progress = cells_.try_emplace(cell, Epoch{}, now).first->second;
     if (*middle > progress.epoch || *middle >= counted_) progress = {*middle, now};
-    if (now - progress.moved <= patience) least = std::min(least, *middle);
+    if (now - progress.moved > patience || *middle >= least) continue;
+    least = *middle;
+    if (least < counted_) slowest_cell_ = cell;
   }
   return least;
 }

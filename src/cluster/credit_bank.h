@@ -39,6 +39,8 @@ class CreditBank {
   // Takes in new chunks and progress. It is cheap when it was called a moment ago.
   void settle(const std::set<NodeId>& suspects, Time now);
   uint64_t grant(const AskCredit& ask, Time now);
+  // The last that was behind the others, and that writes were waiting for.
+  CellId slowest_cell() const { return slowest_cell_; }
 
  private:
   struct Amount {
@@ -59,6 +61,7 @@ class CreditBank {
   const ClusterSettings& settings_;
   std::map<NodeId, Epoch> nodes_;
   std::map<CellId, CellProgress> cells_;
+  CellId slowest_cell_;
   Epoch counted_;
   std::deque<Amount> unspent_;
   std::deque<Amount> undelivered_;

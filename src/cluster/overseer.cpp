@@ -105,7 +105,8 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
-  return {{suspects_, state_.horizon().epoch, failing_}, std::move(versions)};
+  return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell()},
+          std::move(versions)};
 }
 
 Task<uint64_t> Overseer::on_ask_credit(AskCredit ask) {

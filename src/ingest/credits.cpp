@@ -28,16 +28,18 @@ struct Credits::TakeCredit {
   CW_FIELDS(bytes, waited, hold)
 };
 
-Credits::Credits(Env& env, MemberLink& members, PeerHealth& health)
-    : env_(env), members_(members), health_(health), service_(env.rpc()) {
+Credits::Credits(Env& env, const ClusterView& view, MemberLink& members, PeerHealth& health)
+    : env_(env), view_(view), members_(members), health_(health), service_(env.rpc()) {
   service_.serve<TakeCredit>([this](TakeCredit request) { return on_take(request); });
   tasks_.spawn(refill_forever());
 }
 
-Error Credits::refusal() {
+Error Credits::refusal() const {
+  const CellId cell = view_.slowest_cell();
   return {ErrorCode::kUnavailable,
-          "replicas fell behind in applying writes, so new ones are held back; write more slowly, "
-          "or add nodes"};
+          "replicas{} fell behind in applying writes, so new ones are held back; write more "
+          "slowly, or add nodes",
+          cell ? fmt::format(" in cell {}", cell) : ""};
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {

@@ -11,13 +11,13 @@ namespace chunkwise {
 
 class Credits {
  public:
-  Credits(Env& env, MemberLink& members, PeerHealth& health);
+  Credits(Env& env, const ClusterView& view, MemberLink& members, PeerHealth& health);
 
   // For a chunk of this size. Throws kUnavailable at the deadline.
   // While credit comes at once, one small chunk at a time goes ahead and is paid for afterwards.
   Task<> take(uint64_t bytes, Time deadline);
   // What a write is told that has waited for credit until its deadline.
-  static Error refusal();
+  Error refusal() const;
 
  private:
   struct TakeCredit;
@@ -32,6 +32,7 @@ class Credits {
   Task<> refill_forever();
 
   Env& env_;
+  const ClusterView& view_;
   MemberLink& members_;
   PeerHealth& health_;
   Time trusted_until_;

@@ -52,7 +52,7 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
       memory_(settings.intake_bytes),
       chunk_slots_(kMaxChunksInFlight),
       credit_turns_(kMaxChunksWaitingForCredit),
-      credits_(env, node.members, node.health) {
+      credits_(env, node.view, node.members, node.health) {
   tasks_.spawn(seal_forever());
 }
 
@@ -95,7 +95,7 @@ Task<BatchOutcome> Intake::write_once(BatchId id, TableBatch batch, uint64_t byt
   if (queued == queue_.end() || credit_turns_.available() > 0) co_return co_await decided;
   queued_bytes_ -= bytes;
   queue_.erase(queued);
-  throw Credits::refusal();
+  throw credits_.refusal();
 }
 
 Task<Semaphore::Permit> Intake::admit(uint64_t bytes, Time deadline) {

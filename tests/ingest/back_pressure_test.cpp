@@ -100,7 +100,7 @@ TEST_F(BackPressure, WritesThatGetNoCreditAreRefusedAndLeaveNothing) {
   ASSERT_GT(refusals.size(), 100);
   for (const Error& refusal : refusals) {
     ASSERT_EQ(refusal.code(), ErrorCode::kUnavailable);
-    ASSERT_THAT(refusal.what(), HasSubstr("fell behind in applying writes"));
+    ASSERT_THAT(refusal.what(), HasSubstr("in cell 1 fell behind in applying writes"));
   }
   wait_for_trim(newest);
   simulator.run_for(2s);
