@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import socket
+import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -342,3 +343,10 @@ def test_run_reports_what_went_wrong(shared_cluster, table, file):
     assert "nowhere" in failure(f"{jobs}:broken", "nowhere")
     assert "FILE.py:FUNCTION" in failure(jobs)
     assert "line 1" in failure(f"{file('typo.py', 'def f(:')}:f")
+
+
+def test_init_adds_hosts_to_those_that_the_certificate_has(tmp_path):
+    for hosts in "db1,10.1.2.3", "db4":
+        assert program("init", "--dir", tmp_path, "--host", hosts).returncode == 0
+    names = ssl._ssl._test_decode_cert(str(tmp_path / "node.pem"))["subjectAltName"]
+    assert sorted(name for _, name in names) == ["10.1.2.3", "127.0.0.1", "db1", "db4", "localhost"]

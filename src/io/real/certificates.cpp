@@ -4,6 +4,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <set>
+
+#include "base/text.h"
 #include "io/posix.h"
 #include "io/real/credentials.h"
 
@@ -108,8 +111,27 @@ Identity authority_in(const posix::Path& folder) {
   return authority;
 }
 
-std::string alternative_names(const std::vector<std::string>& hosts) {
+// Those that the certificate in this file names, if there is one.
+std::set<std::string> hosts_in(const posix::Path& path) {
+  std::set<std::string> hosts;
+  if (!exists(path)) return hosts;
+  const Certificate certificate(PEM_read_bio_X509(open_pem(path).get(), nullptr, nullptr, nullptr));
+  if (!certificate) return hosts;
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(certificate.get(), NID_subject_alt_name, nullptr, nullptr)));
+  STACK_OF(CONF_VALUE)* const values = i2v_GENERAL_NAMES(nullptr, names.get(), nullptr);
+  for (int i = 0; i < sk_CONF_VALUE_num(values); ++i) {
+    const CONF_VALUE& value = *sk_CONF_VALUE_value(values, i);
+    if (among(value.name, {"DNS", "IP Address"})) hosts.insert(value.value);
+  }
+  sk_CONF_VALUE_pop_free(values, X509V3_conf_free);
+  return hosts;
+}
+
+std::string alternative_names(std::set<std::string> hosts) {
   std::string names = "DNS:localhost,IP:127.0.0.1";
+  hosts.erase("localhost");
+  hosts.erase("127.0.0.1");
   for (const std::string& host : hosts) {
     const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> number(a2i_IPADDRESS(host.c_str()));
     names += fmt::format(",{}:{}", number ? "IP" : "DNS", host);
@@ -121,11 +143,13 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
 
 void Credentials::certify(const Path& folder, const std::vector<std::string>& hosts) {
   const Identity authority = authority_in(folder);
+  std::set<std::string> all_hosts = hosts_in(folder / "node.pem");
+  all_hosts.insert(hosts.begin(), hosts.end());
   const Identity node = issue("Chunkwise node",
                               {{NID_basic_constraints, "critical,CA:FALSE"},
                                {NID_key_usage, "critical,digitalSignature"},
                                {NID_ext_key_usage, "serverAuth,clientAuth"},
-                               {NID_subject_alt_name, alternative_names(hosts)}},
+                               {NID_subject_alt_name, alternative_names(all_hosts)}},
                               &authority);
   write_pem(folder / "node.pem", node.certificate.get(), node.key.get());
 }
