@@ -137,7 +137,8 @@ uint64_t size_of(const JobRequest& request) {
   for (const SourceUnit& unit : request.sources) {
     bytes += unit.module.size() + unit.filename.size() + unit.text.size();
   }
-  return bytes;
+  return bytes + request.function.size() + encode(request.save_as).size() +
+         encode(request.tables).size();
 }
 
 }  // namespace chunkwise

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -221,3 +222,42 @@ def test_a_short_job_passes_its_own_users_heavy_ones(start_cluster):
 def test_a_budget_too_small_for_any_job_is_refused(start_cluster):
     with pytest.raises(AssertionError, match="node_memory_bytes must be at least 256M"):
         start_cluster(1, node_memory_bytes="10M")
+
+
+WIDE = {"id": "int"} | {f"c{n}": "int?" for n in range(1000)}
+
+
+def test_columns_that_writes_leave_out_count(cluster):
+    cluster.connect().create_table("t", WIDE, "id")
+    rows = [{"id": n} for n in range(4000)] + [{"id": "last"}]
+    with staying_within_budget(cluster), pytest.raises(chunkwise.InvalidInput, match="record 4001"):
+        in_a_burst(cluster, 40, "/v1/tables/t/write", rows)
+
+
+@pytest.mark.known_issue("hang-8", race=True)
+def test_many_versions_of_wide_records_are_merged_within_the_budget(cluster):
+    table = cluster.connect().create_table("t", WIDE, "id")
+    with staying_within_budget(cluster):
+        in_a_burst(cluster, 24, "/v1/tables/t/write", [{"id": n} for n in range(3000)])
+    assert table.run(len) == 3000
+
+
+def test_a_short_body_that_claims_many_records_is_refused_unread(cluster):
+    cluster.connect().create_table("t", WIDE, "id")
+    body = b"CWP1" + struct.pack("<II", 1_000_000, len(WIDE))
+    for name in WIDE:
+        body += struct.pack(f"<I{len(name)}sI3s16x", len(name), name.encode(), 3, b"int")
+    packed = {"Content-Type": "application/x-chunkwise-packed"}
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        with pytest.raises(chunkwise.InvalidInput, match="limit of 16760 records"):
+            transport.call(Request("POST", "/v1/tables/t/write", body + bytes(4), {}, packed))
+
+
+def test_all_of_a_finished_job_s_request_counts(cluster):
+    numbers_in(cluster, 2)
+    job = {"source": "def f(t): return 1", "function": "f"}
+    job["save_as"] = {"table": "x", "columns": ["a" * 15_000_000]}
+    with staying_within_budget(cluster):
+        for _ in range(45):
+            with contextlib.suppress(chunkwise.InvalidInput):
+                in_a_burst(cluster, 1, "/v1/tables/numbers/jobs", job)

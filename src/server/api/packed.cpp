@@ -66,7 +66,7 @@ Operations read_operations(const Schema& schema, Decoder& decoder) {
   uint32_t records = 0;
   uint32_t columns = 0;
   decoder(records, columns);
-  if (records > kMaxWriteRecords) throw too_many_records(kMaxWriteRecords);
+  if (records > most_records(schema)) throw too_many_records(most_records(schema));
   if (columns > schema.columns.size()) columns = schema.columns.size() + 1;  // Enough to fail on.
   Operations operations{{records}};
   for (uint32_t i = 0; i < columns; ++i) {
@@ -83,6 +83,14 @@ Operations read_operations(const Schema& schema, Decoder& decoder) {
 Error too_many_records(size_t limit) {
   return {ErrorCode::kInvalidInput,
           "the batch has more than the limit of {} records; split it, or use load", limit};
+}
+
+size_t most_records(const Schema& schema) {
+  size_t least_bytes = 0;
+  for (const Column& column : schema.columns) {
+    least_bytes += value_width(column.type);
+  }
+  return std::min(kMaxWriteRecords, kMaxWriteBytes / std::max<size_t>(least_bytes, 1));
 }
 
 Bytes pack(const Schema& schema, const RecordBatch& records, std::string_view deletes) {

@@ -15,6 +15,9 @@ struct Operations {
 
 Error too_many_records(size_t limit);
 
+// In one batch for such a table, however many columns it leaves out.
+size_t most_records(const Schema& schema);
+
 Bytes pack(const Schema& schema, const RecordBatch& records, std::string_view deletes = {});
 
 // How many it claims to have.

@@ -17,10 +17,29 @@ class Body {
   explicit Body(ApiCall& call)
       : call_(call), bytes_(std::make_shared<const Bytes>(std::move(call.request.body))) {}
 
+  // Columns that are left out take memory all the same.
+  Task<> reserve_memory(const Schema& schema) const {
+    constexpr uint64_t kMostFieldBytes = 9;
+    uint64_t records = packed_records(*bytes_);
+    if (!is_packed()) {
+      records = co_await call_.compute(
+          bytes_->size(),
+          [bytes = bytes_] {
+            return static_cast<uint64_t>(
+                std::ranges::count_if(*bytes, [](char c) { return c == '{' || c == '['; }));
+          },
+          Haste::kWrite);
+    }
+    const uint64_t fields =
+        std::min<uint64_t>(records, most_records(schema)) * schema.columns.size();
+    co_await call_.reserve_for_records(
+        std::max<uint64_t>(bytes_->size(), fields * kMostFieldBytes));
+  }
+
   // Hands the operations to `finish`, on another thread if they are many.
   template <class Finish>
   auto read(const Schema& schema, Content content, Finish finish, Haste haste = Haste::kJob) const {
-    const bool packed = call_.request.header("content-type") == kPackedType;
+    const bool packed = is_packed();
     // Columns that are left out, and texts that records share, make a short body a lot of work.
     const size_t growth = packed ? packed_records(*bytes_) : 0;
     return call_.compute(
@@ -34,6 +53,8 @@ class Body {
   }
 
  private:
+  bool is_packed() const { return call_.request.header("content-type") == kPackedType; }
+
   const ApiCall& call_;
   std::shared_ptr<const Bytes> bytes_;
 };
@@ -44,9 +65,9 @@ using TableAction = Task<HttpResponse> (*)(const ApiCall&, const Body&, const Ta
 // was given a column, or dropped and made again. Then the action is refused, having done nothing,
 // and gets another go.
 Task<HttpResponse> on_table(ApiCall& call, TableAction action) {
-  co_await call.reserve_for_records(call.request.body.size());
   const Body body(call);
   const TableInfo table = co_await call.find_table();
+  co_await body.reserve_memory(table.schema);
   Result<HttpResponse> response = co_await attempt(action(call, body, table));
   if (response || response.error().code() != ErrorCode::kInvalidInput) co_return response.take();
 
