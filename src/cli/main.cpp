@@ -1,6 +1,8 @@
 // The `chunkwise` program: its commands and their options.
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -39,6 +41,14 @@ class CommandLine {
   }
 
   int run(int argc, char** argv) {
+    const int status = run_command(argc, argv);
+    if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+    std::fputs("chunkwise: the command ran, but its output could not be written\n", stderr);
+    return status == 0 ? kFailed : status;
+  }
+
+ private:
+  int run_command(int argc, char** argv) {
     try {
       check_optimisation_names(optimisations_switched_off());
       app_.parse(argc, argv);
@@ -55,7 +65,6 @@ class CommandLine {
     return kFailed;
   }
 
- private:
   CLI::App& add_command(const std::string& name, const std::string& help,
                         std::function<void()> action) {
     return *app_.add_subcommand(name, help)->callback(std::move(action));
@@ -133,7 +142,10 @@ class CommandLine {
         ->check(CLI::IsMember({"point", "comma"}));
     load.add_option("--dates", load_.dates, "Day or month first, if the file does not show it")
         ->check(CLI::IsMember({"dmy", "mdy"}));
-    load.add_option("--totals", load_.totals, "What to do with rows that start with Total")
+    load.add_option("--totals", load_.totals, "What to do with rows of totals")
+        ->check(CLI::IsMember({"skip", "load"}));
+    load.add_option("--second-header", load_.second_header,
+                    "Skip a row of units under the header, or load rows that look like a header")
         ->check(CLI::IsMember({"skip", "load"}));
   }
 
@@ -333,6 +345,13 @@ class CommandLine {
   int exit_code_ = 0;
 };
 
+// A socket or file would take a closed one's number, and get the output. Writing to these fails.
+void occupy_closed_outputs() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(number, F_GETFD) == -1) open("/dev/null", O_RDONLY);
+  }
+}
+
 void allow_many_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -348,6 +367,7 @@ int main(int argc, char** argv) {
   // A closed pipe, or a file past its size limit, is an error like any other.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+  chunkwise::occupy_closed_outputs();
   chunkwise::allow_many_descriptors();
   return chunkwise::CommandLine().run(argc, argv);
 }

@@ -116,6 +116,23 @@ def test_it_loads_like_the_clean_file(db, table, load, name):
     [
         ('id,n\n1,"1,234"', "line 2: column 'n' has \"1,234\"", "--decimal=point", 1234),
         ("id;n\n1;1.234", "thousands or decimals", "--decimal=comma", 1234),
+        ("id;a;n\n1;1,50;1.085", "column 'n' has \"1.085\"", "--decimal=comma", 1085),
+        ('id,a,n\n1,"1,50",1.085', "column 'n' has \"1.085\"", "--decimal=point", 1.085),
+        ('id,a,n\n1,1.50,"1,085"', "column 'n' has \"1,085\"", "--decimal=point", 1085),
+        ("id,a,n\n1,1.234.567,1.085", "thousands or decimals", "--decimal=comma", 1085),
+        ("id,a,n\n1,31.01.2026,1.085", "thousands or decimals", "--decimal=comma", 1085),
+        ("id,n\n1,1.085 €", "thousands or decimals", "--decimal=comma", 1085),
+        ("id\tn\n1\t1.085", "thousands or decimals", "--decimal=comma", 1085),
+        ("id\n1.085", "thousands or decimals", "--decimal=comma", 1085),
+        ("id,a,d\n1,13/03/2026,02/03/2026", "column 'd' has", "--dates=dmy", "2026-03-02"),
+        ("id,d\n1,02.03.2026", "the day or the month", "--dates=dmy", "2026-03-02"),
+        ("id,t\n1,2026-01-31 14:05:00.0000001", "microsecond", "--type=t=timestamp", RECORDS[0][1]),
+        (
+            "id,t\n1,2026-01-31 09:00+01:00\n2,2026-01-31 14:05",
+            "line 3: column 't' has \"2026-01-31 14:05\", which has no offset",
+            "--type=t=timestamp",
+            RECORDS[0][1],
+        ),
         ("id,d\n1,02/03/2026", "the day or the month", "--dates=mdy", "2026-02-03"),
         ("id,a,d\n1,1/13/2026,02.03.2026", "the day or the month", "--dates=mdy", "2026-02-03"),
         ("id,d\n1,02/03/2026", "--type d=str", "--type=d=str", "02/03/2026"),
@@ -123,7 +140,7 @@ def test_it_loads_like_the_clean_file(db, table, load, name):
         ("1,5\n2,6", "line 1: no header names the key (id)", "--columns=id,n", 6),
         (b"id,s\n1,x\n2,caf\xe9", "line 3: column 's'", "--encoding=windows-1252", "café"),
         ("id:s\n1:x", "no header names the key", "--delimiter=:", "x"),
-        ("id,N,n \n1,2,3", "two columns would be called 'n'", "--ignore=n", 1),
+        ("id,N,n \n1,2,3", "two columns would be called 'n'", "--ignore=n", 2),
         ('{"id": 1, "a": 2, "b": [1]}', "line 1: column 'b'", "--ignore=b", 2),
         ('{"id": 1, "a": 2, "b": {}}', "is a JSON array or object", "--ignore=b", 2),
         ("id,a\n1,5\nid,a,fee\n3,7,1", "line 1: this looks like part of", "--header-line=3", 1),
@@ -160,8 +177,8 @@ def test_where_a_file_is_unclear_the_user_is_asked(db, load, text, complaint, op
         ("+4915112345678|+12025550123", "str", "may be a code"),
         ("2310009E13|4100017", "str", "digits a number would not keep"),
         ("TRUE|false", "bool", ""),
-        ("1.234|2.500", "float", "if its dots mark thousands"),
-        ("2026-01-31 14:05:09.123456789", "timestamp", "no digits below a microsecond"),
+        ("1.234|2.500", "float", ""),
+        ("2026-01-31 14:05:09.123456000", "timestamp", ""),
     ],
 )
 def test_no_value_is_silently_misread(db, load, values, kind, note):
@@ -172,9 +189,9 @@ def test_no_value_is_silently_misread(db, load, values, kind, note):
         assert [row[1] for row in rows(db, made)] == values
 
 
-def test_one_column_settles_how_another_is_read(db, load):
-    made = load("id;a;b;c;d\n1;1.234;2,5;02/03/2026;13/03/2026", "--key", "ID")
-    assert rows(db, made) == [(1, 1234, 2.5, "2026-03-02", "2026-03-13")]
+@pytest.mark.parametrize("text", ["id,ip,n\n1,192.168.100.200,1.085", "id;a;n\n1;2.5;1.085"])
+def test_three_decimals_as_programs_write_them(db, load, text):
+    assert rows(db, load(text, "--key", "id"))[0][-1] == 1.085
 
 
 @pytest.mark.parametrize(
@@ -182,7 +199,7 @@ def test_one_column_settles_how_another_is_read(db, load):
     [
         ("01.02.2026", "--dates=mdy", ["2026-01-02"]),
         ("01.02.26 10:00", "--dates=mdy", [datetime(2026, 1, 2, 10, tzinfo=UTC)]),
-        ("01.02.2026", None, ["2026-02-01"]),
+        ("01.02.2026|13.02.2026", None, ["2026-02-01", "2026-02-13"]),
         ("01.02.2026|01.13.2026", None, ["2026-01-02", "2026-01-13"]),
         ("192.168.100.200", None, ["192.168.100.200"]),
         ("192.168.100.200", "--decimal=comma", ["192.168.100.200"]),
@@ -202,8 +219,33 @@ def test_values_beside_decimal_commas(db, load, text, option, wanted):
     assert repr([row[1] for row in rows(db, made)]) == repr(wanted)
 
 
-def test_a_mark_that_only_another_column_shows_is_named(load):
-    assert '"1.085", which is ambiguous' in load("id;a;b\n1;1.085;1,50", "--key", "id").stderr
+@pytest.mark.parametrize(
+    "kind, text, cause, value",
+    [
+        ("int", "id,v\n1,007", "looks like a code", 7),
+        ("float", "id,v\n1,+4915112345678", "looks like a code", 4915112345678.0),
+        ("timestamp", '{"id": 1, "v": "2026-01-31T14:05:00.0000001Z"}', "microsec", RECORDS[0][1]),
+        (
+            "timestamp",
+            '{"id": 1, "v": "2026-01-31T14:05:00"}\n{"id": 2, "v": "2026-01-31T14:05:00+01:00"}',
+            "has no offset",
+            RECORDS[0][1],
+        ),
+    ],
+)
+def test_a_tables_type_changes_a_value_only_when_told(db, table, load, kind, text, cause, value):
+    target = table({"id": "int", "v": kind}, "id")
+    refused = load(text, table=target.name)
+    assert cause in refused.stderr and f"--type v={kind}" in refused.stderr
+    assert list(target.scan()) == []
+    assert rows(db, load(text, f"--type=v={kind}", table=target.name))[0] == (1, value)
+
+
+def test_files_in_two_currencies_do_not_enter_one_column(table, load, tmp_path):
+    target = table({"id": "int", "v": "decimal"}, "id")
+    (tmp_path / "euros.csv").write_text("id,v\n2,€5")
+    refused = load("id,v\n1,$5", tmp_path / "euros.csv", table=target.name)
+    assert "several currencies" in refused.stderr and list(target.scan()) == []
 
 
 def test_a_float_column_rounds_only_when_told(db, table, load):

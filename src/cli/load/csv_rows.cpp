@@ -7,17 +7,43 @@
 #include <vector>
 
 #include "cli/load/spellings.h"
+#include "server/api/cells.h"
 
 namespace chunkwise {
 namespace {
 
-using Sink = std::function<void(Fields, uint64_t)>;
+using Sink = std::function<void(const CsvRow&)>;
+
+constexpr std::string_view kLineEnds = "\r\n";
+
+std::string_view without_end(std::string_view line) {
+  return line.substr(0, line.find_last_not_of(kLineEnds) + 1);
+}
+
+std::string_view take_line(std::string_view& text, char newline) {
+  const std::string_view line = text.substr(0, std::min(text.find(newline), text.size() - 1) + 1);
+  text.remove_prefix(line.size());
+  return line;
+}
+
+void split(std::string_view line, const Dialect& dialect, std::vector<std::string_view>& fields) {
+  fields.clear();
+  for (size_t end = 0; (end = line.find(dialect.delimiter)) != line.npos;) {
+    fields.push_back(line.substr(0, end));
+    line.remove_prefix(end + 1);
+  }
+  fields.push_back(line);
+  if (!dialect.padded) return;
+  for (std::string_view& field : fields) {
+    field.remove_prefix(std::min(field.size(), field.find_first_not_of(' ')));
+    field = field.substr(0, field.find_last_not_of(' ') + 1);
+  }
+}
 
 class CsvReader {
  public:
-  CsvReader(const Dialect& dialect, bool strict, const Sink& sink)
-      : dialect_(dialect), strict_(strict), sink_(sink) {
-    csv_init(&parser_, strict ? CSV_STRICT | CSV_STRICT_FINI : 0);
+  CsvReader(const Dialect& dialect, const Sink& sink) : dialect_(dialect), sink_(sink) {
+    csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI);
     csv_set_delim(&parser_, dialect.delimiter);
     if (dialect.padded) {
       csv_set_space_func(&parser_, [](unsigned char c) { return c == ' ' ? 1 : 0; });
@@ -28,27 +54,34 @@ class CsvReader {
   CsvReader(const CsvReader&) = delete;
   ~CsvReader() { csv_free(&parser_); }
 
+  bool in_row() const { return in_row_; }
+
   void read(std::string_view line, uint64_t number) {
     if (!in_row_) {
       row_line_ = number;
-      if (split_plain(line)) return emit();
+      // Files that were joined each bring their mark.
+      line = without_byte_order_mark(line);
+      while (line.starts_with('\r') || line.starts_with('\n')) {
+        line.remove_prefix(1);
+      }
+      if (split_plain(without_end(line))) return emit();
       first_text_ = line;
       spanned_ = spanned_like_rows_ = 0;
-    } else if (dialect_.width > 0 && line.find_first_not_of("\r\n") != line.npos) {
+    } else if (dialect_.width > 0 && line.find_first_not_of(kLineEnds) != line.npos) {
       ++spanned_;
       spanned_like_rows_ += looks_like_row(line) ? 1 : 0;
     }
     line = without_formula_marks(line);
     in_row_ = true;
-    const size_t parsed = csv_parse(&parser_, line.data(), line.size(), on_field, on_row, this);
-    if (failure_) std::rethrow_exception(failure_);
-    if (parsed == line.size()) return;
-    throw LineError(number, fmt::format("field {} has a stray quote; quote the whole field, and "
-                                        "double the quotes inside it, or say --quotes none",
-                                        ends_.size() + 1));
+    const std::string_view text = without_end(line);
+    at_line_end_ = false;
+    parse(text, number);
+    at_line_end_ = true;
+    parse(line.substr(text.size()), number);
   }
 
   void finish() {
+    at_line_end_ = true;
     const int status = csv_fini(&parser_, on_field, on_row, this);
     if (failure_) std::rethrow_exception(failure_);
     if (status == 0) return;
@@ -58,22 +91,29 @@ class CsvReader {
   }
 
  private:
+  void parse(std::string_view text, uint64_t number) {
+    const size_t parsed = csv_parse(&parser_, text.data(), text.size(), on_field, on_row, this);
+    if (failure_) std::rethrow_exception(failure_);
+    if (parsed == text.size()) return;
+    throw LineError(number, fmt::format("field {} has a stray quote; quote the whole field, and "
+                                        "double the quotes inside it, or say --quotes none",
+                                        ends_.size() + 1));
+  }
+
+  LineError other_line_end() const {
+    return {row_line_, "it has a line end of another kind (CR or LF) outside quotes"};
+  }
+
   // The library copies a byte at a time, which a line without quotes does not need.
   bool split_plain(std::string_view line) {
-    while (line.ends_with('\n') || line.ends_with('\r')) {
-      line.remove_suffix(1);
+    if (dialect_.quoting && line.find('"') != line.npos) return false;
+    split(line, dialect_, fields_);
+    quoted_ = false;
+    // Without quotes it can only be data, and two rows would show by their number of fields.
+    const bool is_data = !dialect_.quoting && fields_.size() > 1;
+    if (!is_data && line.find(dialect_.newline == '\n' ? '\r' : '\n') != line.npos) {
+      throw other_line_end();
     }
-    const char other_newline = dialect_.newline == '\n' ? '\r' : '\n';
-    if (dialect_.quoting &&
-        (dialect_.padded || line.find('"') != line.npos || line.find(other_newline) != line.npos)) {
-      return false;
-    }
-    fields_.clear();
-    for (size_t end = 0; (end = line.find(dialect_.delimiter)) != line.npos;) {
-      fields_.push_back(line.substr(0, end));
-      line.remove_prefix(end + 1);
-    }
-    fields_.push_back(line);
     return true;
   }
 
@@ -130,7 +170,9 @@ class CsvReader {
     }
     try {
       if (!self.failure_) {
+        if (!self.at_line_end_) throw self.other_line_end();
         self.check_span();
+        self.quoted_ = true;
         self.emit();
       }
     } catch (...) {
@@ -142,12 +184,15 @@ class CsvReader {
   }
 
   void emit() {
-    if (std::ranges::all_of(fields_, [](auto field) { return trim(field).empty(); })) return;
-    if (std::exchange(emitted_line_, row_line_) == row_line_ && strict_) {
-      throw LineError(row_line_, "it has a line end of another kind (CR or LF) outside quotes");
-    }
+    // Programs write "" for a row of one empty field, so that it is not taken for a blank line.
+    const bool blank = std::ranges::all_of(fields_, is_blank) &&
+                       !(quoted_ && fields_.size() == 1 && dialect_.one_column);
+    const bool after_blank = std::exchange(after_blank_, blank);
+    if (blank) return;
     try {
-      sink_(fields_, row_line_);
+      sink_({fields_, row_line_, after_blank});
+    } catch (const LineError&) {
+      throw;
     } catch (const Error& error) {
       if (error.code() != ErrorCode::kInvalidInput) throw;
       throw LineError(row_line_, error.what());
@@ -155,12 +200,13 @@ class CsvReader {
   }
 
   const Dialect& dialect_;
-  bool strict_;
   const Sink& sink_;
   csv_parser parser_{};
   bool in_row_ = false;
   uint64_t row_line_ = 0;
-  uint64_t emitted_line_ = 0;
+  bool at_line_end_ = false;
+  bool quoted_ = false;  // Some field of the row.
+  bool after_blank_ = false;
   std::string_view first_text_;  // The row's first line.
   size_t spanned_ = 0;           // Its other lines.
   size_t spanned_like_rows_ = 0;
@@ -173,20 +219,75 @@ class CsvReader {
 
 }  // namespace
 
-void read_csv_rows(std::string_view text, uint64_t first_line, const Dialect& dialect, bool strict,
+void read_csv_rows(std::string_view text, uint64_t first_line, const Dialect& dialect,
                    const Sink& sink) {
-  CsvReader reader(dialect, strict, sink);
+  CsvReader reader(dialect, sink);
   for_each_line(text, first_line, dialect.newline,
                 [&](std::string_view line, uint64_t number) { reader.read(line, number); });
   reader.finish();
 }
 
+std::vector<SampledRow> sample_csv_rows(std::string_view text, const Dialect& dialect,
+                                        uint64_t from, size_t count) {
+  std::vector<SampledRow> rows;
+  bool after_blank = false;
+  for (uint64_t line = 1; !text.empty() && count > 0;) {
+    SampledRow row{.line = line, .after_blank = after_blank};
+    const Sink keep = [&](const CsvRow& read) {
+      row.fields.assign(read.fields.begin(), read.fields.end());
+    };
+    const std::string_view whole = text;
+    try {
+      CsvReader reader(dialect, keep);
+      do {
+        reader.read(take_line(text, dialect.newline), line++);
+      } while (reader.in_row() && !text.empty());
+      reader.finish();
+    } catch (const LineError&) {
+      std::tie(text, line, row.malformed) = std::tuple(whole, row.line + 1, true);
+      std::vector<std::string_view> fields;
+      split(without_end(take_line(text, dialect.newline)), dialect, fields);
+      keep({fields});
+    }
+    after_blank = std::ranges::all_of(row.fields, is_blank);
+    if (after_blank) continue;
+    count -= row.line >= from ? 1 : 0;
+    rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+char find_newline(std::string_view text, bool quoting) {
+  if (text.find('\n') == text.npos) return text.find('\r') == text.npos ? '\n' : '\r';
+  int64_t lead = 0;  // Of CR.
+  bool quoted = false;
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (quoting && text[i] == '"') {
+      quoted = !quoted && (i == 0 || std::isalnum(static_cast<uint8_t>(text[i - 1])) == 0);
+    } else if (!quoted && (text[i] == '\r' || text[i] == '\n')) {
+      const std::string_view ends = text.substr(i, text.find_first_not_of(kLineEnds, i) - i);
+      lead += ends.find('\n') == ends.npos ? 1 : -1;
+      i += ends.size() - 1;
+    }
+  }
+  return lead > 0 ? '\r' : '\n';
+}
+
+std::optional<std::string_view> marked_text(std::string_view field, std::string& scratch) {
+  if (field.size() < 3 || !field.starts_with("=\"") || !field.ends_with('"')) return std::nullopt;
+  field = field.substr(2, field.size() - 3);
+  scratch.clear();
+  for (size_t i = 0; i < field.size(); ++i) {
+    if (field[i] == '"' && !field.substr(++i).starts_with('"')) return std::nullopt;
+    scratch += field[i];
+  }
+  return scratch;
+}
+
 void for_each_line(std::string_view text, uint64_t first_line, char newline,
                    const std::function<void(std::string_view, uint64_t)>& read) {
   for (uint64_t number = first_line; !text.empty(); ++number) {
-    const size_t size = std::min(text.find(newline), text.size() - 1) + 1;
-    read(text.substr(0, size), number);
-    text.remove_prefix(size);
+    read(take_line(text, newline), number);
   }
 }
 

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 
@@ -14,11 +16,26 @@ struct Dialect {
   char newline = '\n';
   bool padded = false;  // Spaces after a delimiter are not data.
   bool quoting = true;  // Otherwise quotes are data.
+  bool one_column = false;
   // If not 0, a quoted field may not span lines that each look like a row of this many fields.
   size_t width = 0;
 };
 
 using Fields = std::span<const std::string_view>;
+
+struct CsvRow {
+  Fields fields;
+  uint64_t line = 0;  // Where it starts.
+  bool after_blank = false;
+};
+
+// A row from a file's start, which may be a title and need not be well-formed.
+struct SampledRow {
+  std::vector<std::string> fields;
+  uint64_t line = 0;
+  bool after_blank = false;
+  bool malformed = false;  // Then it is one line, split at every delimiter.
+};
 
 // A fault that knows its line.
 class LineError : public Error {
@@ -27,10 +44,21 @@ class LineError : public Error {
       : Error(ErrorCode::kInvalidInput, "line {}: {}", line, cause) {}
 };
 
-// Calls `sink` with each row that is not blank, and the line on which it starts. A kInvalidInput,
-// the sink's too, becomes a LineError. Unless `strict`, stray quotes are data.
-void read_csv_rows(std::string_view text, uint64_t first_line, const Dialect& dialect, bool strict,
-                   const std::function<void(Fields, uint64_t line)>& sink);
+// Calls `sink` with each row that is not blank. A kInvalidInput, the sink's too, becomes a
+// LineError.
+void read_csv_rows(std::string_view text, uint64_t first_line, const Dialect& dialect,
+                   const std::function<void(const CsvRow&)>& sink);
+
+// The rows before the line `from`, and `count` more.
+std::vector<SampledRow> sample_csv_rows(std::string_view text, const Dialect& dialect,
+                                        uint64_t from, size_t count);
+
+// LF, or CR if that ends most lines outside quotes.
+char find_newline(std::string_view text, bool quoting);
+
+// A spreadsheet shows the field ="007" as the text 007, whatever that looks like. This gives the
+// text of such a field, in `scratch`.
+std::optional<std::string_view> marked_text(std::string_view field, std::string& scratch);
 
 // Calls `read` with each line, its end included, and that line's number.
 void for_each_line(std::string_view text, uint64_t first_line, char newline,

@@ -59,9 +59,10 @@ class MomentReader {
 
   bool take_month_name() {
     if (text_.empty() || !absl::ascii_isalpha(text_.front())) return false;
+    const char first = absl::ascii_tolower(text_.front());
     for (month_ = 1; month_ <= static_cast<int>(kMonths.size()); ++month_) {
       const absl::string_view name = kMonths.at(month_ - 1);
-      if (take_word(name) || take_word(name.substr(0, 3))) return true;
+      if (name[0] == first && (take_word(name) || take_word(name.substr(0, 3)))) return true;
     }
     return false;
   }
@@ -90,7 +91,7 @@ class MomentReader {
       year_ = day_;
       return take_number(day_, 2) > 0;
     }
-    moment_.dotted = mark == '.';
+    moment_.mark = mark;
     if (order == DateOrder::kMonthFirst) std::swap(day_, month_);
     return take_year();
   }
@@ -108,7 +109,7 @@ class MomentReader {
       hour = hour % 12 + (morning ? 0 : 12);
     }
     moment_.microseconds += ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond;
-    return hour < 24 && minute < 60 && second <= 60;
+    return hour < 24 && minute < 60 && second < 60;
   }
 
   bool read_fraction() {
@@ -127,13 +128,16 @@ class MomentReader {
 
   bool read_zone() {
     take(' ');
-    if (take_word("z") || take_word("utc") || take_word("gmt") || text_.empty()) return true;
+    if (text_.empty()) return true;
+    moment_.offset_minutes = 0;
+    if (take_word("z") || take_word("utc") || take_word("gmt")) return true;
     const int sign = take('+') ? 1 : take('-') ? -1 : 0;
     int hours = 0;
     int minutes = 0;
     if (sign == 0 || take_number(hours, 2) != 2) return false;
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
-    moment_.microseconds -= kMicrosecondsPerSecond * sign * (hours * 60 + minutes) * 60;
+    moment_.offset_minutes = sign * (hours * 60 + minutes);
+    moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;
   }
 

@@ -3,7 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <map>
+#include <deque>
+#include <span>
 
 #include "base/text.h"
 #include "cli/load/spellings.h"
@@ -11,169 +12,419 @@
 namespace chunkwise {
 namespace {
 
+constexpr std::string_view kDelimiters = ",;\t|";
 constexpr size_t kRowsConsidered = 50;
+constexpr size_t kRowsSampled = 2 * kRowsConsidered;
 
-// One row of the file under one delimiter, as it would be if it were the header.
-struct Candidate {
-  Header header;
-  bool names_key = false;
-  size_t rows_as_wide = 0;
-  bool mostly_named = false;
+using Rows = std::span<const SampledRow>;
 
-  // Without a key to go by, the first full row that is as wide as most.
-  auto score() const {
-    const size_t width = header.fields.size();
-    return std::tuple(names_key, names_key ? width : 0, width > 1 && mostly_named, rows_as_wide);
-  }
-};
-
-std::string delimiters_to_try(const LoadOptions& options) {
-  if (options.delimiter.empty()) return ",;\t|";
-  if (options.delimiter == "tab" || options.delimiter == "\\t") return "\t";
-  if (options.delimiter.size() == 1 && options.delimiter != "\"") return options.delimiter;
-  throw Error(ErrorCode::kInvalidInput, "--delimiter takes one character, or tab");
+// Up to its last field that is not blank.
+size_t width_of(const SampledRow& row) {
+  return row.fields.rend() -
+         std::ranges::find_if_not(row.fields.rbegin(), row.fields.rend(), is_blank);
 }
 
-bool names_all(const std::vector<std::string>& fields, const std::vector<std::string>& key) {
-  std::vector<std::string> folded(fields.size());
-  std::ranges::transform(fields, folded.begin(), fold_name);
-  return !key.empty() && std::ranges::all_of(key, [&](const std::string& name) {
-    return std::ranges::count(folded, fold_name(name)) > 0;
-  });
-}
-
-bool is_value(std::string_view field) {
-  std::string scratch;
-  field = trim(field);
-  return std::ranges::any_of(field, is_digit) &&
-         (read_number(field, '.', scratch) || read_number(field, ',', scratch) ||
-          read_moment(field, DateOrder::kDayFirst) || read_moment(field, DateOrder::kMonthFirst));
-}
-
-std::vector<std::string> filled_fields(const Candidate& row) {
-  std::vector<std::string> fields = row.header.fields;
-  std::erase_if(fields, [](const std::string& field) { return trim(field).empty(); });
+std::vector<std::string> filled_fields(const SampledRow& row) {
+  std::vector<std::string> fields = row.fields;
+  std::erase_if(fields, is_blank);
   return fields;
 }
 
-// Titles, and lines such as "Account;DE89 3704", may be left out. Records and their header may not.
-bool is_of_a_table(const Candidate& row, const Candidate& next, const Candidate& header) {
-  const std::vector<std::string> fields = filled_fields(row);
-  const std::vector<std::string> names = filled_fields(header);
-  if (fields.size() >= std::min<size_t>(names.size(), 2) && is_value(fields[0])) return true;
-  if (fields.size() > 2 && fields.size() == names.size() && std::ranges::any_of(fields, is_value)) {
-    return true;
-  }
-  if (&next == &header || filled_fields(next).size() < std::min<size_t>(fields.size(), 2)) {
-    return false;
-  }
-  const auto is_word = [](const std::string& text) { return std::ranges::none_of(text, is_digit); };
-  const auto is_name = [&](const std::string& text) { return names_all(names, {text}); };
-  return std::ranges::count_if(fields, is_name) >= 2 ||
-         (row.names_key && std::ranges::all_of(fields, is_word) &&
-          row.header.fields.size() == next.header.fields.size());
+bool fits(const SampledRow& row, size_t width) {
+  return !row.malformed && row.fields.size() >= width && width_of(row) <= width;
 }
 
-// Where no key shows the header, a record could be taken for it. Years and dates do name columns,
-// and pandas numbers them from 0.
-bool is_a_record(const Candidate& row) {
+bool names_all(const std::vector<std::string>& fields, const std::vector<std::string>& key) {
+  return !key.empty() && std::ranges::all_of(key, [&](const std::string& name) {
+    return std::ranges::count(fields, fold_name(name), fold_name) > 0;
+  });
+}
+
+bool is_year(std::string_view field) {
+  field = trim(field);
+  return field.size() == 4 && (field.starts_with("19") || field.starts_with("20")) &&
+         std::ranges::all_of(field, is_digit);
+}
+
+// One way to read the file.
+struct Candidate {
+  Dialect dialect;
+  Rows above;
+  const SampledRow* row = nullptr;
+  Rows below;
+  size_t width = 0;
+  size_t fitting = 0;  // Of the rows below.
+  bool is_named = false;
+  bool is_prose = false;  // It has spaces after its delimiters, unlike the next row.
+
+  bool all_fit() const { return fitting == below.size(); }
+
+  // Whether a column has such fields, and no others. Rows of words may be further headers.
+  bool column_is(size_t place, bool (*is_such)(std::string_view)) const {
+    bool any = false;
+    for (const SampledRow& each : below) {
+      if (place >= each.fields.size() || is_absent(each.fields[place]) ||
+          std::ranges::none_of(each.fields, is_value)) {
+        continue;
+      }
+      if (!is_such(each.fields[place])) return false;
+      any = true;
+    }
+    return any;
+  }
+
+  // A word above a column of numbers or dates is not one of them.
+  bool stands_out(const SampledRow& other) const {
+    for (size_t place = 0; place < std::min(width, other.fields.size()); ++place) {
+      if (is_word(other.fields[place]) && column_is(place, is_value)) return true;
+    }
+    return false;
+  }
+};
+
+// A first line such as "sep=;" tells a spreadsheet the delimiter.
+std::string declared_delimiter(std::string_view start) {
+  const std::string_view line = start.substr(0, start.find_first_of("\r\n"));
+  return line.size() == 5 && line.starts_with("sep=") ? std::string(1, line.back()) : "";
+}
+
+std::string delimiters_to_try(std::string_view start, const LoadOptions& options) {
+  const std::string given =
+      options.delimiter.empty() ? declared_delimiter(start) : options.delimiter;
+  if (given.empty()) return std::string(kDelimiters);
+  if (given == "tab" || given == "\\t") return "\t";
+  if (given.size() == 1 && given != "\"") return given;
+  throw Error(ErrorCode::kInvalidInput, "--delimiter takes one character, or tab");
+}
+
+bool is_padded(const SampledRow& row) {
+  return width_of(row) > 1 &&
+         std::ranges::all_of(std::span(row.fields).first(width_of(row)).subspan(1),
+                             [](const std::string& text) { return text.starts_with(' '); });
+}
+
+// Whether a row above the header would be at home below it.
+bool could_be_a_record(const SampledRow& row, const Candidate& header) {
+  if (!fits(row, header.width) || header.stands_out(row)) return false;
+  if (header.width == 1) return !header.row->after_blank;
   const std::vector<std::string> fields = filled_fields(row);
-  if (fields.size() > 1 && fields[0] == "0" && fields[1] == "1") return false;
-  return is_value(fields[0]) || std::ranges::any_of(fields, [](const std::string& field) {
-           const bool year =
-               field.size() == 4 && (field.starts_with("19") || field.starts_with("20"));
-           return is_value(field) && !year && !read_moment(field, DateOrder::kDayFirst) &&
-                  !read_moment(field, DateOrder::kMonthFirst);
+  const bool is_prose = is_padded(row) && !header.dialect.padded;
+  if (fields.size() < 2 || is_prose || trim(fields[0]).ends_with(':')) return false;
+  for (size_t place = 0; place < header.width && 2 * fields.size() <= header.width; ++place) {
+    const auto lacks_it = [&](const SampledRow& each) {
+      return place < each.fields.size() && is_blank(each.fields[place]);
+    };
+    if (lacks_it(row) && std::ranges::none_of(header.below, lacks_it)) return false;
+  }
+  return true;
+}
+
+// Whether `rows` begin with a header and its records, and not with lines such as "Account;DE89".
+bool begin_a_table(Rows rows, const Candidate& header, const std::vector<std::string>& key) {
+  const std::vector<std::string> fields = filled_fields(rows[0]);
+  if (rows.size() < 2 || filled_fields(rows[1]).size() < std::min<size_t>(fields.size(), 2)) {
+    return false;
+  }
+  const auto is_name = [&](const std::string& text) {
+    return names_all(header.row->fields, {text});
+  };
+  if (std::ranges::count_if(fields, is_name) >= 2) return true;
+  const auto has_digit = [](const std::string& text) {
+    return std::ranges::any_of(text, is_digit);
+  };
+  if (std::ranges::any_of(fields, has_digit) || rows[0].fields.size() != rows[1].fields.size()) {
+    return false;
+  }
+  if (names_all(fields, key)) return true;
+  const auto is_alike = [&](const SampledRow& row) {
+    return !row.after_blank && filled_fields(row).size() == fields.size();
+  };
+  const Rows records(rows.begin() + 1, std::ranges::find_if_not(rows.subspan(1), is_alike));
+  if (records.empty() || fields.size() != 2) return !records.empty() && fields.size() > 2;
+  return records.size() > 1 && std::ranges::all_of(records, [](const SampledRow& row) {
+           const std::string last = filled_fields(row).back();
+           return is_value(last) && !is_date(trim(last));
          });
 }
 
-// `best` lies in an array, right after the rows above it.
-void check_nothing_is_lost(const Candidate& best) {
-  for (const Candidate* row = &best - best.header.title_rows; row != &best; ++row) {
-    if (!is_of_a_table(row[0], row[1], best)) continue;
-    throw LineError(row->header.line,
-                    fmt::format("this looks like part of a table, but the header seems to be on "
-                                "line {0}; save each table in a file of its own, or say "
-                                "--header-line {0} to leave out what is above it",
-                                best.header.line));
-  }
-  if (best.names_key || !is_a_record(best)) return;
-  throw LineError(best.header.line,
-                  fmt::format("this looks like a record, not a header; name the columns with "
-                              "--columns, or say --header-line {} if it is the header",
-                              best.header.line));
+// Titles may be left out. Records and their header may not.
+bool is_of_a_table(const SampledRow& row, const Candidate& header) {
+  const std::vector<std::string> fields = filled_fields(row);
+  const size_t names = filled_fields(*header.row).size();
+  const auto has_rows = [](const std::string& text) {
+    return text.find_first_of("\r\n") != text.npos;
+  };
+  return (fields.size() >= std::min<size_t>(names, 2) && is_value(fields[0])) ||
+         (fields.size() > 2 && fields.size() == names && std::ranges::any_of(fields, is_value)) ||
+         (row.malformed && std::ranges::any_of(fields, has_rows)) || could_be_a_record(row, header);
 }
 
-void add_candidates(std::vector<Candidate>& all, std::string_view start, Dialect dialect,
-                    const std::vector<std::string>& key, uint64_t header_line) {
-  std::vector<Candidate> rows;
-  std::map<size_t, size_t> widths;
-  read_csv_rows(start, 1, dialect, false, [&](Fields fields, uint64_t line) {
-    if (rows.size() >= kRowsConsidered && line > header_line) return;
-    Candidate row{{dialect, {fields.begin(), fields.end()}, line, rows.size()}};
-    const auto named = std::ranges::count_if(fields, [](auto text) { return !trim(text).empty(); });
-    row.mostly_named = 2 * static_cast<size_t>(named) > fields.size();
-    row.names_key = names_all(row.header.fields, key);
-    row.header.dialect.padded =
-        fields.size() > 1 &&
-        std::ranges::all_of(fields.subspan(1), [](auto text) { return text.starts_with(' '); });
-    ++widths[fields.size()];
-    rows.push_back(std::move(row));
-  });
-  for (Candidate& row : rows) {
-    row.rows_as_wide = widths[row.header.fields.size()];
-    all.push_back(std::move(row));
+// Where no name shows the header, a record could be taken for it. Years and dates do name columns
+// of other things, and pandas numbers columns from 0.
+bool is_a_record(const Candidate& header) {
+  const std::vector<std::string> fields = filled_fields(*header.row);
+  if (fields.size() > 1 && fields[0] == "0" && fields[1] == "1") return false;
+  if (is_value(header.row->fields[0])) return true;
+  for (size_t place = 0; place < header.width; ++place) {
+    const std::string_view field = trim(header.row->fields[place]);
+    if (!is_value(field)) continue;
+    if (is_year(field) ? header.column_is(place, is_year)
+                       : !is_date(field) || header.column_is(place, is_date)) {
+      return true;
+    }
   }
+  return false;
 }
+
+// A header that nothing marks as one must be the first row, or be set apart from its titles.
+bool is_plainly_the_header(const Candidate& header) {
+  if (header.is_named || header.stands_out(*header.row) || header.row->after_blank) return true;
+  return std::ranges::all_of(header.above, [&](const SampledRow& row) {
+    return (row.fields.size() == header.row->fields.size() && width_of(row) == 1) ||
+           row.fields[0].starts_with("sep=");
+  });
+}
+
+// As in "Made by, Ann", or "Made by,Ann" and a blank line, above a table of text.
+bool may_be_a_title(const Candidate& header) {
+  if (header.is_named || header.below.size() < 2) return false;
+  const bool is_apart = header.below[0].after_blank && !header.below[1].after_blank;
+  return (is_apart || header.is_prose) && std::ranges::none_of(header.below[0].fields, is_value);
+}
+
+// Whether its commas are those of numbers, in rows that are more than lists of numbers.
+bool has_decimal_commas(const Candidate& reading) {
+  bool has_more = false;
+  for (const SampledRow& row : reading.below) {
+    for (const std::string& field : row.fields) {
+      if (field.find(',') != field.npos && !is_value(field)) return false;
+      has_more |= is_word(field) || is_date(field);
+    }
+  }
+  return has_more;
+}
+
+std::string shown(char delimiter) {
+  return delimiter == '\t' ? "tab" : fmt::format("'{}'", delimiter);
+}
+
+class HeaderFinder {
+ public:
+  HeaderFinder(std::string_view start, const std::vector<std::string>& key,
+               const ColumnNames& names, const LoadOptions& options)
+      : start_(start), key_(key), names_(names), options_(options) {
+    const bool quoting = options.quotes != "none";
+    const char newline = find_newline(start, quoting);
+    for (const char delimiter : delimiters_to_try(start, options)) {
+      add_candidates({.delimiter = delimiter, .newline = newline, .quoting = quoting});
+    }
+    std::ranges::sort(all_, {}, [](const Candidate& each) {
+      return std::pair(each.row->line, kDelimiters.find(each.dialect.delimiter));
+    });
+  }
+
+  Header find() const {
+    if (all_.empty() && options_.header_line != 0) {
+      throw LineError(options_.header_line, "no row starts here to be the header");
+    }
+    if (all_.empty()) return {};
+    const Candidate& best = choose();
+    const std::string text = fmt::format("{}", fmt::join(best.row->fields, ", "));
+    const bool is_header = options_.columns.empty();
+    if ((is_header && !is_utf8(text)) || text.find('\0') != text.npos) {
+      throw LineError(best.row->line,
+                      "the text is not UTF-8; name its encoding, as in --encoding windows-1252");
+    }
+    if (is_header && !best.is_named && !key_.empty()) {
+      throw LineError(best.row->line,
+                      fmt::format("no header names the key ({}); this line has: {:.300}. If the "
+                                  "file has no header, name its columns with --columns",
+                                  fmt::join(key_, ", "), text));
+    }
+    // The reader says what is wrong with a malformed one.
+    if (is_header && options_.header_line == 0 && !best.row->malformed) check_nothing_is_lost(best);
+    return describe(best);
+  }
+
+ private:
+  bool has_no_header() const { return !options_.columns.empty() && options_.header_line == 0; }
+
+  void add_candidates(Dialect dialect) {
+    const auto sample = [&] {
+      return Rows(samples_.emplace_back(
+          sample_csv_rows(start_, dialect, options_.header_line, kRowsSampled)));
+    };
+    const Rows plain = sample();
+    dialect.padded = true;
+    const Rows padded = sample();
+    const size_t first = declared_delimiter(start_).empty() ? 0 : 1;
+    for (size_t i = first; i < plain.size(); ++i) {
+      const uint64_t line = plain[i].line;
+      if (options_.header_line != 0 && line != options_.header_line) continue;
+      if (options_.header_line == 0 && i >= (has_no_header() ? first + 1 : kRowsConsidered)) break;
+      dialect.padded = is_padded(plain[i]);
+      const Rows rows = dialect.padded ? padded : plain;
+      const auto row = std::ranges::find(rows, line, &SampledRow::line);
+      if (row == rows.end()) continue;
+      Candidate each{
+          dialect, {rows.begin(), row}, &*row, {row + (has_no_header() ? 0 : 1), rows.end()}};
+      each.width = options_.columns.empty() ? width_of(*row) : options_.columns.size();
+      each.fitting =
+          std::ranges::count_if(each.below, [&](const auto& r) { return fits(r, each.width); });
+      each.is_named = options_.columns.empty() && is_named(*row);
+      each.is_prose = dialect.padded && i + 1 < plain.size() && !is_padded(plain[i + 1]);
+      all_.push_back(each);
+    }
+  }
+
+  bool is_named(const SampledRow& row) const {
+    if (!key_.empty()) return names_all(row.fields, key_);
+    return std::ranges::all_of(filled_fields(row),
+                               [&](const auto& name) { return names_.is_known(name); });
+  }
+
+  const Candidate& choose() const {
+    if (std::ranges::any_of(all_, &Candidate::is_named)) {
+      const Candidate* first = first_that([](const Candidate& each) {
+        return each.is_named && each.width > 1 && !each.row->malformed && each.all_fit();
+      });
+      if (first != nullptr) return *first;
+      return *std::ranges::max_element(all_, {}, [](const Candidate& each) {
+        return each.is_named ? each.row->fields.size() : 0;
+      });
+    }
+    // A title with a comma would fit the rows of such a table.
+    const auto decimal_table = std::ranges::find_if(all_, [](const Candidate& each) {
+      return each.dialect.delimiter != ',' && each.width > 1 && each.all_fit() &&
+             each.stands_out(*each.row) && has_decimal_commas(each);
+    });
+    const Candidate* first = first_that([&](const Candidate& each) {
+      if (!options_.columns.empty()) return each.width > 1 && each.all_fit();
+      if (each.dialect.delimiter == ',' && decimal_table != all_.end()) return false;
+      // Names of groups of columns have gaps between them. pandas leaves the first names blank.
+      const auto& fields = each.row->fields;
+      const size_t filled = filled_fields(*each.row).size();
+      const size_t lead = std::ranges::find_if_not(fields, is_blank) - fields.begin();
+      return each.width > 1 && !each.row->malformed && 2 * each.fitting > each.below.size() &&
+             (2 * filled > each.width || lead + filled == each.width);
+    });
+    if (first != nullptr) return *first;
+    // One column, or rows that the reader will refuse.
+    return *std::ranges::max_element(all_, {}, [&](const Candidate& each) {
+      return std::pair(~each.row->line,
+                       options_.columns.empty() ? each.row->fields.size() : each.fitting);
+    });
+  }
+
+  // Of several on one line, the one whose delimiter is beyond doubt.
+  const Candidate* first_that(const std::function<bool(const Candidate&)>& is_sound) const {
+    const Candidate* best = nullptr;
+    for (const Candidate& each : all_) {
+      if (best != nullptr && each.row->line != best->row->line) break;
+      if (!is_sound(each)) continue;
+      if (best == nullptr || beats(each, *best)) {
+        best = &each;
+      } else if (!beats(*best, each)) {
+        throw LineError(each.row->line,
+                        fmt::format("the rows split into {0} fields at {1}, and into {2} at {3}; "
+                                    "say --delimiter {1} or --delimiter {3}",
+                                    best->width, shown(best->dialect.delimiter), each.width,
+                                    shown(each.dialect.delimiter)));
+      }
+    }
+    return best;
+  }
+
+  static bool beats(const Candidate& one, const Candidate& other) {
+    if (one.all_fit() != other.all_fit()) return one.all_fit();
+    if (other.dialect.delimiter == '\t') return false;
+    return one.dialect.delimiter == '\t' ||
+           (other.dialect.delimiter == ',' && has_decimal_commas(one));
+  }
+
+  void check_nothing_is_lost(const Candidate& best) const {
+    const uint64_t line = best.row->line;
+    const auto refuse = [&](uint64_t at) {
+      throw LineError(at, fmt::format("this looks like part of a table, but the header seems to be "
+                                      "on line {0}; save each table in a file of its own, or say "
+                                      "--header-line {0} to leave out what is above it, or "
+                                      "--header-line {1} if this is the header",
+                                      line, at));
+    };
+    for (size_t i = 0; i < best.above.size(); ++i) {
+      if (is_of_a_table(best.above[i], best) || begin_a_table(best.above.subspan(i), best, key_)) {
+        refuse(best.above[i].line);
+      }
+    }
+    // Under another delimiter this row may be a record, as "1;en,id,fr" is below "id;languages".
+    for (const Candidate& rival : all_) {
+      if (rival.dialect.delimiter == best.dialect.delimiter || rival.width < 2) continue;
+      const auto same = std::ranges::find(rival.below, line, &SampledRow::line);
+      if (rival.is_named && same != rival.below.end() && fits(*same, rival.width)) {
+        refuse(rival.row->line);
+      }
+    }
+    if (!best.is_named && is_a_record(best)) {
+      throw LineError(line, fmt::format("this looks like a record, not a header; name the columns "
+                                        "with --columns, or give the header's line, as in "
+                                        "--header-line {}",
+                                        line));
+    }
+    if (!is_plainly_the_header(best)) refuse(best.above[0].line);
+    if (!may_be_a_title(best)) return;
+    throw LineError(line, fmt::format("this may be the header, or a title above the one on line "
+                                      "{1}; say --header-line {0} or --header-line {1}",
+                                      line, best.below[0].line));
+  }
+
+  Header describe(const Candidate& best) const {
+    Header header{.dialect = best.dialect,
+                  .fields = options_.columns,
+                  .line = has_no_header() ? 0 : best.row->line,
+                  .first_line = best.row->line};
+    std::string scratch;
+    for (size_t place = 0; place < best.width; ++place) {
+      if (options_.columns.empty()) {
+        const std::string& field = best.row->fields[place];
+        header.fields.emplace_back(trim(marked_text(field, scratch).value_or(field)));
+        header.is_bare &= header.fields.back() == field && !best.dialect.padded;
+      }
+      if (best.column_is(place, is_value)) header.value_places.push_back(place);
+    }
+    for (const SampledRow& row : best.above) {
+      header.titles.push_back(fmt::format("{}", fmt::join(filled_fields(row), " ")));
+    }
+    header.is_named = best.is_named || options_.header_line != 0;
+    header.first_row = best.below.empty() ? 0 : best.below[0].line;
+    header.dialect.one_column = best.width == 1;
+    if (options_.quotes.empty() && best.width > 1 && !has_quoted_names(header)) {
+      header.dialect.width = best.width;
+    }
+    return header;
+  }
+
+  // Then quotes are not plain text in this file.
+  bool has_quoted_names(const Header& header) const {
+    bool quoted = false;
+    for_each_line(start_, 1, header.dialect.newline, [&](std::string_view text, uint64_t line) {
+      quoted |= line == header.line && text.starts_with('"');
+    });
+    return quoted;
+  }
+
+  std::string_view start_;
+  const std::vector<std::string>& key_;
+  const ColumnNames& names_;
+  const LoadOptions& options_;
+  std::deque<std::vector<SampledRow>> samples_;
+  std::vector<Candidate> all_;  // By line.
+};
 
 }  // namespace
 
-std::string ColumnNames::resolve(std::string_view header, bool keep_case) const {
-  if (std::ranges::count(known_, header) > 0) return std::string(header);
-  const std::string clean = clean_name(header);
-  if (std::ranges::count(known_, clean) > 0 && !keep_case) return clean;
-  const auto alike = std::ranges::find(known_, fold_name(header), fold_name);
-  if (alike != known_.end()) return *alike;
-  return keep_case && is_column_name(std::string(header)) ? std::string(header) : clean;
-}
-
 Header find_header(std::string_view start, const std::vector<std::string>& key,
-                   const LoadOptions& options) {
-  const bool old_mac = std::ranges::count(start, '\r') > 2 * std::ranges::count(start, '\n');
-  std::vector<Candidate> rows;
-  for (const char delimiter : delimiters_to_try(options)) {
-    add_candidates(rows, start,
-                   {.delimiter = delimiter,
-                    .newline = old_mac ? '\r' : '\n',
-                    .quoting = options.quotes != "none"},
-                   key, options.header_line);
-  }
-  if (options.header_line != 0) {
-    std::erase_if(rows,
-                  [&](const Candidate& row) { return row.header.line != options.header_line; });
-    if (rows.empty()) throw LineError(options.header_line, "no row starts here to be the header");
-  }
-  if (rows.empty()) return {};
-  if (!options.columns.empty()) {
-    const auto fitting = std::ranges::max_element(rows, {}, [&](const Candidate& row) {
-      return row.header.fields.size() == options.columns.size() ? row.rows_as_wide : 0;
-    });
-    return {fitting->header.dialect, options.columns, options.header_line};
-  }
-  const Candidate& best = *std::ranges::max_element(rows, {}, &Candidate::score);
-  const std::string shown = fmt::format("{}", fmt::join(best.header.fields, ", "));
-  if (!is_utf8(shown) || shown.find('\0') != shown.npos) {
-    throw LineError(best.header.line,
-                    "the text is not UTF-8; name its encoding, as in --encoding windows-1252");
-  }
-  if (best.names_key || key.empty()) {
-    if (options.header_line == 0) check_nothing_is_lost(best);
-    return best.header;
-  }
-  throw LineError(best.header.line,
-                  fmt::format("no header names the key ({}); this line has: {:.300}. If the file "
-                              "has no header, name its columns with --columns",
-                              fmt::join(key, ", "), shown));
+                   const ColumnNames& names, const LoadOptions& options) {
+  return HeaderFinder(start, key, names, options).find();
 }
 
 }  // namespace chunkwise

@@ -1,34 +1,31 @@
-// Finds a delimited file's delimiter and header, and what its columns are called in the table.
+// Finds a delimited file's delimiter and header. Each row of its start, under each delimiter, is a
+// way to read the file; the load goes on only if one of them stands out and loses no record.
 #pragma once
 
 #include <vector>
 
 #include "cli/load/csv_rows.h"
+#include "cli/load/names.h"
 #include "cli/load/options.h"
 
 namespace chunkwise {
 
-// Headers become the names that the table or the user has for them, and otherwise clean ones.
-class ColumnNames {
- public:
-  void add_known(std::string name) { known_.push_back(std::move(name)); }
-  // With `keep_case`, a header that is a good name stays as it is.
-  std::string resolve(std::string_view header, bool keep_case) const;
-
- private:
-  std::vector<std::string> known_;
-};
-
 struct Header {
   Dialect dialect;
-  std::vector<std::string> fields;  // As written.
+  std::vector<std::string> fields;  // Trimmed, and without blank ones at the end.
+  bool is_bare = true;              // None needed trimming.
   uint64_t line = 0;                // Where it starts; 0 if the file has none.
-  uint64_t title_rows = 0;          // Above it.
+  uint64_t first_line = 1;          // Of the table.
+  std::vector<std::string> titles;  // The rows above that.
+
+  // What tells a record from another header.
+  bool is_named = false;             // The key, or known names, showed it to be the header.
+  uint64_t first_row = 0;            // The line of the row below it.
+  std::vector<size_t> value_places;  // The columns that begin with numbers or dates.
 };
 
-// `start` is the file's first whole lines. The header is the widest row that names all of `key`.
-// Throws kInvalidInput, also if records would be left out above it.
+// `start` is the file's first whole lines. Throws kInvalidInput.
 Header find_header(std::string_view start, const std::vector<std::string>& key,
-                   const LoadOptions& options);
+                   const ColumnNames& names, const LoadOptions& options);
 
 }  // namespace chunkwise

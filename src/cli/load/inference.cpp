@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/time/time.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -24,27 +25,81 @@ Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example&
   return {ErrorCode::kInvalidInput, "{}", about(file, column, seen, remark)};
 }
 
-// Of two rival readings, the one that a file's other columns prove, if they prove exactly one.
-// Dates with dots have a custom of their own, and prove nothing about others.
-std::optional<Reading> proven_in(const Survey& survey, Reading one, Reading other,
-                                 bool dotted = false) {
-  std::set<Reading> proven;
-  for (const ColumnSurvey& column : survey.columns) {
-    if (column.fits(one) == column.fits(other)) continue;
-    const Reading reading = column.fits(one) ? one : other;
-    const bool is_number = one == kPoint;
-    if (is_number ? column.has_fraction.at(static_cast<size_t>(reading))
-                  : !column.short_year && column.all_dotted == dotted) {
-      proven.insert(reading);
-    }
+// A column in each file that has values in it.
+using Parts = std::vector<std::pair<const SurveyedFile*, const ColumnSurvey*>>;
+
+Parts parts_of(const std::vector<SurveyedFile>& files, const std::string& name) {
+  Parts parts;
+  for (const SurveyedFile& file : files) {
+    const ColumnSurvey* column = file.survey.find(name);
+    if (column != nullptr && column->values > 0) parts.emplace_back(&file, column);
   }
-  return proven.size() == 1 ? std::optional(*proven.begin()) : std::nullopt;
+  return parts;
 }
 
-bool has_month_first(const SurveyedFile& file) {
-  return std::ranges::any_of(file.survey.columns, [](const ColumnSurvey& column) {
-    return column.fits(kMonthFirst) && !column.fits(kDayFirst) && !column.short_year;
+// Of two readings, the ones that a column proves in the load's files. Only files with the same
+// header and delimiter, as from one source, can settle it for `file`; any can raise a doubt.
+struct Proof {
+  std::array<bool, 2> anywhere{};
+  std::array<bool, 2> in_twin{};
+
+  std::optional<size_t> settled() const {
+    if (anywhere[0] == anywhere[1] || in_twin != anywhere) return std::nullopt;
+    return anywhere[0] ? 0 : 1;
+  }
+};
+
+template <class Proves>
+Proof proof_for(const SurveyedFile& file, const Parts& parts, const Proves& proves) {
+  Proof proof;
+  for (const auto& [other, column] : parts) {
+    const Header& header = other->rows.header();
+    const bool is_twin = header.line != 0 && header.fields == file.rows.header().fields &&
+                         header.dialect.delimiter == file.rows.header().dialect.delimiter;
+    for (const size_t reading : {0U, 1U}) {
+      proof.anywhere.at(reading) |= proves(*column, reading);
+      proof.in_twin.at(reading) |= proves(*column, reading) && is_twin;
+    }
+  }
+  return proof;
+}
+
+std::string as_date(int64_t microseconds) {
+  return absl::FormatTime("%E4Y-%m-%d", absl::FromUnixMicros(microseconds), absl::UTCTimeZone());
+}
+
+bool is_stored_date(const std::string& text) {
+  const auto moment = read_moment(text, DateOrder::kDayFirst);
+  return moment && as_date(moment->microseconds) == text;
+}
+
+// The type "date" is text such as 2026-01-31.
+Column chosen_column(const std::string& name, const std::string& type) {
+  return Column::parse(name, type == "date" ? "str" : type == "date?" ? "str?" : type);
+}
+
+// Whether some column is numbers under that decimal mark alone.
+bool shows_mark(const SurveyedFile& file, Reading mark) {
+  return std::ranges::any_of(file.survey.columns, [&](const ColumnSurvey& column) {
+    return column.fits(mark) && !column.fits(mark == kPoint ? kComma : kPoint) &&
+           column.has_fraction.at(static_cast<size_t>(mark));
   });
+}
+
+// Whether anything in the file is written as where dots mark thousands.
+bool may_group_by_dots(const SurveyedFile& file) {
+  return std::ranges::any_of(file.survey.columns, [](const ColumnSurvey& column) {
+    if (column.values == 0) return false;
+    if (column.fits(kComma)) return !column.fits(kPoint) && !column.address;
+    return column.fits(kDayFirst) && column.has_dotted_date;
+  });
+}
+
+// Whether 1.085 is just that, as programs write it. Any doubt goes to the user.
+bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column) {
+  if (column.has_comma || !column.currencies.empty() || may_group_by_dots(file)) return false;
+  const Header& header = file.rows.header();
+  return (header.dialect.delimiter == ',' && header.fields.size() > 1) || shows_mark(file, kPoint);
 }
 
 Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
@@ -91,6 +146,12 @@ std::string_view as_bool(std::string_view text) {
 }  // namespace
 
 void Spelling::apply(Cell& cell, Bytes& scratch) const {
+  if (may_round && cell.kind == Cell::Kind::kNumber && type == ColumnType::kFloat)
+    cell.kind = Cell::Kind::kBare;
+  if (may_round && cell.kind == Cell::Kind::kString && type == ColumnType::kTimestamp) {
+    const auto moment = read_moment(cell.text, order);
+    if (moment && moment->year_first && moment->cut_short) cell.kind = Cell::Kind::kBare;
+  }
   if (cell.kind != Cell::Kind::kBare || (type == ColumnType::kStr && !is_date)) return;
   const std::string_view text = cell.text = trim(cell.text);
   if (type != ColumnType::kBytes && type != ColumnType::kStr && is_missing_marker(text)) {
@@ -103,8 +164,7 @@ void Spelling::apply(Cell& cell, Bytes& scratch) const {
   } else if (type == ColumnType::kBool) {
     cell.text = as_bool(text);
   } else if (const auto moment = read_moment(text, order); moment && is_date) {
-    cell.text = scratch = absl::FormatTime("%E4Y-%m-%d", absl::FromUnixMicros(moment->microseconds),
-                                           absl::UTCTimeZone());
+    cell.text = scratch = as_date(moment->microseconds);
   } else if (moment && type == ColumnType::kTimestamp) {
     cell.kind = Cell::Kind::kTime;
     cell.microseconds = moment->microseconds;
@@ -130,6 +190,22 @@ std::vector<Column> Inference::columns() {
   return columns;
 }
 
+void Inference::check_chosen(const Schema& schema) const {
+  for (const auto& [name, type] : chosen_) {
+    const std::optional<ColumnIndex> index = schema.find(name);
+    if (!index) {
+      throw Error(ErrorCode::kInvalidInput, "--type names the column '{}', which the table lacks",
+                  name);
+    }
+    if (const Column& column = schema.columns[*index];
+        column.type != chosen_column(name, type).type) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "--type asks for {}={}, but the table exists, and that column is {}", name, type,
+                  column.type_name());
+    }
+  }
+}
+
 Column Inference::infer_column(const std::string& name) {
   const auto chosen = chosen_.find(name);
   std::set<ColumnType> types;
@@ -142,6 +218,11 @@ Column Inference::infer_column(const std::string& name) {
     refuse_nested(file, *column);
     all.merge(*column);
     if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
+  }
+  if (types.contains(ColumnType::kTimestamp) &&
+      std::ranges::all_of(parts_of(files_, name),
+                          [&](auto part) { return holds_dates(*part.second); })) {
+    types = {ColumnType::kTimestamp};
   }
   if (types.contains(ColumnType::kFloat) && !all.long_whole) types.erase(ColumnType::kInt);
   if (types.contains(ColumnType::kDecimal)) {
@@ -161,8 +242,10 @@ Column Inference::infer_column(const std::string& name) {
                 name);
   }
   Column column{name, types.size() == 1 ? *types.begin() : ColumnType::kStr};
-  if (chosen != chosen_.end()) column = Column::parse(name, chosen->second);
-  column.nullable |= all.values + (column.type == ColumnType::kStr ? all.blanks : 0) < rows;
+  if (chosen != chosen_.end()) column = chosen_column(name, chosen->second);
+  // A file that marks its empty text means None by an empty field.
+  const bool blanks_are_text = column.type == ColumnType::kStr && !all.has_empty_string;
+  column.nullable |= all.values + (blanks_are_text ? all.blanks : 0) < rows;
   return column;
 }
 
@@ -185,11 +268,17 @@ ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& c
 
 std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
                                                  const ColumnSurvey& column) {
-  if (code_in(column) != nullptr || column.currencies.size() > 1) return std::nullopt;
+  if (code_in(column) != nullptr || column.beyond_int || column.currencies.size() > 1)
+    return std::nullopt;
   if (!column.fits(kPoint) && !column.fits(kComma)) return std::nullopt;
   const Reading reading = decimal_mark(file, column) == '.' ? kPoint : kComma;
   const auto index = static_cast<size_t>(reading);
-  if (!column.fits(reading)) return std::nullopt;
+  if (!column.fits(reading)) {
+    notes_.push_back(
+        about(file, column, column.misfits(reading),
+              ", which is no number with the mark that --decimal gives, so it stays text"));
+    return std::nullopt;
+  }
   if (column.has_fraction.at(index)) {
     if (column.long_whole) return std::nullopt;
     if (!column.long_number) return ColumnType::kFloat;
@@ -198,10 +287,19 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
     return ColumnType::kDecimal;
   }
   if (!column.has_odd_groups.at(index) || options_.decimal_mark == "comma") return ColumnType::kInt;
-  // Phone and tax numbers are grouped like this too, and then all of them are long.
-  if (column.many_groups.count == column.values) return std::nullopt;
-  if (proven_in(file.survey, kPoint, kComma) != kComma) return std::nullopt;
+  if (is_grouped_code(file, column)) return std::nullopt;
+  const bool has_commas = std::ranges::any_of(parts_of(files_, column.name), [](auto part) {
+    return shows_mark(*part.first, kComma) && !shows_mark(*part.first, kPoint);
+  });
+  if (!has_commas) return std::nullopt;
   return ColumnType::kInt;
+}
+
+// Phone and tax numbers are grouped by dots or spaces too, and then all of them are long.
+bool Inference::is_grouped_code(const SurveyedFile& file, const ColumnSurvey& column) const {
+  const size_t index = decimal_mark(file, column) == '.' ? 0 : 1;
+  return column.many_groups && column.many_groups.count == column.values &&
+         column.has_odd_groups.at(index) && options_.decimal_mark != "comma";
 }
 
 void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& column) {
@@ -217,7 +315,9 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
     notes_.push_back(
         fmt::format("column '{}' has several currencies, so it stays text", column.name));
   } else if (!not_number && (column.identifier || column.long_whole)) {
-    note(column.identifier ? column.identifier : column.long_whole,
+    note(column.identifier   ? column.identifier
+         : column.beyond_int ? column.beyond_int
+                             : column.long_whole,
          ", whose digits a number would not keep");
   } else if (!not_number && (column.phone || column.many_groups)) {
     note(column.phone ? column.phone : column.many_groups, ", which may be a code or an address");
@@ -238,36 +338,75 @@ bool Inference::holds_dates(const ColumnSurvey& column) const {
 char Inference::decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const {
   if (!column.fits(kText)) return '.';  // JSON.
   if (!options_.decimal_mark.empty()) return options_.decimal_mark == "comma" ? ',' : '.';
-  std::optional<Reading> reading = likelier(column, kPoint, kComma);
-  if (is_either_number(column)) {
-    reading = proven_in(file.survey, kPoint, kComma);
-    if (!reading && !column.has_comma && file.rows.header().dialect.delimiter != ';') return '.';
-  }
-  if (reading) return reading == kPoint ? '.' : ',';
-  throw fault(file, column, column.two_numbers,
-              fmt::format(", and nothing shows whether that marks thousands or decimals; say "
-                          "--decimal point, --decimal comma or --type {}=str",
-                          column.name));
+  if (!is_either_number(column)) return likelier(column, kPoint, kComma) == kPoint ? '.' : ',';
+  const Proof proof =
+      proof_for(file, parts_of(files_, column.name), [](const ColumnSurvey& part, size_t mark) {
+        return part.fits(kText) && part.fits(mark == 0 ? kPoint : kComma) &&
+               !part.fits(mark == 0 ? kComma : kPoint);
+      });
+  if (const auto mark = proof.settled()) return mark == 0 ? '.' : ',';
+  if (!proof.anywhere[1] && is_plain_fraction(file, column)) return '.';
+  const auto read_with = [&](char mark) {
+    std::string scratch;
+    return std::string(
+        read_number(column.two_numbers.text, mark, scratch).value_or(Number()).plain);
+  };
+  throw fault(
+      file, column, column.two_numbers,
+      fmt::format(", and nothing in the column shows whether that marks thousands or "
+                  "decimals; say --decimal point for {}, --decimal comma for {}, or --type {}=str",
+                  read_with('.'), read_with(','), column.name));
 }
 
 DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& column) const {
-  std::optional<Reading> reading = likelier(column, kDayFirst, kMonthFirst);
-  const bool unclear = column.fits(kDayFirst) && column.fits(kMonthFirst) && column.two_dates;
-  if (unclear) reading = proven_in(file.survey, kDayFirst, kMonthFirst, column.all_dotted);
-  // With dots the day comes first, unless the load has the month first elsewhere.
-  if (!reading && column.all_dotted && std::ranges::none_of(files_, has_month_first)) {
-    reading = kDayFirst;
+  constexpr DateOrder kByDay = DateOrder::kDayFirst;
+  constexpr DateOrder kByMonth = DateOrder::kMonthFirst;
+  if (!options_.dates.empty()) return options_.dates == "dmy" ? kByDay : kByMonth;
+  if (!column.short_year) {
+    if (column.day_first || column.month_first || !column.two_dates) {
+      return column.month_first.count > column.day_first.count ? kByMonth : kByDay;
+    }
+    const Proof proof =
+        proof_for(file, parts_of(files_, column.name), [](const ColumnSurvey& part, size_t order) {
+          return !part.short_year && (order == 0 ? part.day_first : part.month_first);
+        });
+    if (const auto order = proof.settled()) return order == 0 ? kByDay : kByMonth;
   }
-  if (column.short_year) reading.reset();
-  if (!options_.dates.empty()) reading = options_.dates == "dmy" ? kDayFirst : kMonthFirst;
-  if (reading) return reading == kDayFirst ? DateOrder::kDayFirst : DateOrder::kMonthFirst;
-  throw fault(file, column, column.short_year ? column.short_year : column.two_dates,
-              fmt::format(", and nothing shows whether the day or the month comes first; say "
-                          "--dates dmy, --dates mdy or --type {}=str",
-                          column.name));
+  const Example& seen = column.short_year ? column.short_year : column.two_dates;
+  const auto read_as = [&](DateOrder order) {
+    const auto moment = read_moment(seen.text, order);
+    return moment ? " for " + as_date(moment->microseconds) : "";
+  };
+  throw fault(file, column, seen,
+              fmt::format(", and nothing in the column shows whether the day or the month comes "
+                          "first; say --dates dmy{}, --dates mdy{}, or --type {}=str",
+                          read_as(kByDay), read_as(kByMonth), column.name));
+}
+
+// Spark and Hive keep a column's value in a folder's name, such as year=2026, and not in the file.
+void Inference::check_folders(const SurveyedFile& file, const Schema& schema) const {
+  for (auto folder = absolute(file.rows.path()).parent_path();; folder = folder.parent_path()) {
+    const std::string part = folder.filename();
+    const std::string name = part.substr(0, part.find('='));
+    if (name == part || !is_column_name(name)) return;
+    const auto is_elsewhere = [&](const SurveyedFile& other) {
+      const std::filesystem::path path = absolute(other.rows.path());
+      return std::ranges::count(path, folder.filename()) == 0;
+    };
+    if (std::ranges::count(file.rows.header().fields, fold_name(name), fold_name) > 0 ||
+        std::ranges::count(options_.ignored, name) > 0 ||
+        (!schema.find(name) && std::ranges::none_of(files_, is_elsewhere))) {
+      continue;
+    }
+    throw Error(ErrorCode::kInvalidInput,
+                "{0}: the column '{1}' is in the folder's name ({2}), which is not read; put it "
+                "in the files, or say --ignore {1}",
+                file.rows.path().string(), name, part);
+  }
 }
 
 std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schema& schema) {
+  check_folders(file, schema);
   std::vector<Spelling> spellings;
   for (const ColumnSurvey& column : file.survey.columns) {
     refuse_nested(file, column);
@@ -287,59 +426,152 @@ std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schem
   return spellings;
 }
 
+void Inference::ask_for_type(const SurveyedFile& file, const ColumnSurvey& column,
+                             const Example& seen, ColumnType type, std::string_view cause,
+                             std::string_view effect) {
+  if (!seen) return;
+  if (!chosen_.contains(column.name)) {
+    throw fault(
+        file, column, seen,
+        fmt::format(", {}; say --type {}={} to {}{}", cause, column.name, name_of(type), effect,
+                    stored_ ? "" : fmt::format(", or --type {}=str to keep it", column.name)));
+  }
+  notes_.push_back(
+      about(file, column, seen, fmt::format(", {}; --type says to {}", cause, effect)));
+}
+
+void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& column,
+                              ColumnType type) {
+  std::set<std::string_view> currencies;
+  for (const auto& [each, part] : parts_of(files_, column.name)) {
+    currencies.insert(part->currencies.begin(), part->currencies.end());
+  }
+  if (currencies.size() > 1) {
+    throw Error(ErrorCode::kInvalidInput,
+                "{}: column '{}' has amounts in several currencies ({}), which no column of "
+                "numbers keeps apart; load it as text, or give the currency a column of its own",
+                file.rows.path().string(), column.name, fmt::join(currencies, " "));
+  }
+  if (type == ColumnType::kFloat) {
+    ask_for_type(file, column, column.long_number, type, "whose digits a float would not keep",
+                 "round it");
+  }
+  const Example* code = is_grouped_code(file, column) ? &column.many_groups : code_in(column);
+  if (code == nullptr) return;
+  ask_for_type(file, column, *code, type,
+               "which looks like a code that a number would not keep as written",
+               "take it for a number");
+}
+
+void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column) {
+  ask_for_type(file, column, column.fine_time, ColumnType::kTimestamp,
+               "and a timestamp keeps no digits below a microsecond", "drop them");
+  for (const auto& [each, part] : parts_of(files_, column.name)) {
+    if (!part->off_utc) continue;
+    return ask_for_type(file, column, column.without_zone, ColumnType::kTimestamp,
+                        fmt::format("which has no offset, unlike \"{}\"", part->off_utc.text),
+                        "take it for UTC");
+  }
+}
+
+// Sort codes such as 20-11-03, and versions, read as dates too. --dates may be for another column.
+void Inference::check_short_years(const SurveyedFile& file, const ColumnSurvey& column) const {
+  const char mark = column.short_year_mark;
+  if ((mark != '-' && mark != '.') || chosen_.contains(column.name)) return;
+  bool has_others = false;
+  for (const ColumnSurvey& other : file.survey.columns) {
+    if (&other == &column || !holds_dates(other)) continue;
+    if (mark == '.' && other.short_year_mark == mark) return;
+    has_others = true;
+  }
+  if (!has_others) return;
+  throw fault(file, column, column.short_year,
+              fmt::format(", which may be a date or a code; say --type {0}=date, or --type {0}=str "
+                          "to keep it as written",
+                          column.name));
+}
+
+// Dates in a column of text are rewritten in all files or in none, and as the table has them.
+bool Inference::rewrites_dates(const std::string& name) {
+  if (const auto chosen = chosen_.find(name); chosen != chosen_.end()) {
+    return chosen->second.starts_with("date");
+  }
+  Parts parts = parts_of(files_, name);
+  std::erase_if(parts, [](auto part) { return part.second->strings == part.second->values; });
+  const auto spelled =
+      std::ranges::find_if(parts, [](auto part) { return bool(part.second->spelled_date); });
+  if (spelled == parts.end()) return false;
+  const auto is_all_dates = [&](auto part) {
+    return holds_dates(*part.second) && !part.second->has_time;
+  };
+  const std::vector<std::string> stored = stored_ ? stored_(name) : std::vector<std::string>();
+  const auto stored_values = std::ranges::count_if(stored, std::not_fn(is_absent));
+  const bool stores_dates = 2 * std::ranges::count_if(stored, is_stored_date) > stored_values;
+  const auto ask = [&](auto part, const Example& seen, std::string_view cause) {
+    const bool lacks_order = part.second->short_year && options_.dates.empty();
+    return fault(*part.first, *part.second, seen,
+                 fmt::format(", {0}; say {1}--type {2}=date to store its dates as 2026-01-31, or "
+                             "--type {2}=str to keep them as written",
+                             cause, lacks_order ? "--dates dmy or --dates mdy and " : "", name));
+  };
+  const auto odd = std::ranges::find_if_not(parts, is_all_dates);
+  if (odd == parts.end()) {
+    if (stored_values == 0 || stores_dates) return true;
+    throw ask(*spelled, spelled->second->spelled_date,
+              "but the table has other text than dates such as 2026-01-31 there");
+  }
+  if (!stores_dates && std::ranges::none_of(parts, is_all_dates)) return false;
+  const ColumnSurvey& column = *odd->second;
+  if (const Example& misfit = column.misfits(likelier(column, kDayFirst, kMonthFirst))) {
+    throw ask(*odd, misfit, "which is not a date like the others");
+  }
+  if (column.has_time) {
+    throw fault(*odd->first, column, column.spelled_date ? column.spelled_date : column.given,
+                fmt::format(" among times, where the rest are dates without one; say --type {}=str "
+                            "to keep them as written",
+                            name));
+  }
+  throw ask(*odd, column.short_year, "whose year has two digits");
+}
+
 Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type) {
   Spelling spelling{column.name, type};
-  const bool chosen = chosen_.contains(column.name);
   const auto note = [&](std::string_view remark) {
     notes_.push_back(
         fmt::format("{}: column '{}' {}", file.rows.path().string(), column.name, remark));
   };
   if (is_number(type)) {
     spelling.decimal_mark = decimal_mark(file, column);
-    if (column.currencies.size() > 1 && !chosen) {
-      throw Error(ErrorCode::kInvalidInput, "{}: column '{}' has amounts in several currencies",
-                  file.rows.path().string(), column.name);
-    }
-    if (column.long_number && !chosen && type == ColumnType::kFloat) {
-      throw fault(file, column, column.long_number,
-                  fmt::format(", whose digits the table's float would not keep; say --type "
-                              "{}=float to round it",
-                              column.name));
-    }
-    if (const Example* code = code_in(column);
-        code != nullptr && !chosen && type != ColumnType::kDecimal) {
-      notes_.push_back(
-          about(file, column, *code,
-                fmt::format(", and the table keeps it as a number ({})", name_of(type))));
-    }
+    check_numbers(file, column, type);
+    spelling.may_round = type == ColumnType::kFloat && column.long_number;
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
-    if (column.fits(kText) && is_either_number(column) && options_.decimal_mark.empty()) {
-      const bool point = spelling.decimal_mark == '.';
-      const bool thousands = point == column.has_comma;
-      notes_.push_back(about(
-          file, column, column.two_numbers,
-          fmt::format(", which is ambiguous, and is read with a decimal {}; if its {} mark {}, say "
-                      "--decimal {}",
-                      point ? "point" : "comma", column.has_comma ? "commas" : "dots",
-                      thousands ? "decimals" : "thousands", point ? "comma" : "point")));
-    }
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
   }
-  spelling.is_date = type == ColumnType::kStr && !chosen && holds_dates(column) &&
-                     !column.has_time && !column.all_iso;
-  if (type == ColumnType::kTimestamp || spelling.is_date) {
-    spelling.order = date_order(file, column);
-    const bool day_first = spelling.order == DateOrder::kDayFirst;
-    if (spelling.is_date && !column.fits(day_first ? kDayFirst : kMonthFirst)) {
-      throw fault(file, column, column.misfits(day_first ? kDayFirst : kMonthFirst),
-                  ", which is not a date in that order");
+  if (type == ColumnType::kStr) {
+    if (!rewrites_dates_.contains(column.name)) {
+      rewrites_dates_[column.name] = rewrites_dates(column.name);
     }
-    if (column.fine_time) {
-      notes_.push_back(about(file, column, column.fine_time,
-                             ", and a timestamp keeps no digits below a microsecond"));
+    spelling.is_date = rewrites_dates_[column.name] && column.spelled_date;
+  }
+  if (type != ColumnType::kTimestamp && !spelling.is_date) return spelling;
+
+  spelling.order = date_order(file, column);
+  const bool day_first = spelling.order == DateOrder::kDayFirst;
+  if (const Example& other = day_first ? column.month_first : column.day_first) {
+    throw fault(
+        file, column, other,
+        fmt::format(", which is not a date in that order ({} first)", day_first ? "day" : "month"));
+  }
+  if (column.two_dates) note(day_first ? "has the day first" : "has the month first");
+  if (spelling.is_date) {
+    check_short_years(file, column);
+    if (column.has_time) {
+      throw fault(file, column, column.spelled_date, ", and times, which a date would not keep");
     }
-    if (column.two_dates) note(day_first ? "has the day first" : "has the month first");
-    if (spelling.is_date) note("has dates, which are stored as text such as 2026-01-31");
+    note("has dates, which are stored as text such as 2026-01-31");
+  } else {
+    check_times(file, column);
+    spelling.may_round = bool(column.fine_time);
   }
   return spelling;
 }

@@ -24,6 +24,8 @@ struct Spelling {
   char decimal_mark = '.';
   DateOrder order = DateOrder::kDayFirst;
   bool is_date = false;  // A str that is to be written as 2026-01-31.
+  // The user lets values be cut to microseconds or rounded, which RecordBuilder would refuse.
+  bool may_round = false;
 
   // Rewrites a cell of delimited text as RecordBuilder reads it, or leaves it for that to refuse.
   void apply(Cell& cell, Bytes& scratch) const;
@@ -31,12 +33,17 @@ struct Spelling {
 
 class Inference {
  public:
-  // `chosen` has the types that the user gave, by column.
+  // The first values of one of the table's columns of text.
+  using StoredText = std::function<std::vector<std::string>(const std::string& column)>;
+
+  // `chosen` has the types that the user gave, by column. `stored` is empty for a new table.
   Inference(const std::vector<SurveyedFile>& files, const LoadOptions& options,
-            std::map<std::string, std::string> chosen)
-      : files_(files), options_(options), chosen_(std::move(chosen)) {}
+            std::map<std::string, std::string> chosen, StoredText stored)
+      : files_(files), options_(options), chosen_(std::move(chosen)), stored_(std::move(stored)) {}
 
   std::vector<Column> columns();
+  // For a table that exists, --type only confirms a column's type.
+  void check_chosen(const Schema& schema) const;
   // In the order of the file's own columns.
   std::vector<Spelling> spellings(const SurveyedFile& file, const Schema& schema);
 
@@ -51,11 +58,22 @@ class Inference {
   char decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const;
   DateOrder date_order(const SurveyedFile& file, const ColumnSurvey& column) const;
   bool holds_dates(const ColumnSurvey& column) const;
+  bool is_grouped_code(const SurveyedFile& file, const ColumnSurvey& column) const;
+  void check_folders(const SurveyedFile& file, const Schema& schema) const;
+  void check_numbers(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type);
+  void check_times(const SurveyedFile& file, const ColumnSurvey& column);
+  void check_short_years(const SurveyedFile& file, const ColumnSurvey& column) const;
+  bool rewrites_dates(const std::string& name);
+  // Stops at a value that `type` changes, unless --type names that type for the column.
+  void ask_for_type(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
+                    ColumnType type, std::string_view cause, std::string_view effect);
   Spelling spell(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type);
 
   const std::vector<SurveyedFile>& files_;
   const LoadOptions& options_;
   std::map<std::string, std::string> chosen_;
+  StoredText stored_;
+  std::map<std::string, bool> rewrites_dates_;  // By column.
   std::vector<std::string> notes_;
 };
 

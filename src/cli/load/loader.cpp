@@ -24,6 +24,8 @@ namespace {
 constexpr size_t kMostWriteBytes = 16 << 20;
 constexpr size_t kMostWriteRecords = 400'000;
 constexpr size_t kMostWriteFields = 4'000'000;
+constexpr size_t kStoredRecordsSeen = 10'000;
+constexpr size_t kMostSampleBytes = 16 << 20;
 constexpr uint32_t kMostThreads = 12;
 // Small blocks keep all threads busy, and large pages make few segments.
 constexpr size_t kSmallBlockBytes = 4 << 20;
@@ -40,7 +42,7 @@ std::string describe(const std::vector<Column>& columns) {
 
 // Runs `work` on each block of each file, on several threads, and `take` on the results in order.
 template <class Work, class Take>
-void map_blocks(std::vector<SurveyedFile>& files, size_t block_bytes, const Work& work,
+void map_blocks(std::vector<SurveyedFile>& files, BlockSize size, const Work& work,
                 const Take& take) {
   using Value = std::invoke_result_t<Work, size_t, const TextBlock&, uint64_t>;
   std::deque<std::pair<size_t, std::future<Value>>> running;
@@ -51,7 +53,7 @@ void map_blocks(std::vector<SurveyedFile>& files, size_t block_bytes, const Work
   uint64_t number = 0;
   for (size_t index = 0; index < files.size(); ++index) {
     const RowFile& file = files[index].rows;
-    file.for_each_block(block_bytes, [&](TextBlock block) {
+    file.for_each_block(size, [&](TextBlock block) {
       if (running.size() >= std::min(usable_cores() + 1, kMostThreads)) take_oldest();
       running.emplace_back(index, std::async(std::launch::async,
                                              [&, index, at = number++, block = std::move(block)] {
@@ -132,12 +134,9 @@ class Loader {
       files_.push_back({RowFile(path, options_, in_header, names_)});
     }
     map_blocks(
-        files_, kSmallBlockBytes,
+        files_, {kSmallBlockBytes, kMostWriteRecords},
         [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
-          Survey survey{.lines = block.lines, .bytes = block.text.size(), .key = key_};
-          survey.left_out = files_[file].rows.read(
-              block, [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); });
-          return survey;
+          return files_[file].rows.survey(block, key_);
         },
         [&](SurveyedFile& file, Survey survey) {
           rows_ += survey.rows;
@@ -145,6 +144,11 @@ class Loader {
           file.survey.merge(std::move(survey));
           bar_.show(fmt::format("checking: {} records", rows_), std::nullopt);
         });
+    rows_ = 0;
+    for (SurveyedFile& file : files_) {
+      file.rows.settle(file.survey, names_);
+      rows_ += file.survey.rows;
+    }
     bar_.clear();
   }
 
@@ -187,27 +191,34 @@ class Loader {
       const std::pair<std::string, std::string> parts = absl::StrSplit(assignment, '=');
       chosen[names_.resolve(parts.first, true)] = parts.second;
     }
-    Inference inference(files_, options_, std::move(chosen));
-    if (!exists_) make_schema(inference.columns());
+    Inference::StoredText stored;
+    if (exists_) stored = std::bind_front(&Loader::stored_text, this);
+    Inference inference(files_, options_, std::move(chosen), stored);
+    if (exists_) {
+      inference.check_chosen(schema_);
+    } else {
+      make_schema(inference.columns());
+    }
     for (const SurveyedFile& file : files_) {
       spellings_.push_back(inference.spellings(file, schema_));
-      note_shape(file);
+      std::ranges::for_each(file.rows.notes(file.survey), note);
     }
     std::ranges::for_each(inference.notes(), note);
   }
 
-  static void note_shape(const SurveyedFile& file) {
-    const std::string path = file.rows.path().string();
-    if (file.rows.header().title_rows > 0) {
-      note(fmt::format("{}: the header is on line {}, and what is above it is left out", path,
-                       file.rows.header().line));
+  std::vector<std::string> stored_text(const std::string& column) const {
+    std::vector<std::string> texts;
+    Json request = {{"columns", Json::array({column})}, {"limit", kStoredRecordsSeen}};
+    for (size_t seen = 0; seen < kStoredRecordsSeen;) {
+      const Json page = client_->post(table_path(options_.table, "scan"), request);
+      for (const Json& row : page["rows"]) {
+        if (row.front().is_string()) texts.push_back(row.front());
+        ++seen;
+      }
+      if (page["resume"].is_null()) break;
+      request["resume"] = page["resume"];
     }
-    if (const auto renamed = file.rows.renamed(); !renamed.empty()) {
-      note(fmt::format("{}: read {}", path, fmt::join(renamed, ", ")));
-    }
-    if (const uint64_t count = file.survey.left_out) {
-      note(fmt::format("{}: rows of totals or repeated headers left out: {}", path, count));
-    }
+    return texts;
   }
 
   void make_schema(std::vector<Column> columns) {
@@ -235,7 +246,6 @@ class Loader {
             scratch = std::vector<Bytes>(spellings_[file].size() + 1),
             numbered = std::vector<Cell>()](std::span<Cell> row, uint64_t line) mutable {
       for (size_t i = 0; i < row.size(); ++i) {
-        if (row[i].kind != Cell::Kind::kBare) continue;
         const bool in_place = i < spellings.size() && spellings[i].column == row[i].column;
         const auto spelling = in_place
                                   ? spellings.begin() + static_cast<ptrdiff_t>(i)
@@ -285,7 +295,7 @@ class Loader {
     for (size_t file = 0; file < files_.size(); ++file) {
       const RowFile& rows = files_[file].rows;
       try {
-        rows.for_each_block(kSmallBlockBytes, [&](const TextBlock& block) {
+        rows.for_each_block({kSmallBlockBytes, kMostWriteRecords}, [&](const TextBlock& block) {
           rows.read(block, adder(file, records));
         });
       } catch (const Error& error) {
@@ -307,7 +317,9 @@ class Loader {
     uint64_t pages = 0;
     const size_t page_bytes =
         std::clamp<size_t>(bytes_ / (2 * kMostThreads), kSmallBlockBytes, kLargestPageBytes);
-    map_blocks(files_, page_bytes, std::bind_front(&Loader::stage, this),
+    // A field that a record leaves out takes no text, but it does take room in a page.
+    const size_t page_rows = std::min(kMostWriteRecords, kMostWriteFields / schema_.columns.size());
+    map_blocks(files_, {page_bytes, page_rows}, std::bind_front(&Loader::stage, this),
                [&](SurveyedFile&, const std::vector<uint64_t>& hashes) {
                  Interruption::check();
                  ++pages;
@@ -347,6 +359,13 @@ class Loader {
                           }
                         }).ok();
       if (fits) keys.append(builder.records().view(schema_), 0, builder.records().size);
+    }
+    if (const size_t step = keys.byte_size() / kMostSampleBytes + 1; step > 1) {
+      std::vector<uint32_t> rows;
+      for (size_t row = 0; row < keys.size; row += step) {
+        rows.push_back(static_cast<uint32_t>(row));
+      }
+      return keys.select(rows);
     }
     return keys;
   }

@@ -23,9 +23,10 @@ struct LoadOptions {
   std::string delimiter;
   std::string quotes;  // "standard" or "none".
   std::string encoding;
-  std::string decimal_mark;  // "point" or "comma".
-  std::string dates;         // "dmy" or "mdy".
-  std::string totals;        // "skip" or "load".
+  std::string decimal_mark;   // "point" or "comma".
+  std::string dates;          // "dmy" or "mdy".
+  std::string totals;         // "skip" or "load".
+  std::string second_header;  // "skip" or "load".
 };
 
 }  // namespace chunkwise

@@ -1,59 +1,57 @@
-// The rows of a file of delimited text or JSON, in blocks that threads can parse side by side.
-// Thread-safe. Failures throw kInvalidInput.
+// The rows of a file of delimited text or JSON, in blocks that threads can parse side by side. It
+// is read once for a survey, then settled, and then read for its records. Its const members are
+// thread-safe. Failures throw kInvalidInput.
 #pragma once
 
-#include "cli/load/header.h"
-#include "server/api/cells.h"
+#include "cli/load/blocks.h"
+#include "cli/load/later_headers.h"
+#include "cli/load/survey.h"
 
 namespace chunkwise {
-
-// Whole rows.
-struct TextBlock {
-  Bytes text;
-  uint64_t first_line = 1;
-  uint64_t lines = 0;
-};
 
 // It may change the cells. A line is counted in its own file.
 using LineSink = std::function<void(std::span<Cell>, uint64_t line)>;
 
 class RowFile {
  public:
-  // Reads the file's start, and adds its columns to `names`. `options` must outlive it.
+  // Reads the file's start, and adds its header to `names`. `options` must outlive it.
   RowFile(std::filesystem::path path, const LoadOptions& options,
           const std::vector<std::string>& key, ColumnNames& names);
 
   const std::filesystem::path& path() const { return path_; }
   const Header& header() const { return header_; }
-  // The headers that have other names in the table.
-  std::vector<std::string> renamed() const;
 
-  void for_each_block(size_t block_bytes, const std::function<void(TextBlock)>& take) const;
-  // Cells have their names in the table. Returns how many rows it left out: totals, and headers
-  // that come again.
-  uint64_t read(const TextBlock& block, const LineSink& sink) const;
+  void for_each_block(BlockSize size, const std::function<void(TextBlock)>& take) const;
+  Survey survey(const TextBlock& block, const std::vector<std::string>& key) const;
+  // Decides what takes the whole file: the names of JSON members, and which rows are totals.
+  void settle(Survey& survey, ColumnNames& names);
+  // Cells have their names in the table.
+  void read(const TextBlock& block, const LineSink& sink) const;
 
+  // What was renamed or left out.
+  std::vector<std::string> notes(const Survey& survey) const;
   // With this file's name before its message.
   Error blame(const Error& error) const;
 
  private:
-  enum class Format : uint8_t { kDelimited, kJsonLines, kJsonArray };
+  using RowSinkInOrder = std::function<void(const CsvRow&, bool is_last)>;
 
-  void name_columns(const std::vector<std::string>& key, ColumnNames& names);
-  size_t end_of_block(std::string_view text) const;
-  bool is_header_again(Fields fields) const;
-  bool is_left_out(Fields fields) const;
-  uint64_t read_delimited(const TextBlock& block, const LineSink& sink) const;
+  // Returns how many headers it left out.
+  uint64_t read_rows(const TextBlock& block, const RowSinkInOrder& sink) const;
+  // Makes cells of rows.
+  std::function<void(const CsvRow&)> cells_for(const LineSink& sink) const;
   void read_json(const TextBlock& block, const LineSink& sink) const;
-  bool is_ignored(const std::string& name) const;
+  void name_members(Survey& survey, ColumnNames& names);
+  void find_totals(Survey& survey);
 
   std::filesystem::path path_;
   const LoadOptions& options_;
-  Format format_ = Format::kDelimited;
-  Header header_;
-  std::vector<std::string> headings_;  // The header's fields, trimmed.
-  std::vector<std::string> columns_;   // Empty for one that is ignored.
-  ColumnNames names_;
+  TextFormat format_ = TextFormat::kDelimited;
+  Header header_;                     // In JSON, its fields are the members of all records.
+  std::vector<std::string> columns_;  // For each of those fields; empty for one that is ignored.
+  LaterHeaders later_headers_;
+  std::vector<uint64_t> totals_;  // The lines of those left out, in order.
+  std::vector<std::string> first_totals_;
 };
 
 }  // namespace chunkwise

@@ -1,15 +1,9 @@
 #include "cli/load/spellings.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <limits>
 #include <utility>
 
-#include "base/error.h"
-#include "base/schema.h"
 #include "base/text.h"
 
 namespace chunkwise {
@@ -133,56 +127,30 @@ std::optional<Number> read_number(std::string_view text, char decimal_mark, std:
   return text.empty() ? std::optional(number) : std::nullopt;
 }
 
-bool fits_float(std::string_view plain) {
-  if (plain.size() <= std::numeric_limits<double>::digits10) return true;
-  double real = 0;
-  if (std::from_chars(plain.begin(), plain.end(), real).ec != std::errc()) return false;
-  std::array<char, 32> buffer{};
-  const std::string_view shortest(buffer.data(),
-                                  std::to_chars(buffer.begin(), buffer.end(), real).ptr);
-  if (shortest == plain) return true;
-  const std::optional<DecimalValue> written = parse_decimal(plain);
-  if (!written || written->digits.empty()) return written.has_value();
-  // Programs also print floats with more digits than they need, as 0.10000000000000001.
-  const std::string padded = fmt::format("{:.{}e}", real, written->digits.size() - 1);
-  return std::ranges::any_of(
-      std::array<std::string_view, 2>{shortest, padded}, [&](std::string_view text) {
-        return parse_decimal(text).value_or(DecimalValue()).digits == written->digits;
-      });
+bool is_blank(std::string_view field) {
+  return trim(field).empty();
 }
 
-std::string clean_name(std::string_view header) {
-  std::string name;
-  for (header = trim(header); !header.empty();) {
-    const bool sign = std::ranges::any_of(
-        std::array<std::string_view, 5>{kNoBreakSpace, kNarrowSpace, "€", "£", "¥"},
-        [&](std::string_view mark) { return take_prefix(header, mark); });
-    const char c = sign ? ' ' : header.front();
-    if (!sign) header.remove_prefix(1);
-    if (absl::ascii_isalnum(c) || !absl::ascii_isascii(c)) {
-      name += absl::ascii_tolower(c);
-    } else if (!name.empty() && !name.ends_with('_')) {
-      name += '_';
-    }
-  }
-  if (name.ends_with('_')) name.pop_back();
-  if (!name.empty() && is_digit(name.front())) name.insert(0, "c");
-  return !name.empty() && !is_column_name(name) ? name + '_' : name;
+bool is_value(std::string_view field) {
+  if (std::ranges::none_of(field, is_digit)) return false;
+  field = trim(field);
+  if (std::isalpha(static_cast<uint8_t>(field.front())) != 0) return is_date(field);
+  std::string scratch;
+  return read_number(field, '.', scratch) || read_number(field, ',', scratch) || is_date(field);
 }
 
-std::string fold_name(std::string_view header) {
-  std::string name = clean_name(header);
-  std::erase(name, '_');
-  return name;
+bool is_date(std::string_view field) {
+  return read_moment(field, DateOrder::kDayFirst) || read_moment(field, DateOrder::kMonthFirst);
 }
 
-bool is_column_name(const std::string& name) {
-  try {
-    Schema::make({{name}}, {name});
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
+bool is_absent(std::string_view field) {
+  field = trim(field);
+  return field.empty() || is_missing_marker(field);
+}
+
+bool is_word(std::string_view field) {
+  std::string scratch;
+  return !is_absent(field) && !is_value(field) && !read_number(trim(field), '.', scratch);
 }
 
 }  // namespace chunkwise

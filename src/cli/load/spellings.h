@@ -1,4 +1,4 @@
-// Numbers, dates and column names as people write them. Pure.
+// Numbers and dates as people write them. Pure.
 #pragma once
 
 #include <optional>
@@ -25,17 +25,15 @@ struct Number {
 // "1.234,5" and "1 234,5". The result lies in `text` or in `scratch`.
 std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch);
 
-// Whether a float has all the digits of a Number's `plain`.
-bool fits_float(std::string_view plain);
-
 enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
 
 struct Moment {
   int64_t microseconds = 0;  // Since 1970. A time without an offset is UTC.
   bool has_time = false;
-  bool cut_short = false;  // It had digits below a microsecond, other than zeros.
+  bool cut_short = false;             // It had digits below a microsecond, other than zeros.
+  std::optional<int> offset_minutes;  // If it names a zone.
   bool year_first = false;
-  bool dotted = false;      // As in 31.01.2026.
+  char mark = 0;  // Between the day and the month, if both are numbers and come before the year.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };
 
@@ -44,10 +42,11 @@ struct Moment {
 // and its like with dots or dashes.
 std::optional<Moment> read_moment(std::string_view text, DateOrder order);
 
-// "Amount (USD)" becomes "amount_usd".
-std::string clean_name(std::string_view header);
-// The same for two spellings of one name, such as "AccountID" and "account_id".
-std::string fold_name(std::string_view header);
-bool is_column_name(const std::string& name);
+// What a field is, before its column's type is known.
+bool is_blank(std::string_view field);
+bool is_absent(std::string_view field);  // Blank, or a marker such as N/A.
+bool is_date(std::string_view field);    // Perhaps with a time.
+bool is_value(std::string_view field);   // A number or a date, spelled in any way.
+bool is_word(std::string_view field);    // None of these.
 
 }  // namespace chunkwise

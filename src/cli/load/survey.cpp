@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/error.h"
 #include "base/key.h"
 #include "base/text.h"
+#include "cli/load/names.h"
 
 namespace chunkwise {
 namespace {
@@ -16,7 +18,9 @@ using Kind = Cell::Kind;
 
 constexpr size_t kMostSampled = 40'000;
 constexpr size_t kQuotedBytes = 60;
-constexpr std::string_view kMicrosecondTime = "2026-01-31T14:05:09.123456";
+constexpr size_t kDateSize = std::string_view("2026-01-31").size();
+constexpr size_t kShortestDate = std::string_view("1.1.26").size();
+constexpr size_t kLongestDate = 40;
 // Every whole number of this many digits is a float exactly.
 constexpr size_t kExactFloatDigits = 15;
 constexpr size_t kLeastPhoneDigits = 7;
@@ -31,10 +35,23 @@ bool is_identifier(const Number& number) {
   if (digits.size() > 1 && digits[0] == '0' && is_digit(digits[1])) return true;
   // No program prints a number as 2310009E13.
   std::string_view rest = digits;
-  if (take_digits(rest).size() > 1 && rest.starts_with('e') && !rest.starts_with("e-")) return true;
-  if (!number.whole || digits.size() <= kExactFloatDigits) return false;
+  return take_digits(rest).size() > 1 && rest.starts_with('e') && !rest.starts_with("e-");
+}
+
+bool is_beyond_int(const Number& number) {
+  if (!number.whole || number.plain.size() <= kExactFloatDigits) return false;
   int64_t value = 0;
   return std::from_chars(number.plain.begin(), number.plain.end(), value).ec != std::errc();
+}
+
+// Cheap, for columns that have mostly other things.
+bool may_be_date(std::string_view text) {
+  const auto has_mark = [&](size_t at) {
+    return std::string_view("./- ").find(text[at]) != Bytes::npos;
+  };
+  if (text.size() < kShortestDate || text.size() > kLongestDate) return false;
+  if (!is_digit(text.front())) return is_digit(text.back()) && text.find(' ') != text.npos;
+  return has_mark(1) || has_mark(2) || has_mark(4);
 }
 
 bool is_address(const Number& number) {
@@ -63,6 +80,7 @@ void ColumnSurvey::judge(Reading reading, bool fits, std::string_view text, uint
 }
 
 void ColumnSurvey::add(const Cell& cell, uint64_t line) {
+  given.add("", line);
   if (cell.kind == Kind::kNull) return;
   const bool bare = cell.kind == Kind::kBare;
   const std::string_view text = bare ? trim(cell.text) : cell.text;
@@ -74,17 +92,19 @@ void ColumnSurvey::add(const Cell& cell, uint64_t line) {
     judge(Reading::kPoint, false, text, line);
   }
   if (bare) {
-    if (is_tried(Reading::kDayFirst) || is_tried(Reading::kMonthFirst)) add_date(text, line);
+    if (is_tried(Reading::kDayFirst) || is_tried(Reading::kMonthFirst) || may_be_date(text))
+      add_date(text, line);
     if (is_tried(Reading::kBool)) judge(Reading::kBool, is_bool(text), text, line);
     if (!is_tried(Reading::kPoint) || !fits(Reading::kPoint)) {
       if (!is_utf8(text)) not_utf8.add(text, line);
     }
     return;
   }
+  strings += cell.kind == Kind::kString ? 1 : 0;
+  has_empty_string |= cell.kind == Kind::kString && text.empty();
   if (cell.kind == Kind::kNested) nested.add(text, line);
-  if (cell.kind == Kind::kString && text.size() > kMicrosecondTime.size() && is_digit(text[0])) {
-    const auto moment = read_moment(text, DateOrder::kDayFirst);
-    if (moment && moment->cut_short) fine_time.add(text, line);
+  if (cell.kind == Kind::kString && text.size() >= kDateSize && text[4] == '-') {
+    if (const auto moment = read_moment(text, DateOrder::kDayFirst)) add_time(*moment, text, line);
   }
   for (const Reading reading : {Reading::kComma, Reading::kDayFirst, Reading::kMonthFirst}) {
     judge(reading, false, text, line);
@@ -114,6 +134,7 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
 
 void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64_t line) {
   if (is_identifier(number)) identifier.add(text, line);
+  if (is_beyond_int(number)) beyond_int.add(text, line);
   if (!fits_float(number.plain)) long_number.add(text, line);
   if (!number.currency.empty()) currencies.insert(number.currency);
   const bool negative = number.plain.starts_with('-');
@@ -126,20 +147,31 @@ void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64
   if (is_address(number)) address.add(text, line);
 }
 
+void ColumnSurvey::add_time(const Moment& moment, std::string_view text, uint64_t line) {
+  if (moment.cut_short) fine_time.add(text, line);
+  if (!moment.offset_minutes) without_zone.add(text, line);
+  if (moment.offset_minutes.value_or(0) != 0) off_utc.add(text, line);
+}
+
 void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
-  const auto day_first = read_moment(text, DateOrder::kDayFirst);
-  const bool settled = day_first && day_first->year_first;
-  const auto month_first = settled ? day_first : read_moment(text, DateOrder::kMonthFirst);
-  judge(Reading::kDayFirst, day_first.has_value(), text, line);
-  judge(Reading::kMonthFirst, month_first.has_value(), text, line);
-  const auto& moment = day_first ? day_first : month_first;
+  const auto by_day = read_moment(text, DateOrder::kDayFirst);
+  const bool settled = by_day && by_day->year_first;
+  const auto by_month = settled ? by_day : read_moment(text, DateOrder::kMonthFirst);
+  judge(Reading::kDayFirst, by_day.has_value(), text, line);
+  judge(Reading::kMonthFirst, by_month.has_value(), text, line);
+  const auto& moment = by_day ? by_day : by_month;
   if (!moment) return;
   has_time |= moment->has_time;
-  all_iso &= settled && text.size() >= std::string_view("2026-01-31").size() && text[4] == '-';
-  all_dotted &= moment->dotted || settled;
-  if (moment->cut_short) fine_time.add(text, line);
-  if (moment->short_year) short_year.add(text, line);
-  if (day_first && month_first && day_first->microseconds != month_first->microseconds) {
+  if (!settled || text.size() < kDateSize || text[4] != '-') spelled_date.add(text, line);
+  has_dotted_date |= moment->mark == '.';
+  add_time(*moment, text, line);
+  if (moment->short_year) {
+    short_year.add(text, line);
+    short_year_mark = moment->mark;
+  }
+  if (!by_day || !by_month) {
+    (by_day ? day_first : month_first).add(text, line);
+  } else if (by_day->microseconds != by_month->microseconds) {
     two_dates.add(text, line);
   }
 }
@@ -147,11 +179,17 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
 void ColumnSurvey::merge(const ColumnSurvey& later) {
   values += later.values;
   blanks += later.blanks;
+  strings += later.strings;
+  has_empty_string |= later.has_empty_string;
+  if (later.short_year) short_year_mark = later.short_year_mark;
   for (const auto example :
        {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
         &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested}) {
+        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested,
+        &ColumnSurvey::off_utc, &ColumnSurvey::without_zone, &ColumnSurvey::given,
+        &ColumnSurvey::beyond_int, &ColumnSurvey::day_first, &ColumnSurvey::month_first,
+        &ColumnSurvey::spelled_date}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -163,8 +201,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   }
   has_comma |= later.has_comma;
   has_time |= later.has_time;
-  all_iso &= later.all_iso;
-  all_dotted &= later.all_dotted;
+  has_dotted_date |= later.has_dotted_date;
   has_negative |= later.has_negative;
   currencies.insert(later.currencies.begin(), later.currencies.end());
 }
@@ -173,11 +210,11 @@ void Survey::add(Row row, uint64_t line) {
   for (size_t place = 0; place < row.size(); ++place) {
     column_for(row[place].column.value_or(""), place).add(row[place], line);
   }
-  last_line = line;
+  last_line = std::max(last_line, line);
   if (rows++ % stride != 0) return;
   auto& cells = sample.emplace_back(line, std::vector<OwnedCell>()).second;
   for (const Cell& cell : row) {
-    if (std::ranges::count(key, cell.column) == 0) continue;
+    if (std::ranges::count(key, fold_name(cell.column.value_or(""))) == 0) continue;
     cells.push_back({std::string(cell.column.value_or("")), cell.kind,
                      std::string(cell.text.substr(0, kMaxKeyBytes))});
   }
@@ -195,7 +232,9 @@ void Survey::merge(Survey later) {
   lines += later.lines;
   last_line = std::max(last_line, later.last_line);
   bytes += later.bytes;
-  left_out += later.left_out;
+  headers += later.headers;
+  lacks_rows |= later.lacks_rows;
+  key = later.key;
   for (size_t place = 0; place < later.columns.size(); ++place) {
     column_for(later.columns[place].name, place).merge(later.columns[place]);
   }
@@ -204,6 +243,19 @@ void Survey::merge(Survey later) {
   }
   std::ranges::move(later.sample, std::back_inserter(sample));
   if (sample.size() > kMostSampled) thin_sample();
+}
+
+void Survey::rename(const std::vector<std::string>& names) {
+  const std::vector<ColumnSurvey> members = std::exchange(columns, {});
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (!names[i].empty()) column_for(names[i], i).merge(members[i]);
+  }
+  for (auto& [line, cells] : sample) {
+    for (OwnedCell& cell : cells) {
+      cell.column =
+          names[std::ranges::find(members, cell.column, &ColumnSurvey::name) - members.begin()];
+    }
+  }
 }
 
 const ColumnSurvey* Survey::find(std::string_view name) const {

@@ -33,9 +33,13 @@ struct ColumnSurvey {
   bool fits(Reading reading) const { return !misfits(reading); }
 
   std::string name;
+  Example given;  // Even as null.
   uint64_t values = 0;
+  uint64_t strings = 0;  // Of those, the ones that JSON or a mark says are text.
+  bool has_empty_string = false;
   uint64_t blanks = 0;  // Empty fields and markers such as N/A: text in a column of text.
-  Example identifier;   // Digits that a number would not keep: leading zeros, or too many.
+  Example identifier;   // Digits that a number would not keep, such as leading zeros.
+  Example beyond_int;
   Example long_whole;   // An int that a float might not keep.
   Example long_number;  // A float would not keep its digits.
   Example phone;        // A plus and many digits.
@@ -44,16 +48,21 @@ struct ColumnSurvey {
   Example nested;       // A JSON array or object.
   Example two_numbers;  // It is another number under each decimal mark.
   Example two_dates;
+  Example day_first;  // A date in that order alone.
+  Example month_first;
+  Example spelled_date;  // Otherwise than 2026-01-31.
   Example short_year;
+  char short_year_mark = 0;
   Example fine_time;  // It has digits below a microsecond.
+  Example off_utc;    // A time with an offset other than zero.
+  Example without_zone;
   Example not_utf8;
   bool has_comma = false;
   bool has_negative = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
   bool has_time = false;
-  bool all_iso = true;
-  bool all_dotted = true;  // Of the dates that do not start with the year.
+  bool has_dotted_date = false;
   std::set<std::string_view> currencies;
 
  private:
@@ -61,6 +70,7 @@ struct ColumnSurvey {
   void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
   void add_number(std::string_view text, uint64_t line);
   void add_shape(const Number& number, std::string_view text, uint64_t line);
+  void add_time(const Moment& moment, std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
 
   std::array<Example, 6> misfits_;
@@ -77,16 +87,19 @@ struct Survey {
   // Throws kInvalidInput.
   void add(Row row, uint64_t line);
   void merge(Survey later);
+  // Gives each column a name, and merges those that get the same. An empty one drops it.
+  void rename(const std::vector<std::string>& names);
   const ColumnSurvey* find(std::string_view name) const;
 
   uint64_t rows = 0;
   uint64_t lines = 0;
   uint64_t last_line = 0;  // Of a row.
   uint64_t bytes = 0;
-  uint64_t left_out = 0;
+  uint64_t headers = 0;     // Below the first.
+  bool lacks_rows = false;  // That may be totals.
   std::vector<ColumnSurvey> columns;
   // Of the cells in `key`, from every `stride`th row or so.
-  std::vector<std::string> key;
+  std::vector<std::string> key;  // Folded.
   std::vector<std::pair<uint64_t, std::vector<OwnedCell>>> sample;
   uint64_t stride = 1;
 

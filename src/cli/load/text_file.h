@@ -5,18 +5,17 @@
 #include <filesystem>
 #include <functional>
 
-#include "base/fields.h"
+#include "server/api/cells.h"
 
 namespace chunkwise {
 
-inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
 class TextFile {
  public:
-  // Gzip, zstd and UTF-16 are known by their first bytes. `encoding` is iconv's name for any other.
+  // Gzip, zstd, UTF-16 and UTF-32 are known by their first bytes. `encoding` is iconv's name for
+  // any other.
   TextFile(const std::filesystem::path& path, const std::string& encoding);
 
-  // Appends the next part. False at the end.
+  // Appends the next megabyte or more, or all that is left. False at the end.
   bool read(Bytes& out);
 
   // Gives the next bytes, and none at the end.

@@ -4,8 +4,10 @@
 #include <absl/strings/match.h>
 #include <absl/time/time.h>
 
+#include <array>
 #include <charconv>
 #include <cmath>
+#include <limits>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -32,10 +34,23 @@ std::optional<Field> parse_bool(std::string_view text) {
   return std::nullopt;
 }
 
+bool is_finer_than_microseconds(std::string_view time) {
+  constexpr size_t kDigits = 6;
+  const size_t point = time.find('.');
+  if (point == time.npos) return false;
+  time.remove_prefix(point + 1);
+  return take_digits(time).find_first_not_of('0', kDigits) != time.npos;
+}
+
 std::optional<Field> parse_timestamp(std::string_view text) {
   constexpr size_t kDateSize = std::string_view("2026-01-31").size();
   // The library would take any year, and words such as "infinite-future".
   if (text.size() < kDateSize || text[4] != '-' || !is_digit(text[0]) || text.starts_with("0000")) {
+    return std::nullopt;
+  }
+  // It would also stop at a NUL, and make a leap second the next one.
+  if (is_finer_than_microseconds(text) || text.find('\0') != text.npos ||
+      text.find(":60") != text.npos) {
     return std::nullopt;
   }
   std::string spelling(text);
@@ -49,6 +64,18 @@ std::optional<Field> parse_timestamp(std::string_view text) {
 
 bool is_special_float(std::string_view text) {
   return text == "NaN" || text == "Infinity" || text == "-Infinity";
+}
+
+// As in the Python client, a whole number enters a float column only if it stays that number.
+bool is_rounded(const Cell& cell) {
+  return cell.kind == Kind::kNumber && cell.text.find_first_not_of("-0123456789") == Bytes::npos &&
+         !fits_float(cell.text);
+}
+
+std::string_view why_not(const Cell& cell, ColumnType type) {
+  if (type == ColumnType::kFloat && is_rounded(cell)) return ", which is not exactly a float";
+  const bool fine = type == ColumnType::kTimestamp && is_finer_than_microseconds(cell.text);
+  return fine ? ", which is finer than a microsecond" : "";
 }
 
 bool kind_fits(const Cell& cell, ColumnType type) {
@@ -98,6 +125,24 @@ std::string float_as_json(double number) {
 
 }  // namespace
 
+bool fits_float(std::string_view plain) {
+  if (plain.size() <= std::numeric_limits<double>::digits10) return true;
+  double real = 0;
+  if (std::from_chars(plain.begin(), plain.end(), real).ec != std::errc()) return false;
+  std::array<char, 32> buffer{};
+  const std::string_view shortest(buffer.data(),
+                                  std::to_chars(buffer.begin(), buffer.end(), real).ptr);
+  if (shortest == plain) return true;
+  const std::optional<DecimalValue> written = parse_decimal(plain);
+  if (!written || written->digits.empty()) return written.has_value();
+  // Programs also print floats with more digits than they need, as 0.10000000000000001.
+  const std::string padded = fmt::format("{:.{}e}", real, written->digits.size() - 1);
+  return std::ranges::any_of(
+      std::array<std::string_view, 2>{shortest, padded}, [&](std::string_view text) {
+        return parse_decimal(text).value_or(DecimalValue()).digits == written->digits;
+      });
+}
+
 std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratch) {
   if (cell.kind == Kind::kTime && type == ColumnType::kTimestamp) return cell.microseconds;
   if (!kind_fits(cell, type)) return std::nullopt;
@@ -108,7 +153,7 @@ std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratc
     case ColumnType::kInt:
       return parse_number<int64_t>(cell.text);
     case ColumnType::kFloat:
-      return parse_number<double>(cell.text);
+      return is_rounded(cell) ? std::nullopt : parse_number<double>(cell.text);
     case ColumnType::kBool:
       return parse_bool(cell.text);
     case ColumnType::kTimestamp:
@@ -132,8 +177,8 @@ Field to_field(const Cell& cell, const Column& column, Bytes& scratch) {
   const bool blank = cell.kind == Kind::kNull || (cell.kind == Kind::kBare && cell.text.empty());
   if (blank && column.nullable) return {};
   if (const std::optional<Field> field = parse_cell(cell, column.type, scratch)) return *field;
-  throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}, not {}", column.name,
-              column.type_name(), describe(cell));
+  throw Error(ErrorCode::kInvalidInput, "column '{}' takes values of type {}, not {}{}",
+              column.name, column.type_name(), describe(cell), why_not(cell, column.type));
 }
 
 void append_json(Bytes& out, ColumnType type, const Field& field) {

@@ -8,6 +8,13 @@
 
 namespace chunkwise {
 
+// Windows programs put it before UTF-8.
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+inline std::string_view without_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
 struct Cell {
   enum class Kind : uint8_t {
     kBare,  // From CSV, where only the column's type says what the text means.
@@ -29,6 +36,9 @@ struct Cell {
 
 using Row = std::span<const Cell>;
 using RowSink = std::function<void(Row)>;
+
+// Whether a float has all the digits of a number such as "-1234.5".
+bool fits_float(std::string_view plain);
 
 // The cell as a value of `type`, if it is one. Decoded bytes are kept in `scratch`.
 std::optional<Field> parse_cell(const Cell& cell, ColumnType type, Bytes& scratch);

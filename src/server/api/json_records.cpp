@@ -88,6 +88,7 @@ JsonRowReader::JsonRowReader() : impl_(std::make_unique<Impl>()) {}
 JsonRowReader::~JsonRowReader() = default;
 
 void JsonRowReader::read(std::string_view json, const RowSink& sink) {
+  json = without_byte_order_mark(json);
   if (json.find_first_not_of(kSpaces) == std::string_view::npos) return;
   impl_->text.reserve(json.size() + simdjson::SIMDJSON_PADDING);
   impl_->text = json;
@@ -108,6 +109,7 @@ RecordBatch records_from_json(const Schema& schema, std::vector<ColumnIndex> col
     if (builder.records().size == max_records) throw too_many_records(max_records);
     builder.add(row);
   };
+  body = without_byte_order_mark(body);
   body.remove_prefix(std::min(body.size(), body.find_first_not_of(kSpaces)));
   const bool by_line = !body.starts_with('[');
   JsonRowReader reader;
@@ -156,7 +158,7 @@ Key key_from_json(const Schema& schema, std::string_view json) {
 }
 
 std::optional<JsonMemberSize> largest_json_member(std::string_view object) {
-  const simdjson::padded_string text(object);
+  const simdjson::padded_string text(without_byte_order_mark(object));
   ondemand::parser parser;
   std::optional<JsonMemberSize> largest;
   try {
@@ -173,7 +175,7 @@ std::optional<JsonMemberSize> largest_json_member(std::string_view object) {
 }
 
 std::string raw_json_member(std::string_view object, std::string_view name) {
-  const simdjson::padded_string text(object);
+  const simdjson::padded_string text(without_byte_order_mark(object));
   ondemand::parser parser;
   ondemand::document document = parser.iterate(text);
   for (ondemand::field field : document.get_object()) {

@@ -1,0 +1,13 @@
+# Columns that went missing or split
+
+An independent tester (a model) found that `--ignore "Discount %"` dropped `Discount` too, that a frame's index was dropped for a table that existed, and that names in another case made two columns if they were not ASCII or came from JSON.
+Columns in the names of Hive's folders were dropped, and a sorted Arrow table got the keys of its frame's `RangeIndex`.
+
+- `--ignore` compared names without their punctuation. A word now leaves out the heading that it spells exactly, or the only one like it, and a note names it.
+- JSON members were named one at a time on each thread. They are now surveyed as written and named afterwards, by the code that names a header. Case is folded by Unicode's rules. Headings that differ in a currency sign or a percent sign are not merged.
+- Only the making of a table looked at a frame's index. All frames now pass through one function.
+- Parquet files get their folders' columns. Text files that differ in such a folder stop the load.
+- A range is kept only in an Arrow table's metadata, and sorting leaves that as it is. The sorted table equals one made from a sorted frame, so neither can be trusted, and both are refused. Looking for a sorted column would have missed `take`.
+  A Parquet file is taken at its word, since that is how pandas saves every such index.
+
+`tests/system/test_load_accounts.py` and `test_frames.py` show it. JSON loads took as long as before.

@@ -1,0 +1,59 @@
+// What a file's headings, or its JSON members, are called in the table. Failures throw
+// kInvalidInput. Not thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <bitset>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace chunkwise {
+
+// The same for two spellings of one name, such as "AccountID" and "account_id".
+std::string fold_name(std::string_view heading);
+bool is_column_name(const std::string& name);
+
+// Finds a name in any spelling, quickly enough to try on every row.
+class NameSet {
+ public:
+  NameSet(std::initializer_list<std::string_view> names = {});
+  void add(std::string_view name);
+  bool contains(std::string_view text) const;
+
+ private:
+  absl::flat_hash_set<std::string> folded_;
+  std::bitset<1 << 15> starts_;  // By their first three letters.
+  size_t longest_ = 0;
+};
+
+// Headings become the names that the table, the user or an earlier file has for them, and otherwise
+// clean ones: "Amount (USD)" becomes "amount_usd".
+class ColumnNames {
+ public:
+  // Whether the headings at two places occur in one record.
+  using Together = std::function<bool(size_t, size_t)>;
+
+  void add_known(std::string name) { known_.push_back(std::move(name)); }
+  bool is_known(std::string_view heading) const;
+  // With `keep_case`, a heading that is a good name stays as it is.
+  std::string resolve(std::string_view heading, bool keep_case) const;
+
+  // A name for each of one file's headings, or none if it is `ignored`. They become known.
+  std::vector<std::string> name_all(const std::vector<std::string>& headings,
+                                    const std::vector<std::string>& ignored, bool keep_case,
+                                    const Together& together);
+
+ private:
+  std::vector<bool> find_ignored(const std::vector<std::string>& headings,
+                                 const std::vector<std::string>& ignored);
+  void check_same_meaning(const std::string& name, const std::string& heading);
+
+  std::vector<std::string> known_;
+  std::map<std::string, bool> was_ignored_;            // By heading.
+  std::multimap<std::string, std::string> spellings_;  // Headings, by their names.
+};
+
+}  // namespace chunkwise
