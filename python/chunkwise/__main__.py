@@ -1,14 +1,12 @@
-"""python3 -m chunkwise export: the part of the command line that needs pyarrow."""
+"""python3 -m chunkwise export: the part of the command line that may need pyarrow."""
 
 import argparse
-import importlib
 import sys
 from pathlib import Path
 
 from .database import connect
 from .errors import Error
-
-WRITERS = {".parquet": ("parquet", "write_table"), ".csv": ("csv", "write_csv")}
+from .export import export
 
 
 def main() -> None:
@@ -20,18 +18,22 @@ def main() -> None:
     parser.add_argument("file", type=Path)
     parser.add_argument("--columns", type=lambda names: names.split(","), help="a,b,c")
     parser.add_argument("--snapshot", type=int)
+    parser.add_argument(
+        "--plain",
+        action="store_true",
+        help="a CSV for programs: text that a spreadsheet would run or change is not marked",
+    )
     place = parser.add_mutually_exclusive_group(required=True)
     place.add_argument("--dir", type=Path, help="a local cluster's folder")
     place.add_argument("--address", help="HOST:PORT,..., with the token in $CHUNKWISE_TOKEN")
     parser.add_argument("--ca-file", type=Path, help="turns on TLS")
     options = commands.parse_args()
-    if options.file.suffix.lower() not in WRITERS:
-        parser.error(f"{options.file} must end in {' or '.join(WRITERS)}")
+    if options.file.suffix.lower() not in (".parquet", ".csv"):
+        parser.error(f"{options.file} must end in .parquet or .csv")
     with connect(options.dir or options.address.split(","), ca_file=options.ca_file) as db:
-        table = db.table(options.table).to_arrow(options.columns, snapshot=options.snapshot)
-    module, writer = WRITERS[options.file.suffix.lower()]
-    getattr(importlib.import_module(f"pyarrow.{module}"), writer)(table, options.file)
-    print(f"wrote {len(table)} records to {options.file}")
+        table = db.table(options.table)
+        count = export(table, options.file, options.columns, options.snapshot, options.plain)
+    print(f"wrote {count} records to {options.file}")
 
 
 if __name__ == "__main__":

@@ -1,12 +1,16 @@
 """Arrow's arrays and tables, and Parquet files, as the values that they stand for."""
 
+import re
 import sys
+import urllib.parse
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from .errors import InvalidInput
 
 PARQUET_BATCH_RECORDS = 250_000
+_HIVE_NONE = "__HIVE_DEFAULT_PARTITION__"
 
 
 def values_of(name: str, array: Any) -> list[Any]:
@@ -16,23 +20,57 @@ def values_of(name: str, array: Any) -> list[Any]:
         raise InvalidInput(f"column '{name}' of type {array.type}: {error}") from error
 
 
+def without_views(column: Any) -> Any:
+    """Arrow can neither pick from nor decode string views, which polars gives."""
+    pyarrow = sys.modules["pyarrow"]
+    is_dictionary = pyarrow.types.is_dictionary(column.type)
+    values = str(column.type.value_type if is_dictionary else column.type)
+    if values not in ("string_view", "binary_view"):
+        return column
+    plain = pyarrow.type_for_alias(f"large_{values.removesuffix('_view')}")
+    return column.cast(
+        pyarrow.dictionary(column.type.index_type, plain) if is_dictionary else plain
+    )
+
+
+def _refuse_stand_ins(schema: Any, metadata: Mapping[str, Any]) -> None:
+    """A type that Arrow does not know shows as what it is stored as: the month 2026-01 as 672."""
+    periods = {
+        column.get("field_name"): column["numpy_type"]
+        for column in metadata.get("columns", ())
+        if str(column.get("numpy_type")).startswith("period")
+    }
+    for field in schema:
+        kind = getattr(field.type, "extension_name", None)
+        kind = kind or (field.metadata or {}).get(b"ARROW:extension:name", b"").decode()
+        if str(field.type) == "int64":
+            kind = kind or periods.get(field.name)
+        if kind and not kind.startswith(("arrow.", "geoarrow.")):
+            raise InvalidInput(
+                f"column '{field.name}' is of type {kind}, which no column holds; convert it, as "
+                "to text or a timestamp"
+            )
+
+
 def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = None) -> Any:
-    """An Arrow table that pandas made, with its index as in a frame: a column if it has a name,
-    and left out if it only numbers the rows. `first` is how many rows of its file came before."""
+    """An Arrow table with plain columns. If pandas made it, its index is as in a frame: a column if
+    it has a name, and left out if it only numbers the rows. `first` is how many rows of its file
+    came before."""
     pyarrow = sys.modules["pyarrow"]
     metadata = metadata or table.schema.pandas_metadata or {}
-    columns = list(zip(table.schema.names, table.columns))
+    _refuse_stand_ins(table.schema, metadata)
+    columns = list(zip(table.schema.names, map(without_views, table.columns)))
     for index in metadata.get("index_columns", ()):
         if isinstance(index, str):
             if index.startswith("__index_level_"):
                 columns = [(n, c) for n, c in columns if n != index or not _numbers_rows(n, c)]
         elif index["name"] is not None and index["name"] not in table.schema.names:
-            # A range is kept in the metadata alone.
+            # A range is kept in the metadata alone, which stays as it is when a table is sorted.
             numbers = range(index["start"], index["stop"], index["step"])
-            if len(numbers) != metadata.get("rows", len(table)):
+            if len(numbers) != metadata.get("rows"):
                 raise InvalidInput(
-                    f"the index {index['name']!r} no longer fits the rows; call reset_index() "
-                    "before converting the frame"
+                    f"the index {index['name']!r} is not stored with the rows, and may no longer "
+                    "fit them; convert the frame with preserve_index=True, or after reset_index()"
                 )
             part = pyarrow.array(numbers[first : first + len(table)], "int64")
             columns.insert(0, (index["name"], part))
@@ -54,9 +92,58 @@ def open_parquet(file: str, int96_unit: str = "us") -> Any:
     except ImportError:
         raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
     try:
-        return pyarrow.parquet.ParquetFile(file, coerce_int96_timestamp_unit=int96_unit)
+        opened = pyarrow.parquet.ParquetFile(file, coerce_int96_timestamp_unit=int96_unit)
     except (OSError, pyarrow.ArrowException) as error:
         raise InvalidInput(f"cannot read {file}: {error}") from error
+    for column in opened.schema:
+        if column.converted_type == "INTERVAL":  # Arrow gives its twelve bytes.
+            raise InvalidInput(
+                f"{file}: column '{column.path}' holds intervals, which no column does; convert "
+                "it, as to seconds"
+            )
+    return opened
+
+
+def partition_of(file: str) -> dict[str, str | None]:
+    """The columns that Spark and Hive keep in the names of a file's folders, as in year=2026."""
+    values: dict[str, str | None] = {}
+    for folder in Path(file).parents:
+        if not (match := re.fullmatch(r"([^\W\d]\w*)=(.*)", folder.name)):
+            break
+        values[match[1]] = None if match[2] == _HIVE_NONE else urllib.parse.unquote(match[2])
+    stored = open_parquet(file).schema_arrow.names if values else []
+    return {name: values[name] for name in reversed(values) if name not in stored}
+
+
+def read_partitioned(
+    files: Sequence[str], types: Mapping[str, str], columns: Sequence[str] | None = None
+) -> Iterator[Any]:
+    """`read_parquet` with the columns in the folders' names, for a table of these `types`."""
+    partitions = list(map(partition_of, files))
+    for name in dict.fromkeys(name for each in partitions for name in each if name not in types):
+        if len({each.get(name) for each in partitions}) > 1:
+            raise InvalidInput(f"the table has no column {name!r}, which the files' folders name")
+        if columns is None:
+            print(
+                f"note: the table has no column {name!r}, so that folder's name is left out",
+                file=sys.stderr,
+            )
+    for file, partition in zip(files, partitions):
+        for part in read_parquet([file], columns):
+            for name, text in partition.items():
+                if name in types and (columns is None or name in columns):
+                    part = part.append_column(name, _repeated(name, types[name], text, len(part)))
+            yield part
+
+
+def _repeated(name: str, declared: str, text: str | None, count: int) -> Any:
+    pyarrow = sys.modules["pyarrow"]
+    kinds = {"int": "int64", "float": "float64", "bool": "bool", "timestamp": "timestamp[us]"}
+    try:
+        value = pyarrow.scalar(text, "string").cast(kinds.get(declared.rstrip("?"), "string"))
+    except pyarrow.ArrowException as error:
+        raise InvalidInput(f"column '{name}' in a folder's name: {error}") from error
+    return pyarrow.repeat(value, count)
 
 
 def read_parquet(files: Sequence[str], columns: Sequence[str] | None = None) -> Iterator[Any]:

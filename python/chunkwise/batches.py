@@ -11,7 +11,7 @@ from array import array
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-from .arrow import values_of, with_index
+from .arrow import values_of, with_index, without_views
 from .columns import OUT_OF_YEARS, pack_column
 from .errors import InvalidInput
 from .records import PackedColumn, pack
@@ -47,11 +47,40 @@ def is_arrow(rows: Any) -> bool:
     return _is_instance(rows, "pyarrow", "Table", "RecordBatch")
 
 
+def with_frame_index(frame: Any) -> Any:
+    """Its index as columns. Only one that numbers the rows, or repeats a column, is left out."""
+    named = []
+    for level, name in enumerate(frame.index.names):
+        values = frame.index.get_level_values(level)
+        if name is None and len(frame) and values.dtype.kind not in "iu":
+            raise InvalidInput(
+                "the frame's index holds values but has no name; name it with rename_axis(), "
+                "or drop it with reset_index(drop=True)"
+            )
+        if name is None:
+            continue
+        if name not in frame.columns:
+            named.append(level)
+        elif frame[name].ndim == 1 and not values.equals(sys.modules["pandas"].Index(frame[name])):
+            raise InvalidInput(
+                f"the frame's index and its column {name!r} have one name but other values; "
+                "rename one, or drop the index with reset_index(drop=True)"
+            )
+    return frame.reset_index(named) if named else frame
+
+
+def pack_keys(columns: Columns, rows: Any) -> bytes:
+    """`pack_batch` where records are only named, so that a frame's index may hold anything."""
+    if is_frame(rows):
+        named = [name for name in rows.index.names if name in columns and name not in rows.columns]
+        rows = (rows.reset_index(named) if named else rows).reset_index(drop=True)
+    return pack_batch(columns, rows)
+
+
 def pack_batch(columns: Columns, rows: Any, first: int = 0) -> bytes:
     """`first` is how many records came before these, for messages."""
     if is_frame(rows):
-        named = [name for name in rows.index.names if name in columns and name not in rows.columns]
-        rows = rows.reset_index(named) if named else rows
+        rows = with_frame_index(rows)
         _check_names(columns, list(rows.columns))
         packed = [_pack_series(name, columns[name], rows[name], first) for name in rows.columns]
     elif is_arrow(rows):
@@ -59,7 +88,7 @@ def pack_batch(columns: Columns, rows: Any, first: int = 0) -> bytes:
         _check_names(columns, rows.schema.names)
         packed = [_pack_arrow(n, columns[n], rows.column(n), first) for n in rows.schema.names]
     else:
-        rows = _as_dicts(rows)
+        rows = list(dicts_in(rows))
         packed = _pack_dicts(columns, rows, first)
     return pack(len(rows), packed)
 
@@ -72,22 +101,25 @@ def _check_names(columns: Columns, names: Sequence[Any]) -> None:
             raise InvalidInput(f"column {name!r} appears twice")
 
 
-def _as_dicts(rows: Any) -> list[Mapping[str, Any]]:
+def dicts_in(rows: Any) -> Iterable[Any]:
+    """A generator may give one dict again and again with other values, so its dicts are copied."""
     if isinstance(rows, Mapping):
         return [rows]
     if not isinstance(rows, Iterable) or isinstance(rows, str | bytes):
         raise InvalidInput(
             f"expected dicts, a DataFrame or an Arrow table, not {type(rows).__name__}"
         )
-    listed = list(rows)
-    for kind in set(map(type, listed)):
-        if not issubclass(kind, Mapping):
-            raise InvalidInput(f"each record must be a dict, not a {kind.__name__}")
-    return listed
+    if isinstance(rows, list | tuple):
+        return rows
+    return (dict(row) if isinstance(row, Mapping) else row for row in rows)
 
 
 def _pack_dicts(columns: Columns, rows: list[Mapping[str, Any]], first: int) -> list[PackedColumn]:
-    if set(map(type, rows)) == {dict} and set(map(len, rows)) == {len(columns)}:
+    kinds = set(map(type, rows))
+    for kind in kinds:
+        if not issubclass(kind, Mapping):
+            raise InvalidInput(f"each record must be a dict, not a {kind.__name__}")
+    if kinds == {dict} and set(map(len, rows)) == {len(columns)}:
         try:
             return [
                 pack_column(name, declared, list(map(operator.itemgetter(name), rows)), first)
@@ -183,6 +215,7 @@ def _pack_ascii(name: str, series: Any) -> PackedColumn | None:
 
 def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColumn:
     kind = declared.rstrip("?")
+    column = without_views(column)
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
     if hasattr(whole, "dictionary_decode"):
         whole = whole.dictionary_decode()

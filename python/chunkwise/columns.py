@@ -126,7 +126,7 @@ def pack_column(name: str, declared: str, values: Sequence[Any], first: int = 0)
         with contextlib.suppress(TypeError):  # Some have no zone.
             since = map(operator.sub, values, itertools.repeat(UNIX_EPOCH))
             return _fill(column, list(map(operator.floordiv, since, itertools.repeat(MICROSECOND))))
-    if classes <= {exact_class, NoneType}:
+    if exact_class and classes <= {exact_class, NoneType}:
         try:
             return _fill(column, values)
         except (OverflowError, UnicodeEncodeError):

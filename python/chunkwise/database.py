@@ -11,31 +11,13 @@ from typing import Any
 
 from . import loading
 from .errors import Denied, Error, InvalidInput
-from .inference import infer_columns
+from .inference import check_types, infer_columns
 from .job import Function, Job, job_path
-from .packing import Source
 from .records import Record
 from .table import Table, table_path
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .users import Users
-from .writers import Ack, Writers, new_id
-
-_COUNT = Source("def count_loaded(records):\n    return len(records)\n", "count_loaded")
-
-
-def _note_repeated_keys(table: Table, ack: Ack) -> None:
-    """A new table that is shorter than its load has a key that does not tell records apart."""
-    try:
-        repeats = ack.records - table.submit(_COUNT, snapshot=ack.snapshot).result()
-    except Error as error:  # The load itself is done.
-        print(f"note: repeated keys could not be counted: {error}", file=sys.stderr)
-        return
-    if repeats > 0:
-        print(
-            f"note: {repeats} of {ack.records} records have the key ({', '.join(table.key)}) "
-            "of an earlier one, and replace it",
-            file=sys.stderr,
-        )
+from .writers import Writers, new_id
 
 
 def _describe(name: str, columns: Mapping[str, str], key: str | Sequence[str]) -> dict[str, Any]:
@@ -96,6 +78,7 @@ class Database:
                     raise
         if key and key != list(table.key):
             raise InvalidInput(f"the table '{name}' exists with the key {list(table.key)}")
+        check_types(table.columns, types or {})
         table.load(source, **reading)
         return table
 
@@ -109,18 +92,16 @@ class Database:
         draft = new_id()
         try:
             table = self._open(self._transport.change("POST", "/v1/tables", wanted, draft=draft))
-            records = table.load(source, **reading).records
-            published = self._transport.change("POST", f"/v1/drafts/{draft}/publish")
+            table.load(source, **reading)
+            self._transport.change("POST", f"/v1/drafts/{draft}/publish")
         except BaseException:
             # If this fails too, the cluster drops the table by itself after a while.
             with contextlib.suppress(Error):
                 discard = Request("DELETE", f"/v1/drafts/{draft}")
                 self._transport.call(discard, loading.ABANDON_TIMEOUT)
             raise
-        ack = Ack(published["snapshot"], records)
         shown = ", ".join(f"{column}: {kind}" for column, kind in table.columns.items())
         print(f"created {table.name} ({shown})", file=sys.stderr)
-        _note_repeated_keys(table, ack)
         return table
 
     def table(self, name: str, *, timeout: float = DEFAULT_TIMEOUT) -> Table:

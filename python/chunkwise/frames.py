@@ -3,6 +3,7 @@
 import dataclasses
 import importlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
 from types import SimpleNamespace
 from typing import Any
 
@@ -10,6 +11,7 @@ from .errors import InvalidInput
 from .records import PackedColumn, unpack_columns
 
 _NUMPY_TYPES = {"int": "int64", "float": "float64", "bool": "bool", "timestamp": "M8[us]"}
+_MOST_DIGITS = 76
 
 
 def _library(name: str) -> Any:
@@ -41,17 +43,35 @@ def _arrow_array(column: PackedColumn) -> Any:
     return entries.take(pyarrow.array(codes, mask=_nulls(column)))
 
 
+def _without_exponent(text: str | None) -> str | None:
+    """As it is if Arrow could not hold it anyway."""
+    number = Decimal(text or 0)
+    return format(number, "f") if text and abs(number.adjusted()) <= _MOST_DIGITS else text
+
+
 def _arrow_decimals(name: str, texts: Any) -> Any:
-    """With as many places as the longest has."""
+    """With as many places as the longest has. The digits are counted here, because Arrow's cast
+    wraps around in silence."""
     pyarrow, compute = _library("pyarrow"), _library("pyarrow.compute")
-    fractions = compute.struct_field(compute.extract_regex(texts, r"\.(?P<digits>\d*)"), [0])
-    places = compute.max(compute.utf8_length(fractions)).as_py() or 0
-    for digits, make in (38, pyarrow.decimal128), (76, pyarrow.decimal256):
-        try:
+    pattern = r"^-?0*(?P<whole>\d*)\.?(?P<places>\d*)$"
+    parts = compute.extract_regex(texts, pattern)
+    if parts.null_count > texts.null_count:
+        texts = pyarrow.chunked_array([list(map(_without_exponent, texts.to_pylist()))], "string")
+        parts = compute.extract_regex(texts, pattern)
+    if parts.null_count > texts.null_count:
+        misfit = texts.filter(parts.is_null()).drop_null()[0].as_py()
+        raise InvalidInput(f"column '{name}' has {misfit}, which no decimal type of Arrow holds")
+    whole, places = (
+        compute.max(compute.utf8_length(compute.struct_field(parts, [part]))).as_py() or 0
+        for part in (0, 1)
+    )
+    for digits, make in (38, pyarrow.decimal128), (_MOST_DIGITS, pyarrow.decimal256):
+        if whole + places <= digits:
             return texts.cast(make(digits, places))
-        except pyarrow.ArrowInvalid as error:
-            failure = error
-    raise InvalidInput(f"column '{name}' does not fit a decimal type of Arrow: {failure}")
+    raise InvalidInput(
+        f"column '{name}' does not fit a decimal type of Arrow: it needs {whole} digits before the "
+        f"point and {places} after it, and {_MOST_DIGITS} is the most in all"
+    )
 
 
 def _by_column(pages: Iterable[bytes]) -> Iterator[Sequence[PackedColumn]]:
@@ -86,7 +106,10 @@ def _series(parts: Sequence[PackedColumn]) -> Any:
             masked = pandas.arrays.IntegerArray if kind == "int" else pandas.arrays.BooleanArray
             return pandas.Series(masked(values, missing))
         values[missing] = "NaT" if kind == "timestamp" else numpy.nan
-    series = pandas.Series(values)
+    try:
+        series = pandas.Series(values)
+    except pandas.errors.OutOfBoundsDatetime:  # Before pandas 2, only the years 1678 to 2261.
+        return pandas.Series([time for part in parts for time in part.to_list()], dtype=object)
     return series.dt.tz_localize("UTC") if kind == "timestamp" else series
 
 
@@ -118,13 +141,16 @@ def _columns_of(items: Sequence[Any], name: str) -> list[tuple[Any, Sequence[Any
 
 
 def _exact_series(values: Sequence[Any]) -> Any:
-    """pandas would make floats of whole numbers beside a None."""
+    """pandas would make floats of whole numbers beside a None, and round them beside a float."""
     pandas = _library("pandas")
     series = pandas.Series(values, dtype=None if values else object)
-    if series.dtype.kind == "f" and set(map(type, values)) == {int, type(None)}:
-        fits = all(-(2**63) <= value < 2**63 for value in values if value is not None)
-        return pandas.Series(values, dtype="Int64" if fits else object)
-    return series
+    if series.dtype.kind not in "fc" or int not in (kinds := set(map(type, values))):
+        return series
+    whole = [value for value in values if type(value) is int]
+    if kinds == {int, type(None)} and all(-(2**63) <= value < 2**63 for value in whole):
+        return pandas.Series(values, dtype="Int64")
+    is_exact = kinds - {int, type(None)} and all(float(value) == value for value in whole)
+    return series if is_exact else pandas.Series(values, dtype=object)
 
 
 def to_pandas(result: Any, columns: Sequence[str] | None = None) -> Any:

@@ -1,12 +1,14 @@
 """The columns for a new table, from a DataFrame, an Arrow table, Parquet files or dicts."""
 
+import itertools
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
 from . import arrow, loading
-from .batches import ARROW_TYPES, is_arrow, is_frame
+from .batches import ARROW_TYPES, is_arrow, is_frame, with_frame_index
 from .columns import plain
 from .errors import InvalidInput
 
@@ -32,19 +34,7 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
         pairs = zip(source.schema.names, source.columns)
         guesses = {name: (_of_arrow(column.type), column.null_count > 0) for name, column in pairs}
     elif is_frame(source):
-        for level, name in enumerate(source.index.names):
-            if (
-                name is None
-                and len(source)
-                and source.index.get_level_values(level).dtype.kind not in "iu"
-            ):
-                raise InvalidInput(
-                    "the frame's index holds values but has no name; name it with rename_axis(), "
-                    "or drop it with reset_index(drop=True)"
-                )
-        named = [name for name in source.index.names if name and name not in source.columns]
-        frame = source.reset_index(named) if named else source
-        guesses = {name: _of_series(series) for name, series in frame.items()}
+        guesses = {name: _of_series(series) for name, series in with_frame_index(source).items()}
     elif isinstance(source, Sequence) and all(isinstance(row, Mapping) for row in source):
         names = dict.fromkeys(name for row in source for name in row)
         guesses = {name: _of_values(row.get(name) for row in source) for name in names}
@@ -62,6 +52,16 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
     return columns | dict(chosen)
 
 
+def check_types(columns: Mapping[str, str], chosen: Mapping[str, str]) -> None:
+    """For a table that exists, `types=` only confirms what its columns are."""
+    for name, kind in chosen.items():
+        if columns.get(name, "").rstrip("?") != kind.rstrip("?"):
+            raise InvalidInput(
+                f"types= asks for {name}={kind}, but the table exists, and that column is "
+                f"{columns.get(name, 'not in it')}"
+            )
+
+
 def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
     schemas = [next(arrow.read_parquet([file])).schema for file in files]
     with_nulls = set().union(*map(arrow.columns_with_nulls, files))
@@ -71,6 +71,17 @@ def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
         kinds = {_of_arrow(kind) for kind in types if str(kind) != "null"}
         missing = name in with_nulls or len(types) < len(files)
         guesses[name] = _one_kind(kinds), missing
+    for one, other in itertools.combinations(guesses, 2):
+        if one.casefold() == other.casefold():
+            if not any({one, other} <= set(schema.names) for schema in schemas):
+                raise InvalidInput(
+                    f"the files call a column both {one!r} and {other!r}; rename one"
+                )
+    partitions = list(map(arrow.partition_of, files))
+    for name in dict.fromkeys(name for partition in partitions for name in partition):
+        texts = [partition.get(name) for partition in partitions]
+        whole = all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", t) for t in texts if t is not None)
+        guesses.setdefault(name, ("int" if whole else "str", None in texts))
     return guesses
 
 

@@ -6,22 +6,24 @@ import json
 import os
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from .arrow import open_parquet, read_parquet, values_of, with_index
-from .batches import Columns, is_arrow, is_frame, pack_batch
+from .arrow import open_parquet, read_partitioned, values_of, with_index
+from .batches import Columns, dicts_in, is_arrow, is_frame, pack_batch
 from .command import run_program
 from .errors import Error, InvalidInput
 from .progress import ProgressBar
-from .records import CONTENT_TYPE
+from .records import CONTENT_TYPE, count_in
 from .transport import Request, Transport
 from .writers import Ack, new_id
 
 FIRST_PAGE_RECORDS = 1000
 MAX_PAGE_RECORDS = 500_000
 PAGE_BYTES = 32 << 20
+MAX_PAGE_FIELDS = 8_000_000
+LOOK_EVERY = 100  # Dicts, to judge the size of a page.
 PAGES_IN_FLIGHT = 6
 SAMPLE_RECORDS = 20_000
 ABANDON_TIMEOUT = 1.0
@@ -62,10 +64,10 @@ def load_text_files(
 def count_records(source: Any) -> int | None:
     if files := files_in(source):
         return sum(int(open_parquet(file).metadata.num_rows) for file in files)
-    return len(source) if isinstance(source, Sized) else None
+    return len(source) if isinstance(source, Sized) and not isinstance(source, Mapping) else None
 
 
-def sample_keys(source: Any, key: Sequence[str], records: int) -> Any:
+def sample_keys(source: Any, columns: Columns, key: Sequence[str], records: int) -> Any:
     """The key columns of records drawn evenly from files, a DataFrame, an Arrow table or a list."""
     step = max(1, records // SAMPLE_RECORDS)
     if is_frame(source):
@@ -74,7 +76,8 @@ def sample_keys(source: Any, key: Sequence[str], records: int) -> Any:
     if isinstance(source, list | tuple) and not files_in(source):
         return [{name: row.get(name) for name in key} for row in source[::step]]
     rows = []
-    for part in [with_index(source)] if is_arrow(source) else read_parquet(files_in(source), key):
+    files = files_in(source)
+    for part in read_partitioned(files, columns, key) if files else [with_index(source)]:
         if len(part):
             names = [name for name in key if name in part.schema.names]
             taken = part.select(names).take(list(range(0, len(part), step)))
@@ -82,23 +85,48 @@ def sample_keys(source: Any, key: Sequence[str], records: int) -> Any:
     return rows
 
 
+def _take_dicts(dicts: Iterator[Any], most: int) -> list[Any]:
+    """Fewer if their text is long, which the page before cannot tell."""
+    rows: list[Any] = []
+    size = 0
+    while size < PAGE_BYTES and (more := list(itertools.islice(dicts, min(LOOK_EVERY, most)))):
+        rows += more
+        most -= len(more)
+        values = more[-1].values() if isinstance(more[-1], Mapping) else ()
+        size += len(more) * sum(len(value) for value in values if isinstance(value, str | bytes))
+    return rows
+
+
+def _cut(rows: Any, start: int, count: int) -> Any:
+    return (rows.iloc if is_frame(rows) else rows)[start : start + count]
+
+
+def _pack_pages(columns: Columns, rows: Any, first: int) -> Iterator[bytes]:
+    """One page, or several if it comes out too large."""
+    page = pack_batch(columns, rows, first)
+    if len(page) <= PAGE_BYTES * 3 // 2 or len(rows) == 1:
+        yield page
+        return
+    count = max(len(rows) * PAGE_BYTES // len(page), 1)
+    del page
+    for start in range(0, len(rows), count):
+        yield from _pack_pages(columns, _cut(rows, start, count), first + start)
+
+
 def paginate(columns: Columns, sources: Iterable[Any]) -> Iterator[bytes]:
     """Each source is a DataFrame, an Arrow table or an iterable of dicts."""
+    # The node counts the fields that a page leaves out, too.
+    most = min(MAX_PAGE_RECORDS, MAX_PAGE_FIELDS // len(columns))
     size, done = FIRST_PAGE_RECORDS, 0
     for source in sources:
         source = with_index(source) if is_arrow(source) else source
-        sliceable = source.iloc if is_frame(source) else source if is_arrow(source) else None
-        dicts = iter(source if sliceable is None else ())
+        dicts = None if is_frame(source) or is_arrow(source) else iter(dicts_in(source))
         start = 0
-        while len(
-            rows := list(itertools.islice(dicts, size))
-            if sliceable is None
-            else sliceable[start : start + size]
-        ):
-            page = pack_batch(columns, rows, done)
+        while len(rows := _cut(source, start, size) if dicts is None else _take_dicts(dicts, size)):
+            for page in _pack_pages(columns, rows, done):
+                size = min(max(count_in(page) * PAGE_BYTES // len(page), 1), most)
+                yield page
             start, done = start + len(rows), done + len(rows)
-            size = min(max(len(rows) * PAGE_BYTES // len(page), 1), MAX_PAGE_RECORDS)
-            yield page
     if done == 0:
         yield pack_batch(columns, [])
 
@@ -110,6 +138,7 @@ def load_pages(
     pages: Iterable[bytes],
     timeout: float,
     total: int | None = None,
+    on_staged: Callable[[bytes], None] = lambda page: None,
 ) -> Ack:
     """`timeout` is for each page, and for the commit."""
     load = new_id()
@@ -122,6 +151,7 @@ def load_pages(
 
     def stage(number: int, page: bytes) -> int:
         reply = transport.call(post("stage", page, page=number), timeout, STAGE_SHARE)[0]
+        on_staged(page)
         return int(json.loads(reply)["records"])
 
     staged: list[Future[int]] = []

@@ -12,8 +12,8 @@ from datetime import timedelta
 from typing import Any, TypeVar
 
 from . import frames, loading
-from .arrow import read_parquet
-from .batches import is_arrow, is_frame, pack_batch
+from .arrow import read_partitioned
+from .batches import is_arrow, is_frame, pack_batch, pack_keys
 from .columns import convert
 from .errors import Denied, Error, InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
@@ -26,6 +26,7 @@ from .records import (
     unpack_columns,
     unpack_lazily,
 )
+from .repeats import RepeatCounter
 from .second_tables import TableParameter
 from .transport import DEFAULT_TIMEOUT, Request, Transport
 from .writers import Ack, Writers
@@ -71,7 +72,7 @@ class Table(TableParameter):
                 raise InvalidInput("delete takes a list of keys; for one key, pass [key]")
             keys = [dict(zip(self.key, self._key_fields(key))) for key in keys]
         key_columns = {name: self.columns[name] for name in self.key}
-        return self._commit("delete", pack_batch(key_columns, keys), timeout)
+        return self._commit("delete", pack_keys(key_columns, keys), timeout)
 
     def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT, **reading: Any) -> Ack:
         """Adds any amount of data, all or nothing: one or more files (CSV, JSON Lines, Parquet),
@@ -83,14 +84,20 @@ class Table(TableParameter):
             raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
         table_id = self._current_id(timeout)
         total = loading.count_records(source)
-        pages = loading.paginate(self.columns, read_parquet(files) if files else [source])
+        parts = read_partitioned(files, self.columns) if files else [source]
+        pages = loading.paginate(self.columns, parts)
         first = next(pages)
         can_sample = isinstance(source, list) or files or is_frame(source) or is_arrow(source)
         if can_sample and total and (size := len(first) * total // count_in(first)) > SPREAD_BYTES:
             with contextlib.suppress(InvalidInput):  # The load itself says which record it was.
-                self.presplit(loading.sample_keys(source, self.key, total), size)
+                self.presplit(loading.sample_keys(source, self.columns, self.key, total), size)
         pages = itertools.chain([first], pages)
-        return loading.load_pages(self._transport, self._path, table_id, pages, timeout, total)
+        repeats = RepeatCounter(self.key)
+        ack = loading.load_pages(
+            self._transport, self._path, table_id, pages, timeout, total, repeats.add
+        )
+        repeats.note()
+        return ack
 
     def load_pages(self, pages: Iterable[bytes], *, timeout: float = 10 * DEFAULT_TIMEOUT) -> Ack:
         """`load` for records that are already in the HTTP API's packed format."""
@@ -100,7 +107,7 @@ class Table(TableParameter):
     def presplit(self, sample: Any, total_bytes: int) -> int:
         """Spreads an empty table over the cluster for a load of about `total_bytes`, whose keys
         are like those of `sample`. Returns the number of ranges."""
-        body = pack_batch({name: self.columns[name] for name in self.key}, sample)
+        body = pack_keys({name: self.columns[name] for name in self.key}, sample)
         query: dict[str, object] = {"bytes": total_bytes}
         headers = {"Content-Type": CONTENT_TYPE}
         request = Request("POST", f"{self._path}/presplit", body, query, headers)

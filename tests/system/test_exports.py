@@ -1,5 +1,6 @@
 """Scans and results as frames and files, and the values of NumPy and pandas as parameters."""
 
+import csv
 import os
 import subprocess
 import sys
@@ -42,20 +43,84 @@ def test_a_scan_of_many_pages_is_whole(table):
     assert frame.id.tolist() == list(range(count)) and frame.tag[count - 1] == "t2"
 
 
-def test_a_scan_as_arrow_and_as_files(every_type, shared_cluster, tmp_path):
+def test_a_scan_as_arrow_and_as_files(every_type, export, tmp_path):
     parquet = pytest.importorskip("pyarrow.parquet")
     assert every_type.to_arrow().to_pylist() == RECORDS
     assert every_type.to_arrow(start=9).num_rows == 0
 
-    def export(name, *options):
-        line = [sys.executable, "-m", "chunkwise", "export", every_type.name, tmp_path / name]
-        line += ["--dir", shared_cluster.folder, *options]
-        subprocess.run(line, check=True, env={**os.environ, "PYTHONPATH": ":".join(sys.path)})
-        return tmp_path / name
+    assert export(every_type, "a.parquet").returncode == 0
+    assert parquet.read_table(tmp_path / "a.parquet").to_pylist() == RECORDS
+    assert export(every_type, "a.csv", "--columns", "id,a_str,a_decimal").returncode == 0
+    assert (tmp_path / "a.csv").read_text().splitlines()[1:3] == ['1,"café",1.50', "2,,"]
 
-    assert parquet.read_table(export("a.parquet")).to_pylist() == RECORDS
-    text = export("a.csv", "--columns", "id,a_str,a_decimal").read_text()
-    assert text.splitlines()[1:3] == ['1,"café",1.50', "2,,"]
+
+@pytest.fixture
+def export(shared_cluster, tmp_path):
+    def run(table, name, *options):
+        line = [sys.executable, "-m", "chunkwise", "export", table.name, tmp_path / name]
+        line += ["--dir", shared_cluster.folder, *options]
+        variables = {**os.environ, "PYTHONPATH": ":".join(sys.path)}
+        return subprocess.run(line, env=variables, capture_output=True, text=True)
+
+    return run
+
+
+def decimals(table, texts):
+    records = [{"id": i, "v": text} for i, text in enumerate([*texts, None])]
+    return table({"id": "int", "v": "decimal?"}, "id", records)
+
+
+@pytest.mark.parametrize(
+    "texts",
+    [
+        [str(Decimal(1) / 3), "40000000000"],
+        [str(2**250), "7"],
+        ["1.5", "1E-8", "-2.5E+30", "0E+3"],
+        ["+5", ".5", "5.", "007", "-0.0"],
+        [],
+    ],
+)
+def test_decimals_are_exact_in_arrow(table, texts):
+    pytest.importorskip("pyarrow")
+    assert decimals(table, texts).to_arrow()["v"].to_pylist() == [*map(Decimal, texts), None]
+
+
+@pytest.mark.parametrize("texts", [[str(2**256 - 1)], ["1E+70", "1E-9"], ["1E+999999"], ["NaN"]])
+def test_a_failed_export_names_the_column_and_leaves_the_earlier_file(
+    table, export, tmp_path, texts
+):
+    pytest.importorskip("pyarrow")
+    (tmp_path / "a.parquet").write_text("earlier")
+    failed = export(decimals(table, texts), "a.parquet")
+    assert failed.returncode == 1 and "column 'v'" in failed.stderr
+    assert [file.read_text() for file in tmp_path.iterdir()] == ["earlier"]
+
+
+def test_a_spreadsheet_takes_exported_text_for_text(db, table, export, tmp_path):
+    risky = ["=1+1", "+1", "-1+1", "@SUM(1,1)", " =1", "\t=1", '="a"&B1', "007", "1/2/2026", "TRUE"]
+    plain = ["rent", "a=b", "12 Main St", "2026-01-31"]
+    records = [{"id": i, "memo": memo} for i, memo in enumerate([*risky, "", *plain, None])]
+    made = table({"id": "int", "memo": "str?"}, "id", records)
+
+    def cells(*options):
+        assert export(made, "a.csv", *options).returncode == 0
+        with open(tmp_path / "a.csv", newline="") as file:
+            return [row["memo"] for row in csv.DictReader(file)]
+
+    assert cells("--plain") == [*risky, "", *plain, ""]
+    constants = ['="{}"'.format(text.replace('"', '""')) for text in [*risky, ""]]
+    assert cells() == [*constants, *plain, ""]
+    assert list(db.load(made.name + "_copy", tmp_path / "a.csv", "id").scan()) == records
+
+
+def test_whole_numbers_are_not_rounded_beside_floats():
+    assert chunkwise.to_pandas([2**53 + 1, 0.5]).value.tolist() == [2**53 + 1, 0.5]
+    assert chunkwise.to_pandas([2, 0.5]).value.dtype == "float64"
+
+
+def test_times_of_any_year_reach_a_frame(table):
+    times = [datetime(1, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)]
+    assert table({"t": "timestamp"}, "t", [{"t": t} for t in times]).to_pandas().t.tolist() == times
 
 
 def test_results_as_frames(every_type):

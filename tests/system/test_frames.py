@@ -98,7 +98,7 @@ def test_the_index_of_pandas_own_files(db, tmp_path):
     frame, file = pandas.DataFrame({"n": numpy.arange(300_000) ** 2}), tmp_path / "a.parquet"
     for indexed in frame.rename_axis("id"), frame.iloc[[1, 7, 299_999]].rename_axis("id"):
         indexed.to_parquet(file)
-        for source in file, pyarrow.Table.from_pandas(indexed):
+        for source in file, pyarrow.Table.from_pandas(indexed, preserve_index=True):
             made = db.load(next(_names), source, "id")
             assert made.columns == {"id": "int", "n": "int"} and made.get(299_999).n == 299_999**2
     frame.iloc[[1, 7, 8]].to_parquet(file)
@@ -118,3 +118,67 @@ def test_each_file_has_a_say_in_the_columns(db, tmp_path):
     made = db.load(next(_names), sorted(tmp_path.glob("*.parquet")), "id")
     assert made.columns == {"id": "int", "a": "int?", "b": "float", "c": "str?"}
     assert [tuple(r.values()) for r in made.scan()] == [(1, None, 1.0, None), (2, 5, 0.5, "x")]
+
+
+def test_a_sorted_table_does_not_get_the_index_of_its_frame(db):
+    frame = pandas.DataFrame({"n": [30, 10, 20]}).rename_axis("id")
+    with pytest.raises(chunkwise.InvalidInput, match="index 'id' .* preserve_index=True"):
+        db.load(next(_names), pyarrow.Table.from_pandas(frame).sort_by("n"), "id")
+
+
+@pytest.mark.parametrize("kind", ["pandas.period", "somebody.celsius"])
+def test_a_type_that_arrow_does_not_know_is_not_loaded_as_its_storage(db, table, tmp_path, kind):
+    marked = pyarrow.field("v", "int64", metadata={"ARROW:extension:name": kind + "2"})
+    source = pyarrow.table([[1], [672]], schema=pyarrow.schema([("id", "int64"), marked]))
+    parquet.write_table(source, tmp_path / "a.parquet")
+    frame = pandas.DataFrame({"id": [1], "v": pandas.PeriodIndex(["2026-01"], freq="M")})
+    frame.to_parquet(tmp_path / "b.parquet")
+    for each in source, tmp_path / "a.parquet", tmp_path / "b.parquet":
+        for name in next(_names), table({"id": "int", "v": "int"}, "id").name:
+            with pytest.raises(chunkwise.InvalidInput, match="column 'v'"):
+                db.load(name, each, "id")
+
+
+def test_an_interval_in_parquet_is_not_loaded_as_bytes(db, tmp_path):
+    file = tmp_path / "a.parquet"
+    source = pyarrow.table({"id": [1], "v": pyarrow.array([bytes(12)], pyarrow.binary(12))})
+    parquet.write_table(source, file, store_schema=False)
+    # Arrow cannot write one, so the footer gets the field converted_type = 21 after the name.
+    data, name = file.read_bytes(), b"\x18\x01v\x00"
+    assert data.count(name) == 1
+    data = data.replace(name, b"\x18\x01v\x25\x2a\x00")
+    size = int.from_bytes(data[-8:-4], "little") + 2
+    file.write_bytes(data[:-8] + size.to_bytes(4, "little") + b"PAR1")
+    with pytest.raises(chunkwise.InvalidInput, match="column 'v' holds intervals"):
+        db.load(next(_names), file, "id")
+
+
+def test_columns_in_the_names_of_folders_are_loaded(db, table, tmp_path):
+    records = [
+        {"id": 1, "year": 2025, "shop": "a/b c"},
+        {"id": 1, "year": 2026, "shop": "007"},
+        {"id": 2, "year": 2026, "shop": None},
+    ]
+    parquet.write_to_dataset(pyarrow.Table.from_pylist(records), tmp_path, ["year", "shop"])
+    files = sorted(tmp_path.rglob("*.parquet"))
+    assert list(db.load(next(_names), files, ("id", "year")).scan()) == records
+    with pytest.raises(chunkwise.InvalidInput, match="no column 'year'"):
+        table({"id": "int", "shop": "str?"}, "id").load(files)
+
+
+def test_files_that_spell_a_name_in_two_cases_do_not_make_two_columns(db, tmp_path):
+    for number, name in enumerate(["Fee", "fee"]):
+        parquet.write_table(
+            pyarrow.table({"id": [number], name: [5]}), tmp_path / f"{number}.parquet"
+        )
+    with pytest.raises(chunkwise.InvalidInput, match="both 'Fee' and 'fee'"):
+        db.load(next(_names), sorted(tmp_path.iterdir()), "id")
+
+
+def test_string_views_load_like_strings(db):
+    view, count = pyarrow.string_view(), 20_000
+    keys = pyarrow.array([f"{i:01000d}" for i in range(count)], view)
+    codes = pyarrow.array([0, 1, None, 0] * (count // 4), "uint32")
+    kinds = pyarrow.DictionaryArray.from_arrays(codes, pyarrow.array(["a", "b"], view))
+    source = pyarrow.table({"k": keys, "kind": kinds})
+    assert list(db.load(next(_names), source, "k").scan()) == source.to_pylist()

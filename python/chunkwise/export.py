@@ -1,0 +1,119 @@
+"""A table as a file that loads again as the same values."""
+
+import base64
+import functools
+import itertools
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Callable, Sequence
+from datetime import datetime
+from operator import itemgetter
+from pathlib import Path
+from typing import Any
+
+from .table import Table
+
+_BATCH_RECORDS = 500
+# What a spreadsheet or `load` would take for something other than text.
+_NOT_TEXT = re.compile(
+    r"""
+    [\s\ufeff]*[=+\-@＝＋－＠] | [\t\r\n]                                     # a formula
+    | [\s$€£¥(−.,]*\d[\d\s$€£¥)+\-.,'’e/:]*$                                # a number or a date
+    | \s*(\d+[-./\s])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./\s]\d
+    | \s*\d+[-./]\d+[-./]\d+,?[T\s]\d+:\d                                   # a time
+    | \s*(true|false|nan|inf|infinity)\s*$
+    | [\W\d]*(sub|grand)?\W?(totals?|sum|summe|gesamt)\b                    # a row of totals
+    """,
+    re.IGNORECASE | re.VERBOSE,
+)
+_STORED_DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
+_MARKED = re.compile(r'=".*"', re.DOTALL)
+
+
+def _quoted(text: str) -> str:
+    return '"' + text.replace('"', '""') + '"'
+
+
+def _text_writer(names: set[str], marks_blanks: bool, plain: bool) -> Callable[[str], str]:
+    """To a spreadsheet and to `load`, the field ="007" is the text 007."""
+
+    def needs_mark(text: str) -> bool:
+        if plain:
+            return bool(_MARKED.fullmatch(text))
+        if not text.strip():
+            return marks_blanks or text != ""
+        if _NOT_TEXT.match(text):
+            return not _STORED_DATE.fullmatch(text)
+        return text.casefold() in names
+
+    @functools.lru_cache(_BATCH_RECORDS * 8)
+    def write(text: str) -> str:
+        return _quoted("=" + _quoted(text) if needs_mark(text) else text)
+
+    return write
+
+
+def _time_text(time: datetime) -> str:
+    return time.replace(tzinfo=None).isoformat(" ", "microseconds") + "Z"
+
+
+def _field_writer(table: Table, name: str, plain: bool) -> Callable[[Any], str]:
+    declared = table.columns[name]
+    names = {column.casefold() for column in table.columns}
+    text = _text_writer(names, declared.endswith("?") or name in table.key, plain)
+    writers: dict[str, Callable[[Any], str]] = {
+        "str": text,
+        "bytes": lambda value: text(base64.b64encode(value).decode()),
+        "bool": lambda value: "true" if value else "false",
+        "timestamp": _time_text,
+    }
+    return writers.get(declared.rstrip("?"), str)
+
+
+def write_csv(
+    table: Table, file: Path, columns: Sequence[str], snapshot: int | None, plain: bool
+) -> int:
+    records = table.scan(columns, snapshot=snapshot)
+    writers = {name: _field_writer(table, name, plain) for name in columns}
+    count = 0
+    with file.open("w", newline="", encoding="utf-8") as out:
+        out.write(",".join(map(_quoted, writers)) + "\n")
+        while batch := list(itertools.islice(records, _BATCH_RECORDS)):
+            fields = [
+                ["" if value is None else write(value) for value in map(itemgetter(name), batch)]
+                for name, write in writers.items()
+            ]
+            # A blank line would be no record.
+            out.writelines((line or '""') + "\n" for line in map(",".join, zip(*fields)))
+            count += len(batch)
+    return count
+
+
+def write_parquet(table: Table, file: Path, columns: Sequence[str], snapshot: int | None) -> int:
+    records = table.to_arrow(columns, snapshot=snapshot)
+    import pyarrow.parquet
+
+    pyarrow.parquet.write_table(records, file)
+    return len(records)
+
+
+def export(
+    table: Table, file: Path, columns: Sequence[str] | None, snapshot: int | None, plain: bool
+) -> int:
+    """Returns the number of records. An earlier file stays until the new one is whole."""
+    columns, is_csv = columns or list(table.columns), file.suffix.lower() == ".csv"
+    file = file.resolve()
+    with tempfile.TemporaryDirectory(prefix=".chunkwise-", dir=file.parent) as folder:
+        fresh = Path(folder, file.name)
+        if is_csv:
+            count = write_csv(table, fresh, columns, snapshot, plain)
+        else:
+            count = write_parquet(table, fresh, columns, snapshot)
+        with fresh.open("rb") as written:
+            os.fsync(written.fileno())
+        if file.exists():
+            shutil.copymode(file, fresh)
+        fresh.replace(file)
+    return count

@@ -1,0 +1,51 @@
+"""Counts the records of a load that have the key of an earlier one, at eight bytes a record."""
+
+import decimal
+import sys
+from array import array
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from .records import PackedColumn, unpack_columns
+
+_BUCKETS = 256
+_EXACT = decimal.Context(prec=decimal.MAX_PREC, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
+
+
+def _parts_to_hash(column: PackedColumn) -> list[Iterable[Any]]:
+    """Python gives some numbers one hash, such as -1 and -2, so they go in halves or as text."""
+    if column.type in ("int", "timestamp", "float"):
+        values = column.values
+        if column.type == "float":  # -0.0 is 0.0.
+            values = array("d", map((0.0).__add__, array("d", values))).tobytes()
+        halves = array("I", values)
+        return [halves[0::2], halves[1::2]]
+    if column.type == "decimal":
+        return [(str(_EXACT.normalize(number)) if number else "0" for number in column.to_list())]
+    return [column.to_list()]
+
+
+class RepeatCounter:
+    def __init__(self, key: Sequence[str]) -> None:
+        self._key = key
+        self._buckets = [array("q") for _ in range(_BUCKETS)]
+
+    def add(self, page: bytes) -> None:
+        """The page must be one that the cluster has accepted. Threads may add side by side."""
+        count, unpacked = unpack_columns(page)
+        if count == 0:
+            return
+        columns = {column.name: column for column in unpacked}
+        parts = [part for name in self._key for part in _parts_to_hash(columns[name])]
+        appends = [bucket.append for bucket in self._buckets]
+        for number in map(hash, zip(*parts)):
+            appends[number % _BUCKETS](number)
+
+    def note(self) -> None:
+        records = sum(map(len, self._buckets))
+        if repeats := records - sum(len(set(bucket)) for bucket in self._buckets):
+            print(
+                f"note: {repeats} of {records} records have the key ({', '.join(self._key)}) "
+                "of an earlier one, and replace it",
+                file=sys.stderr,
+            )

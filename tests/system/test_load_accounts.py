@@ -1,0 +1,450 @@
+"""Every byte, row and column of a load is accounted for, or the load stops and says why."""
+
+import gzip
+import io
+import itertools
+import json
+import subprocess
+import tarfile
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import pandas
+import pytest
+
+import chunkwise
+
+_names = (f"accounted{number}" for number in itertools.count())
+KEYLESS = "--line-column=line"
+
+
+@pytest.fixture
+def load(shared_cluster, db, tmp_path):
+    """`load(texts, "options")` gives the records without their lines, or else the complaint."""
+
+    def run(texts, options="", table=None, suffix=".csv"):
+        files = []
+        for text in texts if isinstance(texts, list) else [texts]:
+            files.append(tmp_path / f"{len(files)}{suffix}")
+            files[-1].write_bytes(text if isinstance(text, bytes) else text.encode())
+        name = table.name if table else next(_names)
+        words = options.split() if isinstance(options, str) else options
+        done = shared_cluster.command("load", name, *files, *words, check=False)
+        run.said, run.table = done.stderr, name
+        if done.returncode != 0:
+            assert table or name not in [each.name for each in db.tables()]
+            return done.stderr
+        return [tuple(v for k, v in r.items() if k != "line") for r in db.table(name).scan()]
+
+    return run
+
+
+def packed(data, *command):
+    return subprocess.run(command, input=data, capture_output=True, check=True).stdout
+
+
+def archive(data):
+    out = io.BytesIO()
+    with tarfile.open(fileobj=out, mode="w:gz") as tar:
+        member = tarfile.TarInfo("a.csv")
+        member.size = len(data)
+        tar.addfile(member, io.BytesIO(data))
+    return out.getvalue()
+
+
+ONE, TWO = b"id,name\n1,Ann\n", b"2,Bob\n"
+FIRST, SECOND = gzip.compress(ONE, mtime=0), gzip.compress(TWO, mtime=0)
+SOUND = {
+    "padded members": lambda: FIRST + bytes(700) + SECOND + bytes(3),
+    "tiny members": lambda: b"".join(gzip.compress(bytes([byte])) for byte in ONE + TWO),
+    "tiny frames": lambda: packed(ONE[:1], "zstd") + packed(ONE[1:] + TWO, "zstd"),
+    "pzstd": lambda: packed(ONE + TWO, "pzstd", "-c"),
+    "long window": lambda: packed(ONE + TWO, "zstd", "--long=31"),
+    "utf-32": lambda: (ONE + TWO).decode().encode("utf-32"),
+    "utf-32-be": lambda: ("\ufeff" + (ONE + TWO).decode()).encode("utf-32-be"),
+    "joined with marks": lambda: ONE + '\ufeff"id","name"\n'.encode() + TWO,
+    "a mark before a record": lambda: ONE + "\ufeff".encode() + TWO,
+    "a title that opens a quote": lambda: b'"Best" shops\n' + ONE + TWO,
+    "json with CR": lambda: b'{"id": 1, "name": "Ann"}\r{"id": 2, "name": "Bob"}\r',
+}
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_all_of_a_sound_file_is_read(load, name):
+    assert load(SOUND[name](), "--key id") == [(1, "Ann"), (2, "Bob")]
+
+
+DAMAGED = {
+    "a flipped bit": (FIRST + b"\x1e" + SECOND[1:], "damaged"),
+    "appended text": (FIRST + TWO, "damaged"),
+    "text after padding": (FIRST + bytes(9) + TWO, "damaged"),
+    "a member's first byte": (FIRST + SECOND[:1], "cut short"),
+    "tar": (archive(ONE), "packed with tar"),
+    "xz": (b"\xfd7zXZ\0\0", "packed with xz"),
+    "utf-16 without a mark": (ONE.decode().encode("utf-16-le"), "not UTF-8"),
+}
+
+
+@pytest.mark.parametrize("options", ["--key id", "--key a --columns a,b"])
+@pytest.mark.parametrize("name", DAMAGED)
+def test_bytes_that_cannot_be_read_stop_the_load(load, name, options):
+    assert DAMAGED[name][1] in load(DAMAGED[name][0], options)
+
+
+@pytest.mark.parametrize("encoding, name", [("windows-1255", "דוד"), ("windows-1258", "Vinh")])
+def test_the_last_letter_is_kept(load, encoding, name):
+    assert load(f"id,n\n1,{name}".encode(encoding), f"--key id --encoding {encoding}") == [
+        (1, name)
+    ]
+
+
+@pytest.mark.parametrize(
+    "text, options, records",
+    [
+        ("a,b\nAnn,Paris,\nBob,Rome,\n", KEYLESS, [("Ann", "Paris"), ("Bob", "Rome")]),
+        (",city\nann,Bonn\nbob,Rome\n", KEYLESS, [("ann", "Bonn"), ("bob", "Rome")]),
+        ("Report,\na,b\nAnn,Paris\n", KEYLESS, [("Ann", "Paris")]),
+        ("Report\na,n\nAnn,5\n", KEYLESS, [("Ann", 5)]),
+        ("Report, May\n\na;n\nAnn;5,5\nBob;6,5\n", KEYLESS, [("Ann", 5.5), ("Bob", 6.5)]),
+        (",Who,,Much\na,b,c,n\nx,y,z,5\n", KEYLESS, [("x", "y", "z", 5)]),
+        ("land,2025,2026\nDE,5,6\n", KEYLESS, [("DE", 5, 6)]),
+        ('tags\nred\n""\nred;blue\n', KEYLESS, [("red",), ("",), ("red;blue",)]),
+        ("Shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
+        ("Ann;12,50\nBob;7,25\n", "--key a --columns a,n", [("Ann", 12.5), ("Bob", 7.25)]),
+        ("1\t12,50\n2\t7,25\n", "--key a --columns a,n", [(1, 12.5), (2, 7.25)]),
+        ("sep=;\n1;12,50\n", "--key a --columns a,n", [(1, 12.5)]),
+        ("id;tongues\n1;en,id,fr\n2;de,it,es\n", "--key id", [(1, "en,id,fr"), (2, "de,it,es")]),
+        ("Made by:,Ann\nid,city\nx,Bonn\n", "--key id", [("x", "Bonn")]),
+        ("id, s\n\n1, x\n\n2, y\n", "--key id --quotes none", [(1, "x"), (2, "y")]),
+        (
+            'a,b\rx,"1.\n\n2."\ry,"3\nHill, 5\n4"\r',
+            "--key a",
+            [("x", "1.\n\n2."), ("y", "3\nHill, 5\n4")],
+        ),
+        ('a,b\nx,"1\r2\r3\r4\r5\r6\r7"\n', "--key a", [("x", "1\r2\r3\r4\r5\r6\r7")]),
+        (
+            "a,n\nAnn,unknown\nBob,5\nCy,none\n",
+            "--key a",
+            [("Ann", "unknown"), ("Bob", "5"), ("Cy", "none")],
+        ),
+        ("id,n\n,(kg)\n1,5\n", "--key id --second-header skip", [(1, 5)]),
+        ("word,gloss\nword,a unit\n", "--key word --second-header load", [("word", "a unit")]),
+    ],
+)
+def test_the_header_and_delimiter_are_found(load, text, options, records):
+    assert load(text, options) == records
+
+
+@pytest.mark.parametrize(
+    "text, options, complaint",
+    [
+        ("tags\nred\nred;blue\nblue;green\n", KEYLESS, "line 1: this looks like part of"),
+        ("a,b\nA,P\nB,R\nC,O,red\nD,B,blue\nE,N,red\nF,B,blue\n", KEYLESS, "part of a table"),
+        ("Ann,2026-01-01\nBob,2026-01-02\n", KEYLESS, "line 1: this looks like a record"),
+        ("Ann,1984\nBob,1990\n", KEYLESS, "line 1: this looks like a record"),
+        ("By,Ann\n\nname,city\nBob,Rome\n", KEYLESS, "--header-line 1 or --header-line 3"),
+        ("May, Ann\nname,city\nBob,Rome\n", KEYLESS, "--header-line 1 or --header-line 2"),
+        ("Ann,Paris\nname,city\nBob,Rome\n", "--key name", "line 1: this looks like part of"),
+        ("Ann\nname\nBob\n", "--key name", "line 1: this looks like part of"),
+        ("shop,n\nInn,5\nBar,6\n\nid,a,b\n1,2,3\n", "--key id", "line 1: this looks like part of"),
+        ("id;tongues\n1\n2;en,id,fr\n3;de,it,es\n", "--key id", "line 1: this looks like part of"),
+        ("1;2,5\n2;3,5\n", "--key a --columns a,b", "say --delimiter ',' or --delimiter ';'"),
+        ("a, b;c\nx, y;z\n", KEYLESS, "--delimiter"),
+        (
+            "id,land,city\nA,DE,Bonn\nid,boss,team\nA,Ann,red\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        (
+            "id,land,city\nA,DE,Bonn\nboss,ID,\nAnn,A,\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        ("id,n\n1,5\nsku,count\n1,3\n", "--key id", "line 3: this looks like a second"),
+        ("shop,n\nInn,5\n\nclerk,age\nAnn,30\n", KEYLESS, "line 4: this looks like a second"),
+        (
+            "id,2023,2024\nA,5,6\nid,2025,2026\nA,7,8\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        (
+            "id,n,m\n,$,\nA,5,6\n",
+            "--key id",
+            "line 2: this looks like a second header or a row of units",
+        ),
+        (
+            "Name,Betrag\nAnn,5\n",
+            "--key a --columns a,n",
+            "line 1: this looks like a second header",
+        ),
+        ("id,n\n1,5\nsku,count\n1,3\n", "--key id --second-header skip", "line 3"),
+        ('a,b\nx,y\ru,"v\nw,w\nz"\n', "--key a", "line end of another kind"),
+        ("a\nx\ry\nz\n", "--key a --quotes none", "line end of another kind"),
+    ],
+)
+def test_a_row_that_may_be_two_things_stops_the_load(load, text, options, complaint):
+    assert complaint in load(text, options)
+
+
+SHOPS = "shop,city,amount\nInn,Bonn,5.5\nBar,Rome,6\n"
+RECORDS = [("Inn", "Bonn", 5.5), ("Bar", "Rome", 6.0)]
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "Total amount,,11.5",
+        "Total (2 shops),,11.5",
+        "TOTAL EUR,all,11.5",
+        "Gesamtergebnis,,11.5",
+        "Grand Total:,2,11.5",
+        "Shops total,-,11.5",
+        "** Sum **,,11.5",
+        "2026,Total,11.5",
+        "Итого,,11.5",
+        "All shops,,11.5",
+        ",,11.5",
+        "Total amount,,99",
+        "Total,11.5",
+    ],
+)
+def test_a_row_of_totals_is_never_a_record_unasked(load, row):
+    assert "line 4: this looks like a row of totals" in load(SHOPS + row, KEYLESS)
+    assert load(SHOPS + row + "\n,,\n", KEYLESS + " --totals skip") == RECORDS
+    assert "rows of totals left out: line 4" in load.said
+
+
+def test_totals_at_the_top_between_groups_and_without_gaps(load):
+    text = "shop;n\nTotal shops;10\nA;1\nB;2\nNorth total;3\nC;3\nD;4\nSouth total;7\nTotal;10\n"
+    assert "row of totals" in load(text, KEYLESS)
+    assert load(text, KEYLESS + " --totals skip") == [("A", 1), ("B", 2), ("C", 3), ("D", 4)]
+    assert len(load(text, KEYLESS + " --totals load")) == 8
+
+
+def test_a_record_with_such_a_name_is_never_left_out(load):
+    firms = "Total Energies,Paris,7\nSummer,,8\nTotal,Nice,9\nDim Sum,Oslo,1\n"
+    assert len(load(SHOPS + firms, KEYLESS)) == 6
+    assert len(load(SHOPS + firms + "Total amount,,36.5\n", KEYLESS + " --totals skip")) == 6
+    text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
+    assert "line 4: this looks like a row of totals" in load(text, KEYLESS + " --totals skip")
+
+
+def test_totals_are_known_across_the_blocks_of_a_large_file(load):
+    text = "shop,n\n" + "".join(f"shop number {i},{i}\n" for i in range(300_000))
+    text += f"Total of shops,{sum(range(300_000))}\n"
+    assert "line 300002: this looks like a row of totals" in load(text, "--key shop --dry-run")
+
+
+def test_ignore_leaves_out_one_column(load, table):
+    text = "id,Fee,Fee %\n1,5.5,10\n"
+    assert load(text, ["--key=id", "--ignore=Fee %"]) == [(1, 5.5)]
+    assert 'columns left out: "Fee %"' in load.said
+    assert load(text, "--key=id --ignore=Fee") == [(1, 10)]
+    assert 'may mean "Fee" or "Fee %"' in load(text, "--key=id --ignore=fee")
+    assert load([text, "id,Fee\n2,6\n"], ["--key=id", "--ignore=Fee %"]) == [(1, 5.5), (2, 6)]
+    assert "only some files" in load([text, "id,Fee %\n2,6\n"], "--key=id --ignore=Fee")
+    documents = '{"_id": "a", "k": 1}\n{"id": 7, "k": 2}\n'
+    assert load(documents, "--key=k --ignore=_id") == [(1, None), (2, 7)]
+    assert load('{"_id": "a", "id": 1}', "--key=id --ignore=_id") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "one, other",
+    [("Änderung", "änderung"), ("STRASSE", "Straße"), ("ΟΔΟΣ", "οδος"), ("Change", "change")],
+)
+def test_names_match_in_any_case(load, table, one, other):
+    both = [(1, 5), (2, 6)]
+    first, second = json.dumps({"id": 1, one: 5}), json.dumps({"id": 2, other: 6})
+    assert load([f"id,{one}\n1,5", f"id,{other}\n2,6"], "--key id") == both
+    assert load([first, second], "--key id") == both
+    assert f'"{other}" as {one}' in load.said
+    assert load(f"{first}\n{second}", "--key id") == both
+    assert load([first, f"id,{other}\n2,6"], "--key id") == both
+    assert load(f"ID,{one}\n1,5", table=table({"id": "int", other: "int"}, "id")) == both[:1]
+
+
+def test_names_that_may_mean_two_things_are_not_merged(load, table):
+    assert "would both be" in load('{"id": 1, "Sum ($)": 5}\n{"id": 2, "Sum (€)": 6}', "--key id")
+    assert "would both be" in load(["id,Fee\n1,5", "id,Fee %\n2,6"], "--key id")
+    assert load('{"id": 1, "a": 5, "A": 6}', "--key id") == [(1, 5, 6)]
+    twins = table({"id": "int", "Ab": "int?", "aB": "int?"}, "id")
+    assert "may be the column" in load("id,AB\n1,5", table=twins)
+
+
+def test_a_column_in_a_folders_name_is_not_dropped(shared_cluster, tmp_path):
+    files = [tmp_path / f"year={year}" / "part.csv" for year in (2025, 2026)]
+    for file in files:
+        file.parent.mkdir()
+        file.write_text("id,n\n1,5\n")
+    line = "load", next(_names), *files, "--key=id"
+    assert "'year' is in the folder's name" in shared_cluster.command(*line, check=False).stderr
+    shared_cluster.command(*line, "--ignore=year")
+
+
+@pytest.mark.parametrize(
+    "kind, value, option, complaint",
+    [
+        ("float", "12345678901234567.89", "--type=v=decimal", "that column is float"),
+        ("int", "01234", "--type=v=str", "that column is int"),
+        ("int", "01234", "--type=w=int", "which the table lacks"),
+        ("int", "01234", "--type=id=int", "looks like a code"),
+        ("decimal", "01234", "", "looks like a code"),
+        ("int", "555 123 456", "", "looks like a code"),
+        ("decimal", "$5\n2,€6", "--type=v=decimal", "several currencies"),
+        ("timestamp", "2026-12-31 23:59:60", "--type=v=timestamp", "takes values of type"),
+    ],
+)
+def test_a_type_switches_off_no_other_check(load, table, kind, value, option, complaint):
+    target = table({"id": "int", "v": kind}, "id")
+    assert complaint in load(f"id,v\n1,{value}\n", option, table=target)
+    assert list(target.scan()) == []
+
+
+def test_what_a_chosen_type_changes_is_named(load, db, table):
+    assert "several currencies" in load("id,v\n1,$5\n2,€6", "--key id --type v=decimal")
+    assert load("id,v\n1,007", "--key id --type v=decimal") == [(1, Decimal(7))]
+    assert '"007", which looks like a code' in load.said
+    assert load('{"id": 1, "v": 9007199254740993}', "--key id --type v=float") == [(1, 2.0**53)]
+    with pytest.raises(chunkwise.InvalidInput, match="that column is float"):
+        db.load(load.table, [{"id": 2, "v": 1}], types={"v": "decimal"})
+
+
+JANUARY = "id,day\n1,30.01.2026\n"
+
+
+@pytest.mark.parametrize(
+    "later, complaint, option, last",
+    [
+        ("2,14.02.26", "whose year has two digits", "--dates dmy", "2026-02-14"),
+        ("2,open\n3,14.02.2026", "not a date like the others", "--type day=date", "2026-02-14"),
+        ("2,open\n" * 40 + "3,14.02.2026", "not a date", "--type day=date", "2026-02-14"),
+        ("2,14.02.2026 00:00", "among times", "--type day=str", "14.02.2026 00:00"),
+        ("2,02.03.2026\n3,x", "not a date", "--type day=date --dates mdy", "x"),
+    ],
+)
+def test_a_later_files_dates_are_stored_like_the_first(load, db, later, complaint, option, last):
+    later = f"id,day\n{later}\n"
+    if "times" not in complaint:
+        assert complaint in load([JANUARY, later], "--key id")
+    assert load(JANUARY, "--key id") == [(1, "2026-01-30")]
+    made = db.table(load.table)
+    assert complaint in load(later, table=made)
+    assert load(later, option, table=made)[-1][-1] == last
+
+
+def test_dates_kept_as_written_are_not_joined_by_rewritten_ones(load, db):
+    assert load(JANUARY, "--key id --type day=str") == [(1, "30.01.2026")]
+    assert "the table has other text" in load("id,day\n2,31.01.2026", table=db.table(load.table))
+
+
+def test_files_of_one_source_settle_each_other(load):
+    shown, unclear = "id\tn\tday\n1\t7,25\t01/13/2026\n", "id\tn\tday\n2\t1.500\t02/03/2026\n"
+    assert load([unclear, shown], "--key id") == [(1, 7.25, "2026-01-13"), (2, 1500, "2026-02-03")]
+    said = load(["id;n\n1;7,25\n", "id,n\n2,1.500\n"], "--key id")
+    assert "1.csv, line 2" in said and "point for 1.500, --decimal comma for 1500" in said
+    said = load(["id;d\n1;13.01.2026\n", "id,d\n2,02.03.2026\n"], "--key id")
+    assert "dmy for 2026-03-02, --dates mdy for 2026-02-03" in said
+    times = load(["id,t\n1,2026-01-31\n", "id,t\n2,2026-01-31 10:00\n"], "--key id")
+    assert times[0] == (1, datetime(2026, 1, 31, tzinfo=UTC))
+    zones = ["id,t\n1,2026-01-31 10:00+01:00\n", "id,t\n2,2026-01-31 10:00\n"]
+    assert "has no offset" in load(zones, "--key id")
+
+
+def test_the_order_of_dates_does_not_rewrite_codes(load):
+    text = "id,day,sort\n1,02/03/2026,20-11-03\n"
+    assert "may be a date or a code" in load(text, "--key id --dates dmy")
+    assert load(text, "--key id --dates dmy --type sort=str") == [(1, "2026-03-02", "20-11-03")]
+    assert load(text, "--key id --dates dmy --type sort=date") == [(1, "2026-03-02", "2003-11-20")]
+    text = "id;a;b\n1;02.03.26;03.03.26\n"
+    assert load(text, "--key id --dates dmy") == [(1, "2026-03-02", "2026-03-03")]
+
+
+LARGE = {
+    "a quote in the title": (
+        200_000,
+        lambda n: '27" screens\nid,s\n'
+        + "".join(f'{i},"{i} High Street\nBonn"\n' for i in range(n)),
+    ),
+    "many optional members": (
+        60_000,
+        lambda n: "".join(f'{{"id":{i},"p{i % 300}":1}}\n' for i in range(n)),
+    ),
+    "a long array": (
+        1_100_000,
+        lambda n: '[{"id":-1,"s":"],\\"{"},'
+        + ",".join(f'{{"id":{i}}}' for i in range(n - 1))
+        + "]",
+    ),
+}
+
+
+def count(records):
+    return len(records)
+
+
+@pytest.mark.parametrize("name", LARGE)
+def test_a_large_file_is_cut_into_pages_that_the_cluster_takes(shared_cluster, db, tmp_path, name):
+    records, make = LARGE[name]
+    (tmp_path / "a").write_text(make(records))
+    assert db.load(next(_names), tmp_path / "a", "id").run(count) == records
+
+
+@pytest.mark.parametrize("form", [iter, pandas.DataFrame])
+def test_records_that_get_longer_are_cut_into_pages_too(table, form):
+    made = table({"id": "int", "note": "str"}, "id")
+    note = "x" * 10_000
+    rows = [{"id": i, "note": note if i >= 1000 else ""} for i in range(15_000)]
+    assert made.load(form(rows)).records == made.run(count) == len(rows)
+
+
+def test_a_generator_may_reuse_its_dict(table):
+    def numbers():
+        record = {}
+        for record["n"] in range(5000):
+            yield record
+
+    for put in "load", "write":
+        made = table({"n": "int"}, "n")
+        getattr(made, put)(numbers())
+        assert made.run(count) == 5000
+
+
+@pytest.mark.parametrize(
+    "kind, keys",
+    [
+        ("int", [-1, -2, 5, 5]),
+        ("float", [0.0, -0.0, -1.0, -2.0]),
+        ("str", ["a", "é", "a", ""]),
+        ("decimal", [Decimal("1.0"), Decimal("1.00"), Decimal(10**40), Decimal(10**40 + 1)]),
+    ],
+)
+def test_repeated_keys_are_counted_for_a_table_that_exists(table, capsys, kind, keys):
+    made = table({"k": kind}, "k")
+    made.load({"k": key} for key in keys)
+    assert "1 of 4 records have the key (k)" in capsys.readouterr().err and made.run(count) == 3
+
+
+def test_a_frames_index_is_never_dropped(table):
+    made = table({"id": "int", "day": "str?"}, "id")
+    for name, complaint in (
+        ("Day", "unknown column 'Day'"),
+        (None, "no name"),
+        ("id", "other values"),
+    ):
+        frame = pandas.DataFrame({"id": [1, 2]}, index=pandas.Index(["mon", "tue"], name=name))
+        for put in made.load, made.write:
+            with pytest.raises(chunkwise.InvalidInput, match=complaint):
+                put(frame)
+    made.load(frame.rename_axis("day"))
+    made.write(pandas.DataFrame({"id": [3]}).set_index("id", drop=False))
+    made.delete(frame.iloc[:1].rename_axis("Day"))
+    assert list(made.scan()) == [{"id": 2, "day": "tue"}, {"id": 3, "day": None}]
+
+
+@pytest.mark.parametrize("kind", "int float bool str bytes timestamp decimal".split())
+def test_a_column_may_be_none_throughout(table, kind):
+    made = table({"id": "int", "v": f"{kind}?"}, "id")
+    made.write([{"id": 1, "v": None}])
+    made.write([{"id": 2}])
+    made.load(pandas.DataFrame({"id": [3], "v": [None]}))
+    assert [record.v for record in made.scan()] == [None] * 3

@@ -1,0 +1,197 @@
+"""Random tables, in random real dialects and through each frame and export format, come back exact
+or are refused. $CHUNKWISE_SEEDS multiplies the number of seeds."""
+
+import csv
+import gzip
+import importlib.util
+import io
+import math
+import os
+import random
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+
+import pytest
+
+from chunkwise.export import export
+
+SCALE = int(os.environ.get("CHUNKWISE_SEEDS", 1))
+HAS_ARROW = importlib.util.find_spec("pyarrow") is not None
+NAMES = "shop city amount fee day booked note count tags paid".split()
+WORDS = [
+    *"Ann Bob Zoë Bonn Rome red open Summer 東京 NA".split(),
+    *["Smith, Ann", "a;b", "x|y", "en,id,fr", "a\tb", '5" pipe', '"Best" shop', "Total Energies"],
+    *["Flat 2\nHigh Street, 5\nBonn", "One.\n\nTwo.", "a\r\nb", " spaced ", "=1+1", "12 Main St"],
+]
+ODD_TEXT = [
+    *["", " ", "\n", "\r", "\0", "\ufeff", '"', '="x"', '=""', "-", "NULL", "true", "nan", "id"],
+    *["007", "12", "1,234", "1.085", "(5)", "$5", "1e5", "31.01.2026", "2026-01-31", "1/2/26"],
+    *["Jan 5, 2026", "2026-01-31 10:00", "Total", "+49 151", "a,b\nc,d", "@x", "'=1", "sep=;"],
+]
+
+
+def pytest_generate_tests(metafunc):
+    metafunc.parametrize("seeds", [range(n * 40, (n + 1) * 40) for n in range(3 * SCALE)], ids=str)
+
+
+def same(one, other):
+    """With NaN equal to itself, and 1 unlike 1.0 and True."""
+    shown = [[[repr(value) for value in row] for row in rows] for rows in (one, other)]
+    return shown[0] == shown[1]
+
+
+class Dialect:
+    """How one program in one country writes a table."""
+
+    def __init__(self, rng):
+        self.rng = rng
+        self.delimiter = rng.choice(",,;;\t|")
+        self.comma = rng.random() < (0.7 if self.delimiter == ";" else 0.2)
+        self.grouped = rng.random() < 0.3
+        self.dates = rng.choice(["%Y-%m-%d", "%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%b-%Y"])
+        self.end = rng.choice(["\n", "\r\n", "\r"])
+        self.quoting = rng.choice([csv.QUOTE_MINIMAL, csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+        self.trailing = [""] * (rng.random() < 0.15)
+
+    def spell(self, value):
+        if isinstance(value, datetime):
+            return value.strftime(self.dates + " %H:%M:%S")
+        if isinstance(value, date):
+            return value.strftime(self.dates)
+        if isinstance(value, float):
+            text = format(value, "," if self.grouped else "")
+            return text.translate(str.maketrans(".,", ",.")) if self.comma else text
+        return "" if value is None else str(value)
+
+    def line(self, fields):
+        out = io.StringIO()
+        csv.writer(out, delimiter=self.delimiter, quoting=self.quoting).writerow(fields)
+        return out.getvalue().removesuffix("\r\n") + self.end
+
+    def save(self, names, rows):
+        rng, lines = self.rng, []
+        if names and rng.random() < 0.3:
+            title = rng.choice(["Report", "Sales, May 2026", '27" screens', "Made by: Ann; Bob"])
+            padding = self.delimiter * (len(names) - 1) * rng.randrange(2)
+            lines.append(title + padding + self.end * rng.choice([1, 2]))
+        if names:
+            lines.append(self.line(map(rng.choice([str, str.upper, str.title]), names)))
+        for row in rows:
+            lines.append(self.line([*map(self.spell, row), *self.trailing]))
+            lines.append(self.end * (rng.random() < 0.03))
+        text = "".join(lines)
+        text = text if rng.random() < 0.8 else text.removesuffix(self.end)
+        data = text.encode(rng.choice(["utf-8", "utf-8", "utf-8-sig", "utf-16"]))
+        return gzip.compress(data) if rng.random() < 0.1 else data
+
+
+def ordinary_values(rng):
+    """Makes one column's values."""
+    start = datetime(2026, 1, 1, tzinfo=UTC)
+    words = rng.sample(WORDS, rng.randint(2, 6))
+    places, limit = rng.choice([1, 2, 2, 3]), rng.choice([9, 900, 90_000])
+    return rng.choice(
+        [
+            lambda: rng.choice(words),
+            lambda: rng.choice(words),
+            lambda: rng.randint(-limit, limit),
+            lambda: round(rng.uniform(-limit, limit), places),
+            lambda: rng.random() < 0.5,
+            lambda: start.date() + timedelta(rng.randrange(365)),
+            lambda: start + timedelta(seconds=rng.randrange(365 * 86_400)),
+        ]
+    )
+
+
+def test_a_saved_table_loads_exactly_or_is_refused(shared_cluster, db, tmp_path, seeds):
+    loaded = 0
+    for seed in seeds:
+        rng = random.Random(seed)
+        names = ["id", *rng.sample(NAMES, rng.randint(1, 5))]
+        makers = [ordinary_values(rng) for _ in names[1:]]
+        label = rng.choice([int, "k{:03}".format])
+        rows = [[label(i), *(make() for make in makers)] for i in range(rng.choice([2, 3, 9, 70]))]
+        for row in rows[1:]:
+            place = rng.randrange(1, len(names))
+            if rng.random() < 0.1 and not isinstance(row[place], str | date):
+                row[place] = None
+        way = rng.choice(["--key=id", "--line-column=line", "--columns=" + ",".join(names)])
+        has_header = not way.startswith("--columns")
+        file, name = tmp_path / f"{seed}.csv", f"saved{seed}"
+        file.write_bytes(Dialect(rng).save(names if has_header else None, rows))
+        options = [way] if has_header else [way, "--key=id"]
+        done = shared_cluster.command("load", name, file, *options, check=False)
+        if done.returncode != 0:
+            assert f"{file}, line " in done.stderr, done.stderr
+            continue
+        loaded += 1
+        wanted = [[str(value) if type(value) is date else value for value in row] for row in rows]
+        got = [list(record.values())[: len(names)] for record in db.table(name).scan()]
+        assert same(got, wanted), f"{file} {options}: {done.stderr}"
+        assert [column.lower() for column in db.table(name).columns][: len(names)] == names, file
+        db.drop_table(name)
+    assert loaded >= 0.7 * len(seeds)
+
+
+def any_value(rng, kind):
+    if kind == "int":
+        return rng.choice([0, -(2**63), 2**63 - 1, 2**53 + 1, rng.randint(-9999, 9999)])
+    if kind == "float":
+        ends = [-0.0, 5e-324, 1.7976931348623157e308, math.inf, -math.inf, math.nan, 1.085, 1e22]
+        return rng.choice([*ends, rng.random() * 10 ** rng.randint(-9, 20)])
+    if kind == "decimal":
+        digits = rng.randrange(10 ** rng.choice([1, 4, 12, 30]))
+        return Decimal(f"{rng.choice('+-')}{digits}E{rng.choice([0, -2, -3, -9, -28, 5])}")
+    if kind == "timestamp":
+        return datetime(1, 1, 1, tzinfo=UTC) + timedelta(
+            days=rng.choice([0, 739_000, 3_652_058]), microseconds=rng.randrange(86_400_000_000)
+        )
+    if kind == "bytes":
+        return rng.choice([b"", b"\xfb\xef", b"\xd7\x6d\xf8", rng.randbytes(rng.randrange(9))])
+    return rng.random() < 0.5 if kind == "bool" else rng.choice(WORDS + ODD_TEXT)
+
+
+def any_table(rng, table):
+    kinds = "int float decimal timestamp bytes bool str str str".split()
+    columns = {
+        name: rng.choice(kinds) + rng.choice(["", "?"]) for name in NAMES[: rng.randint(0, 4)]
+    }
+    columns = {"id": rng.choice(["int", "str"])} | columns
+    records = [
+        {
+            name: None
+            if kind.endswith("?") and rng.random() < 0.3
+            else any_value(rng, kind.rstrip("?"))
+            for name, kind in columns.items()
+        }
+        for _ in range(rng.choice([1, 2, 12]))
+    ]
+    return table(columns, "id", records)
+
+
+def through(form, made, folder):
+    if form in ("csv", "parquet"):
+        export(made, folder / f"a.{form}", None, None, plain=False)
+        return folder / f"a.{form}"
+    return made.to_arrow() if form == "arrow" else made.to_pandas()
+
+
+@pytest.mark.parametrize("form", ["csv", "pandas", *["arrow", "parquet"] * HAS_ARROW])
+def test_what_is_exported_loads_again_as_the_same_values(db, table, tmp_path, form, seeds):
+    def stored(kind, value):
+        if isinstance(value, Decimal) and form in ("arrow", "parquet"):
+            return value.as_integer_ratio()  # Arrow gives a column's values the same places.
+        # pandas has one NaN for both.
+        return None if form == "pandas" and kind == "float?" and value != value else value
+
+    for seed in seeds[::2]:
+        made = any_table(random.Random(seed), table)
+        copy = table(made.columns, "id")
+        copy.load(through(form, made, tmp_path))
+        before, after = (
+            [list(map(stored, made.columns.values(), record.values())) for record in each.scan()]
+            for each in (made, copy)
+        )
+        assert same(after, before), seed
+        db.drop_table(made.name)
+        db.drop_table(copy.name)
