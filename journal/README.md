@@ -1,6 +1,7 @@
 # Journal
 
 One file for each key decision: the problem, the options and their numbers, what failed, and why one was chosen.
+Each bug has one too: who found it, how it showed, its cause, its fix and its test.
 
 ## The store
 
@@ -103,3 +104,123 @@ One file for each key decision: the problem, the options and their numbers, what
 - [An analyst's trial](analysts-trial.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
+
+## Bugs: lost data
+
+- loss-1: [A failed save or load dropped its table, with others' writes](loss-1-a-failed-save-drops-others-writes.md)
+- loss-2: [A save was applied twice](loss-2-a-save-applied-twice.md)
+- loss-3: [A retried or late change was made again](loss-3-a-late-drop-hits-the-next-table.md)
+- loss-4: [Backups that exited 0 and could not be restored](loss-4-backups-that-cannot-be-restored.md)
+- loss-5: [Copies that were counted, but were not there](loss-5-copies-that-were-counted-but-not-there.md)
+- loss-6: [A node served the replicas of a lost history](loss-6-replicas-of-a-lost-history.md)
+- loss-7: [The scrub did not look at the files that a restart would read](loss-7-files-that-a-restart-would-read.md)
+- loss-8: [Three copies in one rack](loss-8-three-copies-in-one-rack.md)
+- loss-9: [Keys that became one over HTTP](loss-9-nanoseconds-over-http.md)
+- loss-9: [Saved keys that differed became one](loss-9-saved-keys-become-one.md)
+- loss-10: [A founder that nobody vouches for](loss-10-a-founder-that-nobody-vouches-for.md)
+- loss-11: [Retention deleted records that it had never checked](loss-11-retention-deletes-what-it-never-checked.md)
+- loss-12: [A restore or a replacement ignored writes made meanwhile](loss-12-restore-and-replace-overwrite-writes.md)
+- loss-13: [Messages advised accepting a loss during a plain cut](loss-13-advice-to-accept-a-loss.md)
+- loss-14: [A batch on two disks](loss-14-a-batch-on-two-disks.md)
+- loss-14: [Two of five log members that went back lost writes](loss-14-two-log-disks-that-go-back.md)
+
+## Bugs: wrong answers
+
+- wrong-1: [Reads reached a later table of the same name](wrong-1-a-scan-ends-early-on-a-new-table.md)
+- wrong-2: [A class's default hid an object's own attribute](wrong-2-class-default-hides-own-attribute.md)
+- wrong-3: [A top k took its sort keys too early](wrong-3-top-k-keys-taken-early.md)
+- wrong-4: [A resumed loop dropped a large dict's earlier entries](wrong-4-resumed-loop-drops-entries.md)
+- wrong-5: [One element that was twice in a large collection became two](wrong-5-one-element-twice.md)
+- wrong-6: [Lazy iterators were read ahead of changes](wrong-6-lazy-iterators-read-ahead.md)
+- wrong-7: [A zip with a second table's list mixed up records](wrong-7-zip-with-a-second-table.md)
+- wrong-8: [Regular expressions missed matches](wrong-8-regular-expressions-miss-matches.md)
+- wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)
+- wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
+- wrong-12: [Types were assumed](wrong-12-assumed-types.md)
+- wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
+- wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
+- wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
+- wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
+
+## Bugs: files in and out
+
+- file-1: [Decimals changed on their way to Arrow](file-1-decimals-in-arrow.md)
+- file-2: [Input that was left unread](file-2-input-left-unread.md)
+- file-3: [Records taken for headers, and headers for records](file-3-records-taken-for-headers.md)
+- file-4: [Files split at the wrong delimiter or line end](file-4-delimiters-and-line-ends.md)
+- file-5: [`--type` switched off a column's checks](file-5-type-switched-off-checks.md)
+- file-6: [Columns that went missing or split](file-6-columns-lost-or-split.md)
+- file-7: [Rows of totals that were loaded](file-7-rows-of-totals.md)
+- file-8: [Meanings that the loader assumed](file-8-assumed-meanings.md)
+- file-9: [Periods loaded as numbers, and bytes exported raw](file-9-periods-and-bytes.md)
+- file-10: [Repeated keys without a note](file-10-repeated-keys-unnoted.md)
+- file-11: [Lost output with status 0](file-11-lost-output.md)
+- file-12: [Loads that refused their own pages](file-12-pages-over-the-limit.md)
+- file-13: [Sound input that was refused](file-13-sound-input-refused.md)
+- file-14: [An interrupted load or restore left its tables](file-14-a-killed-load-leaves-its-table.md)
+
+## Bugs: security
+
+- hole-1: [Rights were checked only when a request began](hole-1-rights-checked-only-at-the-start.md)
+- hole-2: [`commit` and `abandon` ignored the load's table](hole-2-commit-ignores-the-loads-table.md)
+- hole-3: [A job could be hidden from the audit, or shown to another user](hole-3-audit-matches-text.md)
+- hole-4: [Formulas in exported CSV](hole-4-formulas-in-exports.md)
+- hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
+
+## Bugs: crashes and hangs
+
+- hang-1: [Refused saves blocked every load](hang-1-refused-saves-block-every-load.md)
+- hang-2: [A decimal column that is None throughout](hang-2-none-in-a-decimal-column.md)
+- hang-3: [Returning a view of a large dict crashed](hang-3-returning-a-view.md)
+- hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
+- hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
+- hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)
+- hang-8: [Bursts of large reads, writes and results passed the memory budget](hang-8-bursts-of-large-requests.md)
+- hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
+- hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
+- hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
+- hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
+
+## Bugs: other promises
+
+- promise-1: [Dead nodes were shown as up](promise-1-dead-nodes-shown-as-up.md)
+- promise-2: [A save after an empty result dropped the table's rights](promise-2-a-save-after-an-empty-result-drops-rights.md)
+- promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
+- promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
+
+## Bugs: tests
+
+- test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
+- test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
+- test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
+
+## Bugs: found while those were fixed
+
+- [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
+- [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
+- [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
+- [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
+- [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
+- [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
+- [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
+- [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
+- [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
+- [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
+- [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
+- [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
+- [Draining a node lost its jobs](bug-drain-lost-jobs.md)
+- [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
+- [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
+- [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
+- [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
+- [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
+- [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
+- [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
+- [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
+- [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
+- [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+
+## Bugs: methods and decisions
+
+- [Values that a file spells in two ways](ambiguous-values.md)
+- [The work that followed release 0.2](refused-work.md)
