@@ -1,0 +1,121 @@
+"""Open bugs of the sandbox, the credentials and the cluster's limits."""
+
+import shutil
+import subprocess
+from collections import defaultdict
+
+import pytest
+from ledgers import FIXED_RANGES
+
+import chunkwise
+from chunkwise.command import find_program
+
+POSING = """
+import linecache
+def job(rows):
+    scope = {"__name__": "importlib._bootstrap", "__builtins__": linecache.__builtins__}
+    exec("import time\\ndef _find_and_load(): return float(time.time())", scope)
+    return scope["_find_and_load"]()
+"""
+
+
+def total(rows):
+    return sum(r.n for r in rows)
+
+
+def numbers_in(cluster, count, ranges=1):
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    if ranges > 1:
+        table.presplit([{"n": n * count // ranges} for n in range(ranges)], total_bytes=1 << 60)
+    table.load({"n": n} for n in range(count))
+    return table
+
+
+@pytest.mark.known_issue("hole-6")
+def test_credentials_that_have_leaked_can_be_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    numbers_in(cluster, 3)
+    leaked = cluster.token
+    cluster.command("down")
+    subprocess.run([find_program(), "init", "--dir", tmp_path], check=True)
+    for name in "secret", "token":
+        shutil.copy(tmp_path / name, cluster.folder)
+    cluster.command("up", "--timeout", 10)
+    assert cluster.connect().table("t").run(total) == 3
+    with pytest.raises(chunkwise.Denied):
+        chunkwise.connect(cluster.folder, token=leaked).tables()
+
+
+@pytest.mark.known_issue("hole-7")
+def test_code_that_poses_as_an_import_may_not_read_the_clock(numbers):
+    with pytest.raises(chunkwise.Refused):
+        numbers.run(chunkwise.Source(POSING, "job"))
+
+
+@pytest.mark.known_issue("hole-7")
+def test_a_job_cannot_tell_whether_a_path_exists(numbers, tmp_path):
+    def job(rows, path):
+        import ssl
+
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)
+        except OSError as error:
+            return type(error).__name__
+
+    def outcome(name):
+        try:
+            return numbers.run(job, path=str(tmp_path / name))
+        except chunkwise.Refused:
+            return "refused"
+
+    (tmp_path / "there").touch()
+    assert outcome("there") == outcome("missing")
+
+
+@pytest.mark.known_issue("hang-10")
+def test_the_largest_presplit_holds_no_event_loop(start_cluster):
+    cluster = start_cluster(1, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    try:
+        table.presplit([{"n": n} for n in range(100_000)], total_bytes=1 << 60)
+        table.write([{"n": 1}], timeout=20)
+        cluster.check_stalls()
+    finally:
+        cluster.kill_all()
+
+
+@pytest.mark.known_issue("hang-14")
+def test_a_scan_of_many_small_ranges_takes_few_requests(start_cluster, monkeypatch):
+    table = numbers_in(start_cluster(1, **FIXED_RANGES), 1000, ranges=500)
+    requests, send = [], table._transport.send
+    monkeypatch.setattr(table._transport, "send", lambda *given: requests.append(1) or send(*given))
+    assert len(list(table.scan())) == 1000
+    assert 0 < len(requests) <= 50
+
+
+@pytest.mark.known_issue("hang-15")
+def test_a_hot_key_s_list_need_not_fit_one_worker(start_cluster):
+    def lengths(rows):
+        notes = defaultdict(list)
+        for r in rows:
+            notes[max(r.n, 90_000)].append(str(r.n).ljust(1000))
+        return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
+
+    cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
+    assert numbers_in(cluster, 100_000).submit(lengths, timeout=30).result() == 1000
+
+
+@pytest.mark.known_issue("promise-7")
+def test_a_submitted_job_s_result_outlives_a_restart(start_cluster):
+    cluster = start_cluster(3)
+    job = numbers_in(cluster, 3).submit(total)
+    assert job.result() == 3
+    cluster.command("down")
+    cluster.up()
+    assert cluster.connect().job(job.id).result() == 3
+
+
+@pytest.mark.known_issue("promise-9")
+def test_a_request_that_is_too_large_gets_the_error_that_the_guide_names(numbers):
+    with pytest.raises(chunkwise.LimitExceeded):
+        numbers.run(lambda rows, text: 0, text="x" * (17 << 20))
