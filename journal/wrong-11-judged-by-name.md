@@ -9,7 +9,7 @@ list. A job's change to `calendar.mdays` was lost.
 once. A helper's result was followed only to the calls that name it. Only five modules' classes were watched for changes.
 
 **Fix.** Purity goes by the live objects behind the free names. A variable whose cell has another holder is kept, whatever the source suggests. A
-function hands back an unbuilt list or a held collection only if the running call is one that names it. The tables and classes of 14 modules that
+function hands back an unbuilt list or a held collection only if the running call is one that names it. The tables, classes and defaults of 14 modules that
 pieces use are watched, and a change keeps loops in the driver.
 
 **Test.** `tests/differential/language/near/names.txt`, and `test_a_change_to_a_table_of_the_library_keeps_loops_in_the_driver`.

@@ -108,6 +108,24 @@ def test_a_view_of_a_held_dict_is_returned_like_that_of_a_small_one(part):
             "html.unescape(f'&{t.tag};')",
         ),
         (
+            "json",
+            "json.dumps.__kwdefaults__['indent'] = 1",
+            "json.dumps.__kwdefaults__['indent'] = None",
+            "json.dumps([t.k])",
+        ),
+        (
+            "json",
+            "json._default_encoder.item_separator = ';'",
+            "del json._default_encoder.item_separator",
+            "json.dumps([t.k, 1])",
+        ),
+        (
+            "codecs",
+            "codecs.register_error('star', lambda e: ('*', e.end))",
+            "pass",
+            "t.tag.encode('ascii', 'ignore')",
+        ),
+        (
             "urllib.parse",
             "urllib.parse.uses_relative.append('s3')",
             "urllib.parse.uses_relative.pop()",

@@ -258,6 +258,7 @@ void Inferrer::render(const Abstract& value) {
 }
 
 Abstract Inferrer::library_result(Yield yields, const Call& call) {
+  // A match or a parsed URL counts as bytes too if it was made from them, as its parts then do.
   const Kinds bytes = heap_.everything_in(call.all()).kinds & kBytes;
   switch (yields) {
     case Yield::kBool:
@@ -280,7 +281,7 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kNumber:
       return {numeric_result(heap_.everything_in(call.all()).kinds) | kFloat};
     case Yield::kOwnKind:
-      return {call.at(0).kinds & ~kNone};
+      return {(call.at(0).kinds & ~kNone) | ((call.at(0).kinds & kBool) != 0 ? kInt : 0)};
     case Yield::kBuilt:
     case Yield::kZone:
       return {kBuilt};
@@ -291,11 +292,11 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kTimedelta:
       return {kTimedelta};
     case Yield::kForeign:
-      return {kForeign};
+      return {kForeign | bytes};
     case Yield::kHash:
       return {kForeign | kUnprintable};
     case Yield::kMatch:
-      return {kForeign | kNone | bytes};  // So that its groups are taken for bytes too.
+      return {kForeign | kNone | bytes};
     case Yield::kStrings:
       return holding(Kind::kList, {kStr | bytes |
                                    (call.at(0).only(kStr | kNone) && call.positional.size() == 1 &&

@@ -276,6 +276,7 @@ void install_tripwires() {
   }
   wire_functions("sys", {"getrefcount", "getsizeof"}, Sees::kIdentity);
   wire_functions("sys", {"set_int_max_str_digits"}, Sees::kState);
+  wire_functions("codecs", {"register", "register_error"}, Sees::kState);
   wire_functions("sys", {"setrecursionlimit"}, Sees::kState, lowers_recursion_limit);
   wire_functions("warnings", {"simplefilter", "filterwarnings"}, Sees::kState, may_raise_warnings);
   wire_functions("builtins", {"globals"}, Sees::kState);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "cpython/convert.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
@@ -84,8 +85,8 @@ bool has_finaliser(PyObject* object) {
          py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
 }
 
-// The classes of the library's modules that pieces use, and the tables in those modules and
-// classes.
+// The functions and classes of the library's modules that pieces use, and the tables in those
+// modules and classes.
 std::vector<py::object> changeable_parts_of_library() {
   std::vector<py::object> all;
   const auto add_table = [&](py::handle name, py::handle object) {
@@ -100,6 +101,7 @@ std::vector<py::object> changeable_parts_of_library() {
         "json", "numbers", "shlex", "statistics", "string", "textwrap", "urllib.parse"}) {
     for (auto [name, object] : py::dict(py::module_::import(module).attr("__dict__"))) {
       add_table(name, object);
+      if (PyFunction_Check(object.ptr())) all.push_back(py::reinterpret_borrow<py::object>(object));
       if (!PyType_Check(object.ptr())) continue;
       auto* const type = reinterpret_cast<PyTypeObject*>(object.ptr());
       if (PyType_HasFeature(type, Py_TPFLAGS_IMMUTABLETYPE)) continue;
@@ -109,6 +111,9 @@ std::vector<py::object> changeable_parts_of_library() {
         add_table(member_name, member);
       }
     }
+  }
+  for (const char* coder : {"json._default_encoder", "json._default_decoder"}) {
+    all.push_back(library_object(coder).attr("__dict__"));
   }
   return all;
 }
@@ -126,6 +131,13 @@ size_t digest_of(const std::vector<py::object>& tables) {
   size_t digest = 0;
   const auto add = [&](py::handle part) { digest = absl::HashOf(digest, part.ptr()); };
   for (const py::object& table : tables) {
+    if (PyFunction_Check(table.ptr())) {
+      add(PyFunction_GET_CODE(table.ptr()));
+      add(PyFunction_GET_DEFAULTS(table.ptr()));
+      if (PyObject* const by_name = PyFunction_GET_KW_DEFAULTS(table.ptr()))
+        digest ^= digest_of({py::reinterpret_borrow<py::object>(by_name)});
+      continue;
+    }
     if (!PyDict_Check(table.ptr())) {
       std::for_each(table.begin(), table.end(), add);
       continue;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
@@ -18,7 +17,8 @@ bool only_looks(const Node& use) {
                                 "index", "match", "search", "fullmatch"};
   const Node& user = *use.parent;
   if (user.kind == Syntax::kSubscript) return use.role != "value" || user.word("ctx") == "Load";
-  if (user.kind == Syntax::kAttribute) return readers.contains(user.word("attr"));
+  if (user.kind == Syntax::kAttribute)
+    return readers.contains(user.word("attr")) && user.role == "func";
   return user.kind == Syntax::kCompare || user.kind == Syntax::kBinOp || use.role == "iter";
 }
 
@@ -123,10 +123,7 @@ class Purity {
       }
       case Syntax::kImport:
       case Syntax::kImportFrom:
-        return std::ranges::none_of(node.list("names"), [&](const Node* alias) {
-          return among(node.kind == Syntax::kImport ? alias->word("name") : node.word("module"),
-                       {"sys", "builtins"});
-        });
+        return false;
       default:
         return node.kind != Syntax::kGlobal && node.kind != Syntax::kNonlocal;
     }
@@ -176,8 +173,11 @@ class Purity {
 
 bool is_pure_function(py::handle function, const JobSource& source,
                       const SoleArguments& arguments) {
-  // The cache would be looked at, or would hold what was computed under another Decimal context.
-  return !source.is_spread() && !source.has_word("cache_info") && !source.names_decimal_context() &&
+  // The cache would be looked at, or would hold what other code, defaults or contexts gave.
+  const auto is_named = [&](const char* word) { return source.has_word(word); };
+  return !source.is_spread() && !source.names_decimal_context() &&
+         std::ranges::none_of(
+             std::array{"cache_info", "__code__", "__defaults__", "__kwdefaults__"}, is_named) &&
          Purity(source, arguments).of(function);
 }
 
