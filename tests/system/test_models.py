@@ -6,9 +6,11 @@ import sys
 from pathlib import Path
 
 import numpy
+import pandas
 import pytest
 
 import chunkwise
+from chunkwise.models.scoring import rounded
 
 xgboost, lightgbm = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 ensemble, linear = map(pytest.importorskip, ["sklearn.ensemble", "sklearn.linear_model"])
@@ -105,6 +107,87 @@ def test_other_models_are_refused_by_name():
         chunkwise.model(linear.Ridge().fit(rows, labels))([1, 2])
 
 
+def payments(kind):
+    rng = numpy.random.default_rng(3)
+    amount, risk = rng.lognormal(4, 1, 3000), rng.uniform(1, 100, 3000)
+    rows = numpy.column_stack([amount, risk, rng.normal(2000, 9, 3000)])
+    rows = rows if kind == "any" else rows.round({"whole": 0, "cents": 2}[kind])
+    return rows, (0.004 * amount + 0.05 * risk + rng.normal(0, 1, 3000) > 4).astype(int)
+
+
+BEHIND_A_SCALER = {
+    "xgboost": WITH_MISSING["xgboost"],
+    "lightgbm": WITH_MISSING["lightgbm"],
+    "histogram": WITH_MISSING["histogram"],
+    "forest": lambda: ensemble.RandomForestClassifier(10, random_state=0),
+    "logistic": linear.LogisticRegression,
+}
+
+
+@pytest.mark.parametrize("kind", ["whole", "cents", "any"])
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("name", BEHIND_A_SCALER)
+def test_scalers_work_in_the_bits_of_the_training_data(name, dtype, kind):
+    rows, labels = payments(kind)
+    rows = rows.astype(dtype)
+    for scaler in "Standard", "MinMax", "Robust", "MaxAbs":
+        steps = getattr(scaling, scaler + "Scaler")(), BEHIND_A_SCALER[name]()
+        trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
+        ours = list(map(chunkwise.model(trained), rows.tolist()))
+        assert abs(library_scores(trained, rows) - ours).max() < 1e-6, scaler
+
+
+@pytest.mark.known_issue("wrong-10")
+def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
+    rows, labels = payments("any")
+    rows = rows.astype("float32")
+    steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(5, random_state=0)
+    trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
+    rows = numpy.repeat(rows[2000:2010], 2000, axis=0)
+    rows[:, 2] = numpy.tile(numpy.linspace(1999.9, 2000.1, 2000), 10)
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+
+
+def test_rounding_is_that_of_32_bit_floats_even_at_ties():
+    a, b = numpy.random.default_rng(0).normal(size=(2, 100_000)).astype("float32")
+    assert [rounded(x + y) for x, y in zip(a.tolist(), b.tolist())] == (a + b).tolist()
+
+
+@pytest.mark.parametrize("objective", ["reg:squarederror", "reg:absoluteerror", "reg:gamma"])
+def test_xgboost_regressors_add_in_32_bits(objective):
+    rows, _ = payments("cents")
+    target = rows[:, 0] * rows[:, 1] - (0 if objective == "reg:gamma" else 3000)
+    trained = xgboost.XGBRegressor(objective=objective, n_jobs=1).fit(rows, target)
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    # The C library's expf may miss by its last bit.
+    relative = 1.2e-7 if objective == "reg:gamma" else 0
+    assert numpy.allclose(ours, trained.predict(rows), relative, 1e-6)
+
+
+def test_models_that_would_score_otherwise_on_their_own_data_are_refused():
+    rows, labels = payments("whole")
+    frame = pandas.DataFrame(rows, columns=list("abc"))
+    ordered = frame.assign(b=pandas.Categorical(frame.b, ordered=True))
+    huber = linear.SGDClassifier("modified_huber", random_state=1).fit(rows, labels)
+    halved = pipeline.make_pipeline(scaling.MinMaxScaler(), linear.Ridge())
+
+    class StandardScaler(scaling.StandardScaler):
+        def transform(self, rows):
+            return super().transform(rows).clip(-1, 1)
+
+    for trained, message in [
+        (lightgbm.LGBMClassifier(**LGB).fit(ordered, labels), "categorical"),
+        (lightgbm.train({"verbose": -1}, lightgbm.Dataset(ordered, labels), 5), "categorical"),
+        (huber, "not those of its weights"),
+        (linear.Ridge().fit(rows.astype("float32"), rows[:, 0].astype("float32")), "float64"),
+        (halved.fit(rows.astype("float16"), labels), "float16"),
+        (pipeline.make_pipeline(StandardScaler(), linear.Ridge()).fit(rows, labels), "not those"),
+    ]:
+        with pytest.raises(chunkwise.Refused, match=message):
+            chunkwise.model(trained)
+
+
 def alerts(txns, score, second):
     found, total = [], 0.0
     for t in txns:
@@ -131,6 +214,18 @@ def test_a_job_scores_as_cpython_does(table):
     assert [(each["mode"], each["engine"]) for each in job.receipt["passes"]] == [
         ("parallel", "native")
     ]
+
+
+def test_a_job_scales_in_32_bits_as_native_code(table):
+    rows, labels = payments("whole")
+    steps = scaling.StandardScaler(), WITH_MISSING["xgboost"]()
+    trained = pipeline.make_pipeline(*steps).fit(rows.astype("float32"), labels)
+    records = [{"id": i, "a": a, "b": b, "c": c} for i, (a, b, c) in enumerate(rows.tolist())]
+    txns = table({"id": "int", "a": "float", "b": "float", "c": "float"}, "id", records)
+    score = chunkwise.model(trained)
+    job = txns.submit(lambda txns: [score([t.a, t.b, t.c]) for t in txns])
+    assert abs(library_scores(trained, rows.astype("float32")) - job.result()).max() < 1e-6
+    assert [each["engine"] for each in job.receipt["passes"]] == ["native"]
 
 
 def test_the_example_notebook_runs(monkeypatch, tmp_path):

@@ -1,5 +1,6 @@
 """Gathers the trees of any library in the one form that scoring.py walks."""
 
+import enum
 import math
 import struct
 from collections.abc import Callable, Sequence
@@ -9,16 +10,28 @@ from typing import Any
 from .scoring import LARGEST, Margin, forest_margin
 
 
+class Cuts(enum.Enum):
+    """Where a library puts its splits among the values that it is trained on."""
+
+    ON_SINGLES = enum.auto()
+    BETWEEN_SINGLES = enum.auto()
+    BETWEEN_DOUBLES = enum.auto()
+
+
 @dataclass
 class Reading:
     """What a library's model computes."""
 
     width: int
     margin: Margin
-    link: str  # "logistic", "exp" or "".
+    link: str  # "logistic", "exp", "exp32" or "".
     takes_missing: bool
     predict: Callable[[Any], Any]  # The library's own scores for an array of rows.
     limits: Sequence[tuple[int, float]] = ()  # Each split's feature and number.
+    cuts: Sequence[tuple[int, float]] = ()  # Likewise, with the number as the library has it.
+    cut_at: Cuts = Cuts.BETWEEN_DOUBLES
+    weights: Sequence[float] = ()  # Of a linear model.
+    has_single_weights: bool = False
 
 
 class Unsupported(Exception):
@@ -32,7 +45,7 @@ def to_float32(number: float) -> float:
         return math.copysign(math.inf, number)
 
 
-def _next_float32(single: float, step: int) -> float:
+def next_float32(single: float, step: int) -> float:
     """`step` is 1 or -1."""
     if single == 0:
         return step * 2.0**-149
@@ -44,16 +57,18 @@ def limit_after_rounding(limit: float, strict: bool = False) -> float:
     """The greatest float that is at most `limit`, or below it, once rounded to 32 bits."""
     single = to_float32(limit)
     if single > limit or (strict and single == limit):
-        single = _next_float32(single, -1)
+        single = next_float32(single, -1)
     if math.isinf(single):
         return single
-    middle = (single + _next_float32(single, 1)) / 2
+    middle = (single + next_float32(single, 1)) / 2
     return middle if to_float32(middle) == single else math.nextafter(middle, -math.inf)
 
 
 class Forest:
-    def __init__(self, width: int) -> None:
+    def __init__(self, width: int, cut_at: Cuts) -> None:
         self.width = width
+        self._cut_at = cut_at
+        self._cuts: list[tuple[int, float]] = []
         self.roots: list[int] = []
         self.limits: list[tuple[int, float]] = []
         self._nodes: list[tuple[int, float, int, int]] = []
@@ -62,9 +77,13 @@ class Forest:
         self._nodes.append((-1, float(value), 0, 0))
         return len(self._nodes) - 1
 
-    def split(self, feature: int, limit: float, missing_below: bool, below: int, above: int) -> int:
-        """`below` is for values up to and including `limit`."""
-        feature, limit = int(feature), min(float(limit), LARGEST)
+    def split(self, feature: int, cut: float, missing_below: bool, below: int, above: int) -> int:
+        """`below` is for the values that the library finds to be below `cut`."""
+        feature, limit = int(feature), float(cut)
+        self._cuts.append((feature, limit))
+        if self._cut_at is not Cuts.BETWEEN_DOUBLES:
+            limit = limit_after_rounding(limit, strict=self._cut_at is Cuts.ON_SINGLES)
+        limit = min(limit, LARGEST)
         self.limits.append((feature, limit))
         self._nodes.append((feature + self.width * bool(missing_below), limit, below, above))
         return len(self._nodes) - 1
@@ -89,8 +108,14 @@ class Forest:
         self.roots.append(made[0])
 
     def reading(
-        self, start: float, link: str, predict: Callable[[Any], Any], takes_missing: bool = True
+        self,
+        start: float,
+        link: str,
+        predict: Callable[[Any], Any],
+        takes_missing: bool = True,
+        adds_singles: bool = False,
     ) -> Reading:
         columns: list[list[Any]] = [[node[i] for node in self._nodes] for i in range(4)]
-        margin = forest_margin(float(start), self.roots, *columns)
-        return Reading(self.width, margin, link, takes_missing, predict, self.limits)
+        margin = forest_margin(float(start), adds_singles, self.roots, *columns)
+        splits = self.limits, self._cuts, self._cut_at
+        return Reading(self.width, margin, link, takes_missing, predict, *splits)

@@ -3,7 +3,7 @@
 import math
 from typing import Any
 
-from .forest import Forest, Reading, Unsupported, to_float32
+from .forest import Cuts, Forest, Reading, Unsupported, to_float32
 from .from_sklearn import scores_of
 
 _LINKS = {
@@ -22,10 +22,12 @@ def read(model: Any) -> Reading:
     dump = (model.booster_ if is_estimator else model).dump_model()
     if dump["num_class"] > 1:
         raise Unsupported(f"it has {dump['num_class']} classes, not two")
+    if dump.get("pandas_categorical"):  # It splits on their codes, even if they are ordered.
+        raise Unsupported("it has categorical features")
     objective, *options = dump.get("objective", "custom").split()
     factor = math.prod(float(o.partition(":")[2]) for o in options if o.startswith("sigmoid:"))
     factor /= len(dump["tree_info"]) if dump["average_output"] else 1
-    forest = Forest(dump["max_feature_idx"] + 1)
+    forest = Forest(dump["max_feature_idx"] + 1, Cuts.BETWEEN_DOUBLES)
     forest.roots += [_add(forest, tree["tree_structure"], factor) for tree in dump["tree_info"]]
     return forest.reading(0.0, _LINKS.get(objective, ""), predict)
 

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
-from .forest import Forest, Reading, Unsupported, limit_after_rounding
-from .scoring import Scaler, linear_margin
+from .forest import Cuts, Forest, Reading, Unsupported, to_float32
+from .scoring import Scaler, linear_margin, scaled
 
 _FORESTS = "RandomForest", "ExtraTrees", "DecisionTree", "ExtraTree"
 
@@ -16,6 +16,8 @@ def read_scaler(step: Any) -> Scaler:
         found = getattr(step, attribute, None) if used else None
         return [default] * width if found is None else list(map(float, found))
 
+    if not width and name.endswith("Scaler"):
+        raise Unsupported(f"its step {name} has not been fitted")
     zeros, ones = [0.0] * width, [1.0] * width
     if name == "MinMaxScaler" and not step.clip:
         return tuple(zip(zeros, ones, numbers("scale_", 1.0), numbers("min_", 0.0)))
@@ -26,6 +28,21 @@ def read_scaler(step: Any) -> Scaler:
     else:
         raise Unsupported(f"its step {name} is not a plain scaler")
     return tuple(zip(centres, numbers("scale_", 1.0), ones, zeros))
+
+
+def in_32_bits(step: Any, scaler: Scaler) -> Scaler:
+    """Some scalers, in some releases, round their own numbers before they work on 32-bit floats."""
+    import numpy
+
+    noise = numpy.random.default_rng(0).normal(size=(50, len(scaler)))
+    a, b, c, d = numpy.array(scaler).T
+    rows = ((noise - d) / c * b + a).astype("float32")
+    ours = [[scaled(v, *each, True) for v, each in zip(row, scaler)] for row in rows.tolist()]
+    if not numpy.isfinite(rows).all() or numpy.array_equal(step.transform(rows), ours):
+        return scaler
+    return tuple(
+        (to_float32(a), to_float32(b), to_float32(c), to_float32(d)) for a, b, c, d in scaler
+    )
 
 
 def scores_of(estimator: Any) -> Callable[[Any], Any]:
@@ -51,9 +68,9 @@ def read(estimator: Any) -> Reading:
     predict = scores_of(estimator)
     if is_linear:
         return _read_linear(estimator, predict)
-    forest = Forest(estimator.n_features_in_)
     if name == "HistGradientBoosting":
-        return _read_histogram_trees(estimator, forest, predict)
+        return _read_histogram_trees(estimator, predict)
+    forest = Forest(estimator.n_features_in_, Cuts.BETWEEN_SINGLES)
     takes_missing = _takes_missing(estimator, predict)
     if name == "GradientBoosting":
         if estimator.init not in (None, "zero"):
@@ -96,7 +113,10 @@ def _read_linear(estimator: Any, predict: Callable[[Any], Any]) -> Reading:
     if len(weights) != estimator.n_features_in_:
         raise Unsupported("it does not have one weight for each feature")
     margin = linear_margin(weights, float(numpy.ravel(estimator.intercept_)[0]))
-    return Reading(len(weights), margin, _link_of(estimator), False, predict)
+    link, single = _link_of(estimator), estimator.coef_.itemsize < 8
+    return Reading(
+        len(weights), margin, link, False, predict, weights=weights, has_single_weights=single
+    )
 
 
 def _add_tree(forest: Forest, tree: Any, values: Any) -> None:
@@ -106,13 +126,14 @@ def _add_tree(forest: Forest, tree: Any, values: Any) -> None:
         tree.children_left.tolist(),
         tree.children_right.tolist(),
         values.__getitem__,
-        lambda node: (features[node], limit_after_rounding(limits[node]), missing[node]),
+        lambda node: (features[node], limits[node], missing[node]),
     )
 
 
-def _read_histogram_trees(estimator: Any, forest: Forest, predict: Callable[[Any], Any]) -> Reading:
+def _read_histogram_trees(estimator: Any, predict: Callable[[Any], Any]) -> Reading:
     if estimator.is_categorical_ is not None:
         raise Unsupported("it has categorical features")
+    forest = Forest(estimator.n_features_in_, Cuts.BETWEEN_DOUBLES)
     for (tree,) in estimator._predictors:
         nodes = tree.nodes
         tests = nodes[["feature_idx", "num_threshold", "missing_go_to_left"]].tolist()

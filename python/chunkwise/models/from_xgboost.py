@@ -4,12 +4,12 @@ import json
 import math
 from typing import Any
 
-from .forest import Forest, Reading, Unsupported, limit_after_rounding, to_float32
+from .forest import Cuts, Forest, Reading, Unsupported, to_float32
 from .from_sklearn import scores_of
 
 _LINKS = {
     **dict.fromkeys(["binary:logistic", "reg:logistic"], "logistic"),
-    **dict.fromkeys(["count:poisson", "reg:gamma", "reg:tweedie"], "exp"),
+    **dict.fromkeys(["count:poisson", "reg:gamma", "reg:tweedie"], "exp32"),
 }
 
 
@@ -29,13 +29,15 @@ def read(model: Any) -> Reading:
         raise Unsupported(f"its booster is {kind}, not gbtree")
     if int(settings["num_class"]) > 1 or int(settings.get("num_target", 1)) > 1:
         raise Unsupported("it has several classes or outputs")
-    forest = Forest(int(settings["num_feature"]))
+    forest = Forest(int(settings["num_feature"]), Cuts.ON_SINGLES)
     for tree in learner["gradient_booster"]["model"]["trees"]:
         _add_tree(forest, tree)
     link, start = _LINKS.get(objective, ""), to_float32(float(settings["base_score"].strip("[]")))
-    if link:
-        start = math.log(start / (1 - start) if link == "logistic" else start)
-    return forest.reading(start, link, predict)
+    if link == "logistic":
+        start = -math.log(to_float32(to_float32(1 / start) - 1))
+    elif link:
+        start = math.log(start)
+    return forest.reading(to_float32(start), link, predict, adds_singles=True)
 
 
 def _add_tree(forest: Forest, tree: dict[str, Any]) -> None:
@@ -47,5 +49,5 @@ def _add_tree(forest: Forest, tree: dict[str, Any]) -> None:
         tree["left_children"],
         tree["right_children"],
         numbers.__getitem__,
-        lambda n: (features[n], limit_after_rounding(numbers[n], strict=True), missing[n]),
+        lambda n: (features[n], numbers[n], missing[n]),
     )

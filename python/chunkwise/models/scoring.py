@@ -12,6 +12,18 @@ Scaler = tuple[tuple[float, float, float, float], ...]
 LARGEST = 1.7976931348623157e308
 
 
+def rounded(value: float) -> float:
+    """To the 24 bits of a 32-bit float, by Veltkamp's splitting."""
+    wide = value * 536870913.0
+    return wide - (wide - value)
+
+
+def scaled(value: float, a: float, b: float, c: float, d: float, single: bool) -> float:
+    if single:
+        return rounded(rounded(rounded(rounded(rounded(value) - a) / b) * c) + d)
+    return (value - a) / b * c + d
+
+
 def linear_margin(weights: list[float], intercept: float) -> Margin:
     def margin(x: list[float]) -> float:
         total = intercept
@@ -24,6 +36,7 @@ def linear_margin(weights: list[float], intercept: float) -> Margin:
 
 def forest_margin(
     start: float,
+    adds_singles: bool,
     roots: list[int],
     inputs: list[int],
     numbers: list[float],
@@ -41,13 +54,15 @@ def forest_margin(
             while inputs[node] >= 0:
                 node = below[node] if row[inputs[node]] <= numbers[node] else above[node]
             total += numbers[node]
+            if adds_singles:
+                total = rounded(total)
         return total
 
     return margin
 
 
 def scorer(
-    width: int, scalers: list[Scaler], takes_missing: bool, margin: Margin, link: str
+    width: int, scalers: list[Scaler], single: bool, takes_missing: bool, margin: Margin, link: str
 ) -> Score:
     def score(features: Sequence[Any]) -> float:
         if len(features) != width:
@@ -58,10 +73,12 @@ def scorer(
                 if value != value:
                     raise ValueError("a feature is missing, which this model does not allow")
         for scaler in scalers:
-            x = [(value - a) / b * c + d for value, (a, b, c, d) in zip(x, scaler)]
+            x = [scaled(value, a, b, c, d, single) for value, (a, b, c, d) in zip(x, scaler)]
         z = margin(x)
         if link == "logistic":
             return 0.0 if z < -700.0 else 1.0 / (1.0 + math.exp(-z))
+        if link == "exp32":
+            return rounded(math.exp(z))
         return math.exp(z) if link == "exp" else z
 
     return score
