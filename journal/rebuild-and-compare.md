@@ -32,9 +32,8 @@ partial of a partial only sometimes.
 
 I expected some order of insertion to give any set's order. It does not, once members have been removed, and a frozenset's size
 cannot be chosen. The client reads the table's slots with `ctypes`, and the driver fills a table likewise, so later additions also
-land where they would in the client. If a lookup then fails, the hashes differ, and the members are just added. That is so for strings
-under a random hash seed and for objects hashed by address. Refusing those would refuse `t.country in RISKY`, so their order stays
-as documented.
+land where they would in the client. Strings under a random hash seed and objects hashed by address cannot be found in such a table:
+see [the order of sent sets](order-of-sent-sets.md).
 
 ## Caches
 
@@ -45,7 +44,8 @@ calls and compares the results, unless the function uses nothing but its argumen
 
 The cluster compares the library's values that a job names. Patches that a job reaches only through the library, such as
 `calendar.mdays`, cannot be compared with the cluster's, as versions differ. The client looks in each module that the job uses for
-the analyst's functions, and for constants that no longer match the module's source. Other changes inside a module go unnoticed.
+the analyst's functions, and for constants that no longer match the module's source. Other changes inside a module went unnoticed, until
+[the comparison with a fresh library](a-fresh-library.md) replaced this.
 
 ## Newer clients
 
@@ -55,7 +55,7 @@ refused. `Counter.total()` is common, and is rewritten to the client's `sum`. Un
 it: the cluster watches the methods that consult Unicode's tables. A piece does not know the client's version, and leaves such a
 record to the driver. Emoji have no case and are no letters, so they count only for `repr` and a few properties.
 
-This part is a list, unlike the comparison. What it misses is chiefly the wording of errors.
+This part is a list, unlike the comparison. What it misses is chiefly the wording of errors. [It was later turned round](newer-clients.md).
 
 ## Cost
 

@@ -14,7 +14,7 @@ from typing import Any
 from .errors import Cancelled, Error, InvalidInput, error_from
 from .job_reply import JobReply
 from .packing import Source, pack_job
-from .packing.versions import as_here
+from .packing.wording import as_here
 from .progress import ProgressBar, is_watched
 from .results import Definitions, load_exception, load_value
 from .second_tables import split_tables
@@ -196,7 +196,8 @@ class Job:
             )
             if "exception" in self._outcome:
                 described = self._outcome["exception"]
-                self._failure = as_here(load_exception(described, pickled, self._definitions))
+                raised = load_exception(described, pickled, self._definitions)
+                self._failure = as_here(raised, described["traceback"])
             elif "value" in self._outcome:
                 self._value = self._outcome["value"]
             else:

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cpython/nans.h"
+#include "cpython/set_twins.h"
 
 namespace chunkwise {
 namespace {
@@ -63,6 +64,7 @@ void start_python() {
   PyConfig_Clear(&config);
   if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);
 
+  install_set_twins();
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }

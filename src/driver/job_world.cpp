@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "cpython/convert.h"
+#include "cpython/set_twins.h"
+#include "driver/guard/client_python.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
 #include "driver/guard/traces.h"
@@ -54,6 +56,7 @@ JobWorld::JobWorld(const JobRequest& request)
       stderr_(sys_.attr("stderr")) {
   builtins_["__import__"] = make_import(modules_);
   builtins_["sum"] = sum_of_python(request.python_minor);
+  follow_client({.minor = request.python_minor > PY_MINOR_VERSION ? request.python_minor : 0});
   sys_.attr("stdout") = output_;
   sys_.attr("stderr") = output_;
   library_object("decimal.setcontext")(library_object("decimal.DefaultContext"));
@@ -63,6 +66,7 @@ JobWorld::JobWorld(const JobRequest& request)
 
 JobWorld::~JobWorld() {
   on_new_character = OnNewCharacter::kGoOn;
+  forget_twins();
   PyObject* loaded = PyImport_GetModuleDict();
   for (auto [name, module] : modules_) {
     PyObject* hidden = PyDict_GetItem(hidden_modules_.ptr(), name.ptr());

@@ -8,6 +8,7 @@
 #include "codegen/native_engine.h"
 #include "cpython/decimal_context.h"
 #include "cpython/python_engine.h"
+#include "driver/guard/client_python.h"
 #include "driver/guard/new_characters.h"
 #include "frontend/scoped.h"
 #include "runtime/piece_runner.h"
@@ -32,10 +33,11 @@ class LoadedProgram {
   }
 
   void prepare(const Bytes& arguments, std::string_view whole) {
-    if (arguments == argument_bytes_) return;
+    if (arguments == argument_bytes_) return follow_client(arguments_.client);
     native_.reset();
     argument_bytes_.clear();
     arguments_ = decode<RoundArguments>(whole);
+    follow_client(arguments_.client);
     is_large_ = whole.size() > kLargeArguments;
     if (arguments_.inputs.values.size() != program_.variables.size() ||
         arguments_.inputs.sinks.size() != program_.sinks.size()) {
@@ -46,6 +48,9 @@ class LoadedProgram {
     argument_bytes_ = arguments;
     name_ = checksum(arguments, checksum(bytes_));
   }
+
+  // Its dataclasses compare as those of the client that was followed when they were made.
+  bool is_for_another_client() const { return arguments_.client.minor != client_minor_; }
 
   bool has_large_arguments() const { return is_large_; }
 
@@ -63,6 +68,7 @@ class LoadedProgram {
  private:
   const Bytes bytes_;
   const Program program_;
+  const uint32_t client_minor_ = followed_client().minor;
   Bytes argument_bytes_;
   RoundArguments arguments_;
   bool is_large_ = false;
@@ -93,6 +99,10 @@ class PieceWorker::Cache {
       });
     }
     loaded.prepare(code.arguments, arguments);
+    if (loaded.is_for_another_client()) {
+      programs_.pop_front();
+      return load(code, object, arguments);
+    }
     if (loaded.decimal_context() != decimal_context_) {
       decimal_context_ = loaded.decimal_context();
       set_decimal_context(decimal_context_);

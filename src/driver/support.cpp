@@ -7,6 +7,8 @@
 #include <span>
 
 #include "cpython/convert.h"
+#include "cpython/set_twins.h"
+#include "driver/guard/client_python.h"
 #include "driver/result/versions.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/text_of.h"
@@ -24,14 +26,16 @@ py::handle compiled(const std::string& text) {
   return code;
 }
 
-// A set or frozenset with each member in the slot that it has in the client, and so in the same
-// order, now and as it changes. Members that hash otherwise here are just added in their order.
+// A set with each member in the slot that it has in the client, and so in the same order, now and
+// as it changes. If members hash otherwise here, that table becomes the set's twin.
 py::object lay_out_set(py::handle type, const py::list& members, size_t size,
-                       const std::vector<size_t>& slots, const std::vector<size_t>& removed) {
+                       const std::vector<size_t>& slots, const std::vector<size_t>& removed,
+                       std::string_view packed_hashes, Py_ssize_t finger) {
   std::vector<size_t> filled = slots;
   filled.insert(filled.end(), removed.begin(), removed.end());
   std::ranges::sort(filled);
   if (!std::has_single_bit(size) || size < PySet_MINSIZE || slots.size() != members.size() ||
+      (!packed_hashes.empty() && packed_hashes.size() != slots.size() * sizeof(Py_hash_t)) ||
       filled.size() >= size || (!filled.empty() && filled.back() >= size) ||
       std::ranges::adjacent_find(filled) != filled.end()) {
     throw py::value_error("not the layout of a set");
@@ -40,7 +44,14 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
   for (const py::handle member : members) {
     hashes.push_back(py::hash(member));
   }
-  const bool is_frozen = type.ptr() == reinterpret_cast<PyObject*>(&PyFrozenSet_Type);
+  const std::vector<Py_hash_t> own_hashes = hashes;
+  std::ranges::copy(packed_hashes, reinterpret_cast<char*>(hashes.data()));
+  if (std::ranges::count(hashes, -1) > 0) throw py::value_error("not the hashes of a set");
+  const auto is_type = [&](const PyTypeObject& other) {
+    return type.ptr() == &other.ob_base.ob_base;
+  };
+  const bool is_twin = hashes != own_hashes || !(is_type(PySet_Type) || is_type(PyFrozenSet_Type));
+  const bool is_frozen = !is_twin && is_type(PyFrozenSet_Type);
   const py::object made = checked(is_frozen ? PyFrozenSet_New(nullptr) : PySet_New(nullptr));
   auto* const set = reinterpret_cast<PySetObject*>(made.ptr());
   if (size > PySet_MINSIZE) {
@@ -58,6 +69,13 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
     table[slot] = {_PySet_Dummy, -1};
   }
   set->fill = static_cast<Py_ssize_t>(filled.size());
+  set->finger = finger;
+  if (is_twin) {
+    py::object real = type(members);
+    if (!PyAnySet_Check(real.ptr())) throw py::type_error("not a type of set");
+    give_twin(real, made);
+    return real;
+  }
   const auto is_found = [&](py::handle member) { return made.contains(member); };
   return std::all_of(members.begin(), members.end(), is_found) ? made : type(members);
 }
@@ -65,10 +83,19 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
 }  // namespace
 
 Support::Support(const JobRequest& request, py::object module) : module_(std::move(module)) {
-  static const py::handle lay_out = py::cpp_function(lay_out_set).release();
+  static const py::handle lay_out =
+      py::cpp_function(lay_out_set, py::arg("type"), py::arg("members"), py::arg("size"),
+                       py::arg("slots"), py::arg("removed"), py::arg("hashes") = py::bytes(),
+                       py::arg("finger") = 0)
+          .release();
   const py::dict names = module_.attr("__dict__");
   names["__builtins__"] = py::module_::import("builtins");
   names["lay_out_set"] = lay_out;
+  static const py::handle dispute =
+      py::cpp_function([](bool ipv4, bool ipv6, bool networks) {
+        follow_client({followed_client().minor, ipv4, ipv6, networks});
+      }).release();
+  names["dispute_addresses"] = dispute;
   names["sum"] = sum_of_python(request.python_minor);
   checked(PyEval_EvalCode(compiled(request.support).ptr(), names.ptr(), names.ptr()));
   expected_ = module_.attr("prepare")(request.expected);

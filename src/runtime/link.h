@@ -17,16 +17,29 @@
 
 namespace chunkwise {
 
+// How the Python that sent the job is unlike the cluster's.
+struct ClientPython {
+  uint32_t minor = 0;  // 0 for the cluster's own.
+  // In what it takes to be private.
+  bool differs_on_ipv4 = false;
+  bool differs_on_ipv6 = false;
+  bool differs_on_networks = false;
+
+  bool operator==(const ClientPython&) const = default;
+  CW_FIELDS(minor, differs_on_ipv4, differs_on_ipv6, differs_on_networks)
+};
+
 struct RoundArguments {
   EngineInputs inputs;
   // A sum with fewer addends than this in a link lists them, and needs no second round.
   uint64_t min_summarised = 0;
 
   Value decimal_context;  // The driver's, which the job may have changed.
+  ClientPython client;
   std::vector<Output> outputs;
   uint64_t portion = 8192;  // Of calls that become rows together (runtime/row_stream.h).
 
-  CW_FIELDS(inputs, min_summarised, decimal_context, outputs, portion)
+  CW_FIELDS(inputs, min_summarised, decimal_context, client, outputs, portion)
 };
 
 struct Checkpoint {

@@ -1,6 +1,7 @@
 """These tests need only pytest and the built program, as they run under every supported Python."""
 
 import decimal
+import functools
 import itertools
 import linecache
 import sys
@@ -66,10 +67,16 @@ class Notebook:
 
 
 @pytest.fixture
-def notebook(txns, monkeypatch):
+def notebook(txns, monkeypatch, request):
+    def allow_any_library():
+        """For tests of the library's state, with names that a newer Python refuses anyway."""
+        monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+
     made = Notebook(txns)
     monkeypatch.setitem(sys.modules, made.module.__name__, made.module)
+    made.module.allow_any_library = allow_any_library
     made.module.patch = monkeypatch.setattr
+    made.module.undo = lambda *call: request.addfinalizer(functools.partial(*call))
     made.run(
         "import abc, collections, dataclasses, decimal, enum, functools, math, statistics, typing\n"
         "from dataclasses import dataclass, field\nfrom decimal import Decimal\n"

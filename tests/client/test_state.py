@@ -11,7 +11,7 @@ import pytest
 import chunkwise
 
 
-@pytest.mark.parametrize("outcome, cells", cases.read("state.txt"))
+@pytest.mark.parametrize("outcome, cells", cases.read("state.txt") + cases.read("aliases.txt"))
 def test_case(notebook, outcome, cells):
     cases.check(notebook, outcome, cells)
 
@@ -132,3 +132,40 @@ def test_an_edited_class_is_sent_as_it_was_imported(txns, module):
 def test_a_module_that_is_searched_is_sent_whole(txns, module):
     rules = module("def rule_a():\n    return 1\ndef rule_b():\n    return 2\n")
     assert txns.run(lambda rows: [getattr(rules, n)() for n in dir(rules) if "rule" in n]) == [1, 2]
+
+
+# Each makes `a` from `b`, and gives a statement that changes one and an expression that reads one.
+VIEWS = [
+    ("{a} = {b}", "{a}[t.n] = t.id", "{a}.get(t.n)"),
+    ("{a} = types.MappingProxyType({b})", "pass", "{a}.get(t.n)"),
+    ("{a} = {b}.keys()", "pass", "t.n in {a}"),
+    ("{a} = {b}.items()", "pass", "len({a})"),
+    ("{a} = {b}.get", "pass", "{a}(t.n)"),
+    ("{a} = {b}.__setitem__", "{a}(t.n, t.name)", "0"),
+    ("{a} = functools.partial({b}.get, 3)", "pass", "{a}()"),
+    ("{a} = collections.ChainMap({b}, {{}})", "{a}[t.n] = -t.id", "{a}.get(t.n)"),
+    ("{a} = collections.UserDict(); {a}.data = {b}", "{a}[t.n] = t.x", "{a}.get(t.n)"),
+    ("{a} = Plain(); {a}.__dict__ = {b}", "{a}.k = t.n", "{a}.k"),
+    ("{a} = Plain(); {a}.held = [{b}]", "{a}.held[0]['k'] += t.n", "{a}.held[0]['k']"),
+    ("{a} = types.SimpleNamespace(held={b})", "{a}.held.pop(t.n, 0)", "len({a}.held)"),
+    ("{a} = lambda key, held={b}: held.get(key)", "pass", "{a}('k')"),
+]
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("NOTEBOOKS", 25))))
+def test_generated_views(notebook, seed):
+    draw = random.Random(seed)
+    cell = ["import types", "class Plain: pass", "R, S = {'k': 1, 3: 4}, {'k': 2}"]
+    changes, reads = ["R[t.n] = t.n", "S['k'] += 1"], ["R.get(t.n)"]
+    for number, view in enumerate(draw.choices(VIEWS, k=5)):
+        for texts, text in zip((cell, changes, reads), view):
+            texts.append(text.format(a=f"V{number}", b=draw.choice("RS")))
+    cell += ["def job(rows):", "    seen = []"]
+    for _ in range(3):
+        body = [draw.choice(changes), f"seen.append({draw.choice(reads)})"]
+        cell += ["    for t in rows:", *(f"        {line}" for line in draw.sample(body, 2))]
+    text = "\n".join([*cell, "    return seen, R, S\n"])
+    print(text)
+    notebook.run(text)
+    notebook.compare()
+    assert not notebook.raised

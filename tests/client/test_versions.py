@@ -7,6 +7,9 @@ import sys
 import cases
 import pytest
 
+import chunkwise
+from chunkwise.packing import releases
+
 
 @pytest.mark.parametrize("outcome, cells", cases.read("versions.txt"))
 def test_case(notebook, outcome, cells):
@@ -25,3 +28,70 @@ def test_ipython_shows_a_jobs_exception(txns, capsys, monkeypatch, tmp_path):
     faulthandler.cancel_dump_traceback_later()
     assert isinstance(outcome.error_in_exec, AttributeError)
     assert "t.nam" in re.sub(r"\x1b\[[\d;]*m", "", capsys.readouterr().out)
+
+
+@pytest.mark.parametrize(
+    "since, text, refusal",
+    [
+        (
+            12,
+            "import statistics as s\ndef job(r): return s.covariance([1, 2], [3, 5])",
+            "covariance",
+        ),
+        (12, "from statistics import *\ndef job(r): return mean([1])", "as a whole"),
+        (12, "def job(r): return len(dir(1))", "members"),
+        (14, "def job(r):\n try: 1 / 0\n except Exception as e: return str(e)", "caught error"),
+        (14, "def job(r):\n def f(a: Later): pass\n class Later: pass", "names Later"),
+    ],
+)
+def test_a_source_is_checked_like_a_function(txns, since, text, refusal):
+    if sys.version_info.minor >= since:
+        with pytest.raises(chunkwise.Refused, match=refusal):
+            txns.run(chunkwise.Source(text, "job"))
+    elif "Later" not in text:
+        exec(text, names := {})
+        assert txns.run(chunkwise.Source(text, "job")) == names["job"]([])
+
+
+def test_a_sources_counter_adds_as_here(txns):
+    text = "from collections import Counter\ndef job(rows):\n"
+    text += "    return Counter(dict.fromkeys(range(10), 0.1)).total()"
+    assert txns.run(chunkwise.Source(text, "job")) == sum([0.1] * 10)
+
+
+def test_a_sources_dataclass_compares_as_here(txns):
+    text = (
+        "from dataclasses import dataclass\n@dataclass\nclass Box:\n    x: float\n"
+        "def job(rows):\n    nan = float('nan')\n    return Box(nan) == Box(nan)\n"
+    )
+    assert txns.run(chunkwise.Source(text, "job")) is (sys.version_info < (3, 13))
+
+
+@pytest.mark.parametrize("later", ["", "class Later: pass"])
+def test_an_inner_annotation_that_python_cannot_evaluate(notebook, later):
+    notebook.run(
+        f"def job(rows):\n    def size(a: Later): return 1\n    {later}\n    return size(0)"
+    )
+    if sys.version_info >= (3, 14):
+        notebook.compare()
+    else:
+        with pytest.raises(chunkwise.Refused, match="names Later"):
+            notebook.compare()
+
+
+@pytest.mark.parametrize(
+    "expression, refusal",
+    [
+        ("ipaddress.IPv4Address(0xC0000000 + t.id % 256).is_global", "whether 192.0.0."),
+        ("ipaddress.ip_address((0x2002 << 112) + t.id).is_private", "whether 2002:"),
+        ("urllib.parse.urlsplit(' a:b').scheme", "urlsplit answers otherwise"),
+    ],
+)
+def test_another_patch_release_is_refused(notebook, monkeypatch, expression, refusal):
+    monkeypatch.setattr(releases, "_differs", lambda module, question: "True")
+    notebook.run("import ipaddress, urllib.parse")
+    notebook.run("def job(rows): return sum(ipaddress.ip_address(t.id).is_private for t in rows)")
+    assert notebook.compare() == {"parallel"}
+    notebook.run(f"def job(rows): return sum(bool({expression}) for t in rows)")
+    with pytest.raises(chunkwise.Refused, match=refusal):
+        notebook.compare()

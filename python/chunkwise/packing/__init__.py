@@ -10,12 +10,17 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   scopes.py        says what their names mean now
   classes.py       writes a class statement from a class
   values.py        writes a value as an expression; sets.py keeps a set's order
+  aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources
-  library.py       the state of the standard library, and its patches
-  versions.py      where a newer Python would answer otherwise than the cluster's
+  library.py       the settings of the whole process, with messages.py and text_settings.py
+  patches.py       compares the standard library with a fresh interpreter's; survey.py describes it
+  fresh.py         keeps that interpreter
+  versions.py      matches a newer Python or refuses, with agreed, changes, reach and wording.py
+  computed.py      finds the names, code and formats that a job puts together
+  releases.py      compares the answers that differ between patch releases
   expectation.py   what the cluster must find after rebuilding
   support.py       describes objects, on both sides
 """
@@ -26,7 +31,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
-from . import expectation, foreign, lookups, versions
+from . import expectation, foreign, library, lookups, releases, versions
 from .packer import Packer
 from .units import VALUES_FILENAME
 from .versions import Totals
@@ -74,22 +79,27 @@ def _pack(
     are known only at the end, and then it starts again."""
     if isinstance(function, Source):
         packer, name = Packer("job", shared, totals), function.function
-        last = {"module": "job", "filename": function.filename, "text": function.text}
+        matched = versions.source_with_totals(function.text)
+        last = {"module": "job", "filename": function.filename, "text": matched}
     else:
         packer = Packer(Packer.home_of(function), shared, totals)
         name = packer.entry_point(function)
         last = {"module": packer.home, "filename": VALUES_FILENAME, "text": ""}
     parameters = packer.parameters(params)
     caches = lookups.complete(packer, parameters)
-    sent = [snippet for snippet, _, _ in packer.sent]
     if totals is Totals.AS_WRITTEN:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
     if totals is not packer.totals or not packer.values.repeated <= shared:
         return _pack(function, params, shared | packer.values.repeated, totals)
     lookups.mark_unsent(packer)
+    library.send_settings(packer, lookups.words_of(packer))
+    releases.compare(packer, lookups.words_of(packer))
     sources = packer.finish()
     values = [unit["text"] for unit in sources if unit["filename"] == VALUES_FILENAME]
-    versions.refuse_changes(sent, packer.standard, "".join([*values, parameters]))
+    text = function.text if isinstance(function, Source) else None
+    written = "".join([*values, parameters])
+    versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
+    library.refuse_other_settings(packer, written)
     check, definitions = expectation.write(packer, params, caches)
     members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
     return PackedJob(members | check, definitions)

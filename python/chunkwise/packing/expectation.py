@@ -6,9 +6,9 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from . import library, support
+from . import library, patches, support
 from .foreign import plain_value
-from .lookups import Cache, subclasses_in_order, words_of
+from .lookups import Cache, subclasses_in_order
 from .packer import Packer
 from .scopes import UNDEFINED
 from .values import Verbatim
@@ -23,8 +23,8 @@ def write(
     packer: Packer, params: Mapping[str, Any], caches: list[Cache]
 ) -> tuple[dict[str, str], dict[tuple[str, str], Any]]:
     """Members of the request, and the definitions by the names that a result may give them."""
-    library.refuse_other_settings(words_of(packer), "".join(s.text for s, _, _ in packer.sent))
-    variables, aliases = library.data_and_aliases(packer.standard)
+    patches.refuse_changes(packer)
+    variables = library.data_of(packer.standard)
     for place, variable in packer.bound.items():
         if variable.value is not UNDEFINED and not isinstance(variable.value, Verbatim):
             variables.append((place, variable.value))
@@ -35,12 +35,12 @@ def write(
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
         **library.settings(),
+        "context": (context := packer.values.context) and [context.module, context.name],
         "modules": packer.units.modules,
         "definitions": [[place.module, place.name] for place, _ in packer.definitions],
         "labels": list(map(support.labels_of, definitions)),
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
-        "aliases": aliases,
         "caches": [
             [
                 numbers[id(cached)],

@@ -5,6 +5,7 @@ import abc
 import ast
 import builtins
 import collections.abc
+import enum
 import functools
 import gc
 import graphlib
@@ -12,12 +13,14 @@ import inspect
 import itertools
 import numbers
 import re
+import sys
 from collections.abc import Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, Refused
 from . import support
+from .aliases import CONTAINERS
 from .packer import Packer
 from .scopes import Variable
 from .snippets import READS_ANNOTATIONS, Snippet
@@ -48,6 +51,8 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
                 _send_registrations(packer, definition)
             elif isinstance(definition, functools._lru_cache_wrapper):
                 caches += _send_cache(packer, definition)
+        if "cache_info" in words:
+            _refuse_counts(packer)
         for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
             for subclass in type.__subclasses__(kind) if isinstance(kind, type) else ():
                 packer.define(subclass)
@@ -157,8 +162,12 @@ def _send_cache(packer: Packer, cached: Any) -> Iterator[Cache]:
     entries = list(_entries(cached)) if cached.cache_info().currsize > 0 else []
     # 1.5 finds what Decimal("1.50") has left, but only the same text finds a text's entry.
     kinds = {type(a) for (given, named), _ in entries for a in (*given, *named.values())}
-    if not entries or (kinds <= {str, bytes, type(None)} and _depends_on_nothing(packer, cached)):
+    changeable = [part for _, result in entries for part in _changeable(result)]
+    is_plain = kinds <= {str, bytes, type(None)} and not changeable
+    if not entries or (is_plain and _depends_on_nothing(packer, cached)):
         return
+    for part in changeable:
+        packer.values.aliases.leave(part, f"{cached.__qualname__}'s cache", "use cache_clear()")
     calls, results = [], []
     for call, result in entries:
         try:
@@ -168,6 +177,27 @@ def _send_cache(packer: Packer, cached: Any) -> Iterator[Cache]:
         except Error:
             continue  # The job cannot make a call with what cannot be sent.
     yield cached, Global(packer.home, f"[{', '.join(calls)}]"), results
+
+
+def _changeable(value: Any) -> Iterator[Any]:
+    """The outermost parts of a result that could have changed since it was cached."""
+    if isinstance(value, tuple):
+        for each in value:
+            yield from _changeable(each)
+    elif isinstance(value, CONTAINERS) or type(value).__hash__ is None:
+        yield value
+    elif not is_standard(type(value).__module__) and not isinstance(value, enum.Enum | type):
+        yield value
+
+
+def _refuse_counts(packer: Packer) -> None:
+    """A cache's hits and misses cannot be set."""
+    library = [getattr(sys.modules.get(p.module), p.name, None) for p in packer.standard]
+    for cached in *library, *(value for _, value in packer.definitions):
+        if isinstance(cached, functools._lru_cache_wrapper) and any(cached.cache_info()[:2]):
+            raise Refused(
+                f"{cached.__wrapped__.__name__}.cache_info() cannot be sent; use cache_clear()"
+            )
 
 
 def _depends_on_nothing(packer: Packer, cached: Any) -> bool:

@@ -31,6 +31,7 @@ from .values import (
     Verbatim,
     expression_for,
     import_expression,
+    is_installed,
     is_literal,
     is_standard,
     standard_global,
@@ -56,6 +57,7 @@ class Packer:
         self.sent: list[tuple[Snippet, Scope, str]] = []  # Each with its module.
         self.standard: dict[Global, None] = {}  # What it uses of the library. A name may be empty.
         self.whole_modules: list[ModuleType] = []  # Used otherwise than as `module.name`.
+        self.whole_standard: set[str] = set()  # Likewise, of the library.
         self._places: dict[int, Global] = {}  # By the id of a definition or shared value.
         self._unfinished: set[int] = set()
         self._claims: dict[Global, Variable] = {}  # What is bound, or is about to be.
@@ -97,6 +99,9 @@ class Packer:
             self._postponed.pop(0)()
 
     def finish(self) -> list[dict[str, str]]:
+        for _, definition in self.definitions:
+            self.values.aliases.leave_namespaces(definition)
+        self.values.refuse_detached()
         copies = collections.Counter(variable.identity for variable in self.bound.values())
         for identity, name in self._rebound.items():
             if copies[identity] > 1:
@@ -112,10 +117,10 @@ class Packer:
     def add_module(self, module: ModuleType | str) -> None:
         name = module if isinstance(module, str) else module.__name__
         if is_standard(name):
+            if not isinstance(module, str):
+                self.whole_standard.add(name)
             return self.use_standard(Global(name, ""))
-        file = getattr(sys.modules.get(name), "__file__", None) or ""
-        installed = "site-packages" in file or "dist-packages" in file
-        if installed and name.partition(".")[0] != self.home.partition(".")[0]:
+        if is_installed(name) and name.partition(".")[0] != self.home.partition(".")[0]:
             raise Refused(
                 f"the package {name.partition('.')[0]} is not in the cluster; a job may use the "
                 "standard library and your own modules"
@@ -272,6 +277,8 @@ class Packer:
         for constant in kind.__members__.values() if issubclass(kind, enum.Enum) else ():
             for entry in support.attributes_of_member(constant).items():
                 self.call(f"{SUPPORT}.assign", constant, *entry, user=f"{name}.{constant._name_}")
+        if issubclass(kind, enum.Enum) and (aliases := support.aliases_of(kind)):
+            self.call(f"{SUPPORT}.add_aliases", kind, aliases, user=name)
 
     def _place_methods(self, kind: type, methods: list[classes.Method]) -> None:
         owner = self._places[id(kind)]

@@ -18,8 +18,18 @@ READS_ANNOTATIONS = frozenset(
 # The annotations that mean something to a dataclass, and so must be evaluated.
 _MEANINGFUL_ANNOTATION = re.compile(r"(\w+\.)?(ClassVar|InitVar|KW_ONLY)\b")
 _READS_OWN_ANNOTATIONS = re.compile(rf"\b(register|fields|{'|'.join(READS_ANNOTATIONS)})\b")
+_LOADS_IN_CLASS = "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"  # The second for 3.14's annotations.
 
 Edit = tuple[ast.expr | ast.stmt, str]  # A node, and the text to put in its place.
+
+
+@dataclass(frozen=True)
+class Hint:
+    """A name in an annotation that Python evaluates as the job runs, but that is sent in quotes."""
+
+    name: str
+    line: int
+    is_early: bool  # It is a local variable that has no value yet. If not, it is a global.
 
 
 @dataclass(frozen=True, eq=False)
@@ -33,6 +43,7 @@ class Snippet:
     imports: tuple[tuple[str, str | None, str], ...]  # Inside it: module, name in that, alias.
     words: frozenset[str]  # Its names and attributes, and the words in its strings.
     tree: ast.Module
+    hints: tuple[Hint, ...]
 
 
 def defaults_of(node: FunctionNode) -> Iterator[tuple[int | str, ast.expr]]:
@@ -60,6 +71,35 @@ def _quote_annotations(root: FunctionNode) -> Iterator[Edit]:
             text = ast.unparse(annotation)
             if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
                 yield annotation, repr(text)
+
+
+def _hints(root: FunctionNode) -> Iterator[Hint]:
+    nodes = (
+        [node for part in root.body for node in ast.walk(part)]
+        if isinstance(root, ast.FunctionDef)
+        else []
+    )
+    bound = {each.arg: 0 for each in ast.walk(root) if isinstance(each, ast.arg)}  # After a line.
+    for node in nodes:
+        if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+            name, line = node.id, node.lineno - 1
+        elif isinstance(node, ast.FunctionDef | ast.ClassDef):
+            name, line = node.name, node.end_lineno or 0
+        elif isinstance(node, ast.alias):
+            name, line = node.asname or node.name.partition(".")[0], 0
+        else:
+            continue
+        bound[name] = min(line, bound.get(name, line))
+    # What is deeper down may run at any time.
+    later = {
+        n for f in nodes if isinstance(f, ast.FunctionDef) for s in f.body for n in ast.walk(s)
+    }
+    for annotation in (each for node in nodes for each in _annotations(node)):
+        for part in (each for each in ast.walk(annotation) if isinstance(each, ast.Name)):
+            if part.id not in bound:
+                yield Hint(part.id, part.lineno, False)
+            elif bound[part.id] >= part.lineno and part not in later:
+                yield Hint(part.id, part.lineno, True)
 
 
 def _leave_class(root: FunctionNode, owner: ast.ClassDef) -> Iterator[Edit]:
@@ -107,7 +147,7 @@ def _has_width(node: ast.expr | ast.stmt) -> bool:
     return (node.lineno, node.col_offset) != (node.end_lineno, node.end_col_offset)
 
 
-def _apply(lines: dict[int, bytes], edits: list[Edit]) -> None:
+def apply_edits(lines: dict[int, bytes], edits: list[Edit]) -> None:
     """Columns in a syntax tree count bytes of UTF-8."""
     outermost: list[Edit] = []
     end = 0, 0
@@ -150,7 +190,7 @@ def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], fro
             operation, name = instruction.opname, instruction.argval
             if operation == "STORE_NAME":
                 own.add(name)
-            elif operation == "LOAD_GLOBAL" or (operation == "LOAD_NAME" and name not in own):
+            elif operation == "LOAD_GLOBAL" or (operation in _LOADS_IN_CLASS and name not in own):
                 used[name] = None
             elif operation in ("STORE_GLOBAL", "DELETE_GLOBAL"):
                 rebound.add(name)
@@ -171,14 +211,15 @@ def _words(tree: ast.AST) -> Iterator[str]:
                 yield from re.findall(r"\w+", text)
 
 
-def _snippet(filename: str, lines: dict[int, bytes]) -> Snippet:
+def _snippet(filename: str, lines: dict[int, bytes], *roots: FunctionNode) -> Snippet:
     first = min(lines)
     text = b"\n".join(lines.get(number, b"") for number in range(first, max(lines) + 1)).decode()
     tree = ast.parse(text)
     names, rebound = _global_names(filename, tree)
     paths, imports = tuple(dict.fromkeys(_paths(tree))), tuple(_imports(tree))
     words = frozenset(_words(tree))
-    return Snippet(filename, first, text, names, rebound, paths, imports, words, tree)
+    hints = tuple(hint for root in roots for hint in _hints(root))
+    return Snippet(filename, first, text, names, rebound, paths, imports, words, tree, hints)
 
 
 def _edited(
@@ -195,7 +236,7 @@ def _edited(
         *_hoist_nonlocals(node, outer),
         *_optimise(node),
     ]
-    _apply(lines, [edit for edit in edits if edit[0].lineno >= first])
+    apply_edits(lines, [edit for edit in edits if edit[0].lineno >= first])
     return lines
 
 
@@ -212,7 +253,7 @@ def cut_function(
         lines[first] = f"{name} = (".encode() + lines[first][node.col_offset :]
     else:  # A body may be indented by any amount, so only the line that opens it needs to move.
         lines[first] = lines[first].lstrip()
-    return _snippet(definition.file.name, lines)
+    return _snippet(definition.file.name, lines, node)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -234,4 +275,4 @@ def cut_class(
     free = next(n for n in range(some.owner.lineno, max(lines) + 2) if n not in lines)
     if free <= (some.owner.end_lineno or 0) or ";" in statements:
         lines[free] = indent + statements.encode()
-    return _snippet(some.file.name, lines)
+    return _snippet(some.file.name, lines, *(definition.node for definition, _ in methods))

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 _ATOMS = {type(None), bool, int, float, str, bytes}
+VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
 _LONGEST_FACT = 60
 _HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
 _HOLDING = (
@@ -89,6 +90,15 @@ def attributes_of_member(member: enum.Enum) -> dict[str, Any]:
     return {name: value for name, value in vars(member).items() if name not in own}
 
 
+def aliases_of(kind: Any) -> dict[Any, Any]:
+    """The values that find a member of an enum, other than those that declare one."""
+    found = kind._value2member_map_.items()
+    if issubclass(kind, enum.Flag):  # It remembers the combinations that were made.
+        return {v: m for v, m in found if type(v) is not int or 0 <= v != m._value_}
+    members = kind.__members__
+    return {v: m for v, m in found if members.get(m._name_) is not m or v not in [m._value_]}
+
+
 def attributes_of_function(function: Any) -> dict[str, Any]:
     own = "__module__ __name__ __qualname__ __doc__ __annotations__ __annotate__ __type_params__"
     own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(function)
@@ -148,6 +158,11 @@ class Description:
             for name, each in kind.__members__.items():  # type: ignore[var-annotated]
                 parts = each._name_, each._value_, attributes_of_member(each)
                 self.add(f"{title}.{name}", (*parts, self._contents(each, False)))
+            unhashable = vars(kind).get("_unhashable_values_map_", {}).values()
+            self.add(
+                f"the aliases in {title}", (aliases_of(kind), [v for v in unhashable if v[1:]])
+            )
+            self.add(f"the members of {title}", [each._name_ for each in kind])  # type: ignore
             return
         made = [name for name in _GENERATED if name in vars(kind) and name not in members]
         self.add(f"the generated methods of {title}", made)
@@ -217,6 +232,8 @@ class Description:
             if isinstance(value, collections.defaultdict):
                 held.append(value.default_factory)
             return f"{self._items(keys, numbered)}: {self._items(held, numbered)}"
+        if isinstance(value, VIEWS):
+            return self._items(list(value), False)
         base: Any
         for base in list, tuple, collections.deque:
             if isinstance(value, base):
@@ -240,6 +257,10 @@ def _are_small(numbers: list[int]) -> bool:
     return max(max(numbers), -min(numbers)).bit_length() <= 64
 
 
+def dict_of(value: Any) -> Any:
+    return object.__getattribute__(value, "__dict__")
+
+
 def _state_of(value: Any) -> list[Any]:
     """Its attributes as they are, whatever its class tells pickle."""
     state = []
@@ -248,7 +269,7 @@ def _state_of(value: Any) -> list[Any]:
             if isinstance(slot, types.MemberDescriptorType) and hasattr(value, name):
                 state.append((name, slot.__get__(value)))
     if type(value).__dictoffset__ != 0:
-        state += object.__getattribute__(value, "__dict__").items()
+        state += dict_of(value).items()
     return state
 
 
@@ -286,6 +307,34 @@ def assign(owner: Any, name: str, value: Any) -> None:
         object.__setattr__(owner, name, value)
 
 
+def with_dict(value: Any, attributes: dict[str, Any]) -> Any:
+    object.__setattr__(value, "__dict__", attributes)
+    return value
+
+
+def order_beneath(value: Any, order: list[int]) -> Any:
+    ordered = collections.OrderedDict
+    entries = list(ordered.items(value))
+    ordered.clear(value)
+    for number in order:
+        ordered.__setitem__(value, *entries[number])
+    for key, _ in entries:
+        ordered.move_to_end(value, key)
+    return value
+
+
+def add_aliases(kind: Any, aliases: dict[Any, Any]) -> None:
+    kind._value2member_map_.update(aliases)
+
+
+def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int) -> None:
+    logging = __import__("logging")
+    for name, state in settings.items():
+        logger = logging.getLogger(name)
+        logger.level, logger.propagate, logger.disabled = state
+    logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
+
+
 def _refuse_use(*_: Any, **_keywords: Any) -> None:
     sys.audit("chunkwise.unsent")
 
@@ -307,6 +356,11 @@ def annotate(owner: Any, annotations: dict[str, Any]) -> None:
         field.type = annotations.get(field.name, field.type)
 
 
+def refuse_release_if(differs: bool, name: str) -> None:
+    if differs:
+        raise RuntimeError(f"{name} answers otherwise in your release of Python")
+
+
 def cached_property(function: Any, name: str) -> Any:
     made = functools.cached_property(function)
     made.attrname = name
@@ -317,6 +371,14 @@ def dispatching_method(function: Any, dispatcher: Any) -> Any:
     made = functools.singledispatchmethod(function)
     made.dispatcher = dispatcher
     return made
+
+
+def config_parser(kind: Any, settings: dict[str, Any]) -> Any:
+    parser = kind(default_section=settings.get("default_section", "DEFAULT"))
+    for section in settings.get("_sections", ()):
+        parser.add_section(section)
+    vars(parser).update(settings)
+    return parser
 
 
 def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
@@ -346,6 +408,8 @@ def prepare(text: str) -> dict[str, Any]:
 
 
 def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str | None:
+    if expected["context"]:  # Only in the driver, as a worker is given the context of each pass.
+        decimal.setcontext(_find(*expected["context"]))
     definitions = [_find(*place) for place in expected["definitions"]]
     for number, (definition, labels) in enumerate(zip(definitions, expected["labels"])):
         _label(definition, labels)
@@ -353,9 +417,6 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
             vars(sys.modules[labels["__module__"]])[f"_sent_{number}"] = definition
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
         type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
-    for module, name, *meant in expected["aliases"]:
-        if _find(*meant) not in (_find(module, name), dataclasses.MISSING):
-            return f"{module}.{name} has been replaced here, which cannot be sent"
     for number, calls, results in expected["caches"]:
         cached, description = definitions[number], Description(definitions)
         for (arguments, keywords), result in zip(_find(*calls), results):

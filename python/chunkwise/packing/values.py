@@ -1,31 +1,41 @@
 """Writes a value as a Python expression that builds it again, with its types and bits."""
 
 import builtins
+import collections
 import contextlib
 import copyreg
 import dataclasses
+import datetime
+import decimal
 import enum
 import functools
+import gc
 import hashlib
+import json
 import math
 import posixpath
 import re
+import reprlib
 import struct
 import sys
 import types
 import typing
+import weakref
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from types import BuiltinFunctionType, FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import Any, Protocol
 
 from ..errors import InvalidInput, Refused
+from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
 from .foreign import plain_value
 from . import support
-from .sets import unusual_layout
+from .sets import is_plain_subclass, layout_of, unusual_layout
+from .survey import is_harmless
 
 SUPPORT = "__import__('_chunkwise')"  # support.py, in the cluster.
 _EMPTY = ()
+_SETTINGS = {*CONTAINERS, decimal.Context, reprlib.Repr, json.JSONEncoder, json.JSONDecoder}
 MAX_DECIMAL_BITS = 4000  # Python refuses to read very long decimal numbers.
 
 
@@ -45,6 +55,7 @@ _OTHERWISE_NAMED = {
         (posixpath, "normpath"),
         (hashlib, "new"),
         (re, "error"),
+        (dataclasses, "KW_ONLY"),
     )
     for name in names.split()
 }
@@ -92,6 +103,18 @@ def is_standard(module: str | None) -> bool:
     return file is None or file.startswith((sys.base_prefix, sys.base_exec_prefix))
 
 
+def is_installed(module: str) -> bool:
+    file = getattr(sys.modules.get(module), "__file__", None) or ""
+    return "site-packages" in file or "dist-packages" in file
+
+
+def is_analysts(value: Any) -> bool:
+    """Whether a function or object is neither the library's nor a package's."""
+    owner = getattr(value, "__self__", None)
+    module = getattr(value, "__module__", None) or type(owner or value).__module__
+    return not is_standard(module) and not is_installed(module)
+
+
 def import_expression(module: str) -> str:
     return f"__import__({module!r}, fromlist=['_'])"
 
@@ -122,12 +145,59 @@ def standard_global(value: Any) -> Global | None:
     return None
 
 
+@functools.lru_cache(maxsize=1)
+def _changeable_globals(_modules: int) -> tuple[dict[int, Global], list[Any]]:
+    """The library's own tables and settings, by id: it would not see a change to a copy. Holding
+    the objects keeps their ids from being reused."""
+    places, held = {}, []
+    loaded = [name for name in list(sys.modules) if is_standard(name)]
+    for module in sorted(loaded, key=lambda name: (name.startswith("_"), len(name))):
+        for name, value in list(getattr(sys.modules.get(module), "__dict__", {}).items()):
+            if type(value) in _SETTINGS and name[:2] != "__" and id(value) not in places:
+                if not is_harmless(f"{module}.{name}"):
+                    places[id(value)] = Global(module, name)
+                    held.append(value)
+    return places, held
+
+
+def _is_at(place: Global, value: Any) -> bool:
+    return getattr(sys.modules.get(place.module), place.name, None) is value
+
+
+def _settings_of(parser: Any) -> dict[str, Any]:
+    """What a ConfigParser has that a new one lacks, but for the parts that point back to it."""
+    new = vars(type(parser)())
+    settings = {}
+    for name, value in vars(parser).items():
+        usual = new.get(name, dataclasses.MISSING)
+        is_usual = type(value) is type(usual) and (
+            value == usual or getattr(value, "__dict__", 0) == getattr(usual, "__dict__", 1)
+        )
+        if name in ("_prefixes", "_comments", "_allow_unnamed_section") and not is_usual:
+            raise Refused(f"a ConfigParser's {name} cannot be sent; pass a dict of its sections")
+        if not is_usual and name not in ("_proxies", "_converters"):
+            settings[name] = value
+    return settings
+
+
+def _order_beneath(ordered: Any) -> list[int] | None:
+    """The order that dict's own methods see, if move_to_end has made it another."""
+    places = {id(key): n for n, key in enumerate(collections.OrderedDict.keys(ordered))}
+    order = [places.get(id(key), -1) for key in dict.keys(ordered)]
+    if -1 in order:
+        raise Refused("an OrderedDict that was changed through dict's methods cannot be sent")
+    return None if order == sorted(order) else order
+
+
 class ValueWriter:
     def __init__(self, linker: Linker, shared: set[int]) -> None:
         """`shared` are the ids of objects that are reached more than once."""
         self.repeated: set[int] = set()
+        self.aliases = Aliases()
+        self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self._linker = linker
         self._shared = shared
+        self._of_the_library, _ = _changeable_globals(len(sys.modules))
         self._seen: dict[int, Any] = {}  # Holding the objects keeps their ids from being reused.
         self._open: set[int] = set()
 
@@ -144,13 +214,23 @@ class ValueWriter:
             return str(value.text)
         if value is sum:  # The cluster has one for each version of Python.
             return f"{SUPPORT}.sum"
+        if value is datetime.timezone.utc:  # Two times would share it, and be packed twice.
+            return f"{self.write(kind, module)}.utc"
+        if kind in weakref.ProxyTypes:  # It would pass for what it refers to.
+            refuse_weak(kind)
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
         if (scalar := plain_value(value)) is not value:
             return self.write(scalar, module)
-        if id(value) in self._shared:
-            place: Global | None = self._linker.share(value)
+        self.aliases.note(value)
+        place: Global | None
+        if kind is decimal.Context and value is decimal.getcontext():
+            place = self.context = self._linker.share(value)
+        elif (place := self._of_the_library.get(id(value))) and _is_at(place, value):
+            self._linker.use_standard(place)
+        elif id(value) in self._shared:
+            place = self._linker.share(value)
         elif kind in (list, tuple, dict, set, frozenset):
             place = None
         elif place := standard_global(value):
@@ -160,6 +240,12 @@ class ValueWriter:
         if place is None:
             return self.build(value, module)
         return expression_for(place, module)
+
+    def is_changeable_and_sent(self, value: Any) -> bool:
+        return id(value) in self._seen and not isinstance(value, tuple | frozenset)
+
+    def refuse_detached(self) -> None:
+        self.aliases.refuse_detached(self._seen)
 
     @contextlib.contextmanager
     def tentatively(self) -> Iterator[None]:
@@ -187,6 +273,8 @@ class ValueWriter:
 
     def _build(self, value: Any, module: str) -> str:
         kind = type(value)
+        if isinstance(value, dict | set | frozenset):
+            refuse_stale_hashes(value)
         if kind is list:
             return f"[{self._items(value, module)}]"
         if kind is tuple:
@@ -202,7 +290,15 @@ class ValueWriter:
         if kind is float:
             return self._float(value)
         if kind is MappingProxyType:
-            return self._call(kind, [dict(value)], module)
+            return self._call(kind, [viewed(value)], module)
+        if isinstance(value, support.VIEWS):
+            base = collections.OrderedDict if kind.__name__.startswith("o") else dict
+            method = f"{self.write(base, module)}.{kind.__name__.partition('_')[2]}"
+            return f"{method}({self._items(gc.get_referents(value), module)})"
+        if kind.__module__ == "configparser" and kind.__name__.endswith("ConfigParser"):
+            return f"{SUPPORT}.config_parser({self._items([kind, _settings_of(value)], module)})"
+        if kind.__module__ == "configparser" and kind.__name__ == "SectionProxy":
+            return f"{self.write(value.parser, module)}[{value.name!r}]"
         if isinstance(value, enum.Enum):
             if kind.__members__.get(value._name_) is value:
                 return f"{self.write(kind, module)}[{value._name_!r}]"
@@ -215,7 +311,10 @@ class ValueWriter:
             return self._call(type, [value()], module)
         if isinstance(value, FunctionType | type):
             raise InvalidInput(f"{value!r} has no name by which the cluster could find it")
-        return self._reduced(value, module)
+        since = self.aliases.clock
+        expression = self._reduced(value, module)
+        self.aliases.leave_unwritten(value, since)
+        return expression
 
     def _build_behaviour(self, value: Any, module: str) -> str | None:
         """For the parts of classes, and their like, that pickle cannot copy."""
@@ -235,6 +334,7 @@ class ValueWriter:
             return f"{import_expression('types')}.MethodType({parts})"
         if kind is functools.partial and not vars(value):
             parts = self._items([value.func, *value.args], module)
+            self.aliases.leave(value.keywords, "a partial")
             keywords = self.write(dict(value.keywords), module)
             return f"{self.write(kind, module)}({parts} **{keywords})"
         if kind is typing.NewType:
@@ -244,7 +344,7 @@ class ValueWriter:
         if kind is dataclasses.Field:
             given = {name: getattr(value, name) for name in support.FIELD_OPTIONS}
             given = {name: v for name, v in given.items() if v is not dataclasses.MISSING}
-            given["metadata"] = dict(value.metadata) or None
+            given["metadata"] = viewed(value.metadata) if value.metadata else None
             return f"{self.write(dataclasses.field, module)}(**{self.write(given, module)})"
         if value is dataclasses.MISSING:
             return f"{import_expression('dataclasses')}.MISSING"
@@ -259,6 +359,7 @@ class ValueWriter:
     def _reduced(self, value: Any, module: str) -> str:
         """By the recipe that the object gives to pickle and copy."""
         kind = type(value)
+        refuse_weak(kind)
         if not self._linker.define(kind):  # First, as it refuses the classes of other packages.
             self._linker.use_standard(Global(kind.__module__, kind.__name__))
         reduce = copyreg.dispatch_table.get(kind)
@@ -272,10 +373,23 @@ class ValueWriter:
             home = "builtins" if hasattr(builtins, recipe) else kind.__module__
             return f"{import_expression(home)}.{recipe}"
         function, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
+        if function is kind and is_plain_subclass(kind):
+            function, arguments = Verbatim(f"{SUPPORT}.lay_out_set"), (
+                kind,
+                *arguments,
+                *layout_of(value),
+            )
         if state is None and items is None and pairs is None:
             return self._call(function, arguments, module)
         parts = [None, None, function, arguments, state, list(items or ()), list(pairs or ())]
-        return f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
+        expression = f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
+        if isinstance(value, collections.OrderedDict) and (order := _order_beneath(value)):
+            expression = f"{SUPPORT}.order_beneath({expression}, {order})"
+        if kind.__dictoffset__ and id(own := support.dict_of(value)) in self._shared:
+            if not isinstance(value, types.SimpleNamespace):  # Its dict cannot be replaced.
+                return f"{SUPPORT}.with_dict({expression}, {self.write(own, module)})"
+            self.aliases.leave(own, "a SimpleNamespace")
+        return expression
 
     @staticmethod
     def _float(value: float) -> str:

@@ -1,204 +1,155 @@
-"""Where this Python would answer otherwise than the cluster's, which is 3.11.
+"""Where this Python could answer otherwise than the cluster's, the job is changed to match, or is
+refused by name. What has not been shown to agree is refused.
 
-The job is changed to match, or refused by name. The cluster itself follows the client for `sum`,
-and refuses newer syntax and characters.
+  agreed.py    the library names, built-ins and special attributes that agree
+  changes.py   the uses of those that do not
+  wording.py   the text of errors
+  reach.py     what a job uses
+
+The cluster itself follows the client for `sum`, sorting and a dataclass's `==`. It refuses newer
+syntax and characters, and what only the data brings out (src/driver/guard/client_python.h).
 """
 
+import __future__
+
 import ast
+import builtins
 import enum
 import functools
 import re
 import sys
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator, Sequence
+from types import ModuleType
 from typing import Any
 
 from ..errors import Refused
-from .scopes import Scope
-from .snippets import Edit, Snippet, span
+from .agreed import CLUSTER_MINOR, IS_NEWER, NEWEST_MINOR, SPECIAL, WHOLE, is_agreed
+from .changes import CHANGES
+from .reach import reach_of
+from .scopes import UNDEFINED, Scope
+from .snippets import Edit, Snippet, apply_edits, span
 from .sources import Definition
 from .values import SUPPORT, Global, import_expression, is_standard
+from .wording import refuse_reading
 
-CLUSTER_MINOR = 11
-IS_NEWER = sys.version_info.minor > CLUSTER_MINOR
-
-
-@dataclass(frozen=True)
-class Change:
-    minor: int
-    name: str
-    words: str  # The job has all of these among its words, where a|b is either.
-    # The cluster raises an error where the client does not, which is noticed unless it is caught.
-    # So the last of the words counts only if it may be met inside a try statement.
-    if_caught: bool = False
+_OTHER_TOTAL = re.compile(
+    r"def total\b|\.total\b(?!\(\))|\btotal ?=.*lambda|\bsum\b(?!\()|def sum\b"
+)
+_ADVICE = f"write it another way, or run the job from Python 3.{CLUSTER_MINOR}"
 
 
-_CHANGES = [
-    *(
-        Change(12, f"statistics.{name}", f"statistics {name}")
-        for name in ("correlation", "covariance", "linear_regression")
-    ),
-    Change(12, "statistics.fmean with weights", "statistics fmean <weights>"),
-    Change(12, "NormalDist.samples", "NormalDist samples"),
-    Change(12, "builtins.sum (plain sum is fine)", "<builtins.sum>"),
-    Change(12, "Counter.total as a value (calling it is fine)", "<Counter.total>"),
-    Change(12, "%:z in a format", "<%:z>"),
-    Change(12, "the text of an OrderedDict", "<OrderedDict as text>"),
-    Change(12, "locals or eval in a comprehension", "<locals in a comprehension>"),
-    Change(12, "the text of an error from min or max", "<ValueError as text> min|max"),
-    Change(12, "Enum's `in` with a value", "Enum|IntEnum|StrEnum TypeError <in>", True),
-    Change(12, "formatting a Fraction", "Fraction <format>|format", True),
-    Change(12, "is_integer on an int", "is_integer AttributeError|hasattr|getattr"),
-    Change(12, "urllib.parse's joining of URLs", "urlunsplit|urlunparse|urljoin|geturl|urldefrag"),
-    Change(12, "csv.Sniffer", "csv Sniffer"),
-    Change(12, "colorsys.rgb_to_hls", "rgb_to_hls"),
-    Change(12, "ipaddress with IPv6", "ipaddress IPv6Address|IPv6Network|ipv4_mapped|exploded"),
-    Change(13, "statistics.quantiles of one value", "statistics quantiles", True),
-    Change(13, "statistics.geometric_mean of zero", "statistics geometric_mean", True),
-    Change(13, "exec, or a change to locals()", "<changes locals>"),
-    Change(13, "fnmatch.translate", "fnmatch translate"),
-    Change(13, "the text of an error from json", "<ValueError as text> json loads"),
-    Change(14, "NormalDist.cdf and overlap", "NormalDist cdf|overlap"),
-    Change(14, "arithmetic on complex numbers", "complex|cmath|<imaginary> sum|<arithmetic>"),
-    Change(14, "the text of a ZeroDivisionError", "<ZeroDivisionError as text> <divides>"),
-    Change(14, "the text of an error from math", "<ValueError as text> math"),
-    Change(14, "the text of an error from index", "<ValueError as text> index"),
-    Change(14, "difflib.ndiff and Differ", "difflib ndiff|Differ"),
-    Change(14, r"\B in a pattern", r"re <\B>"),
-]
-_TOLERANT = {"Exception", "BaseException", "ValueError", "TypeError", "StatisticsError"}
-_COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp
-
-
-def refuse_changes(sent: list[Snippet], standard: Iterable[Global], values: str) -> None:
-    """`values` is the text of the values that are sent."""
+def refuse_differences(
+    sent: list[tuple[Snippet, Scope, str]],
+    definitions: list[tuple[Global, Any]],
+    standard: Iterable[Global],
+    values: str,
+    source: str | None = None,
+) -> None:
+    """`values` is the text of the values that are sent, and `source` that of a Source."""
+    for snippet, scope, _ in sent:
+        _refuse_undefined_hints(snippet, scope)
     if not IS_NEWER:
         return
-    words = {mark for text, mark in (("%:z", "<%:z>"), (r"\\B", r"<\B>")) if text in values}
-    for snippet in sent:
-        words |= _marks(snippet)
-    for place in standard:
-        words.update((*place.module.split("."), place.name, f"<{place.module}.{place.name}>"))
-    guarded = set().union(*map(_guarded_marks, sent))
-    if any(node.name in guarded for each in sent for node in _definitions(each)):
-        guarded = words
-    for change in _CHANGES:
-        *others, last = _conditions(change.words)
-        if (guarded if change.if_caught else words).isdisjoint(last):
-            continue
-        if change.minor <= sys.version_info.minor and not any(map(words.isdisjoint, others)):
-            raise _refusal(change.name, change.minor)
+    if sys.version_info.minor > NEWEST_MINOR:
+        raise Refused(
+            f"Python 3.{sys.version_info.minor} has not been compared with the cluster's; run the "
+            f"job from Python 3.{CLUSTER_MINOR} to 3.{NEWEST_MINOR}"
+        )
+    trees: list[ast.AST] = [snippet.tree for snippet, _, _ in sent]
+    library = [place for place in standard if place.name and not _is_module(place)]
+    modules = {place.module: place.module for place in standard if not place.name}
+    modules = modules if any({"eval", "exec"} & {*s.names} for s, _, _ in sent) else {}
+    for snippet, scope, _ in sent:
+        for name in snippet.names:
+            if (found := scope.look_up(name)) is None:
+                library += _builtin(name)
+            elif isinstance(found.value, ModuleType):
+                modules[name] = found.value.__name__
+    if source is not None and (tree := _parsed(source)):
+        trees.append(tree)
+        library += _check_source(tree)
+    reach = reach_of(trees, [each for _, each in definitions], modules, library, values)
+    for change in CHANGES:
+        if change.minor <= sys.version_info.minor and change.applies_to(reach):
+            raise _changed(change.name, change.minor)
+    for place in reach.library:
+        if is_standard(place.module) and not is_agreed(place.module, place.name):
+            whole = f"the module {place.module} as a whole"
+            raise _not_shown(whole if place.name == WHOLE else f"{place.module}.{place.name}")
+    for word in sorted(reach.words - SPECIAL):
+        if word.startswith("__") and word.endswith("__"):
+            raise _not_shown(word)
+    for guard in reach.guards:
+        if guard.reads_text:
+            refuse_reading(guard)
 
 
-@functools.cache
-def _conditions(words: str) -> list[list[str]]:
-    return [either.split("|") for either in re.findall(r"(?:<[^>]*>|[\w|])+", words)]
+def _refuse_undefined_hints(snippet: Snippet, scope: Scope) -> None:
+    """Before 3.14 they raise NameError, unless the file puts off its annotations."""
+    put_off = __future__.annotations.compiler_flag
+    if sys.version_info >= (3, 14) or any(f.__code__.co_flags & put_off for f in scope.functions):
+        return
+    for hint in snippet.hints:
+        if hint.is_early or (found := scope.look_up(hint.name)) and found.value is UNDEFINED:
+            raise Refused(
+                f"{snippet.filename}:{hint.line}: an annotation names {hint.name}, which is not "
+                "defined there (a NameError); define it, or put the annotation in quotes"
+            )
 
 
-def _refusal(name: str, minor: int) -> Refused:
+def _is_module(place: Global) -> bool:
+    """As os.path is. What the job takes from it is found apart."""
+    return isinstance(getattr(sys.modules.get(place.module), place.name, None), ModuleType)
+
+
+def _builtin(name: str) -> list[Global]:
+    """Nothing for `sum`, since the job's is not the one in the cluster's builtins."""
+    return [Global("builtins", name)] if name != "sum" and name not in SPECIAL else []
+
+
+@functools.lru_cache(maxsize=256)
+def _parsed(source: str) -> ast.Module | None:
+    try:
+        return ast.parse(source)
+    except (SyntaxError, ValueError):
+        return None  # The cluster says where.
+
+
+def _check_source(tree: ast.Module) -> Iterator[Global]:
+    """Gives the built-ins that it uses, and refuses annotations that only 3.14 can leave unread."""
+    nodes = list(ast.walk(tree))
+    bound: dict[str, int] = {}  # By the line after which a name has its value.
+    for node in nodes:
+        if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
+            bound.setdefault(node.id, node.lineno)
+        elif isinstance(node, ast.FunctionDef | ast.ClassDef):
+            bound.setdefault(node.name, node.end_lineno or 0)
+        elif isinstance(node, ast.alias):
+            bound.setdefault(node.asname or node.name.partition(".")[0], 0)
+        elif isinstance(node, ast.arg):
+            bound.setdefault(node.arg, 0)
+    words = {getattr(node, "attr", None) or getattr(node, "name", None) for node in nodes}
+    for node in nodes:
+        if isinstance(node, ast.Name) and node.id in vars(builtins) and node.id not in bound:
+            yield from _builtin(node.id)
+        hint = getattr(node, "annotation", None) or getattr(node, "returns", None)
+        if hint and sys.version_info >= (3, 14) and "annotations" not in words:
+            for name in (each for each in ast.walk(hint) if isinstance(each, ast.Name)):
+                if name.id not in vars(builtins) and bound.get(name.id, sys.maxsize) >= name.lineno:
+                    raise _changed(f"an annotation that names {name.id} before it is defined", 14)
+
+
+def _changed(name: str, minor: int) -> Refused:
     return Refused(
-        f"{name} changed in Python 3.{minor}, and the cluster runs 3.{CLUSTER_MINOR}; write it "
-        f"another way, or run the job from Python 3.{CLUSTER_MINOR}"
+        f"{name} changed in Python 3.{minor}, and the cluster runs 3.{CLUSTER_MINOR}; {_ADVICE}"
     )
 
 
-def _name(node: ast.AST | None) -> str:
-    return str(getattr(node, "id", None) or getattr(node, "attr", ""))
-
-
-@functools.lru_cache(maxsize=4096)
-def _marks(snippet: Snippet) -> frozenset[str]:
-    """Its names, and words in angle brackets for what else it does."""
-    nodes = list(ast.walk(snippet.tree))
-    marks = {_name(node) for node in nodes}
-    marks |= {node.name for node in nodes if isinstance(node, ast.alias)}
-    marks -= {node.id for node in nodes if isinstance(node, ast.Name)} - {*snippet.names}
-    ordered = {
-        _name(target)
-        for node in nodes
-        if isinstance(node, ast.Assign)
-        and _name(getattr(node.value, "func", None)) == "OrderedDict"
-        for target in node.targets
-    }
-    for node in nodes:
-        marks.update(_marks_of(node))
-        for shown in _shown_by(node):
-            if _name(shown) in ordered or _name(getattr(shown, "func", None)) == "OrderedDict":
-                marks.add("<OrderedDict as text>")
-    if any(path[-2:] == ("Counter", "total") for path in snippet.paths):
-        marks.add("<Counter.total>")
-    return frozenset(marks)
-
-
-@functools.lru_cache(maxsize=4096)
-def _definitions(snippet: Snippet) -> list[ast.FunctionDef]:
-    return [node for node in ast.walk(snippet.tree) if isinstance(node, ast.FunctionDef)]
-
-
-@functools.lru_cache(maxsize=4096)
-def _guarded_marks(snippet: Snippet) -> frozenset[str]:
-    """Those of the code whose ValueError or TypeError may be caught."""
-    marks = set()
-    for block in ast.walk(snippet.tree):
-        caught = {name for each in getattr(block, "handlers", ()) for name in _caught(each)}
-        is_suppressed = isinstance(block, ast.With) and "suppress" in snippet.words
-        for statement in getattr(block, "body") if is_suppressed or caught & _TOLERANT else ():
-            for node in ast.walk(statement):
-                marks |= {_name(node), *_marks_of(node)}
-    return frozenset(marks)
-
-
-def _caught(handler: ast.ExceptHandler) -> set[str]:
-    return set(map(_name, ast.walk(handler.type))) if handler.type else {"Exception"}
-
-
-def _shown_by(node: ast.AST) -> list[ast.expr]:
-    if isinstance(node, ast.Call) and _name(node.func) in ("str", "repr", "format", "pformat"):
-        return node.args
-    return [node.value] if isinstance(node, ast.FormattedValue) else []
-
-
-def _marks_of(node: ast.AST) -> Iterator[str]:
-    if isinstance(node, ast.Constant):
-        text = node.value if isinstance(node.value, str) else ""
-        yield from (f"<{part}>" for part in ("%:z", r"\B") if part in text)
-        yield from ["<imaginary>"] * isinstance(node.value, complex)
-    elif isinstance(node, ast.Call):
-        if any(each.arg == "weights" for each in node.keywords) or (
-            _name(node.func) == "fmean" and len(node.args) > 1
-        ):
-            yield "<weights>"
-        if _name(node.func) == "exec" and len(node.args) == 1:
-            yield "<changes locals>"
-    elif isinstance(node, ast.FormattedValue) and node.format_spec:
-        yield "<format>"
-    elif isinstance(node, ast.Subscript) and not isinstance(node.ctx, ast.Load):
-        yield from ["<changes locals>"] * (_name(getattr(node.value, "func", None)) == "locals")
-    elif isinstance(node, _COMPREHENSIONS):
-        calls = [each for each in ast.walk(node) if isinstance(each, ast.Call)]
-        if any(
-            (_name(c.func), len(c.args)) in (("locals", 0), ("vars", 0), ("eval", 1)) for c in calls
-        ):
-            yield "<locals in a comprehension>"
-    elif isinstance(node, ast.ExceptHandler):
-        yield from _marks_of_handler(node)
-    elif isinstance(node, ast.BinOp | ast.AugAssign):
-        yield "<arithmetic>"
-    elif isinstance(node, ast.Div | ast.FloorDiv | ast.Mod | ast.Pow):
-        yield "<divides>"
-    elif isinstance(node, ast.In | ast.NotIn):
-        yield "<in>"
-
-
-def _marks_of_handler(handler: ast.ExceptHandler) -> Iterator[str]:
-    parts = [part for node in ast.walk(handler) for part in _shown_by(node)]
-    parts += [
-        n.value for n in ast.walk(handler) if isinstance(n, ast.Attribute) and n.attr == "args"
-    ]
-    if handler.name in set(map(_name, parts)):
-        for kind in ValueError, ZeroDivisionError:
-            if _caught(handler) & {base.__name__ for base in kind.__mro__}:
-                yield f"<{kind.__name__} as text>"
+def _not_shown(name: str) -> Refused:
+    return Refused(
+        f"{name} is not known to act in Python 3.{sys.version_info.minor} as in the cluster's "
+        f"3.{CLUSTER_MINOR}; {_ADVICE}"
+    )
 
 
 class Totals(enum.Enum):
@@ -219,14 +170,13 @@ def totals_for(
         return Totals.AS_WRITTEN
     if all(place.name != "Counter" for place in standard):
         return Totals.AS_WRITTEN
-    other = re.compile(r"def total\b|\.total\b(?!\(\))|\btotal ?=.*lambda|\bsum\b(?!\()|def sum\b")
     is_plain = (
         all(scope.means("sum", sum) for _, scope, _ in definitions_sent)
         and not any(
             hasattr(each, "total") or "total" in getattr(each, "__dataclass_fields__", ())
             for _, each in definitions
         )
-        and not any(other.search(snippet.text) for snippet in sent)
+        and not any(_OTHER_TOTAL.search(snippet.text) for snippet in sent)
     )
     return Totals.AS_SUMS if is_plain else Totals.BY_TYPE
 
@@ -235,65 +185,33 @@ def totals_for(
 def edit_totals(definition: Definition, totals: Totals) -> tuple[Edit, ...]:
     if totals is Totals.AS_WRITTEN:
         return ()
+    return _edits_of_totals(definition.node, definition.file.lines, totals)
+
+
+def source_with_totals(source: str) -> str:
+    """The text to send for a Source."""
+    if not (
+        IS_NEWER and ".total()" in source and "Counter" in source and (tree := _parsed(source))
+    ):
+        return source
+    lines = re.split(r"\r\n?|\n", source)
+    edited = {number: line.encode() for number, line in enumerate(lines, 1)}
+    totals = Totals.BY_TYPE if _OTHER_TOTAL.search(source) else Totals.AS_SUMS
+    apply_edits(edited, list(_edits_of_totals(tree, lines, totals)))
+    return b"\n".join(edited.values()).decode()
+
+
+def _edits_of_totals(root: ast.AST, lines: Sequence[str], totals: Totals) -> tuple[Edit, ...]:
     before, after = "sum(", ".values())"
     if totals is Totals.BY_TYPE:
         counter = f"{import_expression('collections')}.Counter"
         test = f"getattr(c.__class__, 'total', 0) is {counter}.total"
         before, after = f"(lambda c: {SUPPORT}.sum(c.values()) if {test} else c.total())(", ")"
     edits: list[Edit] = []
-    for node in ast.walk(definition.node):
+    for node in ast.walk(root):
         if isinstance(node, ast.Call) and node.end_lineno and node.end_col_offset:
             line, end = node.end_lineno, node.end_col_offset
-            if definition.file.lines[line - 1].encode()[:end].endswith(b".total()"):
+            if lines[line - 1].encode()[:end].endswith(b".total()"):
                 edits.append((span(node.lineno, node.col_offset, node.col_offset), before))
                 edits.append((span(line, end - len(".total()"), end), after))
     return tuple(edits)
-
-
-# The cluster's messages, by the version that first accepts what it did not.
-_ACCEPTED = [
-    (12, "unsupported operand type.*'in'.*'EnumType'", "Enum's `in` with a value"),
-    (12, "Invalid literal for Fraction: .* /|Invalid literal for Fraction: .*/ ", "Fraction"),
-    (13, "^must have at least two data points", "statistics.quantiles"),
-    (13, "^geometric mean requires", "statistics.geometric_mean"),
-    (13, "'float' object has no attribute 'numerator'", "statistics.stdev of a NaN"),
-    (14, r"bad escape \\z", r"\z in a pattern"),
-    (14, "^hour must be in 0..23", "fromisoformat with 24:00"),
-]
-_REWORDED = [
-    (12, r"^(min|max)\(\) arg is an empty sequence", r"\1() iterable argument is empty"),
-    (13, "^float modulo$", "float modulo by zero"),
-    (14, r"^(float|integer) .*(by zero|divmod\(\))$|^float divmod\(\)$", "division by zero"),
-]
-_LACKS = re.compile(
-    r"(?:module|type object) '([\w.]+)' has no attribute '(\w+)'|'([\w.]+)' object has no "
-    r"attribute '(\w+)'|cannot import name '(\w+)' from '([\w.]+)'"
-)
-
-
-def as_here(error: BaseException) -> BaseException:
-    """A job's exception as this Python would raise it, or a refusal if it might not."""
-    if not IS_NEWER or not is_standard(type(error).__module__):
-        return error
-    message = str(error)
-    for minor, pattern, name in _ACCEPTED:
-        if minor <= sys.version_info.minor and re.search(pattern, message):
-            return _refusal(name, minor)
-    if isinstance(error, AttributeError | ImportError) and (found := _LACKS.match(message)):
-        owner, name = [part for part in found.groups() if part][:: -1 if found[5] else 1]
-        if hasattr(_standard_object(owner), name):
-            return Refused(f"{owner}.{name} is newer than the cluster's Python 3.{CLUSTER_MINOR}")
-    for minor, pattern, wording in _REWORDED:
-        if minor <= sys.version_info.minor and re.search(pattern, str(error)):
-            error.args = (re.sub(pattern, wording, str(error)),)
-    return error
-
-
-def _standard_object(name: str) -> Any:
-    if is_standard(name) and name in sys.modules:
-        return sys.modules[name]
-    module, _, last = name.rpartition(".")
-    homes = [module] if module else ["builtins", "collections", "fractions", "datetime", "decimal"]
-    return next(
-        (getattr(sys.modules[h], last) for h in homes if hasattr(sys.modules.get(h), last)), None
-    )

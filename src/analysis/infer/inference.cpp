@@ -45,7 +45,7 @@ bool Inference::is_frozen(const Abstract& value) const {
 bool Inference::makes_telling_nan(const Instruction& instruction) const {
   if (instruction.op == Op::kConstant) return nans_may_meet && holds_nan(instruction.constant);
   const bool computes = instruction.op == Op::kUnary || instruction.op == Op::kBinary ||
-                        instruction.op == Op::kInPlace ||
+                        instruction.op == Op::kInPlace || instruction.op == Op::kMakeObject ||
                         (instruction.op >= Op::kCallLibrary && instruction.op <= Op::kCall);
   return nans_may_meet && computes && heap.may_hold_nan(of(instruction).result);
 }

@@ -51,6 +51,7 @@ bool is_mutable(PyObject* object) {
 void tidy() {
   reset_guards();
   library_object("re.purge")();
+  library_object("zoneinfo.ZoneInfo.clear_cache")();
   for (py::handle clear : library_object("typing._cleanups")) {
     clear();
   }

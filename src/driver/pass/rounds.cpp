@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
+#include "driver/guard/client_python.h"
 #include "driver/pass/displaced.h"
 
 namespace chunkwise {
@@ -44,7 +45,8 @@ Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution
       receipt_(receipt),
       code_{.program = encode(program), .columns = program.columns()},
       arguments_{.min_summarised = caution >= Caution::kListAddends ? UINT64_MAX : kMinSummarised,
-                 .decimal_context = current_decimal_context()} {
+                 .decimal_context = current_decimal_context(),
+                 .client = followed_client()} {
   for (VariableIndex i = 0; i < program.variables.size(); ++i) {
     const bool needed = program.variables[i].role != Role::kDriver && i < values.size();
     arguments_.inputs.values.push_back(needed ? values[i] : Value());

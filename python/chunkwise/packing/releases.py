@@ -1,0 +1,45 @@
+"""The library's answers that differ between patch releases, or with a vendor's security fixes.
+
+A version number does not tell which fixes a Python has. So both sides answer the same questions.
+"""
+
+import functools
+import sys
+
+from .packer import Packer
+from .values import SUPPORT, import_expression
+
+# The cluster refuses only the addresses that are in dispute, when the job asks about one.
+_OF_ADDRESSES = (
+    "{}.ip_address('192.0.0.100').is_private",
+    "[{}.ip_address(a).is_private for a in ('2002::', '3fff::', '2001:1::1', '64:ff9b:1::')]",
+    "{}.ip_network('0.0.0.0/0').is_private",
+)
+# A module, the words of a job that may reach the difference, and an expression that shows it.
+_QUESTIONS = [
+    ("email.utils", "parseaddr", "{}.parseaddr('a@b.org)<c@d.org>')"),
+    ("email.utils", "getaddresses", "{}.getaddresses(['a@b.org)<c@d.org>'])"),
+    ("html.parser", "HTMLParser", "getattr({}.HTMLParser, 'RCDATA_CONTENT_ELEMENTS', ())"),
+    ("html.parser", "HTMLParser", "{}.HTMLParser.CDATA_CONTENT_ELEMENTS"),
+    ("urllib.parse", "urlparse urlsplit urljoin", "{}.urlsplit(' http://a/b').scheme"),
+    ("urllib.parse", "urlunparse urlunsplit geturl", "{}.urlunsplit(('', '', '//a', '', ''))"),
+    ("http.cookies", "SimpleCookie BaseCookie", "hasattr({}, '_has_control_character')"),
+]
+
+
+def compare(packer: Packer, words: frozenset[str]) -> None:
+    if "ipaddress" in sys.modules and words & {"is_private", "is_global"}:
+        differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
+        packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")
+    reached = words | {place.name for place in packer.standard}
+    for module, users, question in _QUESTIONS:
+        if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
+            call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
+            packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
+
+
+@functools.cache
+def _differs(module: str, question: str) -> str:
+    """An expression for the cluster."""
+    expression = question.format(import_expression(module))
+    return f"{expression} != {eval(expression)!r}"

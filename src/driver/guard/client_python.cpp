@@ -1,0 +1,230 @@
+#include "driver/guard/client_python.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/text.h"
+#include "cpython/convert.h"
+#include "cpython/versioned_dataclass.h"
+#include "cpython/versioned_sort.h"
+#include "driver/guard/callers.h"
+#include "driver/guard/guards.h"
+#include "driver/guard/new_characters.h"
+#include "frontend/interrupt.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint32_t kFirstPythonWithNewEscapes = 14;
+
+ClientPython followed;
+
+// What puts the library back as it was.
+std::vector<std::function<void()>>& undoings() {
+  static auto& all = *new std::vector<std::function<void()>>;
+  return all;
+}
+
+// `what` completes "a job may not ...".
+void refuse(std::string_view what) {
+  if (on_new_character == OnNewCharacter::kRaise) {
+    PyErr_SetNone(PyExc_BaseException);  // The piece leaves its record to the driver.
+    throw py::error_already_set();
+  }
+  refuse_for_job(fmt::format("{}, as your Python and the cluster's differ there", what));
+}
+
+// In a module or a class. setattr would be taken for the job's own doing.
+void store(py::handle owner, const char* name, const py::object& value) {
+  auto* const type =
+      PyType_Check(owner.ptr()) ? reinterpret_cast<PyTypeObject*>(owner.ptr()) : nullptr;
+  py::handle(type != nullptr ? type->tp_dict : PyModule_GetDict(owner.ptr()))[name] = value;
+  if (type != nullptr) PyType_Modified(type);
+}
+
+void replace(py::handle owner, const char* name, const py::object& value) {
+  undoings().emplace_back(
+      [owner, name, old = py::object(owner.attr("__dict__")[name])] { store(owner, name, old); });
+  store(owner, name, value);
+}
+
+void replace(py::handle function, PyCFunction body) {
+  PyMethodDef* const method =
+      PyCFunction_Check(function.ptr())
+          ? reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml
+          : reinterpret_cast<PyMethodDescrObject*>(function.ptr())->d_method;
+  undoings().emplace_back(
+      [method, old = std::exchange(method->ml_meth, body)] { method->ml_meth = old; });
+}
+
+// False with Python's error set.
+bool passes(auto check) {
+  return static_cast<bool>(py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+    check();
+    return py::none();
+  })));
+}
+
+// Whether `mark` is in `text` and is followed by one of `letters`. A doubled mark is none.
+bool has_directive(py::handle text, char mark, std::string_view letters) {
+  if (!text || !PyUnicode_Check(text.ptr())) return false;
+  bool is_open = false;
+  for (Py_ssize_t i = 0; i < PyUnicode_GET_LENGTH(text.ptr()); ++i) {
+    const auto next =
+        static_cast<char>(std::min<Py_UCS4>(PyUnicode_READ_CHAR(text.ptr(), i), 0x7f));
+    if (is_open && letters.find(next) != std::string_view::npos) return true;
+    is_open = !is_open && next == mark;
+  }
+  return false;
+}
+
+template <bool kHasYear>
+void watch_strftime(const char* owner) {
+  const py::object method = library_object(owner).attr("strftime");
+  static const auto real = std::bit_cast<PyCFunctionWithKeywords>(
+      reinterpret_cast<PyMethodDescrObject*>(method.ptr())->d_method->ml_meth);
+  const PyCFunctionWithKeywords call = [](PyObject* self, PyObject* given, PyObject* named) {
+    const auto check = [&] {
+      py::handle format = PyTuple_GET_SIZE(given) > 0 ? PyTuple_GET_ITEM(given, 0) : nullptr;
+      if (!format && named != nullptr) format = PyDict_GetItemString(named, "format");
+      if (has_directive(format, '%', ":")) refuse("use %:z in a format");
+      static const py::handle year = PyUnicode_InternFromString("year");
+      if (kHasYear && has_directive(format, '%', "YGCF") &&
+          py::getattr(self, year).cast<int>() < 1000) {
+        refuse("format a year before 1000 with %Y; use isoformat");
+      }
+    };
+    return passes(check) ? real(self, given, named) : nullptr;
+  };
+  replace(method, std::bit_cast<PyCFunction>(call));
+}
+
+// The client has checked the names in the job's text, and Python interns those.
+void check_name(py::handle owner, PyObject* name) {
+  if (!PyUnicode_Check(name) || PyUnicode_CHECK_INTERNED(name) != 0 || !PyUnicode_IS_ASCII(name))
+    return;
+  const std::string_view text = PyUnicode_AsUTF8(name);
+  const bool is_new = among(text, {"is_integer", "from_number", "resize", "fromhex", "strptime"}) &&
+                      !py::hasattr(owner, name);
+  if ((is_new || (text.starts_with("__") && text.ends_with("__"))) && find_caller().is_direct) {
+    refuse(fmt::format("look up {} by a name that it computes", text));
+  }
+}
+
+template <bool kOnlyAsks>
+void watch_lookup() {
+  const py::object function = library_object(kOnlyAsks ? "builtins.hasattr" : "builtins.getattr");
+  static const auto real = std::bit_cast<_PyCFunctionFast>(PyCFunction_GetFunction(function.ptr()));
+  const _PyCFunctionFast call = [](PyObject* self, PyObject* const* all, Py_ssize_t count) {
+    return count < 2 || passes([&] { check_name(all[0], all[1]); }) ? real(self, all, count)
+                                                                    : nullptr;
+  };
+  replace(function, std::bit_cast<PyCFunction>(call));
+}
+
+// randrange asks this of each bound, and only the cluster's goes on if there is none.
+void watch_random_bounds() {
+  static const py::handle index = py::cpp_function([](py::handle bound) {
+                                    if (PyIndex_Check(bound.ptr()) == 0)
+                                      refuse("give a float as a bound of a random integer");
+                                    return checked(PyNumber_Index(bound.ptr()));
+                                  }).release();
+  replace(py::module_::import("random"), "_index", py::reinterpret_borrow<py::object>(index));
+}
+
+void watch_patterns() {
+  static const py::handle real = library_object("re._compile").release();
+  static const py::handle compile = py::cpp_function([](py::handle pattern, py::handle flags) {
+                                      py::object text = py::reinterpret_borrow<py::object>(pattern);
+                                      if (PyBytes_Check(text.ptr()))
+                                        text = text.attr("decode")("latin-1");
+                                      if (has_directive(text, '\\', "Bz"))
+                                        refuse(R"(use \B or \z in a pattern)");
+                                      return real(pattern, flags);
+                                    }).release();
+  replace(py::module_::import("re"), "_compile", py::reinterpret_borrow<py::object>(compile));
+}
+
+// json's encoder sorts in C, past the sort that follows the client. Only a NaN key shows that.
+void watch_sorted_keys() {
+  static const py::handle real = library_object("json.encoder.c_make_encoder").release();
+  static const py::handle make =
+      py::cpp_function([](const py::args& options) -> py::object {
+        py::object encode = real(*options);
+        if (!py::bool_(py::object(options[6]))) return encode;
+        const py::object nan_key = py::str("\"NaN\"") + py::object(options[4]);
+        return py::cpp_function([encode, nan_key](py::handle value, py::handle level) {
+          py::object parts = encode(value, level);
+          if (py::str("").attr("join")(parts).contains(nan_key))
+            refuse("sort JSON keys of which one is NaN");
+          return parts;
+        });
+      }).release();
+  replace(py::module_::import("json.encoder"), "c_make_encoder",
+          py::reinterpret_borrow<py::object>(make));
+}
+
+// A security fix moved these ranges. With none given, all is in doubt.
+void watch_ranges(const char* type, const std::vector<const char*>& ranges) {
+  const py::module_ module = py::module_::import("ipaddress");
+  py::list disputed;
+  for (const char* range : ranges)
+    disputed.append(module.attr("ip_network")(range));
+  const py::object owner = module.attr(type);
+  const py::cpp_function getter(
+      [disputed, real = py::object(owner.attr("is_private").attr("fget"))](py::handle self) {
+        const auto holds = [&](py::handle range) { return range.contains(self); };
+        if (disputed.empty() || std::any_of(disputed.begin(), disputed.end(), holds)) {
+          refuse(fmt::format("ask whether {} is private", py::str(self).cast<std::string>()));
+        }
+        return real(self);
+      });
+  replace(owner, "is_private", library_object("builtins.property")(getter));
+}
+
+// Its answers are cached, and must come from is_private each time.
+void forget_global_addresses() {
+  for (const char* type : {"ipaddress.IPv4Address", "ipaddress.IPv4Network"}) {
+    const py::object getter = library_object(type).attr("is_global").attr("fget");
+    if (py::hasattr(getter, "cache_clear")) getter.attr("cache_clear")();
+  }
+}
+
+}  // namespace
+
+void follow_client(const ClientPython& client) {
+  if (client == followed) return;
+  for (const auto& undo : std::exchange(undoings(), {}))
+    undo();
+  followed = client;
+  compare_dataclasses_by_field(client.minor >= kFirstPythonToCompareFields);
+  sort_with_longer_runs(client.minor >= kFirstPythonWithLongerRuns);
+  if (client.minor > PY_MINOR_VERSION) {
+    watch_strftime<true>("datetime.date");
+    watch_strftime<false>("datetime.time");
+    watch_lookup<true>();
+    watch_lookup<false>();
+    watch_random_bounds();
+  }
+  if (client.minor >= kFirstPythonWithLongerRuns) watch_sorted_keys();
+  if (client.minor >= kFirstPythonWithNewEscapes) watch_patterns();
+  if (client.differs_on_ipv4) watch_ranges("IPv4Address", {"192.0.0.0/24"});
+  if (client.differs_on_ipv6) {
+    watch_ranges("IPv6Address", {"64:ff9b:1::/48", "2001::/23", "2002::/16", "3fff::/20"});
+  }
+  if (client.differs_on_ipv4 || client.differs_on_networks) {
+    watch_ranges("_BaseNetwork", {});
+    forget_global_addresses();
+  }
+}
+
+ClientPython followed_client() {
+  return followed;
+}
+
+}  // namespace chunkwise
