@@ -61,10 +61,10 @@ The whole wait on one node and 200 records, in three alternating runs, as the fi
 
 ## Off the first job's wait
 
-Most of that was starting the interpreter and importing, once for each job that reached something new. One interpreter now starts when the client connects, imports
-the usual modules that the client has, and stays. While it describes its side, the client describes its own, by following its own leads. The fresh side still chooses what is compared.
+Most of that was starting the interpreter and importing, once for each job that reached something new. One interpreter now starts with the first job that needs it,
+and stays. While it describes its side, the client describes its own, by following its own leads. The fresh side still chooses what is compared.
 
-Packing a job for the first time, half a second after connecting, in ms on a busy machine:
+Packing a job for the first time, in ms on a busy machine. These figures are of a version that started the interpreter when the client connected. That was left out, so one job also waits for its start:
 
 | job | before | after |
 |---|--:|--:|

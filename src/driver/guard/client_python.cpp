@@ -111,7 +111,7 @@ void check_name(py::handle owner, PyObject* name) {
   const std::string_view text = PyUnicode_AsUTF8(name);
   const bool is_new = among(text, {"is_integer", "from_number", "resize", "fromhex", "strptime"}) &&
                       !py::hasattr(owner, name);
-  if ((is_new || (text.starts_with("__") && text.ends_with("__"))) && find_caller().is_direct) {
+  if ((is_new || (text.starts_with("__") && text.ends_with("__"))) && find_caller().is_direct()) {
     refuse(fmt::format("look up {} by a name that it computes", text));
   }
 }
