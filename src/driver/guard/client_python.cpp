@@ -39,12 +39,9 @@ void refuse(std::string_view what) {
   refuse_for_job(fmt::format("{}, as your Python and the cluster's differ there", what));
 }
 
-// In a module or a class. setattr would be taken for the job's own doing.
-void store(py::handle owner, const char* name, const py::object& value) {
-  auto* const type =
-      PyType_Check(owner.ptr()) ? reinterpret_cast<PyTypeObject*>(owner.ptr()) : nullptr;
-  py::handle(type != nullptr ? type->tp_dict : PyModule_GetDict(owner.ptr()))[name] = value;
-  if (type != nullptr) PyType_Modified(type);
+// setattr would be taken for the job's own doing.
+void store(py::handle module, const char* name, const py::object& value) {
+  py::handle(PyModule_GetDict(module.ptr()))[name] = value;
 }
 
 void replace(py::handle owner, const char* name, const py::object& value) {
@@ -175,16 +172,18 @@ void watch_ranges(const char* type, const std::vector<const char*>& ranges) {
   py::list disputed;
   for (const char* range : ranges)
     disputed.append(module.attr("ip_network")(range));
-  const py::object owner = module.attr(type);
-  const py::cpp_function getter(
-      [disputed, real = py::object(owner.attr("is_private").attr("fget"))](py::handle self) {
-        const auto holds = [&](py::handle range) { return range.contains(self); };
-        if (disputed.empty() || std::any_of(disputed.begin(), disputed.end(), holds)) {
-          refuse(fmt::format("ask whether {} is private", py::str(self).cast<std::string>()));
-        }
-        return real(self);
-      });
-  replace(owner, "is_private", library_object("builtins.property")(getter));
+  const py::object property = module.attr(type).attr("is_private");
+  const py::object real = property.attr("fget");
+  const py::cpp_function getter([disputed, real](py::handle self) {
+    const auto holds = [&](py::handle range) { return range.contains(self); };
+    if (disputed.empty() || std::any_of(disputed.begin(), disputed.end(), holds)) {
+      refuse(fmt::format("ask whether {} is private", py::str(self).cast<std::string>()));
+    }
+    return real(self);
+  });
+  // In place, as a new member of the class would be taken for the job's own patch.
+  undoings().emplace_back([property, real] { property.attr("__init__")(real); });
+  property.attr("__init__")(getter);
 }
 
 // Its answers are cached, and must come from is_private each time.

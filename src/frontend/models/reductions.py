@@ -24,7 +24,7 @@ def add_up(iterable: Items, /, start: Any = 0) -> Any:
     return total
 
 
-@model("<sum of 3.12>", "<sum of 3.14>", only="driver")
+@model("<sum of 3.12>", "<sum of 3.14>", errors_differ=True, only="driver")
 def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0) -> Any:
     """Floats and other items are kept apart, so that a sum of ints reads no state."""
     total = real_function((), start)
