@@ -12,7 +12,10 @@ A change that has nothing to do is remembered too, or its late copy would have. 
 the first, so that one which the log may have forgotten is refused. The clients name the table's id. A new token follows from a number in the outcome and the
 cluster's secret, so a retry gets the same one.
 
+A client may give up or be killed before any attempt arrives. Its copy then names a table that has gone, or a snapshot since which the rule, the right or the
+table's records have been changed, and is refused. A client that is still there begins anew, so two at once both succeed.
+
 **Tests.** `test_changes_once.py`; `State.AChangeIsMadeOnceOrSaidToBeForgotten`.
 
-**Cost.** A client that has heard nothing for 5 s asks for the newest snapshot before a change or a write: one round trip. `drop` looks its table up first. The log's state holds up to 20,000
+**Cost.** A client asks for the newest snapshot before each change: one round trip. `drop` looks its table up first. The log's state holds up to 20,000
 outcomes, about 1 MB. A refused change costs an entry in the log.

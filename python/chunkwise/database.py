@@ -15,7 +15,7 @@ from .inference import check_types, infer_columns
 from .job import Function, Job, job_path
 from .records import Record
 from .table import Table, table_path
-from .transport import DEFAULT_TIMEOUT, Request, Transport
+from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Request, Transport
 from .users import Users
 from .writers import Writers, new_id
 
@@ -129,7 +129,8 @@ class Database:
         return Job.pick_up(self._transport, job_id, function)
 
     def cancel(self, job_id: str) -> None:
-        self._transport.change("POST", f"{job_path(job_id)}/cancel")
+        cancel = Request("POST", f"{job_path(job_id)}/cancel")
+        self._transport.call(cancel, first_share=CHANGE_SHARE)
 
     def audit(
         self, *, user: str | None = None, table: str | None = None, limit: int = 100

@@ -222,10 +222,6 @@ class Job:
             if not self._picked_up:
                 self._id = response.headers["Chunkwise-Job"]
                 query["snapshot"] = response.headers["Chunkwise-Snapshot"]
-                if self._saves:
-                    query.setdefault(
-                        "first_after", response.headers["Chunkwise-Seen"].split(".")[0]
-                    )
                 if "keep" in query:
                     query["replaces"] = self._id
                 self._accepted.set()

@@ -10,6 +10,7 @@ import http.client
 import ipaddress
 import itertools
 import json
+import math
 import os
 import random
 import secrets
@@ -31,7 +32,6 @@ DEFAULT_TIMEOUT = 30.0
 MAX_BODY_BYTES = 160 << 20
 FIRST_SHARE = 0.6  # Seconds.
 CHANGE_SHARE = 3.0  # Lowering a right takes a second.
-RECENT = 5.0  # Seconds for which an epoch can stand for the time at which a change began.
 INQUIRY_SHARE = 4.0
 SLOWEST_BYTES_PER_SECOND = 10e6
 REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to arrive.
@@ -74,6 +74,10 @@ class NodeFailure(Exception):
         self.sent = sent
 
 
+class _Overtaken(Unavailable):
+    """Another client has changed the same thing since the first attempt, so it must begin anew."""
+
+
 @dataclass(frozen=True)
 class Exchange:
     """A successful response whose body is still to be read."""
@@ -104,7 +108,7 @@ def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
     except (ValueError, LookupError, TypeError):
         return Internal(f"{address} answered with HTTP status {response.status}; is it Chunkwise?")
     error.settled = response.getheader("Chunkwise-Settled") is not None
-    return error
+    return _Overtaken(error) if error.settled and isinstance(error, Unavailable) else error
 
 
 class Transport:
@@ -127,7 +131,7 @@ class Transport:
         self._familiar: deque[str] = deque(maxlen=MAX_IDLE_CONNECTIONS)
         self._process = os.getpid()
         self._seen = (0, "")
-        self._recent = (-RECENT, 0)  # A time, and an epoch that was the newest then or later.
+        self._recent = (-math.inf, 0)  # A time, and an epoch that was the newest then or later.
         self._closed = False
         self._learnt_at: float | None = None
         self._has_connected = False
@@ -163,12 +167,14 @@ class Transport:
         timeout: float,
         first_share: float = FIRST_SHARE,
         changes_data: bool = False,
+        recent: float = 0.0,
     ) -> T:
         """Calls `send` for one node after another, until one gives an answer or a final refusal.
-        If it `changes_data`, any error but OutcomeUnknown means that no attempt ever will."""
+        If it `changes_data`, any error but OutcomeUnknown means that no attempt ever will.
+        It then names the epoch at which it began, or one from up to `recent` seconds before."""
         check_timeout(timeout)
         deadline = time.monotonic() + timeout
-        began = self._recent_epoch(timeout) if changes_data else None
+        began = self._epoch_within(recent, timeout) if changes_data else None
         share, pause, unanswered = first_share, 0.01, False
         tried: set[str] = set()
         cause: Exception | None = None
@@ -193,6 +199,8 @@ class Transport:
             except (Unavailable, OutcomeUnknown) as error:
                 unanswered |= isinstance(error, OutcomeUnknown)
                 cause = error
+                if isinstance(error, _Overtaken):
+                    unanswered, began = False, self._epoch_within(0, remaining)
             except Error as error:
                 in_doubt = changes_data and (unanswered or isinstance(error, Internal))
                 if error.settled or not in_doubt:
@@ -370,11 +378,14 @@ class Transport:
                 return
         connection.close()
 
-    def _recent_epoch(self, timeout: float) -> int:
-        """By it the cluster knows whether it could have forgotten a copy of a change."""
-        if (asked := time.monotonic()) - self._recent[0] >= RECENT:
-            self._recent = (asked, self.get_json("/v1/snapshot", timeout)["snapshot"])
-        return self._recent[1]
+    def _epoch_within(self, seconds: float, timeout: float) -> int:
+        """By it the cluster knows what has overtaken a change, and whether it may have forgotten
+        a copy of it."""
+        (heard, epoch), asked = self._recent, time.monotonic()
+        if asked - heard >= seconds:
+            epoch = self.get_json("/v1/snapshot", timeout)["snapshot"]
+            self._recent = (asked, epoch)
+        return epoch
 
     def _notice(self, seen: str | None, asked: float) -> None:
         """Remembers the newest epoch, so that no later read is older."""

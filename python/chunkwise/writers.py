@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 
 from .transport import FIRST_SHARE, Attempt, Request, Transport
 
+RECENT = 5.0  # Seconds. The log remembers writers for far longer.
+
 
 @dataclass(frozen=True)
 class Ack:
@@ -44,7 +46,7 @@ class Writers:
             return self._transport.send(attempt, request)[0]
 
         first_share = FIRST_SHARE + request.transfer_seconds()
-        reply = json.loads(self._transport.fail_over(send, timeout, first_share, changes_data=True))
+        reply = json.loads(self._transport.fail_over(send, timeout, first_share, True, RECENT))
         # After a failure the batch may still be in flight, so that writer is never used again.
         self._idle.append(writer)
         return Ack(reply["snapshot"], reply["records"])

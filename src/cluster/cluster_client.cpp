@@ -33,6 +33,11 @@ Task<Epoch> ClusterClient::refresh(Time deadline) {
   co_return stamp.epoch;
 }
 
+Task<> ClusterClient::refresh_schemas(Time deadline) {
+  const LogReply reply = co_await log_.query(encode(Question(AskNewestSchema{})), deadline);
+  co_await reach(decode<AskNewestSchema::Answer>(reply.bytes), deadline);
+}
+
 ChangeAttempt ClusterClient::new_attempt() const {
   return {.id = {env_.random().nonzero()},
           .first_tried_after = std::max(view_.epoch(), log_.seen().epoch)};

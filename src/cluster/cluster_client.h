@@ -21,6 +21,9 @@ class ClusterClient {
   Task<Epoch> refresh(Time deadline);
   Task<> reach(Epoch epoch, Time deadline);
 
+  // The same, but only as far as the names and columns of tables need it.
+  Task<> refresh_schemas(Time deadline);
+
   // The first attempt of a change that no client has given an id.
   ChangeAttempt new_attempt() const;
   // Commits `command`, unless an attempt has made the change already. It throws as `submit` does.

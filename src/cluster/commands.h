@@ -302,11 +302,12 @@ struct Trim {
 
 // Keeps `snapshot` readable. A node has one lease, for the oldest snapshot that it uses.
 struct RenewLease {
-  static constexpr std::string_view kName = "RenewLease";
+  static constexpr std::string_view kName = "RenewLease.2";
   Incarnation owner;
   Epoch snapshot;
+  uint64_t sequence = 0;  // One that a later renewal has overtaken changes nothing.
 
-  CW_FIELDS(owner, snapshot)
+  CW_GROWN_FIELDS((owner, snapshot), sequence)
 };
 
 // Ends the leases last renewed by `floor`, and moves the retention epoch as near to it as the
@@ -344,8 +345,12 @@ struct ClientChange {
   TableId table;
   Right right = Right::kNone;
   uint64_t note = 0;  // What the answer to a retry needs, such as the number of records saved.
+  // What it sets, such as one table's retention, if another change may set that too. With
+  // `must_be_latest`, it gets kCancelled if one has since its first attempt.
+  ChangeId setting;
+  bool must_be_latest = false;
 
-  CW_FIELDS(attempt, user, table, right, note)
+  CW_FIELDS(attempt, user, table, right, note, setting, must_be_latest)
 };
 
 // Runs `command`, unless some attempt has made this change or has been ended; see outcomes.h.

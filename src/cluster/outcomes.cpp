@@ -11,9 +11,8 @@ std::optional<ChangeOutcome> ChangeOutcomes::recall(const ChangeAttempt& attempt
   }
   if (attempt.first_tried_after >= forgotten_through_) return std::nullopt;
   throw Error(ErrorCode::kOutcomeUnknown,
-              "over {} changes have followed this one's first attempt, so the cluster cannot tell "
-              "whether it was made; this attempt did nothing",
-              kRemembered);
+              "so many changes have followed this one's first attempt that the cluster cannot tell "
+              "whether it was made; this attempt did nothing");
 }
 
 std::optional<ChangeOutcome> ChangeOutcomes::recall_or_refuse(const ChangeAttempt& attempt) const {
@@ -32,6 +31,11 @@ void ChangeOutcomes::remember(ChangeId id, ChangeOutcome outcome, Epoch epoch) {
 void ChangeOutcomes::end(const ChangeAttempt& attempt, Epoch epoch) {
   Entry& entry = touch(attempt.id, epoch);
   entry.ended_through = std::max(entry.ended_through, attempt.number);
+}
+
+Epoch ChangeOutcomes::last_set(ChangeId setting) const {
+  const auto found = entries_.find(setting);
+  return found == entries_.end() ? Epoch{} : found->second.touched;
 }
 
 ChangeOutcomes::Entry& ChangeOutcomes::touch(ChangeId id, Epoch epoch) {

@@ -22,6 +22,10 @@ class ChangeOutcomes {
   void remember(ChangeId id, ChangeOutcome outcome, Epoch epoch);
   void end(const ChangeAttempt& attempt, Epoch epoch);
 
+  // A setting is remembered as a change is, and so for as long as any attempt that it overtook.
+  void note_set(ChangeId setting, Epoch epoch) { touch(setting, epoch); }
+  Epoch last_set(ChangeId setting) const;
+
   CW_FIELDS(entries_, by_age_, forgotten_through_)
 
  private:

@@ -54,8 +54,8 @@ Task<> Snapshots::renew_forever() {
 Task<> Snapshots::renew(Time deadline) {
   for (forget_unused(); !pins_.empty(); forget_unused()) {
     const Epoch oldest = pins_.begin()->first;
-    auto result =
-        co_await attempt(client_.submit(RenewLease{view_.incarnation(), oldest}, deadline));
+    auto result = co_await attempt(
+        client_.submit(RenewLease{view_.incarnation(), oldest, ++renewals_}, deadline));
     if (result) {
       CW_PROBE("cluster.lease_renewed");
       co_return;

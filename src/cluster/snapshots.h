@@ -44,6 +44,7 @@ class Snapshots {
   std::map<Epoch, std::weak_ptr<Pin>> pins_;
   std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And when last asked for.
   Epoch expired_below_;
+  uint64_t renewals_ = 0;
   Signal pinned_;
   TaskGroup tasks_;
 };

@@ -93,12 +93,18 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
   if (result.outcome) return;
   layout_.users().require(change.user, change.table, change.right);
+  if (change.must_be_latest &&
+      writes_.outcomes.last_set(change.setting) > change.attempt.first_tried_after) {
+    CW_PROBE("cluster.change_overtaken");
+    throw Error(ErrorCode::kCancelled, "another request has set this since the first attempt");
+  }
   if (!make.command.empty()) {
     std::visit([&](const auto& each) { run(each, result); }, decode_command(make.command));
   }
   // A load may have committed before, under another id.
   result.outcome = {result.batches.empty() ? epoch() : result.batches.front().epoch, change.note};
   writes_.outcomes.remember(change.attempt.id, *result.outcome, epoch());
+  if (change.setting) writes_.outcomes.note_set(change.setting, epoch());
 }
 
 void ClusterState::run(const EndAttempt& end, CommandResult& result) {
@@ -263,7 +269,8 @@ void ClusterState::run(const RenewLease& renew, CommandResult& /*result*/) {
   if (renew.snapshot < horizon().retention) {
     throw snapshot_expired_error(renew.snapshot, horizon().retention);
   }
-  writes_.leases[renew.owner] = {renew.snapshot, epoch()};
+  Lease& lease = writes_.leases[renew.owner];
+  if (renew.sequence >= lease.sequence) lease = {renew.snapshot, epoch(), renew.sequence};
 }
 
 void ClusterState::run(const AdvanceRetention& advance, CommandResult& /*result*/) {
@@ -307,6 +314,14 @@ CommandResult ClusterState::answer(const AskOutcome& ask) const {
   } catch (const Error& error) {
     return {epoch(), error.code(), error.what()};
   }
+}
+
+Epoch ClusterState::answer(const AskNewestSchema& /*ask*/) const {
+  Epoch newest = horizon().last_new_column;
+  for (const auto& [id, table] : layout_.tables()) {
+    newest = std::max(newest, table.created);
+  }
+  return newest;
 }
 
 Incarnation ClusterState::answer(const AskIncarnation& ask) const {

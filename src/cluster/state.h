@@ -53,7 +53,15 @@ struct AskOutcome {
   CW_FIELDS(attempt)
 };
 
-using Question = std::variant<AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts>;
+// The last epoch in which a table appeared or was given a column.
+struct AskNewestSchema {
+  using Answer = Epoch;
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
+using Question =
+    std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -86,7 +94,8 @@ class ClusterState final : public StateMachine {
   struct Lease {
     Epoch snapshot;
     Epoch renewed;
-    CW_FIELDS(snapshot, renewed)
+    uint64_t sequence = 0;
+    CW_GROWN_FIELDS((snapshot, renewed), sequence)
   };
 
   struct WriteState {
@@ -144,6 +153,7 @@ class ClusterState final : public StateMachine {
   void check_fence(const TableInfo& table, const LoadFence& fence) const;
   void note_write(TableId table, bool is_load);
   CommandResult answer(const AskOutcome& ask) const;
+  Epoch answer(const AskNewestSchema& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;
   AskLoadParts::Answer answer(const AskLoadParts& ask) const;

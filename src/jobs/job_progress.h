@@ -12,9 +12,10 @@ struct JobProgress {
   bool started = false;        // It has left the queue.
   uint64_t rounds = 0;         // Begun.
   uint64_t paged_records = 0;  // That the driver has read in order, since the last round.
+  bool waiting = false;        // For a round or a page, not for its driver.
   bool committing = false;     // Its result is being saved, so it is too late to cancel.
 
-  CW_FIELDS(job, started, rounds, paged_records, committing)
+  CW_FIELDS(job, started, rounds, paged_records, waiting, committing)
 };
 
 }  // namespace chunkwise

@@ -219,8 +219,11 @@ Task<ReadPoint> JobService::open(std::string table, ReadOptions options) {
     throw Error(ErrorCode::kInternal, "the client has seen epoch {}, but the log ends at {}",
                 options.seen.epoch, point.snapshot.stamp.epoch);
   }
-  // Otherwise the name could still mean a table that has been dropped and made again.
+  // Otherwise the name could still mean a table that has been dropped and made again, and a column
+  // could be missing.
   co_await parts_->context.catch_up(point.snapshot.stamp.epoch);
+  if (store.view().epoch() < point.snapshot.stamp.epoch)
+    co_await store.client().refresh_schemas(opened_by);
   point.table = co_await store.client().find_table(std::move(table), opened_by);
   if (!options.snapshot && point.table.created > point.snapshot.epoch) {
     point.snapshot = co_await store.snapshots().latest(opened_by);

@@ -35,9 +35,8 @@ struct ReadPoint {
   // Gets the parts of a job's large value, and the job waits for it. The outcome has only the
   // end of such a value.
   std::function<Task<>(ResultPart)> take_part;
-  // For a job that saves its result: which attempt of what change it is, and when the first began.
+  // For a job that saves its result: which attempt of what change it is.
   ChangeAttempt attempt;
-  std::optional<Epoch> first_after;
 };
 
 // Throws kInvalidInput if the table is newer than the snapshot.

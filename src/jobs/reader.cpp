@@ -1,5 +1,7 @@
 #include "jobs/reader.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "cluster/seats.h"
 #include "ingest/offload.h"
@@ -280,6 +282,8 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
 }
 
 Task<Answer> Reader::gather_all(const Order& order, Route route) {
+  point_.progress->waiting = true;
+  const absl::Cleanup answered = [this] { point_.progress->waiting = false; };
   const exchange::PlacedSource& source = order.round->source;
   if (source.table) {
     // No other node has these keys, so the wait ends only when their node is given up on.

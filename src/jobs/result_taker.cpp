@@ -29,9 +29,10 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       save_as_(request.explain ? std::nullopt : request.save_as),
       format_(request.result_format),
       change_{point.attempt, std::move(user)},
-      began_(point.first_after.value_or(point.snapshot.stamp.epoch)) {
+      began_(point.snapshot.stamp.epoch) {
   if (!save_as_) return;
   if (!change_.attempt.id) change_.attempt = context.store.client().new_attempt();
+  began_ = std::min(began_, change_.attempt.first_tried_after);
   renewing_.spawn(renew_forever());
 }
 

@@ -188,6 +188,10 @@ DraftId ApiCall::draft(std::string_view number) const {
 
 ChangeAttempt ApiCall::change_attempt() const {
   ChangeAttempt attempt = context.store.client().new_attempt();
+  const std::string began(request.header("chunkwise-began"));
+  if (!began.empty() && !absl::SimpleAtoi(began, &attempt.first_tried_after.value)) {
+    throw Error(ErrorCode::kInvalidInput, "Chunkwise-Began must be a snapshot, not '{}'", began);
+  }
   const std::string label(request.header("chunkwise-attempt"));
   if (label.empty()) return attempt;
   const TextPair parts = absl::StrSplit(label, absl::MaxSplits('.', 1));
@@ -200,9 +204,12 @@ ChangeAttempt ApiCall::change_attempt() const {
       fmt::format("{} {} {} {}", user, request.method,
                   request.target.substr(0, request.target.find('?')), text("load"));
   attempt.id = {checksum(request.body, checksum(what, call)) | 1};
-  const std::string began(request.header("chunkwise-began"));
-  if (began.empty() || absl::SimpleAtoi(began, &attempt.first_tried_after.value)) return attempt;
-  throw Error(ErrorCode::kInvalidInput, "Chunkwise-Began must be a snapshot, not '{}'", began);
+  return attempt;
+}
+
+void ApiCall::note_setting(ClientChange& change, std::string_view setting) const {
+  change.setting = {checksum(setting, change.table.value) | 1};
+  change.must_be_latest = says_when_it_began();
 }
 
 Task<ChangeOutcome> ApiCall::change_once(Act act) {
@@ -219,6 +226,9 @@ Task<ChangeOutcome> ApiCall::change_once(Act act) {
         co_await cluster.end_attempt(change.attempt, deadline());
     is_settled = !first;
     if (first) made = Result<ChangeOutcome>(*first);
+    if (!made && made.error().code() == ErrorCode::kCancelled) {
+      throw Error(ErrorCode::kUnavailable, "{}; begin anew to set it again", made.error().what());
+    }
   }
   // It has happened, so this node's lag is no reason to say that it failed.
   const ChangeOutcome outcome = made.take();

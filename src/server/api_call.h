@@ -78,6 +78,10 @@ class ApiCall {
 
   // Which attempt of what change the request is. It needs the body.
   ChangeAttempt change_attempt() const;
+  bool says_when_it_began() const { return !request.header("chunkwise-began").empty(); }
+  // For `act`: says what the change sets, so that a copy whose client has given up cannot undo a
+  // later change of it. A client that is still there gets kUnavailable, and begins anew.
+  void note_setting(ClientChange& change, std::string_view setting) const;
   // Makes the change that the request asks for, unless another attempt has. `act` sees a current
   // view, fills in the ClientChange and commits it, and is called again if it throws kStale. Any
   // other refusal is thrown only once no attempt so far can make the change.

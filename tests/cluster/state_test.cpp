@@ -130,6 +130,16 @@ TEST_F(State, AUsersTablesAreLimitedAndEachAddsLittleToTheHistory) {
   EXPECT_FALSE(create(200).refusal);
 }
 
+TEST_F(State, ALateRenewalDoesNotMoveALeaseOn) {
+  const Epoch old = epoch();
+  const RenewLease first{Incarnation{1}, commit(chunk(1)).epoch, 1};
+  const Epoch floor = run(first).epoch;
+  run(RenewLease{Incarnation{1}, old, 2});
+  run(first);
+  run(AdvanceRetention{floor});
+  EXPECT_EQ(state.horizon().retention, old);
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

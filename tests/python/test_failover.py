@@ -30,6 +30,14 @@ def scripted():
     replies, requests = [], []
 
     class Node(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            """The newest snapshot, which a client asks for before its first write."""
+            body = b'{"snapshot": 2}'
+            self.send_response_only(200 if self.path.startswith("/v1/snapshot?") else 404)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
         def do_POST(self):
             self.rfile.read(int(self.headers["Content-Length"]))
             query = dict(urllib.parse.parse_qsl(self.path.partition("?")[2]))
@@ -64,7 +72,7 @@ def test_a_write_is_repeated_elsewhere_under_the_same_id(scripted):
     assert [table.write({"id": 1}).snapshot for _ in range(2)] == [4, 9]
     assert len({request["writer"] for request in requests}) == 1
     assert [request["sequence"] for request in requests] == ["1", "2", "2", "2"]
-    assert [request.get("first_tried_after") for request in requests] == [None, None, "4", "4"]
+    assert [request.get("first_tried_after") for request in requests] == ["2", "4", "4", "4"]
     assert requests[1]["node"] is not requests[2]["node"]
 
 

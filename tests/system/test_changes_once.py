@@ -311,15 +311,49 @@ def test_a_save_that_gets_no_answer_does_not_claim_to_have_written_nothing(clust
             saving.result()
 
 
-def test_a_retried_save_is_refused_if_a_load_came_after_its_first_attempt(db, numbers):
-    job = {"source": "def f(t): return {r.n for r in t}", "function": "f"}
-    job["save_as"] = {"table": numbers.name, "columns": ["n"], "mode": "replace"}
-    began = numbers.write([{"n": 3}]).snapshot
-    numbers.load([{"n": 4}])
-    path = f"/v1/tables/{numbers.name}/jobs"
-    report = db._transport.change("POST", path, job, snapshot=began, first_after=began)
-    assert "another load" in report["error"]["message"]
-    assert [record.n for record in numbers.scan()] == [1, 2, 3, 4]
+@pytest.mark.parametrize("how", ["load", "write"])
+def test_a_save_is_refused_if_its_table_changed_after_its_first_attempt(cluster, tmp_path, how):
+    address = cluster.nodes[0]["address"]
+    with closing(FaultyLink(cluster, address)) as link, ThreadPoolExecutor(1) as pool:
+        scene = Scene(cluster, link, tmp_path, False)
+        link.catch(b"save_as")
+        job, snapshot = chunkwise.Source(FEE, "fee"), scene.table.write([]).snapshot
+        saving = pool.submit(
+            scene.table.save, job, to=scene.name, mode="replace", snapshot=snapshot
+        )
+        request = link.caught()
+        getattr(scene.table, how)([{"key": 2, "value": 2}])
+        request.cut()
+        with pytest.raises(chunkwise.InvalidInput, match=f"another {how}"):
+            saving.result()
+        assert scene.values(scene.name) == [100, 2]
+
+
+@pytest.mark.parametrize("change", [set_retention, grant])
+@pytest.mark.parametrize("by_command", [False, True])
+def test_an_overtaken_setting_counts_only_if_its_client_asks_again(
+    cluster, tmp_path, change, by_command
+):
+    address = cluster.nodes[0]["address"]
+    with closing(FaultyLink(cluster, address)) as link, ThreadPoolExecutor(1) as pool:
+        scene = Scene(cluster, link, tmp_path, by_command)
+        steps = change(scene)
+        mark, call = next(steps)
+        link.catch(mark)
+        calling = pool.submit(call)
+        request = link.caught()
+        try:
+            if change is grant:
+                scene.db.users.grant(scene.name, "write", scene.name)
+            else:
+                scene.db.table(scene.new).clear_retention()
+            state = scene.state()
+            request.deliver(address)
+            assert request.reply().startswith(b"HTTP/1.1 503") and scene.state() == state
+        finally:
+            request.cut()
+        calling.result()
+        next(steps)
 
 
 def test_a_late_first_attempt_of_a_forgotten_writer_is_not_applied_again(start_cluster):

@@ -171,16 +171,6 @@ def test_a_save_after_an_empty_result_keeps_the_rights(db, shared_cluster, numbe
         assert list(table.scan(snapshot=empty)) == []
 
 
-def test_a_replacement_is_refused_if_a_write_comes_between(db, numbers):
-    job = {"source": "def f(t): return {7}", "function": "f"}
-    job["save_as"] = {"table": numbers.name, "columns": ["n"], "mode": "replace"}
-    began = numbers.write([{"n": 3}]).snapshot
-    numbers.write([{"n": 4}])
-    report = post(db, f"/v1/tables/{numbers.name}/jobs", job, first_after=began)
-    assert "another write" in report["error"]["message"]
-    assert numbers_in(db, numbers.name) == [1, 2, 3, 4]
-
-
 def test_refused_saves_and_loads_free_their_places(start_cluster):
     db = start_cluster(1).connect()
     table = db.create_table("t", COLUMNS, "n")

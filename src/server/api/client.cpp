@@ -47,8 +47,13 @@ HttpResponse ApiClient::send(std::string method, std::string target, Bytes body,
 HttpResponse ApiClient::send_change(std::string method, std::string target, Bytes body,
                                     std::string_view type) {
   HttpRequest request = make_request(std::move(method), std::move(target), std::move(body), type);
-  request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
-  return persist(std::move(request), kDefaultSilence, /*is_change=*/true);
+  for (const Time deadline = scheduler_.now() + patience_; true;) {
+    request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
+    auto response = capture([&] { return persist(request, kDefaultSilence, /*is_change=*/true); });
+    const bool was_overtaken =
+        !response && is_settled_ && response.error().code() == ErrorCode::kUnavailable;
+    if (!was_overtaken || scheduler_.now() > deadline) return response.take();
+  }
 }
 
 Json ApiClient::change(std::string method, std::string target, const Json& body) {
@@ -102,6 +107,7 @@ Result<HttpResponse> ApiClient::try_once(const HttpRequest& request, Duration si
 
 Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration silence) {
   const Address& node = nodes_[current_];
+  is_settled_ = false;
   try {
     if (!connection_) {
       connection_.emplace(co_await with_timeout(kConnectTimeout,
@@ -135,8 +141,9 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     const bool unanswered = code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable ||
                             code == ErrorCode::kOutcomeUnknown;
     const bool unreached = code == ErrorCode::kStale;
+    if (is_settled_) return response.take();
     if (!unanswered && !unreached && code != ErrorCode::kUnavailable) {
-      if (!is_change || !maybe_applied || is_settled_) return response.take();
+      if (!is_change || !maybe_applied) return response.take();
       throw Error(ErrorCode::kOutcomeUnknown, "the change may or may not have been made: {}",
                   error.what());
     }

@@ -169,6 +169,7 @@ Task<HttpResponse> drain(ApiCall& call) {
                   body.text("address"));
     }
     change.right = Right::kAdmin;
+    call.note_setting(change, "draining of " + node->address);
     return call.make_change(change, DrainNode{node->id, body.flag("draining", true)});
   });
   co_return json_response(Json::object());

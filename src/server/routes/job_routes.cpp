@@ -107,16 +107,22 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
   }
 }
 
-// Returns once the job has stood still while this node has lost some others, and the log too.
+// Returns once the job has waited in vain while this node has lost some others, and the log too.
 Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
+  const auto steps = [&] {
+    uint64_t pieces = 0;
+    for (const jobs::ShareTrace* share : context.jobs.traces().of(progress.job)) {
+      pieces += share->piece_count;
+    }
+    return std::tuple(progress.rounds, progress.paged_records, pieces);
+  };
   while (true) {
-    const JobProgress before = progress;
     co_await context.env.sleep(kCutOffPatience / 3);
-    if (context.store.health().silent().empty()) continue;
+    if (!progress.waiting || context.store.health().silent().empty()) continue;
+    const auto before = steps();
     const Time deadline = context.env.now() + kCutOffPatience;
     if (co_await attempt(context.store.log().read_index(deadline))) continue;
-    if (progress.rounds == before.rounds && progress.paged_records == before.paged_records)
-      co_return;
+    if (progress.waiting && steps() == before) co_return;
   }
 }
 
@@ -139,7 +145,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   ReadPoint point = co_await call.open_table();
   co_await open_second_tables(call, request, point);
   point.attempt = attempt;
-  if (const auto first = call.number("first_after")) point.first_after = Epoch{*first};
+  if (!call.says_when_it_began()) point.attempt.first_tried_after = point.snapshot.stamp.epoch;
   HttpResponse response = response_for(point, kJsonType);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {
     // Such a job is cancelled when this call ends.
@@ -160,9 +166,12 @@ Task<HttpResponse> run_job(ApiCall& call) {
     if (!keep) book.cancel(*job, "its client went away");
   };
   const JobEntry::Follower following(job);
-  // Its signs of life would keep the client from going to a node that can finish the job.
+  // Its signs of life would keep a client that retries from going to a node that can finish the
+  // job.
   TaskGroup watching;
   watching.spawn([&]() -> Task<> {
+    if (call.text("start_timeout").empty() && call.request.header("chunkwise-attempt").empty())
+      co_return;
     co_await wait_until_cut_off(call.context, *job->progress);
     book.give_up(
         *job, fmt::format("cannot reach the commit log ({})", call.context.store.log().trouble()));

@@ -11,7 +11,7 @@ constexpr bool kAudited = true;
 constexpr bool kQuiet = false;
 constexpr std::string_view kWriterParameters = "writer sequence first_tried_after";
 constexpr std::string_view kJobParameters =
-    "snapshot start_timeout progress stream keep detach replaces first_after";
+    "snapshot start_timeout progress stream keep detach replaces";
 constexpr Duration kLongestWait = 24h * 30;
 
 constexpr ApiRoute kRoutes[] = {

@@ -31,6 +31,7 @@ Task<HttpResponse> alter(ApiCall& call, std::function<Task<Command>(const TableI
         const TableInfo table = co_await call.table_for(change);
         change.note = table.id.value;
         Command command = co_await plan(table);
+        if (std::holds_alternative<SetRetention>(command)) call.note_setting(change, "retention");
         co_return co_await call.make_change(change, std::move(command));
       });
   const Layout& layout = call.context.store.view().layout();

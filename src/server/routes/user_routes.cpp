@@ -225,6 +225,7 @@ Task<HttpResponse> grant(ApiCall& call) {
         }
         const TableId table = change.table;
         change.note = table.value;
+        call.note_setting(change, "right of " + call.subject);
         co_return co_await edit_user(
             call, change, call.subject, [&](std::optional<UserInfo>& user) {
               UserInfo& info = existing(user, call.subject);

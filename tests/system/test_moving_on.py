@@ -46,6 +46,21 @@ def test_a_node_that_lags_does_not_call_a_valid_write_invalid(start_cluster):
             via.call(write, 3, 3)
 
 
+def test_a_job_that_needs_no_other_node_goes_on_without_the_log_and_can_be_cancelled(start_cluster):
+    cluster = start_cluster(3)
+    db = connect_through(cluster, 0)
+    job = db.create_table("t", {"n": "int"}, "n").submit(
+        chunkwise.Source("def f(t):\n  while True: pass", "f")
+    )
+    cluster.pause(1)
+    cluster.pause(2)
+    with pytest.raises(TimeoutError):
+        job.result(timeout=6)
+    db.cancel(job.id)
+    with pytest.raises(chunkwise.Cancelled):
+        job.result(timeout=30)
+
+
 def test_a_command_moves_on_from_a_node_that_stalls(shared_cluster, numbers, tmp_path):
     """It takes the 35 s for which a command waits for a silent node."""
     links = [FaultyLink(shared_cluster, node["address"]) for node in shared_cluster.nodes[:2]]
