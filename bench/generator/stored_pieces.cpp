@@ -44,7 +44,7 @@ std::vector<StoredPiece> store_pieces(const GeneratedTable& table, const Schema&
         const Column& column = schema.columns[index];
         append_key_field(key.bytes, column, batch.columns[index].field(column.type, row));
       }
-      writer.add(batch, row, key.bytes, Epoch{}, false);
+      writer.add(batch, row, key.bytes, Epoch{}, false, false);
     }
     const Layer layer{open_segment(map_as_file(writer.finish())), {}, {}, Epoch{1}};
     const View view{.schema = schema, .snapshot = Epoch{1}, .layers = {layer}};

@@ -267,7 +267,7 @@ Bytes ReplicaCopier::on_read(const ReadCopy& request) {
   }
   found->second.last_read = env_.now();
   const Image& image = *found->second.state.layers[request.layer].segment->image();
-  return Bytes(image.read(std::min<uint64_t>(request.offset, image.bytes().size()), request.size));
+  return Bytes(image.read(std::min<uint64_t>(request.offset, image.size()), request.size));
 }
 
 void ReplicaCopier::on_close(const CloseCopy& request) {

@@ -310,6 +310,23 @@ ReplicaHost::Position ReplicaHost::lagging(
 void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
                         const std::map<TableId, std::vector<Change>>& changes,
                         std::span<const Gap> gaps) {
+  // A load may have many parts for each of many replicas, so they are dealt out first.
+  std::map<const Replica*, std::vector<Change>> dealt;
+  std::set<TableId> loaded;
+  const auto is_part = [](const Change& each) {
+    return std::holds_alternative<SegmentPtr>(each.content);
+  };
+  for (const auto& [table, all] : changes) {
+    if (std::ranges::none_of(all, is_part)) continue;
+    loaded.insert(table);
+    for (const Change& change : all) {
+      const KeyInterval span =
+          is_part(change) ? std::get<SegmentPtr>(change.content)->label().keys : KeyInterval{};
+      for (const ReplicaPtr& replica : replicas_in(table, span)) {
+        if (change.touches(replica->keys())) dealt[replica.get()].push_back(change);
+      }
+    }
+  }
   for (const auto& [start, held] : in_use_) {
     const TableId table = start.first;
     Replica& replica = *held.replica;
@@ -324,8 +341,8 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
     const Epoch reached = gap == gaps.end() ? through : gap->epoch.previous();
     std::span<const Change> own;
     if (auto found = changes.find(table); found != changes.end()) {
-      own = {found->second.begin(),
-             std::ranges::upper_bound(found->second, reached, {}, &Change::epoch)};
+      const std::vector<Change>& all = loaded.contains(table) ? dealt[&replica] : found->second;
+      own = {all.begin(), std::ranges::upper_bound(all, reached, {}, &Change::epoch)};
     }
     replica.apply(after, reached, own);
   }

@@ -119,7 +119,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
 Task<Bytes> ChunkHolder::read(ChunkId id, uint64_t offset) {
   if (const SegmentPtr part = load_part(id)) {
     const Image& image = *part->image();
-    Bytes piece(image.read(std::min<uint64_t>(offset, image.bytes().size()), kPieceBytes));
+    Bytes piece(image.read(std::min<uint64_t>(offset, image.size()), kPieceBytes));
     co_await store_.budget().pace_copy(piece.size());
     co_return piece;
   }
@@ -281,8 +281,11 @@ Task<> ChunkHolder::drop_trimmed() {
 Task<> ChunkHolder::check_parts_forever(Signal& damage_found) {
   while (true) {
     co_await damage_found.wait();
-    for (const auto& [id, part] : std::map(store_.staged())) {
-      co_await verify(ChunkId{id}, part);
+    // One at a time, since a part stays mapped while it is held.
+    for (auto next = store_.staged().begin(); next != store_.staged().end();) {
+      const FileId id = next->first;
+      co_await verify(ChunkId{id}, next->second);
+      next = store_.staged().upper_bound(id);
     }
   }
 }

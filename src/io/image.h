@@ -37,6 +37,15 @@ class Image {
 
   // Aligned to at least 64 bytes.
   virtual std::string_view bytes() const = 0;
+  // It leaves a file unmapped.
+  virtual size_t size() const { return bytes().size(); }
+  // A process has only so many mappings. A file's image gives its own up until it is next read,
+  // which may then throw kCorrupt or kDiskFailure. No view of its bytes may be in use.
+  virtual void unmap() const {}
+  virtual bool is_mapped() const { return false; }
+  // For a reader that should leave it unmapped: the same bytes under a mapping of their own, or
+  // null if this image has them at hand.
+  virtual std::shared_ptr<const Image> stand_in() const { return nullptr; }
   // A part of them. In a node, it throws kCorrupt where touching that part would end the process
   // with SIGBUS: a sector cannot be read, or the file has been cut short.
   virtual std::string_view read(size_t offset, size_t size) const {

@@ -28,6 +28,13 @@ class ColumnReader {
   // Valid until the next call; the dictionary is valid until another block is opened.
   ColumnView read(size_t begin, size_t end);
 
+  // See Scratch.
+  void keep_small() {
+    for (Scratch* each : {&values_, &nulls_, &offsets_, &text_}) {
+      each->keep_small();
+    }
+  }
+
   // As they are stored.
   const ColumnParts& parts() const { return parts_; }
 

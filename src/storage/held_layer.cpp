@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kTrivialRecords = 8;  // Merging this many costs no more than opening a segment.
 constexpr size_t kMaxBottomLayers = 32;
 constexpr size_t kMaxUpperLayers = 6;
+constexpr size_t kMaxMergedLayers = 256;
 // A file is rewritten when a replica uses less than one part in this many of it.
 constexpr uint64_t kWastefulShare = 8;
 constexpr uint64_t kCutSamples = 256;
@@ -51,7 +52,8 @@ size_t count_bottom_layers(std::span<const HeldLayer> layers) {
     const auto overlaps = [&](const HeldLayer& held) {
       return held.layer.keys.overlaps(layers[count].layer.keys);
     };
-    if (std::ranges::any_of(layers.first(count), overlaps)) return count;
+    if (std::ranges::any_of(layers.first(count), overlaps) || count > kMaxBottomLayers)
+      return count;
   }
   return layers.size();
 }
@@ -149,6 +151,45 @@ std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uin
 
 std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon) {
   return plan(layers, {.percent = 100, .growth = 1, .free_layers = kMaxUpperLayers}, horizon);
+}
+
+std::optional<LayerRange> fit_in_memory(std::span<const HeldLayer> layers, LayerRange wanted,
+                                        uint64_t open_bytes, Epoch horizon) {
+  if (wanted.size() == 1) return wanted;
+  const auto block_of = [&](size_t index) {
+    const Segment& segment = *layers[index].layer.segment;
+    return Extent{segment.most_block_records(), segment.most_block_bytes()};
+  };
+  // These leave one version of each key, and no merge could hold less.
+  const auto is_settled_pair = [&](LayerRange range) {
+    return range.size() == 2 && std::max(layers[range.begin].layer.through,
+                                         layers[range.end - 1].layer.through) <= horizon;
+  };
+  // Of the longest runs that fit, the one that rewrites the least for each layer that it saves.
+  std::optional<LayerRange> best;
+  uint64_t best_cost = UINT64_MAX;
+  Extent open;
+  Extent rewritten;
+  for (LayerRange run{wanted.begin, wanted.begin}; run.end < wanted.end;) {
+    open += block_of(run.end);
+    rewritten += layers[run.end++].extent;
+    while (run.size() > 1 && !is_settled_pair(run) &&
+           (open.bytes > open_bytes || open.records > kMostBlockRecords ||
+            run.size() > kMaxMergedLayers)) {
+      open = open - block_of(run.begin);
+      rewritten = rewritten - layers[run.begin++].extent;
+    }
+    if (run.size() == wanted.size()) return run;
+    if (run.size() < 2) continue;
+    const uint64_t cost = rewritten.bytes / (run.size() - 1);
+    // A run that goes on from the best one only makes that longer.
+    if (cost < best_cost || best->begin == run.begin) {
+      best = run;
+      best_cost = cost;
+    }
+  }
+  CW_PROBE("storage.merge_narrowed");
+  return best;
 }
 
 bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries) {

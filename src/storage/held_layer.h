@@ -54,6 +54,12 @@ std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uin
 // The same, for when writes come too fast for that: only what bounds the layers and the space.
 std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon);
 
+// The part of `wanted` to merge now, if any. A merge holds a block of each input, and puts all
+// versions of a key in one block, so those blocks may together have only `open_bytes`. A key that
+// is often rewritten thus stays in many layers, until `horizon` has made its old versions needless.
+std::optional<LayerRange> fit_in_memory(std::span<const HeldLayer> layers, LayerRange wanted,
+                                        uint64_t open_bytes, Epoch horizon);
+
 // Whether `expiries` seem to have deleted enough of the layers to be worth a rewrite. Throws
 // kCorrupt.
 bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries);

@@ -173,7 +173,7 @@ Scratch::~Scratch() {
 
 void Scratch::grow(size_t lines) {
   if (lines > kUsualLines || spares().empty()) {
-    lines_ = std::vector<Line>(std::max(lines, kUsualLines));
+    lines_ = std::vector<Line>(small_ ? lines : std::max(lines, kUsualLines));
   } else {
     lines_ = std::move(spares().back());
     spares().pop_back();

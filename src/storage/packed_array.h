@@ -40,6 +40,9 @@ class Scratch {
   Scratch(Scratch&&) noexcept = default;
   ~Scratch();
 
+  // For one of very many: it takes no more than it is asked for.
+  void keep_small() { small_ = true; }
+
   template <class T>
   T* get(size_t count) {
     const size_t lines = count * sizeof(T) / kLineBytes + 2;
@@ -56,6 +59,7 @@ class Scratch {
   void grow(size_t lines);
 
   std::vector<Line> lines_;
+  bool small_ = false;
 };
 
 // Elements [from, from + count) of one array go to `to` in another.

@@ -33,10 +33,18 @@ ReplicaStore::~ReplicaStore() {
 
 Task<> ReplicaStore::open() {
   auto [manifest, is_whole] = co_await manifest_.load();
-  std::set<FileId> found = co_await files_.list();
-  if (!is_whole) manifest.strays = std::move(found);
+  const std::set<FileId> found = co_await files_.list();
+  const std::set<FileId> named = manifest.files();
+  for (const FileId id : found) {
+    if (named.contains(id)) continue;
+    if (!is_whole) manifest.strays.insert(id);
+    if (co_await files_.is_part_of_load(id)) manifest.staged.insert(id);
+  }
   files_.keep_only(manifest.files());
-  co_await recover_strays(std::exchange(manifest.strays, {}), /*may_be_staged=*/!is_whole);
+  for (const FileId id : std::exchange(manifest.strays, {})) {
+    const SegmentPtr segment = co_await files_.peek(id);
+    remnants_.keep(id, segment ? std::optional(segment->label()) : std::nullopt);
+  }
   for (const FileId id : manifest.files()) {
     co_await files_.open(id);
   }
@@ -49,18 +57,6 @@ Task<> ReplicaStore::open() {
     recover(std::move(saved));
   }
   upkeep_->start();
-}
-
-Task<> ReplicaStore::recover_strays(std::set<FileId> files, bool may_be_staged) {
-  for (const FileId id : files) {
-    const SegmentPtr segment = co_await files_.peek(id);
-    remnants_.keep(id, segment ? std::optional(segment->label()) : std::nullopt);
-    // A load's part needs no manifest: its file has its id, and the log knows whether it counts.
-    if (!may_be_staged || !segment || segment->label().through) continue;
-    if (!co_await attempt(env_.offload([segment] { segment->verify(); }))) continue;
-    co_await files_.open(id);
-    if (SegmentPtr part = files_.find(id)) staged_.emplace(id, std::move(part));
-  }
 }
 
 void ReplicaStore::recover(SavedReplica saved) {
@@ -195,7 +191,9 @@ Task<SegmentPtr> ReplicaStore::stage(FileId id, Bytes segment) {
   CW_CHECK(id != 0);
   const SegmentPtr written = co_await files_.write(id, std::move(segment));
   staged_.emplace(id, written);
-  co_await save();
+  if (files_.has_many()) upkeep_->notice_files();
+  // A start takes back the parts that no manifest names.
+  if (files_.is_kept(id)) co_await save();
   co_return written;
 }
 
@@ -240,18 +238,19 @@ Task<> ReplicaStore::save() {
     manifest.replicas.push_back(describe(*replica));
   }
   for (const auto& [id, segment] : staged_) {
-    manifest.staged.insert(id);
+    manifest.staged.insert(manifest.staged.end(), id);
   }
   remnants_.add_to(manifest);
   manifest.histories = newest_stamp_ ? std::vector{newest_stamp_()} : histories_;
-  files_.keep(manifest.files());
+  std::set<FileId> files = manifest.files();
+  files_.keep(files);
   co_await manifest_.save(manifest);
 
   for (size_t i = 0; i < described.size(); ++i) {
     described[i]->synced_ = std::max(described[i]->synced_, manifest.replicas[i].complete);
   }
   saves_done_ = covered;
-  files_.keep_only(manifest.files());
+  files_.keep_only(std::move(files));
 }
 
 Task<> ReplicaStore::sync() {
@@ -287,8 +286,10 @@ Task<bool> ReplicaStore::scrub(ReplicaPtr replica) {
 
 Task<bool> ReplicaStore::scrub_staged() {
   bool sound = true;
-  for (const auto& [id, segment] : std::map(staged_)) {
-    sound &= (co_await attempt(files_.scrub(id, segment))).ok();
+  for (auto next = staged_.begin(); next != staged_.end();) {
+    const FileId id = next->first;
+    sound &= (co_await attempt(files_.scrub(id, next->second))).ok();
+    next = staged_.upper_bound(id);
   }
   co_return sound;
 }

@@ -57,7 +57,8 @@ class ReplicaStore {
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
 
-  // As Replica::view, but any heavy encoding runs on another thread.
+  // As Replica::view, but any heavy encoding runs on another thread. Throws kOverloaded while it
+  // has too many parts of a load to map at once.
   Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
   // Encodes its recent writes on another thread, ahead of export_state or choose_cut.
   Task<> seal(ReplicaPtr replica);
@@ -82,7 +83,8 @@ class ReplicaStore {
 
   // Keeps a segment of a bulk load (encode_bulk_segment) durably, across restarts, until `unstage`.
   // Any number of replicas can then take it as a Change, and use the same file for as long as they
-  // need it. Staging an id again does nothing. Throws kCorrupt.
+  // need it. Staging an id again does nothing. After a restart, some that were unstaged may be
+  // back. Throws kCorrupt.
   Task<SegmentPtr> stage(FileId id, Bytes segment);
   void unstage(FileId id);
   const std::map<FileId, SegmentPtr>& staged() const { return staged_; }
@@ -123,7 +125,6 @@ class ReplicaStore {
   friend class Upkeep;
 
   void recover(SavedReplica saved);
-  Task<> recover_strays(std::set<FileId> files, bool may_be_staged);
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);

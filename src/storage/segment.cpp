@@ -15,7 +15,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kMostBlockRecords = 1 << 20;
 constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
 
 void require(bool condition, std::string_view fault) {
@@ -30,7 +29,7 @@ void prefetch(const T& object) {
 }
 
 std::string_view checked_footer(const Image& image) {
-  size_t size = image.bytes().size();
+  size_t size = image.size();
   SegmentTrailer trailer;
   require(size >= sizeof trailer, "it is too short");
   size -= sizeof trailer;
@@ -120,8 +119,10 @@ Segment::Segment(ImagePtr image)
       footer_(decode<SegmentFooter>(checked_footer(*image_))),
       splices_(std::make_unique<SpliceCache>(blocks().size())) {
   for (const Block& block : blocks()) {
-    check_layout(block, label().schema, image_->bytes().size());
+    check_layout(block, label().schema, image_->size());
     records_ += block.records;
+    most_block_bytes_ = std::max(most_block_bytes_, block.plain_bytes);
+    most_block_records_ = std::max(most_block_records_, block.records);
   }
 }
 

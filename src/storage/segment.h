@@ -24,6 +24,10 @@ class Segment {
   const std::vector<Block>& blocks() const { return footer_.blocks; }
   uint64_t records() const { return records_; }
 
+  // The most that any one block has, before encoding. All versions of a key are within that.
+  uint64_t most_block_bytes() const { return most_block_bytes_; }
+  uint32_t most_block_records() const { return most_block_records_; }
+
   // The block that holds `key` if any does: the last that starts at or below it, or else the first.
   size_t find_block(std::string_view key) const;
 
@@ -47,6 +51,8 @@ class Segment {
   ImagePtr image_;
   SegmentFooter footer_;
   uint64_t records_ = 0;
+  uint64_t most_block_bytes_ = 0;
+  uint32_t most_block_records_ = 0;
   std::unique_ptr<SpliceCache> splices_;
 };
 

@@ -38,7 +38,43 @@ Task<std::set<FileId>> SegmentFiles::list() {
 }
 
 Task<> SegmentFiles::open(FileId id) {
-  if (SegmentPtr segment = co_await peek(id)) files_.at(id).segment = std::move(segment);
+  if (SegmentPtr segment = co_await peek(id)) adopt(id, std::move(segment));
+}
+
+Task<bool> SegmentFiles::is_part_of_load(FileId id) {
+  const SegmentPtr segment = co_await peek(id);
+  if (!segment || segment->label().through) co_return false;
+  co_await env_.disk().sync(file_name(id));
+  co_return true;
+}
+
+void SegmentFiles::adopt(FileId id, SegmentPtr segment) {
+  File& file = files_.at(id);
+  if (file.segment) return;
+  if (has_many() && segment.use_count() == 1 && segment->image().use_count() == 1) {
+    segment->image()->unmap();
+  }
+  ids_[segment.get()] = id;
+  file.segment = std::move(segment);
+}
+
+bool SegmentFiles::has_many_mapped() const {
+  const auto is_mapped = [](const auto& entry) { return entry.first->image()->is_mapped(); };
+  return std::cmp_greater(std::ranges::count_if(ids_, is_mapped), kManyFiles);
+}
+
+// Whoever reads a segment holds a pointer of their own, and gets it on this thread.
+void SegmentFiles::unmap_idle(const absl::flat_hash_map<FileId, int>& resting) {
+  for (const auto& [id, file] : files_) {
+    if (!file.segment || !file.segment->image()->is_mapped()) continue;
+    const auto known = resting.find(id);
+    if (file.segment.use_count() == 1 + (known == resting.end() ? 0 : known->second) &&
+        file.segment->image().use_count() == 1) {
+      std::atomic_thread_fence(std::memory_order_acquire);
+      CW_PROBE("storage.segment_unmapped");
+      file.segment->image()->unmap();
+    }
+  }
 }
 
 Task<SegmentPtr> SegmentFiles::peek(FileId id) {
@@ -62,33 +98,45 @@ Task<SegmentPtr> SegmentFiles::write(FileId id, Bytes bytes) {
   co_return co_await check_written(id);
 }
 
-Task<SegmentPtr> SegmentFiles::copy(FileId id, Source source) {
+Task<SegmentPtr> SegmentFiles::write_in_pieces(FileId id, Pieces next) {
   const File writing = files_[id];
-  for (uint64_t offset = 0, size = kCopyPieceBytes; size == kCopyPieceBytes; offset += size) {
-    Bytes piece = co_await source(offset, kCopyPieceBytes);
-    size = piece.size();
-    co_await env_.disk().append(file_name(id), std::move(piece));
-  }
-  co_await env_.disk().sync(file_name(id));
+  // It may be what fills the disk, so it does not wait for the next save.
+  Result<> written = co_await attempt([&]() -> Task<> {
+    for (Bytes piece; !(piece = co_await next()).empty();) {
+      co_await env_.disk().append(file_name(id), std::exchange(piece, {}));
+    }
+    co_await env_.disk().sync(file_name(id));
+  });
+  if (!written) std::ignore = env_.disk().remove(file_name(id));
+  written.take();
   co_return co_await check_written(id);
 }
 
+Task<SegmentPtr> SegmentFiles::copy(FileId id, Source source) {
+  uint64_t offset = 0;
+  co_return co_await write_in_pieces(id, [&]() -> Task<Bytes> {
+    if (offset % kCopyPieceBytes != 0) co_return Bytes();
+    Bytes piece = co_await source(offset, kCopyPieceBytes);
+    offset += piece.size();
+    co_return piece;
+  });
+}
+
 Task<SegmentPtr> SegmentFiles::check_written(FileId id) {
-  const ImagePtr image = co_await env_.disk().map(file_name(id));
-  SegmentPtr segment = co_await env_.offload([image] {
-    SegmentPtr opened = open_segment(image);
+  ImagePtr image = co_await env_.disk().map(file_name(id)).take();
+  SegmentPtr segment = co_await env_.offload([image = std::move(image)]() mutable {
+    SegmentPtr opened = open_segment(std::move(image));
     opened->verify();
     return opened;
   });
-  File& file = files_.at(id);
-  if (!file.segment) file.segment = std::move(segment);
-  co_return file.segment;
+  adopt(id, std::move(segment));
+  co_return find(id);
 }
 
 Task<> SegmentFiles::scrub(FileId id, SegmentPtr segment) {
   co_await env_.offload([segment] { segment->verify(); });
   const std::string name = file_name(id);
-  const uint64_t size = segment->image()->bytes().size();
+  const uint64_t size = segment->image()->size();
   bool mended = false;
   for (uint64_t offset = 0; offset <= size; offset += kScrubPieceBytes) {
     auto stored =
@@ -117,7 +165,7 @@ Task<std::map<FileId, SegmentPtr>> SegmentFiles::find_vanished() {
   if (open.empty()) co_return open;
   for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
     const auto found = open.find(parse_file_name(file.name));
-    if (found != open.end() && found->second->image()->bytes().size() == file.size) {
+    if (found != open.end() && found->second->image()->size() == file.size) {
       open.erase(found);
     }
   }
@@ -125,10 +173,8 @@ Task<std::map<FileId, SegmentPtr>> SegmentFiles::find_vanished() {
 }
 
 FileId SegmentFiles::id_of(const SegmentPtr& segment) const {
-  for (const auto& [id, file] : files_) {
-    if (file.segment == segment) return id;
-  }
-  return 0;
+  const auto found = ids_.find(segment.get());
+  return found == ids_.end() ? 0 : found->second;
 }
 
 bool SegmentFiles::any_unused() const {
@@ -144,6 +190,7 @@ void SegmentFiles::keep_only(std::set<FileId> ids) {
   std::erase_if(files_, [&](const auto& entry) {
     const auto& [id, file] = entry;
     if (saved_.contains(id) || file.in_use()) return false;
+    ids_.erase(file.segment.get());
     // If this fails, the next start finds the file again.
     std::ignore = env_.disk().remove(file_name(id));
     return true;

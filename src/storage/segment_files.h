@@ -2,6 +2,8 @@
 // may be on disk names it. For the node's thread only.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -24,11 +26,17 @@ class SegmentFiles {
   Task<> open(FileId id);
   // The same, but the segment is only the caller's, and null if it cannot be had.
   Task<SegmentPtr> peek(FileId id);
+  // Whether one of the files found is a whole segment of a bulk load. It is then durable.
+  Task<bool> is_part_of_load(FileId id);
   // Null if it is not open.
   SegmentPtr find(FileId id) const;
 
-  // These two write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
+  // Gives the next piece, or nothing after the last.
+  using Pieces = std::function<Task<Bytes>()>;
+
+  // These three write a durable file, and check every byte of it. Throw kDiskFailure and kCorrupt.
   Task<SegmentPtr> write(FileId id, Bytes bytes);
+  Task<SegmentPtr> write_in_pieces(FileId id, Pieces next);
   Task<SegmentPtr> copy(FileId id, Source source);
 
   // Checks every byte of an open segment, and then that its file has those bytes: a mapping
@@ -38,12 +46,20 @@ class SegmentFiles {
   // The open segments whose files are missing, or have another size.
   Task<std::map<FileId, SegmentPtr>> find_vanished();
 
+  // Linux gives a process about 65,000 mappings. Beyond this many files, idle ones give up theirs.
+  static constexpr size_t kManyFiles = 8192;
+  bool has_many() const { return files_.size() > kManyFiles; }
+  bool has_many_mapped() const;
+  // `resting` counts each file's SegmentPtrs that nobody is reading through.
+  void unmap_idle(const absl::flat_hash_map<FileId, int>& resting);
+
   // 0 if the segment is not in one of these files.
   FileId id_of(const SegmentPtr& segment) const;
 
   // Call before writing a manifest that names `ids`, and again once it is durable.
   void keep(const std::set<FileId>& ids);
   void keep_only(std::set<FileId> ids);
+  bool is_kept(FileId id) const { return saved_.contains(id); }
   bool any_unused() const;
 
  private:
@@ -56,9 +72,11 @@ class SegmentFiles {
   };
 
   Task<SegmentPtr> check_written(FileId id);
+  void adopt(FileId id, SegmentPtr segment);
 
   Env& env_;
   std::map<FileId, File> files_;
+  absl::flat_hash_map<const Segment*, FileId> ids_;
   std::set<FileId> saved_;
 };
 

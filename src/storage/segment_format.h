@@ -3,6 +3,7 @@
 //   column 0: block 0, block 1, ... | column 1: ... | epochs | marks | footer | trailer
 //
 // Each column's blocks lie together, so a scan touches only the pages of the columns that it reads.
+// A large segment repeats that layout for each piece in which it was written.
 // The footer describes every column block and holds its checksum; the trailer does that for the
 // footer. All versions of one key are in one block.
 #pragma once
@@ -18,6 +19,7 @@ namespace chunkwise {
 
 inline constexpr uint32_t kSegmentFormat = 1;
 inline constexpr uint32_t kSegmentMagic = 0x47535743;  // "CWSG"
+inline constexpr size_t kMostBlockRecords = 1 << 20;
 
 // Numbers stored as their distance from `base`, in `width` bytes each: 0, 1, 2, 4 or 8.
 struct NumberPacking {

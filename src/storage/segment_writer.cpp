@@ -12,8 +12,31 @@ namespace {
 // A block of very wide records ends early, so that reading one of them stays cheap.
 constexpr size_t kMaxBlockBytes = size_t{4} << 20;
 constexpr size_t kRecordsBetweenSizeChecks = 64;
+constexpr size_t kLargeFieldBytes = kMaxBlockBytes / kRecordsBetweenSizeChecks;
+
+uint64_t text_bytes_of(const ColumnBatch& batch, size_t row) {
+  uint64_t bytes = 0;
+  for (const ColumnView& column : batch.columns) {
+    if (column.dictionary_size == 0 || (column.nulls != nullptr && column.nulls[row] != 0))
+      continue;
+    bytes += column.entry(static_cast<const uint32_t*>(column.values)[row]).size();
+  }
+  return bytes;
+}
 
 }  // namespace
+
+bool has_large_fields(const ColumnBatch& batch) {
+  return std::ranges::any_of(batch.columns, [](const ColumnView& column) {
+    if (column.dictionary_size == 0) return false;
+    const std::span offsets(column.offsets, size_t{column.dictionary_size} + 1);
+    const auto is_large = [](uint32_t begin, uint32_t end) {
+      return end - begin > kLargeFieldBytes;
+    };
+    return offsets.back() > kLargeFieldBytes &&
+           std::ranges::adjacent_find(offsets, is_large) != offsets.end();
+  });
+}
 
 ColumnSet SegmentOptions::stored_columns(const Schema& schema) const {
   ColumnSet stored = columns;
@@ -32,17 +55,18 @@ SegmentWriter::SegmentWriter(SegmentLabel label, SegmentOptions options)
 }
 
 void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch,
-                        bool is_delete) {
+                        bool is_delete, bool is_large) {
   const int order = epochs_.empty() ? 1 : key.compare(last_key_);
   CW_CHECK(order > 0 || (order == 0 && static_cast<int64_t>(epoch.value) < epochs_.back()));
   const bool older = order == 0;
-  if (epochs_.size() % kRecordsBetweenSizeChecks == 0) {
+  if (is_large || epochs_.size() % kRecordsBetweenSizeChecks == 0) {
     release();
     oversized_ = records_.byte_size() >= kMaxBlockBytes;
   }
   if (!older && (oversized_ || epochs_.size() >= options_.block_records)) finish_block();
   if (epochs_.empty()) block_.first_key.bytes = key;
   last_key_ = key;
+  if (older) older_text_bytes_ += text_bytes_of(batch, row);
 
   if (runs_.empty() || runs_.back().batch != &batch || runs_.back().end != row) {
     runs_.push_back({&batch, row, row});
@@ -97,6 +121,7 @@ void SegmentWriter::finish_block() {
         options_.is_scratch ? encode_in_haste(out, column, view, records, in_key)
         : in_key            ? encode_key_column(out, column, view, records)
                             : encode_column(out, column, view, records, options_.compress));
+    finished_bytes_ += block_.columns.back().size;
   };
   block_.columns.reserve(columns_.size());
   for (ColumnData& data : records_.columns) {
@@ -108,6 +133,8 @@ void SegmentWriter::finish_block() {
     block_.plain_bytes += data.values.size() + data.nulls.size() + block_.columns.back().text_bytes;
     data.clear();
   }
+  // A dictionary has equal versions once, but a merge writes each of them out.
+  block_.plain_bytes = std::max(block_.plain_bytes, std::exchange(older_text_bytes_, 0));
   encode({.type = ColumnType::kInt}, {.values = epochs_.data()}, block_.records, false);
   encode({.type = ColumnType::kBool}, {.values = marks_.data()}, block_.records, false);
   footer_.blocks.push_back(std::exchange(block_, {}));
@@ -116,24 +143,38 @@ void SegmentWriter::finish_block() {
   oversized_ = false;
 }
 
+void SegmentWriter::place_blocks() {
+  for (size_t column = 0; column < columns_.size(); ++column) {
+    for (Block& block : std::span(footer_.blocks).subspan(taken_blocks_)) {
+      block.columns[column].offset += taken_bytes_;
+    }
+    taken_bytes_ += columns_[column].size();
+  }
+  taken_blocks_ = footer_.blocks.size();
+}
+
+Bytes SegmentWriter::join_columns(size_t spare_bytes) {
+  Bytes out;
+  out.reserve(std::exchange(finished_bytes_, 0) + spare_bytes);
+  for (Bytes& column : columns_) {
+    out += std::exchange(column, {});
+  }
+  return out;
+}
+
+Bytes SegmentWriter::take_piece() {
+  place_blocks();
+  return join_columns(0);
+}
+
 Bytes SegmentWriter::finish() {
   finish_block();
-  size_t size = 0;
-  for (size_t column = 0; column < columns_.size(); ++column) {
-    for (Block& block : footer_.blocks) {
-      block.columns[column].offset += size;
-    }
-    size += columns_[column].size();
-  }
+  place_blocks();
   Bytes footer;
   footer.reserve(footer_.blocks.size() * columns_.size() * sizeof(ColumnBlock));
   Encoder{footer}(footer_);
   const SegmentTrailer trailer{footer.size(), checksum(footer, kSegmentFormat)};
-  Bytes out;
-  out.reserve(size + footer.size() + sizeof trailer);
-  for (Bytes& column : columns_) {
-    out += std::exchange(column, {});
-  }
+  Bytes out = join_columns(footer.size() + sizeof trailer);
   out.append(footer).append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
   return out;
 }
@@ -146,8 +187,9 @@ Bytes encode_bulk_segment(TableId table, const Schema& schema, const WriteBatch&
   }
   SegmentWriter writer({.table = table, .schema = schema, .keys = keys}, options);
   const ColumnBatch records = batch.records().view(schema);
+  const bool is_large = has_large_fields(records);
   for (size_t row = 0; row < batch.size(); ++row) {
-    writer.add(records, row, batch.key(row), Epoch{}, batch.is_delete(row));
+    writer.add(records, row, batch.key(row), Epoch{}, batch.is_delete(row), is_large);
   }
   return writer.finish();
 }

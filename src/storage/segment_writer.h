@@ -24,19 +24,30 @@ class SegmentWriter {
 
   // Adds a version. Keys ascend, and a key's epochs descend. The record is copied later, along
   // with its neighbours: call `release` before `batch` changes. Columns that it lacks are None.
-  void add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch, bool is_delete);
+  // `is_large` is what has_large_fields says of the batch.
+  void add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch, bool is_delete,
+           bool is_large);
   void release();
   // Adds these rows of a batch with all columns, as a bulk load's. Their keys ascend.
   void add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows);
 
+  // A large segment can be taken in pieces, so that it is never all in memory. Each has the blocks
+  // that have been finished since the last, and `finish` gives the rest.
+  uint64_t finished_bytes() const { return finished_bytes_; }
+  Bytes take_piece();
   Bytes finish();
 
  private:
   void finish_block();
+  void place_blocks();
+  Bytes join_columns(size_t spare_bytes);
 
   SegmentFooter footer_;
   SegmentOptions options_;
   std::vector<Bytes> columns_;  // Finished blocks, by column.
+  uint64_t finished_bytes_ = 0;
+  uint64_t taken_bytes_ = 0;
+  size_t taken_blocks_ = 0;
 
   Block block_;
   RecordBatch records_;
@@ -44,10 +55,14 @@ class SegmentWriter {
   std::vector<uint8_t> marks_;
   Bytes last_key_;
   bool oversized_ = false;
+  uint64_t older_text_bytes_ = 0;
 
   // Rows that were added and are not yet in `records_`.
   std::vector<BatchRows> runs_;
 };
+
+// Whether a few of its records might fill a block.
+bool has_large_fields(const ColumnBatch& batch);
 
 // A segment for a bulk load. Its label's keys run from the batch's first key to just past its last.
 Bytes encode_bulk_segment(TableId table, const Schema& schema, const WriteBatch& batch,

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kManyReplicas = 64;
 constexpr Duration kPauseAfterFailure = 1s;
+constexpr uint64_t kLeastMergeBytes = uint64_t{32} << 20;
 
 // The lowest neighbouring layers that are in memory and hold a write at or below `epoch`.
 LayerRange unflushed_layers(std::span<const HeldLayer> layers, Epoch epoch) {
@@ -24,6 +25,15 @@ LayerRange unflushed_layers(std::span<const HeldLayer> layers, Epoch epoch) {
   return {static_cast<size_t>(begin - layers.begin()), static_cast<size_t>(end - layers.begin())};
 }
 
+// A view may hold the layers, and would keep them mapped.
+std::vector<Layer> with_own_mappings(std::vector<Layer> layers) {
+  for (Layer& layer : layers) {
+    if (ImagePtr image = layer.segment->image()->stand_in())
+      layer.segment = open_segment(std::move(image));
+  }
+  return layers;
+}
+
 }  // namespace
 
 void Upkeep::start() {
@@ -31,7 +41,13 @@ void Upkeep::start() {
   for (uint32_t i = 0; i < store_.settings_.compaction_threads; ++i) {
     tasks_.spawn(repeat(compaction_wanted_, &Upkeep::tend_files));
   }
+  tasks_.spawn(repeat(unmapping_wanted_, &Upkeep::tend_mappings));
   notice_files();
+}
+
+void Upkeep::notice_files() {
+  compaction_wanted_.notify();
+  if (store_.files_.has_many()) unmapping_wanted_.notify();
 }
 
 void Upkeep::notice_writes(Replica& replica) {
@@ -91,6 +107,22 @@ Task<> Upkeep::tend_files() {
   }
 }
 
+Task<> Upkeep::tend_mappings() {
+  for (; store_.files_.has_many(); co_await store_.env_.sleep(100ms)) {
+    if (!store_.files_.has_many_mapped()) continue;
+    absl::flat_hash_map<FileId, int> resting;
+    for (const auto& [id, segment] : store_.staged_) {
+      ++resting[id];
+    }
+    for (const ReplicaPtr& replica : store_.replicas_) {
+      for (const HeldLayer& held : replica->layers_) {
+        ++resting[held.file];
+      }
+    }
+    store_.files_.unmap_idle(resting);
+  }
+}
+
 // Fewer layers make faster scans, but under heavy writes they would cost more than all else.
 std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const StorageSettings& settings = store_.settings_;
@@ -103,6 +135,8 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
     if (!std::exchange(deferred_, true)) tasks_.spawn(look_again());
   }
   if (!range) range = plan_expiry(replica);
+  const uint64_t open_bytes = std::max(kLeastMergeBytes, settings.memory_bytes / 2);
+  if (range) range = fit_in_memory(replica.layers_, *range, open_bytes, horizon);
   if (!range) return std::nullopt;
   for (size_t index = range->begin; index < range->end; ++index) {
     store_.budget().charge(replica.layers_[index].extent.bytes);
@@ -131,6 +165,13 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
 }
 
 Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
+  const auto is_part = [](const HeldLayer& held) { return held.layer.bulk; };
+  if (replica->layers_.size() > SegmentFiles::kManyFiles &&
+      std::cmp_greater(std::ranges::count_if(replica->layers_, is_part),
+                       SegmentFiles::kManyFiles)) {
+    throw Error(ErrorCode::kOverloaded, "range {} is still merging the parts of a load",
+                replica->label_.range);
+  }
   RecentWrites& recent = replica->recent_;
   while (recent.provide(columns, store_.env_.now())) {
     if (recent.covers(snapshot) || !encodes_aside(*replica)) {
@@ -207,20 +248,39 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   };
   MergeRules rules = replica.merge_rules(range.begin);
   rules.options.compress = true;
-  auto merged = co_await attempt(store_.env_.offload(
-      [rules, inputs, batches = std::move(batches)] {
-        return merge_versions(rules, inputs, batches);
-      },
-      Haste::kUpkeep));
-  if (!merged && merged.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(merged.error());
+  auto merge = std::make_shared<std::optional<Merge>>();
+  uint64_t bytes = 0;
+  const auto next_piece = [&]() -> Task<Bytes> {
+    if (*merge && (*merge)->done()) co_return Bytes();
+    Result<Bytes> piece = co_await attempt(store_.env_.offload(
+        [merge, rules, inputs, batches = std::exchange(batches, {}),
+         size = store_.settings_.memory_bytes / 2 + 1]() mutable {
+          if (!*merge) merge->emplace(rules, with_own_mappings(inputs), std::move(batches));
+          return (*merge)->next_piece(size);
+        },
+        Haste::kUpkeep));
+    if (!piece && piece.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(piece.error());
+    if (is_overtaken()) throw Error(ErrorCode::kStale, "the merge is no longer wanted");
+    bytes += piece->size();
+    co_return piece.take();
+  };
+  const FileId file = store_.env_.random().nonzero();
+  Result<SegmentPtr> written = co_await attempt([&]() -> Task<SegmentPtr> {
+    Bytes first = co_await next_piece();
+    if ((*merge)->done()) co_return co_await store_.files_.write(file, std::move(first));
+    CW_PROBE("storage.merged_in_pieces");
+    co_return co_await store_.files_.write_in_pieces(file, [&]() -> Task<Bytes> {
+      co_return first.empty() ? co_await next_piece() : std::exchange(first, {});
+    });
+  });
   if (is_overtaken()) {
     CW_PROBE("storage.merge_overtaken");
     co_return 0;
   }
-  const uint64_t bytes = merged->segment.size();
-  const FileId file = store_.env_.random().nonzero();
-  merged->layer.segment = co_await store_.files_.write(file, std::move(merged->segment));
-  if (!is_overtaken()) replica.replace(inputs, count, merged->layer, file, rules.horizon);
+  SegmentPtr segment = written.take();
+  Layer layer = (*merge)->layer();
+  layer.segment = std::move(segment);
+  replica.replace(inputs, count, layer, file, rules.horizon);
   co_return bytes;
 }
 

@@ -14,7 +14,7 @@ class Upkeep {
   void start();
 
   void notice_writes(Replica& replica);
-  void notice_files() { compaction_wanted_.notify(); }
+  void notice_files();
 
   // Puts in files all that the replica holds now. Returns early if it is retired or damaged.
   Task<> flush(ReplicaPtr replica);
@@ -31,6 +31,7 @@ class Upkeep {
   Task<> repeat(Signal& wanted, Task<> (Upkeep::*pass)());
   Task<> tend_memory();
   Task<> tend_files();
+  Task<> tend_mappings();
   std::optional<LayerRange> plan(Replica& replica);
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
@@ -44,6 +45,7 @@ class Upkeep {
   ReplicaStore& store_;
   Signal memory_wanted_;
   Signal compaction_wanted_;
+  Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;

@@ -23,6 +23,7 @@ class Input {
   std::string_view key;
   Epoch epoch;
   bool is_delete = false;
+  bool is_large = false;  // Of the batch.
 };
 
 // The start of a key, which settles nearly every comparison.
@@ -92,6 +93,7 @@ class BatchesInput final : public Input {
       column.append(parts);
     }
     batch = records_.view(rules.schema);
+    is_large = has_large_fields(batch);
   }
 
   // An estimate, with a little to spare.
@@ -120,6 +122,7 @@ class LayerInput final : public Input {
         readers_(schema.columns.size()),
         next_block_(layer.segment->find_block(layer.keys.begin.bytes)) {
     batch.columns.resize(schema.columns.size());
+    std::ranges::for_each(readers_, &ColumnReader::keep_small);
   }
 
   bool advance(SegmentWriter& writer) override {
@@ -151,6 +154,7 @@ class LayerInput final : public Input {
       readers_[i].open(segment, index_.number(), i, schema_.columns[i]);
       batch.columns[i] = readers_[i].read(0, index_.size());
     }
+    is_large = has_large_fields(batch);
     return true;
   }
 
@@ -188,7 +192,7 @@ class VersionFilter {
     if (settled && is_delete) return;
     // Settled versions get epoch 0, which takes no space, unless an expiry could then mistake them.
     writer_.add(version.batch, version.row, version.key,
-                settled && !may_expire ? Epoch{} : version.epoch, is_delete);
+                settled && !may_expire ? Epoch{} : version.epoch, is_delete, version.is_large);
   }
 
  private:
@@ -206,42 +210,109 @@ struct Head {
   Head(std::string_view key, size_t input) : start(start_of(key)), input(input) {}
 };
 
-// On one key, a later input's versions are newer.
-MergedLayer merge(const MergeRules& rules, Layer layer,
-                  const std::vector<std::unique_ptr<Input>>& inputs) {
-  SegmentWriter writer({rules.table, rules.schema, layer.keys, layer.after, layer.through},
-                       rules.options);
-  VersionFilter filter(rules, writer);
-  const auto comes_after = [&](const Head& a, const Head& b) {
-    if (a.start != b.start) return a.start > b.start;
-    const int order = inputs[a.input]->key.compare(inputs[b.input]->key);
-    return order != 0 ? order > 0 : a.input < b.input;
+Layer hull_of(const MergeRules& rules, std::span<const Layer> layers,
+              std::span<const Change> batches) {
+  std::optional<Layer> hull;
+  const auto cover = [&](const KeyInterval& keys, Epoch after, Epoch through) {
+    if (!hull) hull = {.keys = keys, .after = after};
+    hull->keys = hull->keys.hull(keys);
+    hull->after = std::min(hull->after, after);
+    hull->through = std::max(hull->through, through);
   };
-  std::vector<Head> heap;
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    if (inputs[i]->advance(writer)) heap.emplace_back(inputs[i]->key, i);
+  for (const Layer& layer : layers) {
+    cover(layer.keys, layer.after, layer.through);
   }
-  std::ranges::make_heap(heap, comes_after);
-  while (!heap.empty()) {
-    std::ranges::pop_heap(heap, comes_after);
-    Head& head = heap.back();
-    Input& input = *inputs[head.input];
-    bool more = false;
-    do {
-      filter.offer(input);
-      more = input.advance(writer);
-      if (more) head = {input.key, head.input};
-    } while (more && (heap.size() == 1 || comes_after(heap.front(), head)));
-    if (more) {
-      std::ranges::push_heap(heap, comes_after);
-    } else {
-      heap.pop_back();
-    }
+  for (const Change& batch : batches) {
+    cover(rules.keys, batch.epoch.previous(), batch.epoch);
   }
-  return {std::move(layer), writer.finish()};
+  return hull.value();
 }
 
 }  // namespace
+
+class Merge::Impl {
+ public:
+  Impl(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches)
+      : rules_(std::move(rules)),
+        layers_(std::move(layers)),
+        batches_(std::move(batches)),
+        hull_(hull_of(rules_, layers_, batches_)),
+        writer_({rules_.table, rules_.schema, hull_.keys, hull_.after, hull_.through},
+                rules_.options) {
+    for (const Layer& layer : layers_) {
+      inputs_.push_back(std::make_unique<LayerInput>(
+          rules_.schema, rules_.options.stored_columns(rules_.schema), layer));
+    }
+    if (!batches_.empty()) inputs_.push_back(std::make_unique<BatchesInput>(rules_, batches_));
+    for (size_t i = 0; i < inputs_.size(); ++i) {
+      if (inputs_[i]->advance(writer_)) heap_.emplace_back(inputs_[i]->key, i);
+    }
+  }
+
+  const Layer& layer() const { return hull_; }
+  bool done() const { return done_; }
+
+  Bytes next_piece(uint64_t bytes) {
+    // On one key, a later input's versions are newer.
+    const auto comes_after = [this](const Head& a, const Head& b) {
+      if (a.start != b.start) return a.start > b.start;
+      const int order = inputs_[a.input]->key.compare(inputs_[b.input]->key);
+      return order != 0 ? order > 0 : a.input < b.input;
+    };
+    const auto is_full = [&] { return writer_.finished_bytes() >= bytes; };
+    std::ranges::make_heap(heap_, comes_after);
+    while (!heap_.empty()) {
+      if (is_full()) return writer_.take_piece();
+      std::ranges::pop_heap(heap_, comes_after);
+      Head& head = heap_.back();
+      Input& input = *inputs_[head.input];
+      bool more = false;
+      do {
+        filter_.offer(input);
+        more = input.advance(writer_);
+        if (more) head = {input.key, head.input};
+      } while (more && !is_full() && (heap_.size() == 1 || comes_after(heap_.front(), head)));
+      if (more) {
+        std::ranges::push_heap(heap_, comes_after);
+      } else {
+        heap_.pop_back();
+      }
+    }
+    done_ = true;
+    Bytes rest = writer_.finish();
+    // They are large, and this is the thread to free them on.
+    inputs_.clear();
+    batches_.clear();
+    layers_.clear();
+    return rest;
+  }
+
+ private:
+  MergeRules rules_;
+  std::vector<Layer> layers_;
+  std::vector<Change> batches_;
+  Layer hull_;
+  SegmentWriter writer_;
+  VersionFilter filter_{rules_, writer_};
+  std::vector<std::unique_ptr<Input>> inputs_;
+  std::vector<Head> heap_;
+  bool done_ = false;
+};
+
+Merge::Merge(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches)
+    : impl_(std::make_unique<Impl>(std::move(rules), std::move(layers), std::move(batches))) {}
+
+Merge::~Merge() = default;
+
+const Layer& Merge::layer() const {
+  return impl_->layer();
+}
+bool Merge::done() const {
+  return impl_->done();
+}
+Bytes Merge::next_piece(uint64_t bytes) {
+  return impl_->next_piece(bytes);
+}
 
 Layer MergedLayer::in_memory() const {
   Layer opened = layer;
@@ -251,24 +322,8 @@ Layer MergedLayer::in_memory() const {
 
 MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
                            std::span<const Change> batches) {
-  std::optional<Layer> hull;
-  const auto cover = [&](const KeyInterval& keys, Epoch after, Epoch through) {
-    if (!hull) hull = {.keys = keys, .after = after};
-    hull->keys = hull->keys.hull(keys);
-    hull->after = std::min(hull->after, after);
-    hull->through = std::max(hull->through, through);
-  };
-  std::vector<std::unique_ptr<Input>> inputs;
-  for (const Layer& layer : layers) {
-    cover(layer.keys, layer.after, layer.through);
-    inputs.push_back(std::make_unique<LayerInput>(
-        rules.schema, rules.options.stored_columns(rules.schema), layer));
-  }
-  for (const Change& batch : batches) {
-    cover(rules.keys, batch.epoch.previous(), batch.epoch);
-  }
-  if (!batches.empty()) inputs.push_back(std::make_unique<BatchesInput>(rules, batches));
-  return merge(rules, hull.value(), inputs);
+  Merge merge(rules, {layers.begin(), layers.end()}, {batches.begin(), batches.end()});
+  return {merge.layer(), merge.next_piece(UINT64_MAX)};
 }
 
 Layer bulk_layer(SegmentPtr segment, const KeyInterval& keys, Epoch epoch) {

@@ -1,6 +1,8 @@
 // Merges layers and write batches, into one segment. It does no I/O, so it runs on any thread.
 #pragma once
 
+#include <memory>
+
 #include "storage/segment_writer.h"
 #include "storage/view.h"
 
@@ -26,8 +28,25 @@ struct MergedLayer {
   Layer in_memory() const;
 };
 
-// `layers` are neighbours in a stack, oldest first. `batches` are newer, and in commit order.
-// Throws kCorrupt.
+// A merge that gives its segment piece by piece. Not thread-safe. Its methods throw kCorrupt.
+class Merge {
+ public:
+  // `layers` are neighbours in a stack, oldest first. `batches` are newer, and in commit order.
+  Merge(MergeRules rules, std::vector<Layer> layers, std::vector<Change> batches);
+  ~Merge();
+
+  // The layer to put the segment in.
+  const Layer& layer() const;
+  bool done() const;
+  // The segment's next bytes: a little over `bytes` of them, or all the rest.
+  Bytes next_piece(uint64_t bytes);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+// The same, all at once.
 MergedLayer merge_versions(const MergeRules& rules, std::span<const Layer> layers,
                            std::span<const Change> batches);
 

@@ -121,8 +121,9 @@ class WorkerPool::Worker {
       std::vector<Descriptor> descriptors;
       const size_t count = std::min(images.size(), kMaxDescriptorsPerMessage);
       for (const ImagePtr& image : images.first(count)) {
-        if (image->bytes().size() <= kMaxCopiedBytes) {
-          change.copied.emplace(image->id(), image->read(0, kMaxCopiedBytes));
+        if (image->size() <= kMaxCopiedBytes) {
+          const ImagePtr mapped = image->stand_in();
+          change.copied.emplace(image->id(), (mapped ? mapped : image)->read(0, kMaxCopiedBytes));
         } else {
           change.added.push_back(image->id());
           descriptors.push_back(image->open_descriptor());

@@ -124,9 +124,11 @@ TEST(Recovery, APausedLeaderGetsNoQuorumFromTwoOfFiveThatWentBack) {
 
 TEST(Recovery, ASeedOutsideTheLogStopsMembersThatAllWentBack) {
   LogCluster log(1, 3, 1);
+  log.simulator.run_for(1s);
   const std::array old{log.node(0).copy_disk(), log.node(1).copy_disk(), log.node(2).copy_disk()};
-  write_hundred(log);
   LogClient& outsider = log.node(3).program<LogNode>().client;
+  log.simulator.run_on(log.node(3), outsider.read_index(log.after(1s)));
+  write_hundred(log);
   log.simulator.run_on(log.node(3), outsider.read_index(log.after(1s)));
   log.simulator.run_for(2s);
   power_cut(log);

@@ -12,9 +12,11 @@ constexpr TableId kTable{7};
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : model_(seed), random_(model_.random), simulator_(seed) {
+  explicit Trial(uint64_t seed, uint64_t memory_bytes = StorageSettings().memory_bytes)
+      : model_(seed), random_(model_.random), simulator_(seed) {
     const StorageSettings settings{.block_records = 1U << random_.below(7),
-                                   .flush_bytes = uint64_t{1} << (10 + random_.below(12))};
+                                   .flush_bytes = uint64_t{1} << (10 + random_.below(12)),
+                                   .memory_bytes = memory_bytes};
     node_ = &simulator_.add_node(
         "n", [settings](Env& env) { return std::make_shared<ReplicaStore>(env, settings); });
     run([&] { return store().open(); });
@@ -289,6 +291,18 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
                             "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }
+}
+
+TEST(ReplicaModel, TheSameWhenMergesWriteTheirFilesInPieces) {
+  for (uint64_t seed = 0; seed < 10 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Trial trial(seed, /*memory_bytes=*/4096);
+    for (int step = 0; step < 200 && !HasFailure(); ++step) {
+      trial.step();
+    }
+    if (!HasFailure()) trial.finish();
+  }
+  EXPECT_GT(probe_counts()["storage.merged_in_pieces"], 0);
 }
 
 }  // namespace

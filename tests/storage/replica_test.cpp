@@ -4,6 +4,7 @@
 #include "io/sim/simulator.h"
 #include "storage/model.h"
 #include "storage/replica_store.h"
+#include "storage/segment_writer.h"
 
 namespace chunkwise {
 namespace {
@@ -181,6 +182,114 @@ TEST_F(ReplicaTest, ADamagedCopyIsNotInstalledAndLeavesNoFile) {
   simulator_.run_for(1s);
   EXPECT_EQ(store().replicas().size(), 1);
   EXPECT_EQ(segment_files(), 0);
+}
+
+class HotKey : public ReplicaTest {
+ protected:
+  HotKey() {
+    store().drop(replica_);
+    replica_ = store().create({TableId{1}, RangeId{1}, documents_, {}}, {});
+  }
+
+  // One epoch, with a text of 1 MiB under each key.
+  void write_texts(int64_t first, int64_t count, const std::string& start) {
+    RecordBatch records = RecordBatch::with_all_columns(documents_);
+    const std::string text = start + std::string((1 << 20) - start.size(), 'x');
+    for (; std::cmp_less(records.size, count); ++records.size) {
+      records.columns[0].append(first + static_cast<int64_t>(records.size));
+      records.columns[1].append(std::string_view(text));
+    }
+    const Epoch epoch = replica_->complete().next();
+    const Change change{epoch, std::make_shared<WriteBatch>(WriteBatch::make(documents_, records))};
+    run([&]() -> Task<> { co_return replica_->apply(epoch.previous(), epoch, {&change, 1}); });
+  }
+
+  uint32_t most_records_in_a_block() {
+    uint32_t most = 0;
+    for (const Layer& layer : replica_->export_state().layers) {
+      for (const Block& block : layer.segment->blocks()) {
+        most = std::max(most, block.records);
+      }
+    }
+    return most;
+  }
+
+  Schema documents_ = Schema::make({{"id"}, {"text", ColumnType::kBytes}}, {"id"});
+};
+
+TEST_F(HotKey, ItsVersionsAreMergedOnlyAsFarAsMemoryAllowsUntilTheyExpire) {
+  for (const bool alike : {false, true}) {
+    for (int n = 0; n < 200; ++n) {
+      write_texts(1, 1, alike ? "" : std::to_string(n));
+      if (n % 20 == 19) settle();
+    }
+    simulator_.run_for(1min);
+    EXPECT_LE(most_records_in_a_block(), 140);
+    EXPECT_GE(replica_->records(), 200);
+    EXPECT_EQ(scan_records(replica_->view({}, Epoch{replica_->complete().value - 150})).size(), 1);
+    forget_history();
+    simulator_.run_for(1min);
+    EXPECT_EQ(replica_->records(), 1);
+  }
+}
+
+TEST_F(HotKey, ABlockOfLargeRecordsEndsAtItsSize) {
+  write_texts(0, 15, "");
+  settle();
+  EXPECT_LE(most_records_in_a_block(), 4);
+}
+
+TEST(Merges, NoneCouldPutMoreVersionsOfAKeyInABlockThanItHolds) {
+  const Schema schema = Schema::make({{"id"}}, {"id"});
+  RecordBatch records = RecordBatch::with_all_columns(schema);
+  records.columns[0].append(int64_t{1});
+  records.size = 1;
+  const WriteBatch batch = WriteBatch::make(schema, records);
+  const ColumnBatch view = batch.records().view(schema);
+  constexpr uint64_t kVersions = 400'000;
+  std::vector<HeldLayer> layers;
+  for (uint64_t after = 0; after < 3 * kVersions; after += kVersions) {
+    SegmentWriter writer({TableId{1}, schema, {}, {after}, {after + kVersions}});
+    for (uint64_t epoch = after + kVersions; epoch > after; --epoch) {
+      writer.add(view, 0, batch.key(0), {epoch}, false, false);
+    }
+    const SegmentPtr segment = open_segment(make_image(writer.finish()));
+    layers.push_back(HeldLayer::measure({segment, {}, {after}, {after + kVersions}}, 1 + after));
+  }
+  EXPECT_EQ(fit_in_memory(layers, {0, 3}, UINT64_MAX, {}).value().size(), 2);
+}
+
+TEST_F(ReplicaTest, APartIsStagedDurablyWithoutWritingTheManifest) {
+  RecordBatch records = RecordBatch::with_all_columns(schema_);
+  const Bytes part = encode_bulk_segment(TableId{1}, schema_, WriteBatch::make(schema_, records));
+  run([&] { return store().stage(7, part); });
+  EXPECT_FALSE(node_.copy_disk().contains("manifest"));
+  restart();
+  EXPECT_TRUE(store().staged().contains(7));
+}
+
+TEST(Merges, ASegmentThatIsTakenInPiecesHasTheSameRecords) {
+  const Schema schema = Schema::make({{"id"}, {"text", ColumnType::kBytes}}, {"id"});
+  RecordBatch records = RecordBatch::with_all_columns(schema);
+  for (; records.size < 1000; ++records.size) {
+    records.columns[0].append(static_cast<int64_t>(records.size));
+    records.columns[1].append(std::string_view(std::to_string(records.size * 7919)));
+  }
+  const std::vector<Change> batches{
+      {Epoch{1}, std::make_shared<WriteBatch>(WriteBatch::make(schema, records))}};
+  const MergeRules rules{TableId{1}, schema, {}, {.block_records = 10}};
+  Merge merge(rules, {}, batches);
+  MergedLayer pieces{merge.layer()};
+  while (!merge.done()) {
+    const Bytes piece = merge.next_piece(500);
+    EXPECT_TRUE(merge.done() || piece.size() < 1000);
+    pieces.segment += piece;
+  }
+  const auto records_of = [&](const MergedLayer& merged) {
+    return scan_records(View{TableId{1}, schema, {}, Epoch{1}, {merged.in_memory()}});
+  };
+  EXPECT_EQ(records_of(pieces).size(), 1000);
+  EXPECT_EQ(records_of(pieces), records_of(merge_versions(rules, {}, batches)));
 }
 
 }  // namespace

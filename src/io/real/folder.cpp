@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "io/scratch_folder.h"
 
@@ -46,9 +47,24 @@ bool is_at(const Descriptor& file, const fs::path& path) {
 class Folder::FileImage : public Image {
  public:
   explicit FileImage(fs::path path)
-      : path_(std::move(path)), mapping_(posix::open(path_, O_RDONLY), path_) {}
+      : path_(std::move(path)),
+        mapping_(std::in_place, posix::open(path_, O_RDONLY), path_),
+        size_(mapping_->bytes().size()) {}
 
-  std::string_view bytes() const override { return mapping_.bytes(); }
+  std::string_view bytes() const override {
+    if (!mapped_) map_again();
+    return mapping_->bytes();
+  }
+
+  size_t size() const override { return size_; }
+  bool is_mapped() const override { return mapped_; }
+
+  ImagePtr stand_in() const override { return mapped_ ? nullptr : ImagePtr(new FileImage(*this)); }
+
+  void unmap() const override {
+    mapped_ = false;
+    mapping_.reset();
+  }
 
   std::string_view read(size_t offset, size_t size) const override {
     const std::string_view part = bytes().substr(offset, size);
@@ -73,8 +89,28 @@ class Folder::FileImage : public Image {
   }
 
  private:
+  FileImage(const FileImage& other)
+      : path_(other.path_), mapping_(std::in_place, other.reopen(), path_), size_(other.size_) {}
+
+  Descriptor reopen() const {
+    Result<Descriptor> file = capture([&] { return open_descriptor(); });
+    if (file ? posix::size_of(*file, path_) != size_ : access(path_.c_str(), F_OK) != 0) {
+      throw Error(ErrorCode::kCorrupt, "{} was removed or replaced", path_.string());
+    }
+    return file.take();
+  }
+
+  void map_again() const {
+    const Descriptor file = reopen();
+    const std::lock_guard lock(mutex_);
+    if (!mapping_) mapping_.emplace(file, path_);
+    mapped_ = true;
+  }
+
   fs::path path_;
-  posix::Mapping mapping_;
+  mutable std::optional<posix::Mapping> mapping_;
+  mutable std::atomic<bool> mapped_ = true;
+  size_t size_;
   mutable std::mutex mutex_;
   std::optional<Descriptor> detached_;
 };

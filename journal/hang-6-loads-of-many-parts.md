@@ -1,0 +1,27 @@
+# A load of many parts froze every node, or used up its mappings
+
+Found by independent testers (models).
+
+## How it showed
+
+An unsorted load has a part for each page and range. Committing 50,000 of them froze every node for two minutes. At 65,000 a node had no mappings left, so
+that other requests failed and it could abort.
+
+## Causes and fixes
+
+| cause | fix |
+|---|---|
+| each part searched all the node's files for its id, and each replica looked at all parts | an index, and parts are dealt to their replicas first |
+| each staged part wrote a manifest that lists all the others | staging writes none. A start takes back the parts that no manifest names |
+| every file stayed mapped | beyond 8,192 files, one that nobody is reading gives up its mapping until its next read |
+| a compaction took all of a range's parts at once, after comparing each with each | it takes at most 256 |
+
+Unmapping alone was not enough. A job's views held every part, a compaction touched them, and 54,000 stayed mapped. So merges map their inputs for
+themselves, and a range with over 8,192 parts answers `Overloaded`, which jobs wait out, until it has merged some.
+
+`tests/system/test_many_parts.py` shows it.
+
+## What is left
+
+On a busy machine the commit of 50,000 parts now holds the event loop for 0.14 s, not two minutes. A job that starts at once on 80,000 parts held it for 1.3 s.
+Both are over the 50 ms that a turn may take: an epoch is still adopted in one turn, and a manifest is built in one. The largest load that I ran had 80,000 parts on one node.

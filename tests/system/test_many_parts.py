@@ -1,0 +1,79 @@
+"""An unsorted load has a part for each page and range, and each part is a file."""
+
+import http.client
+import json
+import shutil
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster, wait_until
+
+RANGES = 250
+
+
+@pytest.fixture
+def cluster():
+    """In memory where there is room, since so many syncs would hold up other tests' disks."""
+    in_memory = shutil.disk_usage("/dev/shm").free > 1 << 30
+    cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm" if in_memory else None), 1, {})
+    try:
+        cluster.up()
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+def post(cluster, path, body=None):
+    connection = http.client.HTTPConnection(cluster.nodes[0]["address"], timeout=300)
+    with closing(connection):
+        headers = {"Authorization": f"Bearer {cluster.token}"}
+        connection.request("POST", f"/v1/tables/t/{path}&timeout=280", json.dumps(body), headers)
+        response = connection.getresponse()
+        assert response.status == 200, response.read()
+
+
+def stage_parts(cluster, pages):
+    table = cluster.connect().create_table("t", {"id": "int"}, "id")
+    post(cluster, f"presplit?ranges={RANGES}", [{"id": i * pages} for i in range(RANGES)])
+
+    def stage(page):
+        post(
+            cluster, f"stage?load=7&page={page}", [{"id": i * pages + page} for i in range(RANGES)]
+        )
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(stage, range(pages)))
+    return table
+
+
+def mapped_segments(cluster):
+    return Path(f"/proc/{cluster.nodes[0]['pid']}/maps").read_text().count("/segments/")
+
+
+def total(records):
+    return sum(record.id for record in records)
+
+
+def test_parts_beyond_a_few_thousand_are_not_kept_mapped_and_are_read_all_the_same(cluster):
+    pages = 40
+    table = stage_parts(cluster, pages)
+    wait_until(lambda: mapped_segments(cluster) < 9_000, 10, "unmapping")
+    cluster.kill(0)
+    cluster.up()
+    assert mapped_segments(cluster) < 9_000
+    post(cluster, f"commit?load=7&pages={pages}")
+    assert table.run(total) == sum(range(RANGES * pages))
+    assert [record.id for record in table.scan()] == list(range(RANGES * pages))
+    assert cluster.metrics(0)["longest_stall_seconds"] < 1
+
+
+@pytest.mark.known_issue("hang-6", race=True)
+def test_no_turn_of_the_event_loop_is_long_when_many_parts_commit(cluster):
+    pages = 60
+    table = stage_parts(cluster, pages)
+    post(cluster, f"commit?load=7&pages={pages}")
+    table.run(total)
+    assert cluster.metrics(0)["longest_stall_seconds"] <= cluster.stall_limit
