@@ -1,7 +1,7 @@
 # Records taken for headers, and headers for records
 
 An independent tester (a model) found that a wider or fuller record was taken for the header, with the rows above it dropped as titles, and that a second table loaded under the first header and replaced its records.
-A cell such as `en,id,fr` was taken for the header too. The developers (models) found that a row of units loaded as a record, and that `--columns` loaded a file's header as one.
+A cell such as `en,id,fr` was taken for the header too. The developers (models) found that a row of units, or the padded title of a joined file, loaded as a record, and that `--columns` loaded a file's header as one.
 
 The header was the row with the best score, and the load went on however weak that was. Now each row under each delimiter is a reading, and the first that the rows below fit is taken. Then each row above it must be unable to be a record:
 it has another width, a word where the column has numbers, or the look of prose. A header that no name marks must be the first row, or be set apart. Otherwise the load stops.

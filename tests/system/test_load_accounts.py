@@ -205,6 +205,10 @@ RECORDS = [("Inn", "Bonn", 5.5), ("Bar", "Rome", 6.0)]
         "All shops,,11.5",
         ",,11.5",
         "Total amount,,99",
+        "Grand total in EUR,all,11.5",
+        "Totalbetrag,all,11.5",
+        "2026,Total amount,11.5",
+        "Total amount,,11.5 EUR",
         "Total,11.5",
     ],
 )
@@ -227,6 +231,17 @@ def test_a_record_with_such_a_name_is_never_left_out(load):
     assert len(load(SHOPS + firms + "Total amount,,36.5\n", KEYLESS + " --totals skip")) == 6
     text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
     assert "line 4: this looks like a row of totals" in load(text, KEYLESS + " --totals skip")
+
+
+def test_a_last_row_that_may_be_either_is_not_loaded_when_totals_are_skipped(load):
+    assert "is not the sum" in load(SHOPS + "Total amount,EUR,99", KEYLESS + " --totals skip")
+
+
+def test_the_title_of_a_joined_file_is_no_record(load):
+    may, rest = "May,\nshop,n\nInn,5\n", ",\nshop,n\nBar,6\n"
+    assert load(may + "May" + rest, "--key shop") == [("Bar", 6), ("Inn", 5)]
+    assert "line 4: this looks like the title" in load(may + "June" + rest, "--key shop")
+    assert ("June", None) in load(may + "June" + rest, "--key shop --second-header load")
 
 
 def test_totals_are_known_across_the_blocks_of_a_large_file(load):
@@ -383,15 +398,16 @@ def count(records):
 
 
 @pytest.mark.parametrize("name", LARGE)
-def test_a_large_file_is_cut_into_pages_that_the_cluster_takes(shared_cluster, db, tmp_path, name):
+def test_a_large_file_is_cut_into_pages_that_the_cluster_takes(start_cluster, tmp_path, name):
+    db = start_cluster(1).connect()  # The shared one would be left with a thousand tiny ranges.
     records, make = LARGE[name]
     (tmp_path / "a").write_text(make(records))
     assert db.load(next(_names), tmp_path / "a", "id").run(count) == records
 
 
 @pytest.mark.parametrize("form", [iter, pandas.DataFrame])
-def test_records_that_get_longer_are_cut_into_pages_too(table, form):
-    made = table({"id": "int", "note": "str"}, "id")
+def test_records_that_get_longer_are_cut_into_pages_too(start_cluster, form):
+    made = start_cluster(1).connect().create_table("t", {"id": "int", "note": "str"}, "id")
     note = "x" * 10_000
     rows = [{"id": i, "note": note if i >= 1000 else ""} for i in range(15_000)]
     assert made.load(form(rows)).records == made.run(count) == len(rows)

@@ -1,6 +1,7 @@
 #include "cli/load/later_headers.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/text.h"
 #include "cli/load/spellings.h"
@@ -25,9 +26,21 @@ LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, s
   }
 }
 
-bool LaterHeaders::is_left_out(const CsvRow& row) const {
-  if (is_repeat(row.fields)) return true;
+bool LaterHeaders::is_left_out(const CsvRow& row, uint64_t& lone_line) const {
+  const uint64_t title_line = std::exchange(lone_line, 0);
+  if (is_repeat(row.fields)) {
+    if (title_line == 0) return true;
+    throw LineError(title_line,
+                    "this looks like the title of a second table; save each table in a file of its "
+                    "own, and load them together, or say --second-header load if it is a record");
+  }
   if (option_ == "load") return false;
+  // A spreadsheet pads a title to the table's width, so in joined files it would fit.
+  if (!header_.titles.empty() && row.fields.size() > 1 &&
+      std::ranges::all_of(row.fields.subspan(1), is_blank)) {
+    if (std::ranges::count(header_.titles, row.fields[0]) > 0) return true;
+    if (header_.fields.size() > 1) lone_line = row.line;
+  }
   const bool is_first = row.line == header_.first_row;
   if (is_first && (continues_header(row.fields) || begins_a_table(row))) {
     if (option_ == "skip") return true;

@@ -13,7 +13,8 @@ class LaterHeaders {
   LaterHeaders(Header header, const std::vector<std::string>& key, std::string option);
 
   // Throws kInvalidInput for a row that may be either, unless --second-header settles it.
-  bool is_left_out(const CsvRow& row) const;
+  // `lone_line` is that of the row before if it has one filled field, and is kept up to date.
+  bool is_left_out(const CsvRow& row, uint64_t& lone_line) const;
 
  private:
   bool is_repeat(Fields fields) const;

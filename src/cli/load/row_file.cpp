@@ -172,7 +172,7 @@ std::vector<std::string> RowFile::notes(const Survey& survey) const {
   }
   note(!renamed.empty(), fmt::format("read {}", fmt::join(renamed, ", ")));
   note(!ignored.empty(), fmt::format("columns left out: {}", fmt::join(ignored, ", ")));
-  note(survey.headers > 0, fmt::format("further headers left out: {}", survey.headers));
+  note(survey.headers > 0, fmt::format("further headers and titles left out: {}", survey.headers));
   note(!totals_.empty(), "rows of totals left out: " + listed(first_totals_, totals_.size()));
   return notes;
 }
@@ -208,9 +208,10 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
                 line_at(block.text, block.text.find_last_not_of(blanks), header_.dialect.newline);
   }
   uint64_t headers = 0;
+  uint64_t lone_line = 0;
   read_csv_rows(block.text, block.first_line, header_.dialect, [&](const CsvRow& row) {
     if (row.line == header_.line) return;
-    if (later_headers_.is_left_out(row)) return void(++headers);
+    if (later_headers_.is_left_out(row, lone_line)) return void(++headers);
     sink(row, row.line == last_line);
   });
   return headers;

@@ -44,13 +44,16 @@ Label label_in(std::string_view field) {
   field = {std::ranges::find_if(field, is_letter), field.end()};
   if (field.size() < 3) return Label::kNone;
   if (is_totals_word(field)) return Label::kAlone;
-  const std::string_view first(field.begin(), std::ranges::find_if_not(field, is_letter));
-  const auto end = std::ranges::find_if(field.rbegin(), field.rend(), is_letter);
-  const std::string_view last(std::find_if_not(end, field.rend(), is_letter).base(), end.base());
-  const bool compound = among(field.substr(0, 6), {"Gesamt", "GESAMT"});
-  const bool parted = first.size() < field.size();
-  return compound || (parted && (is_totals_word(first) || is_totals_word(last))) ? Label::kInPhrase
-                                                                                 : Label::kNone;
+  if (among(field.substr(0, 6), {"Gesamt", "GESAMT"}) ||
+      among(field.substr(0, 5), {"Total", "TOTAL"})) {
+    return Label::kInPhrase;
+  }
+  while (!field.empty()) {
+    const std::string_view word(field.begin(), std::ranges::find_if_not(field, is_letter));
+    if (word.size() > 2 && is_totals_word(word)) return Label::kInPhrase;
+    field = {std::find_if(word.end(), field.end(), is_letter), field.end()};
+  }
+  return Label::kNone;
 }
 
 std::optional<double> number_in(std::string_view field, size_t mark) {
@@ -69,12 +72,14 @@ size_t first_filled(Fields fields) {
   return std::ranges::find_if_not(fields, is_blank) - fields.begin();
 }
 
-// A phrase counts only in the row's first field.
+// A phrase counts only in the row's first text.
 std::pair<Label, size_t> find_label(Fields fields) {
   const size_t first = first_filled(fields);
+  bool after_text = false;
   for (size_t place = first; place < std::min(fields.size(), first + kLabelPlaces); ++place) {
-    if (place == first) {
+    if (!after_text) {
       if (const Label label = label_in(fields[place]); label != Label::kNone) return {label, place};
+      after_text = std::ranges::any_of(fields[place], is_letter);
     } else if (!fields[place].empty() && is_letter(fields[place].back()) &&
                is_totals_word(fields[place])) {
       return {Label::kAlone, place};
@@ -193,10 +198,11 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   if (!is_totals && shape.label_leads) {
     // The rows that it sums may have been filtered, or it may hold averages.
     const bool alone = shape.label == Label::kAlone;
-    in_doubt = alone ? shape.has_gaps || bare : shape.has_gaps && bare;
+    in_doubt = alone ? shape.has_gaps || bare : (shape.has_gaps && bare) || shape.lacks_text;
     is_totals = (in_doubt && is_last) || (alone && shape.has_gaps && !shape.has_text) ||
                 (alone && is_last && skip_);
   }
+  in_doubt |= shape.label_leads && is_last && skip_;
   if (is_totals && !skip_) {
     throw LineError(row.line, fmt::format("this looks like a row of totals (\"{:.60}\"); say "
                                           "--totals skip, or --totals load if it is a record",
