@@ -18,7 +18,7 @@ disk while intake chunks and staged pages were short of copies, so replacing dis
 - `BulkLoader::secure` asks the holders before the commit, by the rule that plain writes have (`is_quorum`). It waits for the keeper to mend short
   parts, and abandons a load with a lost one. The log refuses the commit if one of those holders has restarted since.
 - `RehomeChunks` with no `from` adds a holder. The keeper tracks confirmations by chunk, and forgets a holder's when that reports a loss.
-- `CopyCounter` calls the roll first, and counts a range as short if any chunk or part within its keys is. `can-stop`, and so `restart`, use the same facts.
+- `CopyCounter` calls the roll first, and counts a range as short if any chunk or part within its keys is, or if the log is still mending. `can-stop`, and so `restart`, use the same facts.
   `drain` already waited for chunks and parts.
 
 **Tests.** `tests/ingest/copies_test.cpp` and `tests/system/test_copies.py`. The simulator's nemesis used to wait for the trim epoch and for
@@ -26,6 +26,7 @@ all open loads before it took the next disk, which is why it never saw this. It 
 
 **Cost.** A commit takes one more round trip to the holders of its parts. `status` and `can-stop` send a message to each of up to 32 nodes,
 and in a larger cluster wait for a round of heartbeats, about a second. With a silent node they take 1.5 s until it is a suspect.
+On a busy machine, under writes, `status` went from 5 to 7 ms to 11 on five nodes, and from 42 to 775 ms on 36. Small writes and loads differed by less than they varied between runs.
 After a new disk, the count stays above zero until staged pages are copied, at 13 MB/s by default.
 
 **Not taken.** Counting only chunks older than a few heartbeats needs no wait, but hides exactly the newest writes. Counting all

@@ -17,8 +17,9 @@ joining can give every cell three domains.
 
 The refusal of writes that outrun delivery named no cell. The leader now passes the slowest on with its word on health.
 
-The same mistake was in three more places. The steps of a move were each judged against the holders before the first, so one could put two copies
+The same mistake was in four more places. The steps of a move were each judged against the holders before the first, so one could put two copies
 in a domain. A move that turned into a repair ignored domains. And the log could keep the only node of the third domain to itself.
+Where two of three domains had one node each, the other had three of the log's five voters; such a log now has three, and so survives one lost node where it survived two.
 
 `CreateTable` and `PresplitTable` place ranges as they are applied, so stored ones must replay as they first ran. They do while every node in the layout has protocol 2 or less.
 

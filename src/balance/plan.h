@@ -16,7 +16,7 @@ std::vector<Action> plan(const Layout& layout, const Survey& survey,
                          std::span<const Action> running, const BalanceSettings& settings,
                          size_t max_commands = SIZE_MAX);
 
-// Five voters, or three or one in a smaller cluster, across as many failure domains as can be. It
+// The wanted number of voters, across as many failure domains as can be. It
 // keeps those of `current` that it can, and drops none without a replacement.
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
                                    std::vector<Address> current);

@@ -32,13 +32,13 @@ class Electorate {
   }
 
  private:
-  // Lost nodes count: five voters of whom one is dead survive as much as three live ones.
+  // Like a range, the log is not drained down to fewer copies than it has.
   size_t wanted_size() const {
-    const auto staying = std::ranges::count_if(
-        layout_.nodes(), [](const auto& each) { return !each.second.draining; });
-    if (staying >= 5) return 5;
-    // Like a range, the log is not drained down to fewer copies than it has.
-    return staying >= 3 || voters_.size() >= 3 ? 3 : 1;
+    const auto is_fit = [&](const NodeInfo& node) {
+      const NodeCondition& condition = survey_.nodes.at(node.id);
+      return condition.health < Health::kLost && !condition.disk_failing;
+    };
+    return std::max<size_t>(wanted_voters(layout_, is_fit), voters_.size() >= 3 ? 3 : 1);
   }
 
   // How many voters have the same `field` as `node`.

@@ -191,10 +191,9 @@ class Launch {
   void wait_until_serving() {
     ApiClient client({started_.empty() ? file_.addresses() : std::vector{started_.front().address}},
                      credentials_);
-    const size_t voters = wanted_nodes_ >= 5 ? 5 : wanted_nodes_ >= 3 ? 3 : 1;
     while (true) {
       const Json status = client.get("/v1/status");
-      const bool complete = status["log"]["voters"].size() >= voters;
+      const bool complete = status["log"]["voters"].size() >= status.value("wanted_voters", 0U);
       if (status["serving"] == true && !std::exchange(file_.founded, true)) file_.write();
       if (status["serving"] == true && (complete || !growing_)) return;
       pause(status["serving"] == true ? "the commit log lacks members"

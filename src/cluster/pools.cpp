@@ -88,6 +88,21 @@ NodeId last_in_shared_domain(const Layout& layout, std::span<const NodeId> nodes
   return {};
 }
 
+// Lost nodes count: five voters of whom one is dead survive as much as three live ones.
+size_t wanted_voters(const Layout& layout, const NodeFilter& fit) {
+  size_t staying = 0;
+  Group able;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.draining) continue;
+    ++staying;
+    if (fit(node)) able.add(node);
+  }
+  if (staying < 5) return staying < 3 ? 1 : 3;
+  const bool is_lopsided = able.nodes.size() >= 5 && able.in_domain.size() == 3 &&
+                           std::ranges::count(able.in_domain | std::views::values, 1) == 2;
+  return is_lopsided ? 3 : 5;
+}
+
 std::vector<Pool> form_pools(const Layout& layout, const NodeFilter& include) {
   std::vector<Group> groups;
   Group all;

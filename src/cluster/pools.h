@@ -18,6 +18,10 @@ size_t count_domains(const Layout& layout, const NodeFilter& include);
 // The last of `nodes` that shares its domain with another; none if no two do.
 NodeId last_in_shared_domain(const Layout& layout, std::span<const NodeId> nodes);
 
+// How many voters the commit log should have: five, three or one. Three where five would give one
+// of three domains a majority, going by the nodes that are `fit` to vote.
+size_t wanted_voters(const Layout& layout, const NodeFilter& fit);
+
 struct Pool {
   std::vector<NodeId> nodes;
   // How many nodes' worth of copies it takes. That is fewer than it has if one domain has too many.

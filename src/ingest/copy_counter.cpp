@@ -42,10 +42,26 @@ std::vector<NodeId> CopyCounter::whole_copies(const Range& range, const Roll& ro
   return nodes;
 }
 
+bool CopyCounter::log_is_mending(size_t domains_up) const {
+  const size_t majority = majority_of(member_.voters().size());
+  if (member_.voters().size() < kCopies) return false;
+  size_t sound = 0;
+  size_t recovering = 0;
+  std::map<std::string_view, size_t> in_domain;
+  for (const LogSeatStatus& seat : member_.status().seats) {
+    const NodeInfo* node = state_.layout().node_at(seat.address);
+    if (!seat.voter || !seat.in_touch || node == nullptr) continue;
+    if (++in_domain[node->domain] >= majority && domains_up == kCopies) return true;
+    ++(seat.standing == Standing::kSound ? sound : recovering);
+  }
+  return recovering > 0 && sound <= majority;
+}
+
 Task<uint64_t> CopyCounter::count_short_ranges() {
   const Roll roll = co_await call_roll();
   const Layout& layout = state_.layout();
   const size_t domains = keeper_.domains_up();
+  if (log_is_mending(domains)) co_return layout.ranges().size();
   const auto are_too_few = [&](const std::vector<NodeId>& copies) {
     return copies.size() < layout.copies() || count_domains(layout, copies) < domains;
   };

@@ -1,7 +1,8 @@
 // How many ranges are short of copies, and whether a node may stop. The layout cannot say, since a
 // holder may have come back with an empty disk; the log's leader hears what each node really has.
 // A replica's newest writes are only in its memory, so a range is as safe as its replicas and as
-// the least of the chunks and staged parts that touch it. For the node's thread only.
+// the least of the chunks and staged parts that touch it, and as the log. For the node's thread
+// only.
 #pragma once
 
 #include "ingest/chunk_keeper.h"
@@ -35,6 +36,8 @@ class CopyCounter {
   Task<std::string> why_not_stop(Address address);
   std::string why_needed(const NodeInfo& node, const Roll& others) const;
   Task<Roll> call_roll();
+  // Whether it has yet to become able to lose a disk, or one of three domains.
+  bool log_is_mending(size_t domains_up) const;
   std::vector<NodeId> whole_copies(const Range& range, const Roll& roll) const;
 
   Env& env_;

@@ -108,6 +108,24 @@ TEST(Domains, TheLogDoesNotKeepTheOnlyNodeOfTheThird) {
               testing::ElementsAre(NodeId{2}, NodeId{3}, NodeId{42}, NodeId{43}));
 }
 
+TEST(Domains, NoneOfThreeHasAMajorityOfTheLog) {
+  World world(0);
+  std::vector<Address> voters{"n1"};
+  const auto grow = [&](const Racks& racks) {
+    add_racks(world, racks);
+    voters = choose_voters(world.layout, world.survey(), voters);
+    std::map<std::string, int> in_domain;
+    for (const Address& voter : voters) {
+      ++in_domain[world.layout.node_at(voter)->domain];
+    }
+    return in_domain;
+  };
+  using Seats = std::map<std::string, int>;
+  EXPECT_EQ(grow({{"A", 5}}), (Seats{{"A", 5}}));
+  EXPECT_EQ(grow({{"B", 1}, {"C", 1}}), (Seats{{"A", 1}, {"B", 1}, {"C", 1}}));
+  EXPECT_EQ(grow({{"B", 1}}), (Seats{{"A", 2}, {"B", 2}, {"C", 1}}));
+}
+
 TEST(Domains, EveryOrderOfJoiningAndFailingEndsInAsManyAsAreUp) {
   for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

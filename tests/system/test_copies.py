@@ -50,3 +50,14 @@ def test_a_rack_that_is_a_cell_of_its_own_shares_ranges_and_can_be_lost(start_cl
     assert [(node["cell"], node["ranges"] > 0) for node in lost] == [(2, True)] * 2
     cluster.kill(6, 7)
     assert table.submit(COUNT, timeout=30).result() == 800
+
+
+def test_the_largest_of_three_racks_can_be_lost(start_cluster):
+    cluster = start_cluster(3, failure_domain="A", **SMALL)
+    for rack in "BC":
+        grow(cluster, 1, failure_domain=rack)
+    table = cluster.connect().create_table("t", {"id": "int"}, "id")
+    table.write([{"id": 1}])
+    wait_until(lambda: cluster.status()["ranges_short_of_copies"] == 0, what="three racks")
+    cluster.kill(0, 1, 2)
+    assert table.submit(COUNT, timeout=30).result() == 1

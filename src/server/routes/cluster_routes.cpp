@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "cluster/pools.h"
 #include "ingest/copy_counter.h"
 #include "server/routes/routes.h"
 
@@ -118,6 +119,7 @@ Task<HttpResponse> status(ApiCall& call) {
   if (serving) short_ranges = co_await count_short_ranges(call);
   const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const ClusterView& view = store.view();
+  const auto can_store = [&](const NodeInfo& node) { return view.can_store(node.id); };
   Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
                          {"serving", serving},
                          {"user", call.user},
@@ -126,6 +128,7 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"oldest_snapshot", view.retention().value},
                          {"log", describe_log(members)},
                          {"nodes", describe_nodes(view, down)},
+                         {"wanted_voters", wanted_voters(view.layout(), can_store)},
                          {"copies", view.layout().copies()},
                          {"ranges_short_of_copies", short_ranges}});
   co_await add_ranges_without_majority(call, down, listing);

@@ -11,6 +11,22 @@ Address address_of(size_t index) {
   return fmt::format("n{}", index + 1);
 }
 
+// Five if there are the nodes, unless one of three domains would then have a majority.
+size_t seats_due(Simulator& simulator, const Layout& layout) {
+  std::map<std::string, size_t> in_domain;
+  size_t staying = 0;
+  size_t running = 0;
+  size_t spread_seats = 0;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (node.draining) continue;
+    ++staying;
+    if (!simulator.node(node.address).running()) continue;
+    ++running;
+    if (++in_domain[node.domain] <= 2) ++spread_seats;
+  }
+  return (in_domain.size() >= 3 && running >= 5 ? spread_seats : staying) >= 5 ? 5 : 3;
+}
+
 }  // namespace
 
 World::World(uint64_t seed, Scenario given)
@@ -29,7 +45,8 @@ void World::start() {
       "the cluster forms",
       [&] {
         return log_is_sound() && leader()->store.view().layout().nodes().size() == scenario.nodes &&
-               leader()->store.member().voters().size() == (scenario.nodes >= 5 ? 5 : 3);
+               leader()->store.member().voters().size() ==
+                   seats_due(simulator, leader()->store.leader_layout());
       },
       30s);
   note_founded();
@@ -124,7 +141,6 @@ bool World::log_has_recovered() {
   Server* server = leader();
   if (server == nullptr) return false;
   const auto seats = server->store.member().status().seats;
-  size_t staying = 0;
   // The machines count too, or a leader could excuse a dead seat by forgetting a healthy node.
   bool has_spare = std::ranges::any_of(machines, [&](Machine& machine) {
     return machine.in_service() &&
@@ -132,12 +148,11 @@ bool World::log_has_recovered() {
   });
   for (const auto& [id, node] : server->store.leader_layout().nodes()) {
     if (node.draining) continue;
-    ++staying;
     has_spare =
         has_spare || (simulator.node(node.address).running() &&
                       std::ranges::count(seats, node.address, &LogSeatStatus::address) == 0);
   }
-  const size_t wanted = staying >= 5 ? 5 : 3;
+  const size_t wanted = seats_due(simulator, server->store.leader_layout());
   if (seats.size() < (has_spare ? wanted : 3) || seats.size() > wanted) return false;
   return std::ranges::all_of(seats, [&](const LogSeatStatus& seat) {
     const bool destroyed = std::ranges::any_of(machines, [&](Machine& machine) {
