@@ -20,6 +20,8 @@ constexpr uint64_t kLikelyPageBytes = kPageBytes + kPageBytes / 4;
 constexpr uint64_t kLikelyRecordBytes = 512 << 10;
 // It is a message, then records, then a response, which JSON makes longer.
 constexpr uint64_t kCopiesOfPage = 4;
+// Of a body, for a change's id. All of a long one would hold the node's thread up.
+constexpr size_t kHashedAtEachEnd = 64 << 10;
 constexpr Duration kPromptRead = 1s;
 constexpr uint64_t kPromptBytes = 16 << 20;  // Each of which adds as much time again.
 
@@ -203,7 +205,10 @@ ChangeAttempt ApiCall::change_attempt() const {
   const std::string what =
       fmt::format("{} {} {} {}", user, request.method,
                   request.target.substr(0, request.target.find('?')), text("load"));
-  attempt.id = {checksum(request.body, checksum(what, call)) | 1};
+  const std::string_view body = request.body;
+  const size_t end = std::min(body.size(), kHashedAtEachEnd);
+  const uint64_t start = checksum(body.substr(0, end), checksum(what, call));
+  attempt.id = {checksum(body.substr(body.size() - end), start) | 1};
   return attempt;
 }
 

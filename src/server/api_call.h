@@ -76,7 +76,7 @@ class ApiCall {
   // the log still has all that the client has seen.
   Task<HttpResponse> acknowledge(Task<Epoch> write, Json body = Json::object()) const;
 
-  // Which attempt of what change the request is. It needs the body.
+  // Which attempt of what change the request is. A body that has been taken does not count.
   ChangeAttempt change_attempt() const;
   bool says_when_it_began() const { return !request.header("chunkwise-began").empty(); }
   // For `act`: says what the change sets, so that a copy whose client has given up cannot undo a

@@ -180,9 +180,8 @@ Task<HttpResponse> import_users(ApiCall& call) {
   for (const auto& [id, table] : store.view().layout().tables()) {
     if (!table.draft) tables.emplace(table.name, id);
   }
-  const std::vector<UserInfo> wanted = co_await call.compute(
-      call.request.body.size(),
-      [tables = std::move(tables), body = call.request.body] { return parse_users(tables, body); });
+  const std::vector<UserInfo> wanted = co_await call.take_body(
+      [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
   const ChangeOutcome outcome =
       co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
         std::vector<UserInfo> users = wanted;
