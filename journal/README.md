@@ -135,6 +135,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-7: [A zip with a second table's list mixed up records](wrong-7-zip-with-a-second-table.md)
 - wrong-8: [Regular expressions missed matches](wrong-8-regular-expressions-miss-matches.md)
 - wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)
+- wrong-10: [Models scored otherwise than their libraries](wrong-10-models-score-otherwise.md)
 - wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
 - wrong-12: [Types were assumed](wrong-12-assumed-types.md)
 - wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
@@ -174,9 +175,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-3: [Returning a view of a large dict crashed](hang-3-returning-a-view.md)
 - hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
 - hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
+- hang-6: [A load of many parts froze every node, or used up its mappings](hang-6-loads-of-many-parts.md)
 - hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)
 - hang-8: [Bursts of large reads, writes and results passed the memory budget](hang-8-bursts-of-large-requests.md)
 - hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
+- hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
 - hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
@@ -199,7 +202,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
+- [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
+- [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
@@ -222,5 +227,10 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: methods and decisions
 
+- [Comparing with a fresh library](a-fresh-library.md)
 - [Values that a file spells in two ways](ambiguous-values.md)
+- [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
+- [Newer clients: accept what has been shown to agree](newer-clients.md)
+- [The order of sent sets](order-of-sent-sets.md)
 - [The work that followed release 0.2](refused-work.md)
+- [Views and aliases](views-and-aliases.md)

@@ -175,3 +175,10 @@ def test_other_commands_name_tools_and_options_that_exist(page):
             named = [word.split("=")[0] for word in words if word.startswith("--")]
             for option in words[1:2] if line[0] == "./dev" else named:
                 assert option in usage, words
+
+
+def test_each_known_issue_has_its_entry_and_its_test():
+    section = PAGES["README"].read_text().split("## Known issues")[1].split("\n## ")[0]
+    tests = "".join(path.read_text() for path in ROOT.glob("tests/**/*.py"))
+    marked = re.findall(r'known_issue\("([\w-]+)"', tests)
+    assert set(re.findall(r"^- \*\*([\w-]+)\.\*\*", section, re.MULTILINE)) == set(marked)

@@ -57,3 +57,13 @@ def test_drop_frees_space(cluster, filled_by):
     db.drop_table("large")
     kept.write([{"id": 2}], timeout=60)
     assert [kept.get(key) is not None for key in (1, 2, 3)] == [True, True, False]
+
+
+@pytest.mark.known_issue("hole-5")
+def test_a_user_without_rights_cannot_fill_every_disk(cluster):
+    db = cluster.connect()
+    kept = db.create_table("kept", {"id": "int", "s": "bytes"}, "id")
+    with chunkwise.connect(cluster.folder, token=db.users.add("ann")) as ann:
+        with pytest.raises(chunkwise.Error):
+            write_megabytes(ann.create_table("own", {"id": "int", "s": "bytes"}, "id"), 100, 3)
+    write_megabytes(kept, 3, 3)
