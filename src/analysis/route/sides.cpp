@@ -322,7 +322,8 @@ bool is_of_side(const Loop& loop, ColumnIndex column) {
 IndexSet held_among(const Loop& loop, const IndexSet& variables) {
   IndexSet held;
   for (const VariableIndex variable : variables) {
-    if (loop.facts[variable].held) held.insert(variable);
+    // A later form of the loop has more variables, of the analysis's own, which are never held.
+    if (variable < loop.facts.size() && loop.facts[variable].held) held.insert(variable);
   }
   return held;
 }
