@@ -87,7 +87,7 @@ class Job:
         **members: Any,
     ) -> "Job":
         """`members` are added to the HTTP request's."""
-        params, tables, classes = split_tables(params)
+        params, tables = split_tables(params)
         packed = pack_job(function, params)
         body: dict[str, Any] = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members | {"tables": tables}
@@ -97,9 +97,7 @@ class Job:
         request = Request("POST", f"{table_path}/jobs", text)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
-        home = packed.members["sources"][-1]["module"]
-        records = {(home, kind.__name__): kind for kind in classes}
-        job = cls(transport, request, timeout, packed.definitions | records)
+        job = cls(transport, request, timeout, packed.definitions)
         job._saves = "save_as" in members
         return job
 

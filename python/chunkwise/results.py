@@ -9,17 +9,19 @@ import copy
 import dataclasses
 import enum
 import functools
+import http.client
 import importlib
 import io
 import operator
 import pickle
 import re
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
-from .errors import Refused
+from .errors import Error, Refused
+from .packing.support import ORIGINALS, is_generated
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
 
@@ -50,6 +52,9 @@ _EXCEPTION_MODULES = {
     *_ALLOWED,
     *"binascii dataclasses graphlib json.decoder pickle queue re struct zlib".split(),
 }
+_OWN_EQUALITY = "__eq__ __hash__ __reduce__ __reduce_ex__ __getstate__ __setstate__".split()
+_PLAIN_CONTAINERS = dict, set, collections.defaultdict, collections.OrderedDict
+_BASES_MARK = b"\nbases:"  # After an exception's pickle, before the names of its classes.
 _FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
 _TRACEBACK_HEADING = "Traceback (most recent call last):"
 
@@ -72,14 +77,35 @@ def _attribute(kind: Any, name: str) -> Any:
 
 
 def _named_tuple(name: str, fields: Iterable[str]) -> type:
-    return collections.namedtuple(name, tuple(map(str, fields)), rename=True)
+    return _tuple_class(name, tuple(map(str, fields)))
 
 
-def _dataclass(name: str, fields: Iterable[str]) -> type:
-    return dataclasses.make_dataclass(name, list(map(str, fields)), unsafe_hash=True)
+@functools.lru_cache(maxsize=256)
+def _tuple_class(name: str, fields: tuple[str, ...]) -> type:
+    return collections.namedtuple(name, fields, rename=True)
+
+
+def _dataclass(
+    name: str,
+    fields: Iterable[str],
+    options: Mapping[str, bool] | None = None,
+    ignored: Iterable[str] = (),
+) -> type:
+    """`ignored` are the fields that comparisons leave out."""
+    given: Any = {"eq": True, **(options or {})}
+    listed: list[Any] = [
+        (str(each), Any, dataclasses.field(compare=each not in ignored)) for each in fields
+    ]
+    return dataclasses.make_dataclass(name, listed, unsafe_hash=given["eq"], **given)
+
+
+def _refuse_call(name: str) -> None:
+    raise Refused(f"{name} depends on the job's own variables, so it cannot be called here")
 
 
 def _factory(copier: Any, *value: Any) -> Any:
+    if copier is NotImplemented:
+        return functools.partial(_refuse_call, *value)
     if copier is not copy.deepcopy:
         raise Refused("the job's result holds a functools.partial; return plain data")
     return functools.partial(copy.deepcopy, *value)
@@ -106,7 +132,8 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
         return _attribute
     if (module, name) in _STAND_INS:
         return _STAND_INS[module, name]
-    if module not in _EXCEPTION_MODULES:
+    is_loaded = module in sys.modules and module.partition(".")[0] in sys.stdlib_module_names
+    if module not in _EXCEPTION_MODULES and not is_loaded:
         return None
     found = getattr(importlib.import_module(module), name, None)
     is_exception = isinstance(found, type) and issubclass(found, BaseException)
@@ -116,7 +143,22 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
 class _Finder:
     definitions: Definitions
 
+    copies: dict[int, Any]  # Of objects that another client has sent.
+
+    def original(self, name: str, kind: type) -> Any:
+        """See `originals` in packing/support.py."""
+        if (found := self.definitions.get((ORIGINALS, name))) is None:
+            found = object.__new__(kind)
+            self.copies[id(found)] = found
+        return found
+
+    def fill_copy(self, value: Any, state: list[tuple[str, Any]]) -> None:
+        for name, part in state if id(value) in self.copies else ():
+            object.__setattr__(value, name, part)
+
     def find_class(self, module: str, name: str) -> Any:
+        if module == "_chunkwise" and name in ("original", "fill_copy"):
+            return getattr(self, name)
         if (found := _find(module, name, self.definitions)) is None:
             raise Refused(
                 f"the job's result holds a {module}.{name}, which the client does not rebuild; "
@@ -140,20 +182,69 @@ def _load_reduce(unpickler: Any) -> None:
     arguments, maker = unpickler.stack.pop(), unpickler.stack.pop()
     if _has_own_arguments(maker):
         arguments, maker = (maker, *arguments), maker.__new__
-    unpickler.stack.append(maker(*arguments))
+    unpickler.stack.append(made := maker(*arguments))
+    if arguments and isinstance(made, set | frozenset) and isinstance(arguments[0], list):
+        _require_all(made, len(arguments[0]))
+
+
+def _require_all(container: Any, count: int) -> None:
+    if isinstance(container, dict | set | frozenset) and len(container) < count:
+        key = next((type(k) for k in container if type(k).__module__ != "builtins"), object)
+        raise Refused(
+            f"keys of the class {key.__name__} that differ in the job are equal here, so a "
+            f"{type(container).__name__} in its result would lose entries; return a list of them"
+        )
+
+
+def _counting(opcode: bytes, width: int) -> Callable[[Any], None]:
+    """For an opcode that makes or fills a container. An entry takes `width` places on the stack."""
+    load = pickle._Unpickler.dispatch[opcode[0]]
+
+    def load_all(unpickler: Any) -> None:
+        if opcode == pickle.SETITEM:
+            added, container = 1, unpickler.stack[-3]
+        else:
+            is_new = opcode in (pickle.DICT, pickle.FROZENSET)
+            added = len(unpickler.stack) // width
+            container = None if is_new else unpickler.metastack[-1][-1]
+        count = added + (len(container) if type(container) in _PLAIN_CONTAINERS else 0)
+        load(unpickler)
+        _require_all(unpickler.stack[-1], count)
+
+    return load_all
+
+
+def _has_own_equality(kind: Any) -> bool:
+    """Such objects may be equal here and not in the job, or lose what told them apart."""
+    methods = (vars(kind).get(name) for name in _OWN_EQUALITY if isinstance(kind, type))
+    return any(isinstance(each, FunctionType) and not is_generated(each) for each in methods)
 
 
 class _SlowUnpickler(_Finder, pickle._Unpickler):
     """Only the one that is written in Python lets a call be changed."""
 
-    dispatch = {**pickle._Unpickler.dispatch, pickle.REDUCE[0]: _load_reduce}
+    dispatch = {
+        **pickle._Unpickler.dispatch,
+        pickle.REDUCE[0]: _load_reduce,
+        **{code[0]: _counting(code, 2) for code in (pickle.DICT, pickle.SETITEM, pickle.SETITEMS)},
+        **{code[0]: _counting(code, 1) for code in (pickle.FROZENSET, pickle.ADDITEMS)},
+    }
 
 
 def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
-    needs_care = any(map(_has_own_arguments, definitions.values()))
+    needs_care = any(_has_own_arguments(d) or _has_own_equality(d) for d in definitions.values())
     unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
-    unpickler.definitions = definitions
-    return unpickler.load()
+    unpickler.definitions, unpickler.copies = definitions, {}
+    try:
+        return unpickler.load()
+    except (Error, OSError, http.client.HTTPException, MemoryError):
+        raise
+    except Exception as error:
+        is_record = "SimpleNamespace" in str(error) and "unhashable" in str(error)
+        cause = (
+            "it has records in a set or as keys; return their keys" if is_record else repr(error)
+        )
+        raise Refused(f"the job's result cannot be rebuilt here: {cause}") from error
 
 
 def load_exception(
@@ -165,7 +256,9 @@ def load_exception(
         faithful = isinstance(error, BaseException) and str(error) == described["message"]
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.
-    rebuilt: BaseException = error if faithful else _from_description(described, definitions)
+    _, mark, bases = pickled.rpartition(_BASES_MARK)
+    names = bases.decode().split() if mark else [described["type"]]
+    rebuilt: BaseException = error if faithful else _from_description(described, names, definitions)
     earlier, _, last = described["traceback"].rpartition(_TRACEBACK_HEADING)
     if earlier.strip():
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
@@ -176,19 +269,26 @@ def _full_name(definition: Any) -> str:
     return f"{definition.__module__}.{definition.__qualname__}"
 
 
-def _from_description(described: Mapping[str, str], definitions: Definitions) -> BaseException:
+def _from_description(
+    described: Mapping[str, str], lineage: list[str], definitions: Definitions
+) -> BaseException:
+    """It derives from as many classes of its `lineage` as there are here."""
+    own = {_full_name(d): d for d in definitions.values() if isinstance(d, type)}
+    bases: list[type] = []
+    for full_name in lineage:
+        module, _, name = full_name.rpartition(".")
+        base = own.get(full_name) or _find(module or "builtins", name, definitions)
+        if isinstance(base, type) and issubclass(base, BaseException):
+            bases += [] if any(issubclass(each, base) for each in bases) else [base]
     module, _, name = described["type"].rpartition(".")
-    own = (d for d in definitions.values() if described["type"] == _full_name(d))
-    base = next(own, None) or _find(module or "builtins", name, definitions)
-    if not (isinstance(base, type) and issubclass(base, BaseException)):
-        base = Exception
     # A subclass, as the class's own __str__ may need attributes that were lost.
     members = {
         "__module__": module or "builtins",
         "__str__": lambda _: described["message"],
     }
-    kind: type[BaseException] = type(name, (base,), members)
-    error = kind.__new__(kind)
+    kind: type[BaseException] = type(name, tuple(bases) or (Exception,), members)
+    is_group = issubclass(kind, BaseExceptionGroup)  # One cannot be empty.
+    error = kind.__new__(kind, *(["", [Exception(described["message"])]] if is_group else []))
     error.args = (described["message"],)
     return error
 

@@ -1,7 +1,5 @@
 """Tables as parameters of a job. See src/driver/second_tables.h."""
 
-import functools
-from collections import namedtuple
 from collections.abc import Mapping
 from typing import Any
 
@@ -11,24 +9,16 @@ class TableParameter:
 
     name: str
     id: str
-    columns: dict[str, str]
-
-
-@functools.cache
-def _record_class(table_id: str, columns: tuple[str, ...]) -> type:
-    return namedtuple(f"Record_{table_id}", columns, rename=True)
 
 
 def split_tables(
     params: Mapping[str, Any],
-) -> tuple[Mapping[str, Any], dict[str, Any], list[type]]:
-    """The other parameters, the request's member "tables", and the classes of their records."""
+) -> tuple[Mapping[str, Any], dict[str, Any]]:
+    """The other parameters, and the request's member "tables"."""
     if not isinstance(params, Mapping):
-        return params, {}, []
+        return params, {}
     tables = {name: value for name, value in params.items() if isinstance(value, TableParameter)}
-    classes = [_record_class(table.id, tuple(table.columns)) for table in tables.values()]
     return (
         {name: value for name, value in params.items() if name not in tables},
         {name: {"name": table.name, "id": table.id} for name, table in tables.items()},
-        classes,
     )

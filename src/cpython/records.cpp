@@ -3,6 +3,7 @@
 #include <structmember.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
 #include <ranges>
 
@@ -22,6 +23,9 @@ class ValueOrigin;
 constexpr size_t kFirstFetch = 64;
 constexpr size_t kGrowthOfFetch = 16;
 constexpr size_t kLargestFetch = 1 << 16;
+
+constexpr std::array kReadingMethods = {"copy", "get", "items", "keys", "values"};
+constexpr std::array kChangingMethods = {"clear", "pop", "popitem", "setdefault", "update"};
 
 }  // namespace
 
@@ -248,29 +252,80 @@ PyObject* get_normalised(PyObject* object, void* column) {
   });
 }
 
+bool is_record(PyObject* object) {
+  return Py_TYPE(object)->tp_dealloc == deallocate;
+}
+
+bool has_column(PyObject* object, py::handle name) {
+  require_driver(object);
+  return std::ranges::any_of(as_record(object).state->schema.columns, [&](const Column& column) {
+    return py::str(column.name).equal(name);
+  });
+}
+
+// Anything but a record is left as it is.
+py::object as_dict(PyObject* object) {
+  if (!is_record(object)) return py::reinterpret_borrow<py::object>(object);
+  require_driver(object);
+  return fields_of(object);
+}
+
 PyObject* subscript_record(PyObject* object, PyObject* name) {
   return guarded([&]() -> py::object {
-    require_driver(object);
-    const Schema& schema = as_record(object).state->schema;
-    const auto is_named = [&](const Column& column) {
-      return py::str(column.name).equal(py::handle(name));
-    };
-    if (std::ranges::any_of(schema.columns, is_named)) return py::getattr(object, name);
+    if (has_column(object, name)) return py::getattr(object, name);
     PyErr_SetObject(PyExc_KeyError, py::make_tuple(py::handle(name)).ptr());
     throw py::error_already_set();
   });
 }
 
-// With this, dict() and ** take a record.
-PyObject* get_keys(PyObject* object, void* /*unused*/) {
-  return guarded([&] {
+PyObject* get_method(PyObject* object, void* name) {
+  return guarded([&] { return py::getattr(as_dict(object), static_cast<const char*>(name)); });
+}
+
+// A scanned record would allow it, so an exception that the job could catch will not do.
+PyObject* refuse_change(PyObject* object, void* /*unused*/) {
+  return guarded([&]() -> py::object {
     require_driver(object);
-    return py::getattr(fields_of(object), kRecordKeys);
+    PySys_Audit(kRecordChangeEvent, nullptr);
+    if (PyErr_Occurred() == nullptr) PyErr_SetString(PyExc_TypeError, "a record is read-only");
+    throw py::error_already_set();
   });
 }
 
+int assign_column(PyObject* object, PyObject* /*name*/, PyObject* /*value*/) {
+  refuse_change(object, nullptr);
+  return -1;
+}
+
+// isinstance asks for this when the type will not do.
+PyObject* get_class(PyObject* /*object*/, void* /*unused*/) {
+  return Py_NewRef(&PyDict_Type);
+}
+
+int contains_column(PyObject* object, PyObject* name) {
+  const auto found = py::reinterpret_steal<py::object>(
+      guarded([&] { return py::bool_(has_column(object, name)); }));
+  return found ? static_cast<int>(found.ptr() == Py_True) : -1;
+}
+
+Py_ssize_t count_columns(PyObject* object) {
+  return std::ssize(as_record(object).state->schema.columns);
+}
+
+PyObject* iterate_columns(PyObject* object) {
+  return guarded([&] { return py::iter(as_dict(object)); });
+}
+
+PyObject* merge_records(PyObject* left, PyObject* right) {
+  return guarded([&] { return as_dict(left) | as_dict(right); });
+}
+
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
-  if (Py_TYPE(left) != Py_TYPE(right) || (op != Py_EQ && op != Py_NE)) Py_RETURN_NOTIMPLEMENTED;
+  if (op != Py_EQ && op != Py_NE) Py_RETURN_NOTIMPLEMENTED;
+  if (PyDict_Check(right)) {
+    return guarded([&] { return checked(PyObject_RichCompare(as_dict(left).ptr(), right, op)); });
+  }
+  if (Py_TYPE(left) != Py_TYPE(right)) Py_RETURN_NOTIMPLEMENTED;
   return guarded([&] { return py::bool_(key_of(left).equal(key_of(right)) == (op == Py_EQ)); });
 }
 
@@ -280,13 +335,7 @@ Py_hash_t hash_record(PyObject* object) {
 }
 
 PyObject* describe_record(PyObject* object) {
-  return guarded([&] {
-    py::list parts;
-    for (const auto [name, value] : fields_of(object)) {
-      parts.append(py::str("{}={!r}").format(name, value));
-    }
-    return py::str("Record({})").format(py::str(", ").attr("join")(parts));
-  });
+  return guarded([&] { return py::repr(fields_of(object)); });
 }
 
 // A record leaves the cluster as a plain namespace, which every client has.
@@ -324,7 +373,14 @@ py::object make_type(State& state) {
     state.getters.push_back(
         {name.c_str(), get_normalised, nullptr, nullptr, &state.lazy.emplace_back(&state, i)});
   }
-  if (!state.schema.find(kRecordKeys)) state.getters.push_back({kRecordKeys, get_keys});
+  for (const char* name : kReadingMethods) {
+    if (state.schema.find(name)) continue;
+    state.getters.push_back({name, get_method, nullptr, nullptr, const_cast<char*>(name)});
+  }
+  for (const char* name : kChangingMethods) {
+    if (!state.schema.find(name)) state.getters.push_back({name, refuse_change});
+  }
+  state.getters.push_back({"__class__", get_class});
   state.members.emplace_back();
   state.getters.emplace_back();
   PyType_Slot slots[] = {{Py_tp_dealloc, reinterpret_cast<void*>(deallocate)},
@@ -332,6 +388,11 @@ py::object make_type(State& state) {
                          {Py_tp_hash, reinterpret_cast<void*>(hash_record)},
                          {Py_tp_repr, reinterpret_cast<void*>(describe_record)},
                          {Py_mp_subscript, reinterpret_cast<void*>(subscript_record)},
+                         {Py_mp_ass_subscript, reinterpret_cast<void*>(assign_column)},
+                         {Py_mp_length, reinterpret_cast<void*>(count_columns)},
+                         {Py_sq_contains, reinterpret_cast<void*>(contains_column)},
+                         {Py_tp_iter, reinterpret_cast<void*>(iterate_columns)},
+                         {Py_nb_or, reinterpret_cast<void*>(merge_records)},
                          {Py_tp_methods, methods},
                          {Py_tp_members, state.members.data()},
                          {Py_tp_getset, state.getters.data()},
@@ -339,7 +400,8 @@ py::object make_type(State& state) {
   PyType_Spec spec{
       .name = kRecordClassName.data(),
       .basicsize = static_cast<int>(sizeof(RecordObject) + state.eager.size() * sizeof(PyObject*)),
-      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION | Py_TPFLAGS_IMMUTABLETYPE,
+      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_MAPPING | Py_TPFLAGS_DISALLOW_INSTANTIATION |
+               Py_TPFLAGS_IMMUTABLETYPE,
       .slots = slots};
   return checked(PyType_FromSpec(&spec));
 }
@@ -355,6 +417,23 @@ py::object allocate(const State& state, std::shared_ptr<RecordOrigin> origin, si
 }
 
 }  // namespace
+
+bool is_record_method(std::string_view name) {
+  return std::ranges::count(kReadingMethods, name) + std::ranges::count(kChangingMethods, name) > 0;
+}
+
+void encode_records_as_json() {
+  const py::module_ encoder = py::module_::import("json.encoder");
+  encoder.attr("c_make_encoder") =
+      py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
+        const py::list options = given;
+        options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
+          if (!is_record(value.ptr())) return otherwise(value);
+          return checked(guarded([&] { return as_dict(value.ptr()); }));
+        });
+        return real(*options);
+      });
+}
 
 std::string attribute_name(const Column& column) {
   if (std::ranges::all_of(column.name, [](char byte) { return byte > 0; })) return column.name;

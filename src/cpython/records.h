@@ -1,5 +1,5 @@
-// Records as Python objects: read-only, with columns as attributes and by subscript, and equal when
-// their keys are.
+// Records as Python objects. They act as read-only dicts whose columns are also attributes, and are
+// equal when their keys are.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -18,7 +18,13 @@ namespace chunkwise {
 namespace py = pybind11;
 
 inline constexpr std::string_view kRecordClassName = "chunkwise.Record";
-inline constexpr const char* kRecordKeys = "keys";  // A record's one method.
+inline constexpr const char* kRecordChangeEvent = "chunkwise.record_change";  // For the guards.
+
+// Whether a dict has a public method of that name. So has a record, unless it is a column's.
+bool is_record_method(std::string_view name);
+
+// Lets json's encoder, which asks for a real dict, take a record. Call it once.
+void encode_records_as_json();
 
 // Python normalises the names in source text, so `t.Nº` asks for `No`.
 std::string attribute_name(const Column& column);

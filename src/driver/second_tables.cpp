@@ -14,7 +14,6 @@ std::string generator_name(const SecondTable& table) {
   return fmt::format("_records_{}", table.id);
 }
 
-// The Python client knows these names too.
 std::string class_name(const SecondTable& table) {
   return fmt::format("Record_{:016x}", table.id);
 }
@@ -70,6 +69,7 @@ JobRequest with_second_tables(JobRequest request) {
     }
     definitions[table.id] = fmt::format(
         "{0} = __import__('collections').namedtuple('{0}', '{1}')\n"
+        "{0}.__qualname__ = '<tables>.{0}'\n"  // So a result describes the class to its client.
         "def {2}(records):\n"
         "    for record in records:\n"
         "        yield {0}(record.{3})\n",

@@ -1,106 +1,187 @@
 #include "driver/word_parameters.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/error.h"
+#include "base/text.h"
 #include "cpython/convert.h"
-#include "driver/result/results.h"
+#include "driver/word_hints.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
 
-enum class Hint : uint8_t { kNone, kText, kNumber };
+using Types = std::set<ColumnType>;
 
-Hint hint_of_column(const Schema& schema, std::string_view name) {
-  const std::optional<ColumnIndex> index = schema.find(name);
-  if (!index) return Hint::kNone;
-  return schema.columns[*index].type == ColumnType::kStr ? Hint::kText : Hint::kNumber;
-}
+// By the name of a class.
+constexpr std::array<std::pair<std::string_view, ColumnType>, 7> kTypes = {{
+    {"str", ColumnType::kStr},
+    {"int", ColumnType::kInt},
+    {"float", ColumnType::kFloat},
+    {"bool", ColumnType::kBool},
+    {"Decimal", ColumnType::kDecimal},
+    {"datetime", ColumnType::kTimestamp},
+    {"bytes", ColumnType::kBytes},
+}};
 
-// Of an annotation, a default, or what a parameter is compared with.
-Hint hint_of(const Node* node, const Schema& schema) {
-  if (node == nullptr) return Hint::kNone;
-  if (node->is_name("str")) return Hint::kText;
-  if (node->is_name("int") || node->is_name("float")) return Hint::kNumber;
-  switch (node->kind) {
-    case Syntax::kAttribute:
-      return hint_of_column(schema, node->word("attr"));
-    case Syntax::kCall:
-      return node->at("func").kind == Syntax::kName ? hint_of(node->child("func"), schema)
-                                                    : Hint::kNone;
-    case Syntax::kBinOp:  // As in `str | None`.
-      return node->role == "annotation" ? hint_of(node->child("left"), schema) : Hint::kNone;
-    case Syntax::kConstant:
-      if (node->constant.is_none()) return Hint::kNone;
-      return PyUnicode_Check(node->constant.ptr()) ? Hint::kText : Hint::kNumber;
-    default:
-      return Hint::kNone;
-  }
-}
-
-Hint declared(const Node& function, const std::string& name, const Schema& schema) {
-  const Node& signature = function.at("args");
-  for (const auto& [arguments, defaults] :
-       {std::pair(signature.list("args"), signature.list("defaults")),
-        std::pair(signature.list("kwonlyargs"), signature.list("kw_defaults"))}) {
-    for (size_t from_end = 1; from_end <= arguments.size(); ++from_end) {
-      const Node& argument = *arguments.last(from_end).front();
-      if (argument.word("arg") != name) continue;
-      const Node* annotation = argument.child("annotation");
-      if (annotation != nullptr && annotation->kind != Syntax::kConstant) {
-        return hint_of(annotation, schema);
-      }
-      if (from_end <= defaults.size()) return hint_of(defaults.last(from_end).front(), schema);
-    }
-  }
-  return Hint::kNone;
-}
-
-// Text only if no comparison or assignment suggests otherwise.
-Hint used(const Node& function, const std::string& name, const Schema& schema) {
-  Hint found = Hint::kNone;
-  walk(function, [&](const Node& node) {
-    if (node.is_name(name) && node.word("ctx") != "Load") found = Hint::kNumber;
-    if (node.kind != Syntax::kCompare) return true;
-    std::vector<const Node*> operands{&node.at("left")};
-    std::ranges::copy(node.list("comparators"), std::back_inserter(operands));
-    for (size_t i = 1; i < operands.size(); ++i) {
-      if (operands[i - 1]->is_name(name)) found = std::max(found, hint_of(operands[i], schema));
-      if (operands[i]->is_name(name)) found = std::max(found, hint_of(operands[i - 1], schema));
-    }
-    return true;
-  });
-  return found;
-}
-
-py::object literal_or_text(py::handle word) {
+// Null if the function raises.
+py::object attempt(const char* function, py::handle argument) {
   try {
-    return library_object("ast.literal_eval")(word);
+    return library_object(function)(argument);
   } catch (const py::error_already_set&) {
-    return py::reinterpret_borrow<py::object>(word);
+    return {};
   }
+}
+
+// Empty if it names any other class, such as a list. It may be text, an alias or a union.
+Types types_in(py::handle annotation) {
+  const py::object text = PyType_Check(annotation.ptr()) ? annotation.attr("__name__")
+                                                         : py::object(py::str(annotation));
+  Types types;
+  for (const py::handle word : library_object("re.findall")(R"(\w+\b(?!\.))", text)) {
+    const std::string name = text_of(word);
+    const auto* const found =
+        std::ranges::find_if(kTypes, [&](auto& t) { return t.first == name; });
+    if (found != kTypes.end()) {
+      types.insert(found->second);
+    } else if (!among(name, {"Optional", "Union", "None", "NoneType", "ForwardRef"})) {
+      return {};
+    }
+  }
+  return types;
+}
+
+class Word {
+ public:
+  Word(std::string name, py::handle text)
+      : name_(std::move(name)),
+        text_(py::reinterpret_borrow<py::object>(text)),
+        literal_(attempt("ast.literal_eval", text)) {}
+
+  // Quotes, brackets and None leave nothing to guess.
+  bool is_explicit() const {
+    const std::string text = text_of(text_);
+    return literal_ && (literal_.is_none() || text.find_first_of("'\"([{") != std::string::npos);
+  }
+
+  bool is_number() const {
+    return literal_ && PyNumber_Check(literal_.ptr()) != 0 && !PyBool_Check(literal_.ptr());
+  }
+
+  bool is_tuple() const { return literal_ && PyTuple_Check(literal_.ptr()); }
+
+  // As `01` and `false` are.
+  bool is_nearly_literal() const {
+    return !literal_ && (as(ColumnType::kBool) || text_.attr("isdecimal")().cast<bool>());
+  }
+
+  py::object guess() const { return literal_ ? literal_ : text_; }
+
+  // Null if it spells no such value.
+  py::object as(ColumnType type) const {
+    const bool is_real =
+        literal_ && (PyLong_Check(literal_.ptr()) || PyFloat_Check(literal_.ptr()));
+    const std::string lower = text_of(text_.attr("lower")());
+    switch (type) {
+      case ColumnType::kStr:
+        return text_;
+      case ColumnType::kBool:
+        if (lower == "true" || lower == "false") return py::bool_(lower == "true");
+        return is_real ? literal_ : py::object();
+      case ColumnType::kDecimal:
+        if (is_real && !PyFloat_Check(literal_.ptr())) return literal_;
+        return attempt("decimal.Decimal", text_);
+      case ColumnType::kTimestamp: {
+        py::object time = attempt("datetime.datetime.fromisoformat", text_);
+        return time && !time.attr("tzinfo").is_none() ? time : py::object();
+      }
+      case ColumnType::kBytes:
+        return {};
+      default:
+        if (is_real) return literal_;
+        if (py::object whole = attempt("builtins.int", text_)) return whole;
+        return attempt("builtins.float", text_);
+    }
+  }
+
+  py::object as_any(const Types& types) const {
+    for (const auto& [name, type] : kTypes) {
+      py::object value = types.contains(type) && type != ColumnType::kStr ? as(type) : py::object();
+      if (value) return value;
+    }
+    return types.contains(ColumnType::kStr) ? text_ : py::object();
+  }
+
+  [[noreturn]] void refuse(std::string_view why) const {
+    throw Error(ErrorCode::kInvalidInput,
+                "{0}={1} {2}; write \"{0}='{1}'\" for text, or another Python literal, or declare "
+                "the parameter as `{0}: str` or `{0}: int`",
+                name_, text_of(text_), why);
+  }
+
+ private:
+  std::string name_;
+  py::object text_;
+  py::object literal_;  // Null if it spells none.
+};
+
+// `parameter` is an inspect.Parameter, or None.
+py::object read_word(const std::string& name, const Word& word, const py::object& parameter,
+                     const Node* function, const JobSource& source, const Schema& schema) {
+  if (word.is_explicit()) return word.guess();
+  const auto types_of = [&](const char* part) {
+    const py::object given = py::getattr(parameter, part, py::none());
+    return std::string_view(part) == "default" ? types_in(py::type::of(given)) : types_in(given);
+  };
+  if (const Types declared = types_of("annotation"); !declared.empty()) {
+    if (py::object value = word.as_any(declared)) return value;
+    word.refuse("is not of the type that the function declares");
+  }
+  WordHints hints = hints_for(name, function, source, schema);
+  const Types of_default = types_of("default");
+  if (of_default.contains(ColumnType::kStr)) return word.as(ColumnType::kStr);
+  if (word.is_tuple() && hints.is_searched) {
+    if (hints.types.contains(ColumnType::kStr))
+      word.refuse("holds no text, and is searched for it");
+    return word.guess();
+  }
+  // Arithmetic may mix it with floats, so only a comparison by itself asks for a Decimal.
+  if (hints.types == Types{ColumnType::kDecimal} && word.as(ColumnType::kDecimal))
+    return word.as(ColumnType::kDecimal);
+  hints.types.insert(of_default.begin(), of_default.end());
+  if (!hints.types.empty()) {
+    if (py::object value = word.as_any(hints.types)) return value;
+    word.refuse("is not of the type that the function uses it as");
+  }
+  if (word.is_number()) {
+    const std::optional<ColumnIndex> column = schema.find(name);
+    if (column && schema.columns[*column].type == ColumnType::kStr)
+      word.refuse(fmt::format("reads as a number, but the column '{}' holds text", name));
+    if (!column && hints.is_matched && reads_text(source, schema))
+      word.refuse("reads as a number, but may be looked for among texts");
+  } else if (word.is_nearly_literal() && (hints.is_matched || word.as(ColumnType::kBool))) {
+    word.refuse("reads as text, but may not be meant so");
+  } else if (word.is_tuple() && hints.is_matched) {
+    word.refuse("reads as a tuple, but may not be meant so");
+  }
+  return word.guess();
 }
 
 }  // namespace
 
 void read_words(const py::dict& parameters, py::handle function, const JobSource& source,
                 const Schema& schema) {
-  const Node* node = PyFunction_Check(function.ptr())
-                         ? source.definition_of(PyFunction_GET_CODE(function.ptr()))
+  const py::object inner = attempt("inspect.unwrap", function);
+  const Node* node = inner && PyFunction_Check(inner.ptr())
+                         ? source.definition_of(PyFunction_GET_CODE(inner.ptr()))
                          : nullptr;
-  for (auto [key, word] : parameters) {
-    const py::object value = literal_or_text(word);
-    if (PyLong_CheckExact(value.ptr()) || PyFloat_CheckExact(value.ptr())) {
-      const std::string name = text_of(key);
-      Hint hint = node == nullptr ? Hint::kNone : declared(*node, name, schema);
-      if (hint == Hint::kNone && node != nullptr) hint = used(*node, name, schema);
-      if (hint == Hint::kText) continue;
-      if (hint == Hint::kNone && hint_of_column(schema, name) == Hint::kText) {
-        throw Error(ErrorCode::kInvalidInput,
-                    "{0}={1} reads as a number, but the column '{0}' holds text; write "
-                    "\"{0}='{1}'\", or declare the parameter as `{0}: str` or `{0}: int`",
-                    name, text_of(word));
-      }
-    }
-    parameters[key] = value;
+  const py::object signature = attempt("inspect.signature", function);
+  for (auto [key, text] : parameters) {
+    const std::string name = text_of(key);
+    const py::object parameter =
+        signature ? signature.attr("parameters").attr("get")(key) : py::none();
+    parameters[key] = read_word(name, Word(name, text), parameter, node, source, schema);
   }
 }
 

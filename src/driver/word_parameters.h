@@ -6,8 +6,8 @@
 
 namespace chunkwise {
 
-// Replaces each word by the Python literal that it spells, if any. A number stays text if
-// `function` shows that it wants text. Throws kInvalidInput if only the parameter's name says so.
+// Replaces each word by a value of the type that `function` shows that it wants, or else by the
+// Python literal that it spells, if any. Throws kInvalidInput where that guess might match nothing.
 void read_words(const py::dict& parameters, py::handle function, const JobSource& source,
                 const Schema& schema);
 

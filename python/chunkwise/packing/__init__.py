@@ -12,6 +12,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   values.py        writes a value as an expression; sets.py keeps a set's order
   aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
+  foreign_uses.py  refuses a job that could tell those apart
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources
@@ -25,19 +26,31 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   support.py       describes objects, on both sides
 """
 
+import ast
+import contextlib
+import os
 import threading
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
-from . import expectation, foreign, library, lookups, releases, versions
+from . import expectation, foreign, foreign_uses, library, lookups, releases, versions
 from .packer import Packer
 from .units import VALUES_FILENAME
 from .versions import Totals
 
 # In some releases of CPython, ast.parse fails if another thread calls it meanwhile.
 _parsing = threading.RLock()
+
+
+def _after_fork() -> None:
+    """The thread that may have held it is not in the child."""
+    global _parsing
+    _parsing = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 @dataclass(frozen=True)
@@ -55,6 +68,15 @@ class PackedJob:
     definitions: dict[tuple[str, str], Any]  # By module and name in the cluster.
 
 
+def _refuse_foreign_uses(packer: Packer, params: Mapping[str, Any], text: str | None) -> None:
+    trees = [snippet.tree for snippet, _, _ in packer.sent]
+    with contextlib.suppress(SyntaxError):  # The cluster reports it.
+        trees.append(ast.parse(text or ""))
+    variables = [(place.name, variable.value) for place, variable in packer.bound.items()]
+    definitions = [value for _, value in packer.definitions]
+    foreign_uses.refuse_differences([*params.items(), *variables], definitions, trees)
+
+
 def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:
     if not isinstance(params, Mapping) or not all(isinstance(name, str) for name in params):
         raise InvalidInput("a job's parameters must be a dict with names as its keys")
@@ -62,20 +84,21 @@ def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
     with _parsing:
         try:
-            return _pack(
-                function, foreign.with_plain_arrays(function, params), set(), Totals.AS_WRITTEN
-            )
+            plain = foreign.with_plain_arrays(function, params)
+            return _pack(function, params, plain, set(), Totals.AS_WRITTEN)
         except RecursionError:
             raise InvalidInput("a value that the job uses is nested too deeply to send") from None
 
 
 def _pack(
     function: Callable[..., Any] | Source,
+    given: Mapping[str, Any],
     params: Mapping[str, Any],
     shared: set[int],
     totals: Totals,
 ) -> PackedJob:
-    """`shared` are the objects that are reached twice, and must be built once. Like `totals`, they
+    """`params` are those `given`, with lists for arrays.
+    `shared` are the objects that are reached twice, and must be built once. Like `totals`, they
     are known only at the end, and then it starts again."""
     if isinstance(function, Source):
         packer, name = Packer("job", shared, totals), function.function
@@ -90,13 +113,15 @@ def _pack(
     if totals is Totals.AS_WRITTEN:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
     if totals is not packer.totals or not packer.values.repeated <= shared:
-        return _pack(function, params, shared | packer.values.repeated, totals)
+        return _pack(function, given, params, shared | packer.values.repeated, totals)
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))
     releases.compare(packer, lookups.words_of(packer))
     sources = packer.finish()
     values = [unit["text"] for unit in sources if unit["filename"] == VALUES_FILENAME]
     text = function.text if isinstance(function, Source) else None
+    if packer.values.has_foreign or params is not given:
+        _refuse_foreign_uses(packer, given, text)
     written = "".join([*values, parameters])
     versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
     library.refuse_other_settings(packer, written)

@@ -1,6 +1,8 @@
 """What the cluster must find once it has rebuilt a job. See support.py."""
 
+import collections
 import functools
+import hashlib
 import inspect
 import json
 from collections.abc import Mapping
@@ -19,6 +21,21 @@ def _support_text() -> str:
     return inspect.getsource(support)
 
 
+def _digest(value: Any) -> str:
+    return hashlib.sha256(json.dumps(value).encode()).hexdigest()[:12]
+
+
+def _names_in_results(definitions: list[Any], digest: str) -> list[str]:
+    """A result may be picked up with the job packed anew, and in another order. So a number counts
+    only together with the digest of all that was sent."""
+    places = [(each.__module__, _digest(each.__qualname__)) for each in definitions]
+    counts = collections.Counter(places)
+    return [
+        f"_sent_{place[1]}" + (f"_{number}_{digest}" if counts[place] > 1 else "")
+        for number, place in enumerate(places)
+    ]
+
+
 def write(
     packer: Packer, params: Mapping[str, Any], caches: list[Cache]
 ) -> tuple[dict[str, str], dict[tuple[str, str], Any]]:
@@ -32,6 +49,8 @@ def write(
     named = [(place.name, value) for place, value in variables]
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
     description = support.describe(definitions, named, plain=plain_value)
+    digest = _digest(description.facts)
+    names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
         **library.settings(),
@@ -39,6 +58,8 @@ def write(
         "modules": packer.units.modules,
         "definitions": [[place.module, place.name] for place, _ in packer.definitions],
         "labels": list(map(support.labels_of, definitions)),
+        "names": names,
+        "digest": digest,
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
         "caches": [
@@ -52,6 +73,8 @@ def write(
         "facts": description.facts,
     }
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
-    for number, (place, value) in enumerate(packer.definitions):
-        found[place.module, place.name] = found[value.__module__, f"_sent_{number}"] = value
+    for name, (place, value) in zip(names, packer.definitions):
+        found[place.module, place.name] = found[value.__module__, name] = value
+    for number, value in enumerate(description.individuals):
+        found[support.ORIGINALS, f"{number}_{digest}"] = value
     return {"support": _support_text(), "expected": json.dumps(expected)}, found

@@ -14,16 +14,16 @@ from .sources import find_function
 _READERS = "len", "zip", "enumerate"
 
 
-def _is(value: Any, module: str, name: str) -> bool:
+def is_foreign(value: Any, module: str, name: str) -> bool:
     return type(value) is getattr(sys.modules.get(module), name, None)
 
 
 def plain_value(value: Any) -> Any:
     """`value` itself, unless it is such a number or time."""
-    if _is(value, "pandas", "Timedelta") and not value.nanoseconds:
+    if is_foreign(value, "pandas", "Timedelta") and not value.nanoseconds:
         return value.to_pytimedelta()
     # In a zone with summer time, pandas adds hours otherwise than datetime does.
-    if _is(value, "pandas", "Timestamp") and not value.nanosecond:
+    if is_foreign(value, "pandas", "Timestamp") and not value.nanosecond:
         if value.tzinfo is None:
             return value.to_pydatetime()
         if (offset := value.tzinfo.utcoffset(None)) is not None:
@@ -46,7 +46,9 @@ def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: 
 
 def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, Any]:
     """An array becomes a list if the job only reads its items."""
-    arrays = {name: value for name, value in params.items() if _is(value, "numpy", "ndarray")}
+    arrays = {
+        name: value for name, value in params.items() if is_foreign(value, "numpy", "ndarray")
+    }
     if not arrays or not inspect.isfunction(function):
         return params
     tree = find_function(function).node

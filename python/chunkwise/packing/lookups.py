@@ -60,6 +60,9 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
         for owner in new("types", definitions) if reads_types or words & READS_ANNOTATIONS else ():
             annotations = inspect.get_annotations(owner)
             packer.call(f"{SUPPORT}.annotate", owner, annotations, user=owner.__qualname__)
+        if "import_module" in words:  # It may ask for any that is sent in part.
+            own = (sys.modules.get(name) for name in packer.units.modules if name != packer.home)
+            packer.whole_modules += new("imported", list(filter(None, own)))
         for module in new("module", packer.whole_modules):
             _send_module(packer, module)
         for snippet, scope, home in new("names", packer.sent):

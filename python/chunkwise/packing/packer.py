@@ -11,7 +11,9 @@ import collections
 import contextlib
 import enum
 import functools
+import importlib.util
 import inspect
+import itertools
 import keyword
 import sys
 from collections.abc import Callable, Hashable, Iterator, Mapping
@@ -317,13 +319,14 @@ class Packer:
         module: str,
         kind: type | None = None,
     ) -> tuple[Edit, ...]:
-        edits = []
+        edits: list[Edit] = []
         given = dict(enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
         for key, node in snippets.defaults_of(definition.node):
             value = given.get(key)
             if not (isinstance(node, ast.Constant) and _same_literal(node.value, value)):
                 with _blaming(f"a default of {function.__qualname__}"):
                     edits.append((node, self._early(value, scope, module, kind)))
+        edits += snippets.absolute_imports(definition.node, function.__globals__.get("__package__"))
         return *edits, *edit_totals(definition, self.totals)
 
     def _send_state(self, function: FunctionType, definition: Definition) -> None:
@@ -420,20 +423,21 @@ class Packer:
 
     def _follow_modules(self, snippet: Snippet, scope: Scope, values: dict[str, Any]) -> None:
         """Sends the members of the analyst's modules that are reached as `module.name`."""
+        meanings = list(values.items())  # A name may have several.
         for module_name, member, alias in snippet.imports:
             if module := sys.modules.get(module_name):
                 self.add_module(module_name)
                 if member is not None:
-                    values[alias] = self._follow(module, [member], snippet)
+                    _refuse_unloaded(module, member)
+                    meanings.append((alias, self._follow(module, [member], snippet)))
                 elif alias:
-                    values[alias] = module
+                    meanings.append((alias, module))
                 else:
                     top, *rest = module_name.split(".")
-                    values[top] = sys.modules[top]
-                    self._follow(values[top], rest, snippet)
-        for root, *path in snippet.paths:
-            found = self._follow(values.get(root), path, snippet)
-            if isinstance(found, ModuleType):
+                    meanings.append((top, sys.modules[top]))
+                    self._follow(sys.modules[top], rest, snippet)
+        for (root, *path), (name, value) in itertools.product(snippet.paths, meanings):
+            if root == name and isinstance(found := self._follow(value, path, snippet), ModuleType):
                 self.add_module(found)
 
     def _follow(self, value: Any, path: list[str], user: Snippet) -> Any:
@@ -459,6 +463,13 @@ def _blaming(user: str) -> Iterator[None]:
         yield
     except Error as error:
         raise type(error)(f"{user}: {error}") from None
+
+
+def _refuse_unloaded(package: ModuleType, member: str) -> None:
+    name = f"{package.__name__}.{member}"
+    if "__path__" in vars(package) and member not in vars(package) and not is_standard(name):
+        if importlib.util.find_spec(name):
+            raise Refused(f"the job imports {name}, which is not loaded here; import it first")
 
 
 def _variables(snippet: Snippet, scope: Scope) -> dict[str, Variable]:

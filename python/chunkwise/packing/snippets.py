@@ -2,8 +2,10 @@
 
 import ast
 import builtins
+import contextlib
 import dis
 import functools
+import importlib.util
 import re
 import sys
 from collections.abc import Iterable, Iterator
@@ -179,6 +181,15 @@ def _imports(tree: ast.AST) -> Iterator[tuple[str, str | None, str]]:
             yield from ((a.name, None, a.asname or "") for a in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module and node.level == 0:
             yield from ((node.module, a.name, a.asname or a.name) for a in node.names)
+
+
+def absolute_imports(root: FunctionNode, package: str | None) -> Iterator[Edit]:
+    """A module in the cluster does not know its package."""
+    for node in ast.walk(root):
+        if isinstance(node, ast.ImportFrom) and node.level > 0:
+            with contextlib.suppress(ImportError):  # The job raises it too.
+                name = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+                yield node, ast.unparse(ast.ImportFrom(name, node.names, 0))
 
 
 def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], frozenset[str]]:

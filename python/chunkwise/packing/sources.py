@@ -3,9 +3,11 @@
 import __future__
 
 import ast
+import contextlib
 import functools
 import linecache
 import sys
+import textwrap
 from collections.abc import Iterator
 from dataclasses import dataclass
 from types import CodeType, FunctionType
@@ -15,6 +17,7 @@ from ..errors import InvalidInput
 from .prompt import PROMPT_FILENAME, TIMED_FILENAME, timed_cells, typed_statements
 
 COMMAND_FILENAME = "<string>"  # Of the program of `python -c`.
+_FUTURE_ANNOTATIONS = __future__.annotations.compiler_flag
 
 FunctionNode = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 
@@ -31,6 +34,14 @@ def code_objects(code: CodeType) -> Iterator[CodeType]:
             yield from code_objects(constant)
 
 
+def _functions_in(tree: ast.AST) -> list[FunctionNode]:
+    return [
+        n
+        for n in ast.walk(tree)
+        if isinstance(n, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
+    ]
+
+
 class File:
     """One version of a file's text."""
 
@@ -38,17 +49,13 @@ class File:
         self.name = name
         self.lines = text.split("\n")
         self.tree = ast.parse(text, name)
-        self.functions = [
-            n
-            for n in ast.walk(self.tree)
-            if isinstance(n, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
-        ]
+        self.functions = _functions_in(self.tree)
 
         self._fingerprints: dict[tuple[int, bool], set[Any]] = {}
 
     def gave(self, code: CodeType, exactly: bool) -> bool:
         """Whether compiling this text gives that code."""
-        flags = code.co_flags & __future__.annotations.compiler_flag
+        flags = code.co_flags & _FUTURE_ANNOTATIONS
         if (flags, exactly) not in self._fingerprints:
             allowed = flags | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
             module = compile(self.tree, self.name, "exec", allowed, dont_inherit=True)
@@ -62,24 +69,30 @@ class Definition:
     file: File
     node: FunctionNode
 
-    @functools.cached_property
+    @property
     def owner(self) -> ast.ClassDef | None:
         """The innermost class that it is written in."""
-        classes = [n for n in ast.walk(self.file.tree) if isinstance(n, ast.ClassDef)]
-        around = [n for n in classes if n.lineno <= self.node.lineno <= (n.end_lineno or 0)]
-        return next((n for n in reversed(around) if self.node in ast.walk(n)), None)
+        return _owner_of(self.file, self.node)
 
 
-def _fingerprint(value: Any, exactly: bool) -> Any:
+@functools.lru_cache(maxsize=4096)  # A cached_property has a lock, which a fork may leave held.
+def _owner_of(file: File, node: FunctionNode) -> ast.ClassDef | None:
+    classes = [n for n in ast.walk(file.tree) if isinstance(n, ast.ClassDef)]
+    around = [n for n in classes if n.lineno <= node.lineno <= (n.end_lineno or 0)]
+    return next((n for n in reversed(around) if node in ast.walk(n)), None)
+
+
+def _fingerprint(value: Any, exactly: bool, anywhere: bool = False) -> Any:
     """Alike for the same text. Bytecode also depends on what else is compiled along with it."""
     if isinstance(value, tuple | frozenset):
-        return type(value)(_fingerprint(item, exactly) for item in value)
+        return type(value)(_fingerprint(item, exactly, anywhere) for item in value)
     if not isinstance(value, CodeType):
         return hex(value) if type(value) is int else repr(value)
     counts = value.co_argcount, value.co_posonlyargcount, value.co_kwonlyargcount, value.co_flags
     names = value.co_name, value.co_varnames, value.co_names, value.co_freevars
     steps = (value.co_code, value.co_exceptiontable) if exactly else None
-    return value.co_firstlineno, counts, names, steps, _fingerprint(value.co_consts, exactly)
+    line = None if anywhere else value.co_firstlineno
+    return line, counts, names, steps, _fingerprint(value.co_consts, exactly, anywhere)
 
 
 @functools.lru_cache(maxsize=256)
@@ -146,6 +159,30 @@ def _node_of(file: File, code: CodeType) -> FunctionNode | None:
     return candidates[-1] if candidates else None  # The innermost comes last.
 
 
+def _autoreloaded(file: File, code: CodeType) -> FunctionNode | None:
+    """IPython compiles an edited function alone, from its tree, and leaves the file's other
+    functions with the line numbers that they had."""
+    wanted, flags = _fingerprint(code, True, True), code.co_flags & _FUTURE_ANNOTATIONS
+
+    def find(text: File) -> FunctionNode | None:
+        module = compile(text.tree, text.name, "exec", flags, dont_inherit=True)
+        same = [c for c in code_objects(module) if _fingerprint(c, True, True) == wanted]
+        same = [c for c in same if c.co_qualname == code.co_qualname] or same
+        return _node_of(text, same[0]) if same else None
+
+    if node := find(file):
+        return node
+    for outer in file.functions:
+        parts = _functions_in(outer)
+        if any(getattr(part, "name", "<lambda>") == code.co_name for part in parts):
+            text = ast.unparse(outer)
+            for each in text, f"class __autoreload_class__:\n{textwrap.indent(text, '    ')}":
+                with contextlib.suppress(SyntaxError):  # An inner function may not stand alone.
+                    if node := find(alone := File(file.name, each)):
+                        return parts[alone.functions.index(node)]
+    return None
+
+
 @functools.lru_cache(maxsize=4096)
 def _find_code(filename: str, code: CodeType) -> Definition:
     for typed in _typed_files() if filename == PROMPT_FILENAME else _timed_files(filename):
@@ -161,6 +198,9 @@ def _find_code(filename: str, code: CodeType) -> Definition:
         if file and _is_current(file, code) and (node := _node_of(file, code)):
             return Definition(file, node)
         linecache.checkcache(filename)
+    if file and "IPython.extensions.autoreload" in sys.modules:
+        if node := _autoreloaded(file, code):
+            return Definition(file, node)
     if file is None or filename == COMMAND_FILENAME:  # `exec` gives its code that name too.
         raise InvalidInput(
             f"the source of {code.co_qualname} cannot be found ({filename}); define it in a file "

@@ -18,9 +18,11 @@ import types
 from collections.abc import Callable, Iterable
 from typing import Any
 
+ORIGINALS = "<originals>"  # In place of a module, in the names of a job's definitions.
 _ATOMS = {type(None), bool, int, float, str, bytes}
 VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
 _LONGEST_FACT = 60
+_MOST_WATCHED = 1 << 22  # Characters of description, as many objects may share one large table.
 _HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
 _HOLDING = (
     *(
@@ -137,6 +139,18 @@ class Description:
             return text
         digest = hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
         return f"{text[:_LONGEST_FACT]}... #{digest}"
+
+    @property
+    def individuals(self) -> list[Any]:
+        """The objects that only identity tells apart, so that a copy would be another key."""
+        kinds: set[Any] = {type(each) for _, each in self._seen.values()}
+        plain = {k for k in kinds if k.__hash__ is object.__hash__ and k.__new__ is object.__new__}
+        return [each for _, each in self._seen.values() if type(each) in plain]
+
+    def afresh(self, value: Any) -> str:
+        """Its whole text, whatever has been described before."""
+        self._seen = {}
+        return self._text(value, True)
 
     def add_definition(self, value: Any) -> None:
         title = value.__qualname__
@@ -394,6 +408,33 @@ def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
         type.__setattr__(*hook)
 
 
+# A result names the client's own object in place of one that the job has left as it was. The client
+# has its own `original` and `fill_copy` (results.py).
+
+originals: dict[int, Callable[[], Any]] = {}  # By id. Each gives a recipe for pickle, or None.
+
+
+def original() -> None:
+    pass
+
+
+def fill_copy() -> None:
+    pass
+
+
+def _watch_originals(description: Description, digest: str) -> None:
+    def recipe(value: Any, name: str, before: str) -> Any:
+        if description.afresh(value) != before:
+            return None
+        return original, (name, type(value)), _state_of(value), None, None, fill_copy
+
+    room = _MOST_WATCHED
+    for number, value in enumerate(description.individuals):
+        if (room := room - len(text := description.afresh(value))) < 0:
+            return
+        originals[id(value)] = functools.partial(recipe, value, f"{number}_{digest}", text)
+
+
 # The driver calls these two, before and after it has run the sources.
 
 
@@ -414,7 +455,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     for number, (definition, labels) in enumerate(zip(definitions, expected["labels"])):
         _label(definition, labels)
         if labels["__module__"] in expected["modules"]:  # A result can name it there.
-            vars(sys.modules[labels["__module__"]])[f"_sent_{number}"] = definition
+            vars(sys.modules[labels["__module__"]])[expected["names"][number]] = definition
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
         type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for number, calls, results in expected["caches"]:
@@ -425,8 +466,10 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
                 return f"{name} has cached a result that it no longer gives; use cache_clear()"
     variables = [(name, _find(module, name)) for module, name in expected["variables"]]
     variables += [(f"parameter '{name}'", value) for name, value in parameters.items()]
-    ours, theirs = describe(definitions, variables).facts, expected["facts"]
+    description = describe(definitions, variables)
+    ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
+        _watch_originals(description, expected["digest"])
         return None
     name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))
     return (

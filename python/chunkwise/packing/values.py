@@ -194,6 +194,7 @@ class ValueWriter:
         """`shared` are the ids of objects that are reached more than once."""
         self.repeated: set[int] = set()
         self.aliases = Aliases()
+        self.has_foreign = False  # It has written a value of NumPy or pandas.
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self._linker = linker
         self._shared = shared
@@ -222,6 +223,7 @@ class ValueWriter:
             self._linker.add_module(value)
             return import_expression(value.__name__)
         if (scalar := plain_value(value)) is not value:
+            self.has_foreign = True
             return self.write(scalar, module)
         self.aliases.note(value)
         place: Global | None

@@ -51,7 +51,7 @@ std::optional<Tags> tags_of_class(Ref type) {
       {"builtins.bytes", Tag::kBytes},
       {"builtins.list", Tag::kList},
       {"builtins.tuple", kTuples},
-      {"builtins.dict", kDicts},
+      {"builtins.dict", kDicts | Tag::kRecord},
       {"builtins.set", Tag::kSet},
       {"decimal.Decimal", Tag::kDecimal}};
   if (type->is_spread(Tag::kTuple)) {

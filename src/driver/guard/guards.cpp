@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
+#include "cpython/records.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
@@ -21,7 +22,7 @@ using Test = std::function<bool(const py::args&)>;
 constexpr const char* kNetwork = "use the network";
 
 // Python's audit events, by how their names begin. The first match counts.
-constexpr std::array<std::pair<std::string_view, const char*>, 27> kEvents = {{
+constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
     {"open", kFiles},
     {"os.system", kProcesses},
     {"os.exec", kProcesses},
@@ -47,6 +48,7 @@ constexpr std::array<std::pair<std::string_view, const char*>, 27> kEvents = {{
     {"builtins.input", "read input"},
     {"builtins.breakpoint", "stop in a debugger"},
     {"chunkwise.unsent", "use a global whose name it puts together; keep such values in a dict"},
+    {kRecordChangeEvent, "change a record; change a copy, as from dict(t)"},
     {"sys.settrace", "trace itself"},
     {"sys.setprofile", "profile itself"},
 }};

@@ -77,7 +77,7 @@ class Survey {
   bool holds_plain(py::handle object, int depth) {
     const auto is_plain_item = [&](PyObject* item) { return is_plain(item, depth + 1); };
     if (is_container(object)) return for_each_item(object, is_plain_item);
-    if (!admit(py::type::handle_of(object))) return false;
+    if (!admit(py::type::handle_of(object)) || recipe_of_original(object)) return false;
     if (PyTuple_Check(object.ptr())) return for_each_item(object, is_plain_item);
     const py::object attributes = checked(PyObject_GenericGetDict(object.ptr(), nullptr));
     // Its holders are the object and this function.

@@ -4,9 +4,14 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <set>
 #include <sstream>
 
+#include "base/text.h"
 #include "cpython/convert.h"
+#include "driver/support.h"
+#include "frontend/classes.h"
 #include "frontend/interrupt.h"
 #include "frontend/remote/stand_in.h"
 
@@ -18,6 +23,7 @@ using namespace pybind11::literals;
 constexpr int kPickleProtocol = 5;
 constexpr int kLastProtocolWithNamedMemo = 3;
 constexpr int kMaxJsonDepth = 200;
+constexpr int kMaxFactoryDepth = 4;
 constexpr size_t kMaxTracebackFrames = 100;
 
 bool is_local(py::handle definition) {
@@ -92,6 +98,10 @@ py::object faithful_recipe(py::handle object) {
     return py::make_tuple(date.attr("isocalendar"),
                           py::make_tuple(date.attr("fromisocalendar")(*object)));
   }
+  // Its own recipe leaves out the scope.
+  if (type == "IPv6Address" && library_name(py::type::handle_of(object))) {
+    return py::make_tuple(py::type::of(object), py::make_tuple(py::str(object)));
+  }
   // Older protocols leave out `fold`.
   if (type == "datetime.datetime" || type == "datetime.time") {
     return object.attr("__reduce_ex__")(kPickleProtocol);
@@ -100,14 +110,71 @@ py::object faithful_recipe(py::handle object) {
                                                                 : py::object();
 }
 
+// Whether a call gives the same whenever it is made, and changes nothing: the function reads no
+// variable that holds state.
+bool is_constant_factory(py::handle function, int depth = 0) {
+  const py::object used = library_object("inspect.getclosurevars")(function);
+  const py::object code = function.attr("__code__");
+  for (const py::handle step : library_object("dis.get_instructions")(code)) {
+    if (among(text_of(step.attr("opname")), {"STORE_DEREF", "STORE_GLOBAL", "STORE_ATTR"}))
+      return false;
+  }
+  const auto is_fixed = [&](py::handle value) {
+    if (PyFunction_Check(value.ptr()) && !library_name(value))
+      return depth < kMaxFactoryDepth && is_constant_factory(value, depth + 1);
+    if (PyModule_Check(value.ptr())) return text_of(value.attr("__name__")) != "random";
+    return PyType_Check(value.ptr()) || PyTuple_Check(value.ptr()) || library_name(value) ||
+           (Py_TYPE(value.ptr())->tp_hash != PyBaseObject_Type.tp_hash &&
+            Py_TYPE(value.ptr())->tp_hash != PyObject_HashNotImplemented);
+  };
+  return std::ranges::all_of(std::array{"nonlocals", "globals"}, [&](const char* part) {
+    const py::list values = used.attr(part).attr("values")();
+    return std::all_of(values.begin(), values.end(), is_fixed);
+  });
+}
+
+py::object factory_recipe(py::handle function) {
+  const bool takes_arguments = py::bool_(function.attr("__code__").attr("co_argcount"));
+  if (takes_arguments || is_constant_factory(function))
+    return recipe("functools.partial", library_object("copy.deepcopy"), function());
+  return recipe("functools.partial", py::handle(Py_NotImplemented), function.attr("__qualname__"));
+}
+
+// Objects that these methods tell apart could become one key in the client.
+void require_usual_equality(py::handle type) {
+  for (const char* name : {"__eq__", "__hash__"}) {
+    const py::object code = py::getattr(type.attr(name), "__code__", py::none());
+    if (code.is_none() || text_of(code.attr("co_filename")) == "<string>") continue;
+    throw py::type_error(fmt::format("it holds a {}, whose own {} would be lost",
+                                     text_of(type.attr("__name__")), name));
+  }
+}
+
+py::object dataclass_recipe(py::handle type) {
+  py::list fields;
+  py::list ignored;
+  for (const py::handle field : library_object("dataclasses.fields")(type)) {
+    fields.append(field.attr("name"));
+    if (!py::bool_(field.attr("compare"))) ignored.append(field.attr("name"));
+  }
+  const py::object given = type.attr("__dataclass_params__");
+  const bool has_slots = py::hasattr(type, "__slots__");
+  if (py::bool_(given.attr("eq")) && !py::bool_(given.attr("order")) && !has_slots &&
+      ignored.empty()) {
+    return recipe("dataclasses.make_dataclass", type.attr("__name__"), fields);
+  }
+  const py::dict options("eq"_a = given.attr("eq"), "order"_a = given.attr("order"),
+                         "frozen"_a = given.attr("frozen"), "slots"_a = has_slots);
+  return recipe("dataclasses.make_dataclass", type.attr("__name__"), fields, options, ignored);
+}
+
 // A client cannot import what was defined inside a function, so it gets the nearest thing.
 py::object stand_in(py::handle object) {
   if (py::object faithful = faithful_recipe(object)) return faithful;
   if (py::object name = name_in_client(object)) return name;
-  if (PyFunction_Check(object.ptr()) && is_local(object)) {
-    // Almost always a defaultdict's factory.
-    return recipe("functools.partial", library_object("copy.deepcopy"), object());
-  }
+  if (py::object original = recipe_of_original(object)) return original;
+  // Almost always a defaultdict's factory.
+  if (PyFunction_Check(object.ptr()) && is_local(object)) return factory_recipe(object);
   if (PyType_Check(object.ptr())) {
     const py::object name = object.attr("__name__");
     const py::object home =
@@ -116,11 +183,11 @@ py::object stand_in(py::handle object) {
         py::hasattr(home, name)) {
       return py::reinterpret_borrow<py::object>(Py_NotImplemented);
     }
-    if (py::hasattr(object, "_fields"))
-      return recipe("collections.namedtuple", name, object.attr("_fields"));
-    if (py::hasattr(object, "__dataclass_fields__")) {
-      return recipe("dataclasses.make_dataclass", name,
-                    py::list(object.attr("__dataclass_fields__")));
+    const bool is_tuple = py::hasattr(object, "_fields");
+    if (is_tuple || py::hasattr(object, "__dataclass_fields__")) {
+      require_usual_equality(object);
+      return is_tuple ? recipe("collections.namedtuple", name, object.attr("_fields"))
+                      : dataclass_recipe(object);
     }
   }
   return py::reinterpret_borrow<py::object>(Py_NotImplemented);
@@ -152,18 +219,43 @@ bool is_json_scalar(py::handle value) {
   return value.is_none() || PyLong_Check(raw) || PyFloat_Check(raw) || PyUnicode_Check(raw);
 }
 
+// Those in its slots too. Null if it has no place for any.
+py::object attributes_of(py::handle object) {
+  const py::list slots = library_object("copyreg._slotnames")(py::type::handle_of(object));
+  if (slots.empty()) return py::getattr(object, "__dict__", py::handle());
+  py::dict attributes;
+  for (const py::handle name : slots) {
+    if (py::hasattr(object, name)) attributes[name] = object.attr(name);
+  }
+  attributes.attr("update")(py::getattr(object, "__dict__", py::dict()));
+  return attributes;
+}
+
 // A copy of `value` that holds only what JSON has.
 py::object for_json(py::handle value, int depth) {
+  if (PyFloat_Check(value.ptr()) && !std::isfinite(PyFloat_AS_DOUBLE(value.ptr()))) {
+    return library_object("json.dumps")(value);  // As text, like a scan's.
+  }
   if (is_json_scalar(value)) return py::reinterpret_borrow<py::object>(value);
   if (is_stand_in(value)) return for_json(real_object(value, "the job's result"), depth);
   if (depth > kMaxJsonDepth) {
     throw Error(ErrorCode::kInvalidInput,
                 "the job's result holds itself, or nests too deeply for JSON");
   }
-  if (PyDict_Check(value.ptr())) {
+  if (std::string_view(Py_TYPE(value.ptr())->tp_name) == "chunkwise.Record") {
+    return for_json(value.attr("__reduce__")()[py::int_(2)], depth + 1);
+  }
+  const bool is_sequence = PyList_Check(value.ptr()) || PyTuple_Check(value.ptr());
+  if (PyDict_Check(value.ptr()) ||
+      (!is_sequence && py::isinstance(value, library_object("collections.abc.Mapping")))) {
     py::dict entries;
     for (py::handle key : value) {
-      entries[is_json_scalar(key) ? key : py::str(key)] = for_json(value[key], depth + 1);
+      const bool is_literal = is_json_scalar(key) && !PyUnicode_Check(key.ptr());
+      const py::object name = PyUnicode_Check(key.ptr()) ? py::reinterpret_borrow<py::object>(key)
+                              : is_literal && !PyLong_CheckExact(key.ptr())
+                                  ? library_object("json.dumps")(key)
+                                  : py::str(key);
+      entries[name] = for_json(value[key], depth + 1);
     }
     if (entries.size() < py::len(value)) {
       throw Error(ErrorCode::kInvalidInput,
@@ -174,6 +266,15 @@ py::object for_json(py::handle value, int depth) {
   }
   if (PyBytes_Check(value.ptr())) return value.attr("hex")();
   if (py::hasattr(value, "isoformat")) return value.attr("isoformat")();
+  if (!is_sequence && py::isinstance(value, library_object("enum.Enum")))
+    return for_json(value.attr("value"), depth + 1);
+  const py::handle type = py::type::handle_of(value);
+  // These can be gone through or have attributes, but are their text.
+  if (!is_sequence &&
+      (text_of(type.attr("__module__")) == "ipaddress" || PyExceptionInstance_Check(value.ptr()) ||
+       py::isinstance(value, library_object("collections.UserString")))) {
+    return py::str(value);
+  }
   if (Py_TYPE(value.ptr())->tp_iter != nullptr) {
     py::list items;
     for (py::handle item : value) {
@@ -181,11 +282,6 @@ py::object for_json(py::handle value, int depth) {
     }
     return items;
   }
-  if (std::string_view(Py_TYPE(value.ptr())->tp_name) == "chunkwise.Record") {
-    return for_json(value.attr("__reduce__")()[py::int_(2)], depth + 1);
-  }
-  if (py::isinstance(value, library_object("enum.Enum")))
-    return for_json(value.attr("value"), depth + 1);
   if (py::hasattr(value, "__dataclass_fields__") && !PyType_Check(value.ptr())) {
     py::dict fields;
     for (py::handle field : library_object("dataclasses.fields")(value)) {
@@ -193,8 +289,12 @@ py::object for_json(py::handle value, int depth) {
     }
     return for_json(fields, depth + 1);
   }
-  const bool has_attributes = py::hasattr(value, "__dict__") && PyCallable_Check(value.ptr()) == 0;
-  return has_attributes ? for_json(value.attr("__dict__"), depth + 1) : py::str(value);
+  const bool is_own = is_job_class(type) && reinterpret_cast<PyTypeObject*>(type.ptr())->tp_new ==
+                                                PyBaseObject_Type.tp_new;
+  const py::object attributes =
+      is_own ? attributes_of(value) : py::getattr(value, "__dict__", py::handle());
+  const bool has_attributes = attributes && PyCallable_Check(value.ptr()) == 0;
+  return has_attributes ? for_json(attributes, depth + 1) : py::str(value);
 }
 
 std::string traceback_of(py::object entry, const JobRequest& request) {
@@ -242,6 +342,16 @@ std::vector<std::string> lines_of(const JobRequest& request, const std::string& 
     }
   }
   return lines;
+}
+
+py::object recipe_of_original(py::handle object) {
+  if (Py_TYPE(object.ptr())->tp_hash != PyBaseObject_Type.tp_hash) return {};
+  const py::handle support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
+  if (!support || !py::hasattr(support, "originals")) return {};
+  const py::object find =
+      support.attr("originals").attr("get")(checked(PyLong_FromVoidPtr(object.ptr())));
+  py::object found = find.is_none() ? find : find();
+  return found.is_none() ? py::object() : found;
 }
 
 Bytes encode_result(py::handle value, ResultFormat format) {
@@ -293,8 +403,13 @@ JobException describe_exception(const py::error_already_set& error, const JobReq
   try {
     exception.pickle = pickled(error.value());
   } catch (const py::error_already_set&) {
-    // The client makes one from the type and the message.
+    // The client makes one from the message and the names of its classes, which follow.
     exception.pickle.clear();
+  }
+  exception.pickle += "\nbases:";
+  for (const py::handle base : error.type().attr("__mro__")) {
+    exception.pickle +=
+        fmt::format(" {}.{}", text_of(base.attr("__module__")), text_of(base.attr("__qualname__")));
   }
   return exception;
 }

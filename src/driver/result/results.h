@@ -17,6 +17,9 @@ namespace py = pybind11;
 // The analyst's lines of one file, from all the units that are part of it. Line 1 is first.
 std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename);
 
+// For pickle, if the client has sent this very object and the job has left it as it was. Else null.
+py::object recipe_of_original(py::handle object);
+
 // Throws kInvalidInput for a value that the format cannot hold.
 Bytes encode_result(py::handle value, ResultFormat format);
 

@@ -253,7 +253,7 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const auto attribute_name = field->cast<std::string>();
   if (getting && given.size() == 2) return attribute(first, attribute_name, call_site_);
   if (first.form != Form::kRecord || attribute_name.starts_with('_') ||
-      attribute_name == kRecordKeys)
+      is_record_method(attribute_name))
     return std::nullopt;
   const bool present = column_of_attribute(program_.schema, attribute_name).has_value();
   if (!getting) return Operand::constant(py::bool_(present));

@@ -92,7 +92,7 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
   if (object.form == Form::kRecord) {
     const auto column = column_of_attribute(program_.schema, name);
     if (column) return Operand::in(out_->value({.op = Op::kField, .index = *column}));
-    if (out_->try_depth() == 0 || name == kRecordKeys)
+    if (out_->try_depth() == 0 || is_record_method(name))
       throw Unsupported{"a read of " + name + ", which is not a column"};
   }
   if (object.form == Form::kStructTime) return field_of_struct_time(object, name);

@@ -1,0 +1,248 @@
+"""Refuses a job that could tell a NumPy number or a pandas time from the plain value that is sent.
+
+What is computed from such a value is of its library too. That is followed by name, through
+assignments, calls and containers, without telling scopes, attributes and variables apart.
+"""
+
+import ast
+import enum
+import functools
+import gc
+import inspect
+from collections.abc import Iterable, Iterator
+from types import FunctionType, ModuleType
+from typing import Any
+
+from ..errors import Refused
+from .foreign import is_foreign, plain_value
+
+# What these give is plain, whatever they are given.
+_MAKE_PLAIN = frozenset(
+    """bool float int len range str ceil floor trunc sqrt log log10 log2 exp isnan isclose fsum
+    date time total_seconds timestamp strftime isoformat weekday year month day hour minute second
+    days seconds""".split()
+)
+_SEE_TYPES = frozenset("ascii dumps isinstance repr type".split())
+_MAKE_TEXT = frozenset("format print str".split())
+_Function = ast.FunctionDef | ast.Lambda
+
+
+class Kind(enum.Enum):
+    FLOAT = "a NumPy float"
+    SHORT_FLOAT = "a NumPy float of other than 64 bits"
+    INT = "a NumPy integer"
+    SHORT_INT = "a NumPy integer that is short or unsigned"
+    BOOL = "a NumPy bool"
+    TEXT = "a NumPy string"
+    TIME = "a pandas Timestamp"
+    SPAN = "a pandas Timedelta"
+
+
+def _kind_of(value: Any) -> Kind | None:
+    if is_foreign(value, "numpy", "ndarray"):
+        return _kind_of(value.flat[0]) if value.size else None
+    if plain_value(value) is value:
+        return None
+    if not hasattr(value, "dtype"):
+        return Kind.SPAN if is_foreign(value, "pandas", "Timedelta") else Kind.TIME
+    usual = {"float64": Kind.FLOAT, "int64": Kind.INT, "bool": Kind.BOOL}.get(value.dtype.name)
+    return usual or {"f": Kind.SHORT_FLOAT, "U": Kind.TEXT}.get(value.dtype.kind, Kind.SHORT_INT)
+
+
+def _holders(name: str, value: Any) -> Iterator[tuple[Kind, str]]:
+    """The names under which the job may find such values inside this one."""
+    waiting, seen = [(name, value)], {}
+    while waiting:
+        inner, part = waiting.pop()
+        if kind := _kind_of(part):
+            yield from ((kind, name), (kind, inner))
+        elif id(part) not in seen and not isinstance(part, type | FunctionType | ModuleType):
+            seen[id(part)] = part
+            waiting += [(inner, each) for each in gc.get_referents(part)]
+            members = part if isinstance(part, dict) else getattr(part, "__dict__", {})
+            waiting += [(key, each) for key, each in members.items() if isinstance(key, str)]
+            for field in *getattr(type(part), "__slots__", ()), *getattr(part, "_fields", ()):
+                waiting.append((field, getattr(part, field, None)))
+            if isinstance(part, functools.partial) and inspect.isfunction(part.func):
+                waiting += zip(part.func.__code__.co_varnames, part.args)
+
+
+def _inside(definition: Any) -> Iterable[tuple[str, Any]]:
+    if isinstance(definition, type):
+        return vars(definition).items()
+    parameters = inspect.signature(definition, follow_wrapped=False).parameters.values()
+    return [(each.name, each.default) for each in parameters]
+
+
+def _name_of(node: ast.AST) -> str:
+    return str(getattr(node, "id", None) or getattr(node, "attr", ""))
+
+
+def _changed_names(target: ast.AST) -> Iterator[str]:
+    if isinstance(target, ast.Tuple | ast.List):
+        yield from (name for each in target.elts for name in _changed_names(each))
+    elif isinstance(target, ast.Subscript | ast.Starred):
+        yield from _changed_names(target.value)
+    elif isinstance(target, ast.Call) and isinstance(target.func, ast.Attribute):
+        yield from _changed_names(target.func.value)
+    elif name := _name_of(target):
+        yield name
+
+
+def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
+    """Expressions, each with the names that may get its value."""
+    functions: dict[str, list[_Function]] = {}
+    for node in nodes:
+        if isinstance(node, ast.FunctionDef):
+            functions.setdefault(node.name, []).append(node)
+        elif isinstance(node, ast.ClassDef):
+            methods = (each for each in node.body if isinstance(each, ast.FunctionDef))
+            functions[node.name] = [each for each in methods if each.name == "__init__"]
+        elif isinstance(node, ast.Assign) and isinstance(node.value, ast.Lambda):
+            functions.setdefault(_name_of(node.targets[0]), []).append(node.value)
+    for node in nodes:
+        if isinstance(node, ast.Assign):
+            yield node.value, [name for each in node.targets for name in _changed_names(each)]
+        elif isinstance(node, ast.AugAssign | ast.AnnAssign | ast.NamedExpr) and node.value:
+            yield node.value, list(_changed_names(node.target))
+        elif isinstance(node, ast.For | ast.comprehension):
+            yield node.iter, list(_changed_names(node.target))
+        elif isinstance(node, ast.FunctionDef):
+            ends = (n.value for n in ast.walk(node) if isinstance(n, ast.Return | ast.Yield))
+            yield from ((value, [node.name]) for value in ends if value)
+        elif isinstance(node, ast.Call):
+            yield from ((each.value, [each.arg]) for each in node.keywords if each.arg)
+            if _name_of(node.func) in ("add", "append", "extend", "setdefault", "update"):
+                yield from ((each, list(_changed_names(node))) for each in node.args)
+            for function in functions.get(_name_of(node.func), ()):
+                names = [each.arg for each in (*function.args.posonlyargs, *function.args.args)]
+                names = names[names[:1] in (["self"], ["cls"]) :]
+                yield from ((each, [name]) for each, name in zip(node.args, names))
+
+
+class _Uses:
+    """Of the values of one kind."""
+
+    def __init__(self, kind: Kind, names: set[str], nodes: list[ast.AST]) -> None:
+        self._kind, self._names = kind, names
+        self._truths = set(names) if kind is Kind.BOOL else set()
+        self._is_time = kind in (Kind.TIME, Kind.SPAN)
+        flows, size = list(_flows(nodes)), None
+        self._has_spans = kind is Kind.SPAN
+        while size != (size := len(self._names) + len(self._truths)):
+            for value, targets in flows:
+                self._names.update(targets if self._holds(value) else ())
+                self._truths.update(targets if self._is_truth(value) else ())
+
+    def _holds(self, node: ast.AST) -> bool:
+        if _name_of(node) in self._names:
+            return True
+        if isinstance(node, ast.Call) and _name_of(node.func) in _MAKE_PLAIN:
+            return False
+        if isinstance(node, ast.Attribute) and node.attr in _MAKE_PLAIN:
+            return False
+        if isinstance(node, ast.Compare):
+            is_plain = isinstance(node.ops[0], ast.In | ast.NotIn | ast.Is | ast.IsNot)
+            if is_plain or self._is_time or self._kind is Kind.TEXT:
+                return False
+        if isinstance(node, ast.JoinedStr) or isinstance(getattr(node, "op", None), ast.Not):
+            return False
+        parts = (
+            each
+            for field, part in ast.iter_fields(node)
+            if field not in ("test", "slice", "generators")
+            for each in (part if isinstance(part, list) else [part])
+        )
+        return any(self._holds(each) for each in parts if isinstance(each, ast.AST))
+
+    def _is_truth(self, node: ast.AST) -> bool:
+        """Whether it may be a NumPy bool."""
+        if isinstance(node, ast.BoolOp):
+            return any(map(self._is_truth, node.values))
+        if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitAnd | ast.BitOr | ast.BitXor):
+            return self._is_truth(node.left) or self._is_truth(node.right)
+        if isinstance(node, ast.Compare):
+            return self._holds(node)
+        return _name_of(node.func if isinstance(node, ast.Call) else node) in self._truths
+
+    def _is_span(self, node: ast.AST) -> bool:
+        """Whether it may be a Timedelta, whose text and nanoseconds are not a timedelta's."""
+        subtracts = any(isinstance(each, ast.Sub) for each in ast.walk(node))
+        return self._is_time and self._holds(node) and (self._has_spans or subtracts)
+
+    def _operation_differs(self, op: ast.operator, left: ast.expr, right: ast.expr) -> bool:
+        if self._is_time:
+            is_text = isinstance(op, ast.Mod) and isinstance(left, ast.Constant)
+            scales = isinstance(op, ast.Div | ast.Mult) and any(
+                isinstance(getattr(each, "value", None), float) for each in (left, right)
+            )
+            divides = isinstance(op, ast.Div) and isinstance(right, ast.Constant)
+            return (is_text or scales or divides) and any(map(self._is_span, (left, right)))
+        if not self._holds(left) and not self._holds(right):
+            return False
+        if isinstance(op, ast.Add | ast.Sub | ast.Mult):
+            truths = [self._is_truth(each) for each in (left, right)]
+            compares = [isinstance(each, ast.Compare) for each in (left, right)]
+            if any(truths) and all(map(max, truths, compares)):
+                return True
+        return self._kind is Kind.SHORT_INT or (
+            self._kind is Kind.INT and isinstance(op, ast.Pow | ast.LShift)
+        )
+
+    def differs(self, node: ast.AST) -> bool:
+        match node:
+            case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
+                return self._operation_differs(op, left, right)
+            case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
+                return self._is_truth(operand)
+            case ast.Compare(left, [ast.Is() | ast.IsNot()], [ast.Constant(bool())]):
+                return self._is_truth(left)
+            case ast.Match(subject):
+                return self._is_truth(subject)
+            case ast.FormattedValue(value, conversion):
+                is_repr = conversion in (ord("r"), ord("a"))
+                return self._is_span(value) or (is_repr and self._holds(value))
+            case ast.Try(body, [_, *_]) if not self._is_time:  # NumPy divides by zero.
+                inner = (each for statement in body for each in ast.walk(statement))
+                dividing = ast.Div, ast.FloorDiv, ast.Mod, ast.Pow
+                return any(
+                    isinstance(getattr(n, "op", 0), dividing) and self._holds(n) for n in inner
+                )
+            case ast.Call(function, [first, *rest] as given):
+                name = _name_of(function)
+                if name == "round" and (rest or node.keywords):
+                    return self._kind is not Kind.TEXT and not self._is_time and self._holds(first)
+                if name == "dumps" and self._kind is Kind.FLOAT:  # It is a float's subclass.
+                    return any(map(self._is_truth, ast.walk(first)))
+                if name in _MAKE_TEXT:
+                    return any(map(self._is_span, given))
+                return name in _SEE_TYPES and self._holds(first)
+        return False
+
+
+def refuse_differences(
+    variables: Iterable[tuple[str, Any]], definitions: Iterable[Any], trees: Iterable[ast.AST]
+) -> None:
+    inside = (
+        pair
+        for each in definitions
+        if isinstance(each, type | FunctionType)
+        for pair in _inside(each)
+    )
+    holders: dict[Kind, dict[str, None]] = {}
+    for name, value in *variables, *inside:
+        for kind, holder in _holders(name, value):
+            holders.setdefault(kind, {})[holder] = None
+    nodes = [node for tree in trees for node in ast.walk(tree)]
+    for kind, names in holders.items():
+        is_time = kind in (Kind.TIME, Kind.SPAN)
+        method = "to_pydatetime() or to_pytimedelta()" if is_time else "item() or tolist()"
+        advice = (
+            f"and the cluster has no {'pandas' if is_time else 'NumPy'}; convert it with {method}"
+        )
+        subject = f"'{next(iter(names))}' holds {kind.value}"
+        if kind is Kind.SHORT_FLOAT:
+            raise Refused(f"{subject}, which rounds whatever it meets, {advice}")
+        if use := next(filter(_Uses(kind, set(names), nodes).differs, nodes), None):
+            shown = ast.unparse(use).partition("\n")[0]
+            raise Refused(f"{subject}, with which `{shown}` may act otherwise, {advice}")

@@ -1,0 +1,109 @@
+"""A record in a job acts as one of `scan` does."""
+
+import pytest
+
+import chunkwise
+
+HEAD = "import collections.abc, copy, csv, functools, io, json, operator, pprint\n"
+USES = [
+    "t.get('x', 0.0)",
+    "t.get('missing', 7)",
+    "'x' in t",
+    "'missing' not in t",
+    "len(t)",
+    "list(t)",
+    "[k for k in t]",
+    "sorted(t)",
+    "list(t.items())",
+    "tuple(t.values())",
+    "t.copy()",
+    "{**t, 'a': 1}",
+    "t | {'a': 1}",
+    "{'a': 1} | t",
+    "t == dict(t)",
+    "dict(t) != t",
+    "isinstance(t, dict)",
+    "isinstance(t, (list, dict))",
+    "isinstance(t, collections.abc.Mapping)",
+    "hasattr(t, 'get')",
+    "getattr(t, 'items', None) is None",
+    "json.dumps(t, default=str)",
+    "json.dumps([t], default=str, indent=1, sort_keys=True)",
+    "str(t)",
+    "f'{t}'",
+    "'%(name)s' % t",
+    "'{name}'.format_map(t)",
+    "len(collections.Counter(t))",
+    "shape(t)",
+    "bool(t)",
+]
+SHAPE = """
+def shape(t):
+    match t:
+        case {"name": "n1", **rest}:
+            return len(rest)
+        case dict():
+            return "a dict"
+"""
+LOOPS = {
+    "plainly": "def job(rows): return [{0} for t in rows]",
+    "forgivingly": """
+def job(rows):
+    found = collections.Counter()
+    for t in rows:
+        try:
+            found[str({0})] += 1
+        except Exception:
+            found["failed"] += 1
+    return found
+""",
+    "the previous one": """
+def job(rows):
+    found, t = [], None
+    for now in rows:
+        if t is not None:
+            try:
+                found.append({0})
+            except Exception:
+                pass
+        t = now
+    return found
+""",
+}
+
+
+@pytest.mark.parametrize("use", USES)
+def test_a_record_acts_as_a_dict(txns, use):
+    for loop in LOOPS.values():
+        text, names = HEAD + SHAPE + loop.format(use), {}
+        exec(text, names)
+        assert txns.run(chunkwise.Source(text, "job")) == names["job"](list(txns.scan())), text
+
+
+def changed(rows):
+    total = 0
+    for t in rows:
+        try:
+            t["double"] = t["n"] * 2
+            total += t["double"]
+        except Exception:
+            pass
+    return total
+
+
+def popped(rows):
+    return sum(t.pop("n") for t in rows)
+
+
+@pytest.mark.parametrize("job", [changed, popped])
+def test_a_change_to_a_record_is_refused(txns, job):
+    with pytest.raises(chunkwise.Refused, match="change a record"):
+        txns.run(job)
+
+
+@pytest.mark.known_issue("wrong-17")
+def test_a_second_tables_record_acts_as_a_dict(txns):
+    def job(rows, others):
+        return sum(isinstance(other, dict) for other in others)
+
+    assert txns.run(job, others=txns) == job([], list(txns.scan()))

@@ -1,0 +1,212 @@
+"""What comes back is what the job returned or raised, or is refused by name."""
+
+import calendar
+import collections
+import dataclasses
+import ipaddress
+import itertools
+import zoneinfo
+
+import pytest
+
+import chunkwise
+
+
+def both(txns, job, **params):
+    return txns.run(job, **params), job(list(txns.scan()), **params)
+
+
+def visits(rows, options):
+    @dataclasses.dataclass(**options)
+    class Visit:
+        name: str
+        n: int = dataclasses.field(compare=False)
+
+    return {Visit(t.name, t.n): t.x for t in rows}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"eq": False}, {"frozen": True}, {"frozen": True, "slots": True, "order": True}],
+    ids=str,
+)
+def test_a_local_dataclass_keeps_its_equality(txns, options):
+    ours, theirs = both(txns, visits, options=options)
+    assert [(k.name, k.n, v) for k, v in ours.items()] == [
+        (k.name, k.n, v) for k, v in theirs.items()
+    ]
+    first = next(iter(ours))
+    assert (dataclasses.replace(first, n=-1) in ours) == options.get("eq", True)
+
+
+def test_a_local_class_with_its_own_equality_is_refused(txns):
+    def job(rows):
+        class Visit(collections.namedtuple("Visit", "name")):
+            def __eq__(self, other):
+                return self is other
+
+            def __hash__(self):
+                return 1
+
+        return {Visit(t.name): t.id for t in rows}
+
+    with pytest.raises(chunkwise.InvalidInput, match="Visit, whose own __eq__"):
+        txns.run(job)
+
+
+class Forgetful:
+    def __init__(self, name, n):
+        self.name, self.n = name, n
+
+    def __eq__(self, other):
+        return (self.name, self.n) == (other.name, other.n)
+
+    def __hash__(self):
+        return hash((self.name, self.n))
+
+    def __reduce__(self):
+        return Forgetful, (self.name, 0)
+
+
+@pytest.mark.parametrize("kind", [dict.fromkeys, set, frozenset, collections.Counter])
+def test_a_container_that_would_lose_entries_is_refused(txns, kind):
+    with pytest.raises(chunkwise.Refused, match="Forgetful.*lose entries"):
+        txns.run(lambda rows: [kind([Forgetful(t.name, t.n) for t in rows])])
+
+
+def test_addresses_keep_their_scopes(txns, monkeypatch):
+    monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+
+    def job(rows):
+        return collections.Counter(ipaddress.ip_address(f"fe80::1%{t.name}") for t in rows)
+
+    ours, theirs = both(txns, job)
+    assert ours == theirs
+
+
+def test_a_factory_with_state_is_not_called(txns):
+    def job(rows):
+        found, numbers, width = [], itertools.count(), 2
+
+        def new_group():
+            found.append([])
+            return found[-1]
+
+        groups, ids = collections.defaultdict(new_group), collections.defaultdict(
+            lambda: next(numbers)
+        )
+        for t in rows:
+            groups[t.name].append(ids[t.n])
+        return groups, found, ids, collections.defaultdict(lambda: [0] * width)
+
+    ours, theirs = both(txns, job)
+    assert ours == theirs and ours[3]["new"] == [0, 0]
+    for stateful in ours[0], ours[2]:
+        with pytest.raises(chunkwise.Refused, match="job's own variables"):
+            stateful["new"]
+
+
+class Rule:
+    def __init__(self, limit):
+        self.limit, self.hits = limit, []
+
+
+RULES, MISSING = [Rule(1), Rule(9)], object()
+
+
+def hits(rows):
+    return collections.Counter(rule for t in rows for rule in RULES if t.n > rule.limit)
+
+
+def test_the_clients_own_objects_come_back_as_themselves(txns):
+    ours, theirs = both(txns, hits)
+    assert ours == theirs
+    ours, theirs = both(txns, lambda rows: [(RULES[t.n % 2], t.id) for t in rows])
+    assert ours == theirs
+    assert txns.run(lambda rows: MISSING) is MISSING
+
+
+def test_an_object_that_the_job_has_changed_comes_back_as_a_copy(txns):
+    def job(rows, rules):
+        rules[0].hits.append(len(rows))
+        return rules
+
+    submitted = txns.submit(job, {"rules": RULES})
+    changed, same = submitted.result()
+    assert (changed.hits, RULES[0].hits) == ([200], []) and same is RULES[1]
+
+
+@dataclasses.dataclass
+class Blocked:
+    id: int
+
+
+@dataclasses.dataclass
+class Cleared:
+    id: int
+
+
+ACTIONS = {True: Blocked, False: Cleared}
+
+
+def triage(rows):
+    return [ACTIONS[t.n > 5](t.id) for t in rows], RULES[1]
+
+
+def test_a_picked_up_result_has_its_classes_whatever_has_changed(txns, cluster, monkeypatch):
+    job = txns.submit(triage)
+    expected, _ = job.result()
+    monkeypatch.setitem(globals(), "ACTIONS", dict(reversed(ACTIONS.items())))
+    monkeypatch.setitem(globals(), "RULES", RULES[::-1])
+    picked, rule = cluster.job(job.id, triage).result()
+    assert picked == expected and vars(rule) == {"limit": 9, "hits": []}
+
+
+class Own(Exception):
+    pass
+
+
+def local_error(rows):
+    class BadRecord(Own, KeyError):
+        pass
+
+    raise BadRecord("no amount")
+
+
+@pytest.mark.parametrize(
+    "job, kinds",
+    [
+        (local_error, (Own, KeyError)),
+        (lambda rows: zoneinfo.ZoneInfo("Europe/Nowhere"), (zoneinfo.ZoneInfoNotFoundError,)),
+        (lambda rows: calendar.monthrange(2026, 13), (calendar.IllegalMonthError,)),
+    ],
+)
+def test_an_exception_keeps_its_bases(txns, job, kinds, monkeypatch):
+    monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+    monkeypatch.setattr("chunkwise.packing.wording.IS_NEWER", False)
+    with pytest.raises(kinds[0]) as caught:
+        txns.run(job)
+    assert all(isinstance(caught.value, kind) for kind in kinds)
+
+
+def test_records_in_a_set_are_refused_by_name(txns):
+    with pytest.raises(chunkwise.Refused, match="records in a set"):
+        txns.run(lambda rows: {t for t in rows})
+
+
+def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
+    def job(rows, accounts):
+        return list(accounts)
+
+    accounts = cluster.create_table("accounts", {"id": "int", "home": "str"}, "id")
+    accounts.write([{"id": 1, "home": "US"}])
+    cluster.table("accounts").add_column("tier", "int")
+    submitted = txns.submit(job, {"accounts": accounts})
+    for result in submitted.result(), cluster.job(submitted.id).result():
+        assert [each._asdict() for each in result] == [{"id": 1, "home": "US", "tier": None}]
+
+
+@pytest.mark.known_issue("wrong-14")
+def test_a_set_comes_back_in_the_jobs_order(txns):
+    ours, theirs = both(txns, lambda rows: {t.id % 20 * 1000 for t in rows})
+    assert list(ours) == list(theirs)
