@@ -20,4 +20,4 @@ A load that loses the race for a name sends its records again, to the winner's t
 **Tests.** `test_new_tables.py`, and `test_changes_once.py` for retries and pauses. The scripts that first showed it waited for the empty table to appear,
 which it no longer does; the tests wait for a probe or hold back the request to publish.
 
-**Cost.** One more entry in the log for a new table. A killed client's draft keeps its disk space for `load_timeout`.
+**Cost.** One more entry in the log for a load that makes a table. A killed client's draft keeps its disk space for `load_timeout`.

@@ -206,14 +206,16 @@ void restore(const Target& target, const fs::path& folder, const std::vector<std
   for (size_t i = 0; i < tables.size(); ++i) {
     load_table(target, *client, folder, tables[i], made[i]);
   }
+  // Users come first, since a restore cannot be run again once its tables have appeared.
+  const bool has_users = names.empty() && !backup.at("users").empty();
+  const std::string import = fmt::format("/v1/import-users?draft={}", draft.number());
+  uint64_t added = 0;
+  for (const Json& users : has_users ? split_users(backup.at("users")) : std::vector<Json>()) {
+    added += client->change("POST", import, {{"users", users}}).at("added").get<uint64_t>();
+  }
   if (!tables.empty()) draft.publish();
   std::ranges::for_each(tables, report_restored);
-  if (!names.empty() || backup.at("users").empty()) return;
-  uint64_t added = 0;
-  for (const Json& users : split_users(backup.at("users"))) {
-    added +=
-        client->change("POST", "/v1/import-users", {{"users", users}}).at("added").get<uint64_t>();
-  }
+  if (!has_users) return;
   fmt::print("restored {} users; give each a new token with `chunkwise token add`\n", added);
 }
 

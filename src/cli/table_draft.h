@@ -14,6 +14,7 @@ class TableDraft {
 
   // Takes a table's "name", "columns" and "key", and returns its description.
   Json add(const Json& table);
+  uint64_t number() const { return number_; }
   // Returns the acknowledgement, with its "snapshot".
   Json publish();
 

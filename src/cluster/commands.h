@@ -70,7 +70,8 @@ struct CreateTable {
 };
 
 // Gives all the draft's tables their names, or none if one is taken. It may be taken by `replaces`,
-// if that is still as it was made: it is then dropped, and its rights pass on.
+// if that is still as it was made: it is then dropped, and its rights and its snapshots pass on. So
+// the new table must have had no records before this epoch.
 struct PublishDraft {
   static constexpr std::string_view kName = "PublishDraft";
   DraftId draft;
@@ -246,9 +247,10 @@ struct FinishLoad {
   CommitLoad commit;
   TableId table;  // None for any.
   LoadFence fence;
-  Witnesses witnesses;  // Of its parts.
+  Witnesses witnesses;                  // Of its parts.
+  std::optional<PublishDraft> publish;  // In the same epoch, and either both or neither.
 
-  CW_FIELDS(commit, table, fence, witnesses)
+  CW_FIELDS(commit, table, fence, witnesses, publish)
 };
 
 // Does nothing to a load that has committed. With a table, it is refused for another table's load,

@@ -216,6 +216,12 @@ void ClusterState::run(const CommitNextLoad& next, CommandResult& result) {
 }
 
 void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
+  if (finish.publish) rules()(*finish.publish);  // For its refusal.
+  finish_load(finish, result);
+  if (finish.publish) run(*finish.publish, result);
+}
+
+void ClusterState::finish_load(const FinishLoad& finish, CommandResult& result) {
   const Load* load = writes_.loads.find(finish.commit.load, finish.table);
   if (load != nullptr && load->committed) return run(finish.commit, result);
   if (finish.table) {
@@ -238,9 +244,13 @@ void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
 
 void ClusterState::check_fence(const TableInfo& table, const LoadFence& fence) const {
   const auto written = writes_.last_writes.find(table.id);
-  const bool by_load = fence.loads && table.last_load > *fence.loads;
+  // What a draft took counts from when it was published.
+  const auto is_after = [&](Epoch last, std::optional<Epoch> limit) {
+    return limit && last && std::max(last, table.created) > *limit;
+  };
+  const bool by_load = is_after(table.last_load, fence.loads);
   const bool by_write =
-      fence.writes && written != writes_.last_writes.end() && written->second > *fence.writes;
+      written != writes_.last_writes.end() && is_after(written->second, fence.writes);
   if (!by_load && !by_write) return;
   throw Error(ErrorCode::kInvalidInput,
               "another {} reached the table '{}' first, so this one wrote nothing; run it again",

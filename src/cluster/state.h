@@ -150,6 +150,7 @@ class ClusterState final : public StateMachine {
   Epoch safe_trim_epoch(const Trim& trim) const;
   void park(const Trim& trim);
   bool is_for_parked_range(const CommittedChunk& chunk) const;
+  void finish_load(const FinishLoad& finish, CommandResult& result);
   void check_fence(const TableInfo& table, const LoadFence& fence) const;
   void note_write(TableId table, bool is_load);
   CommandResult answer(const AskOutcome& ask) const;

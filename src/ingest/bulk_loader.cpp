@@ -101,9 +101,13 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
 }
 
 Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
-                               LoadFence fence) {
+                               LoadFence fence, std::optional<PublishDraft> publish) {
   while (true) {
-    const FinishLoad finish{{load, pages}, change.table, fence, co_await secure(load, deadline)};
+    const FinishLoad finish{{load, pages},
+                            publish ? TableId{} : change.table,
+                            fence,
+                            co_await secure(load, deadline),
+                            publish};
     Result<ChangeOutcome> made = co_await attempt(client_.make_change(change, finish, deadline));
     if (!made && made.error().code() == ErrorCode::kStale) continue;
     const ChangeOutcome outcome = made.take();

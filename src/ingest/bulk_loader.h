@@ -24,7 +24,7 @@ class BulkLoader {
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                bool deletes, std::string user);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
-                     LoadFence fence);
+                     LoadFence fence, std::optional<PublishDraft> publish);
 
  private:
   using Page = std::shared_ptr<const WriteBatch>;

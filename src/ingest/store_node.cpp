@@ -197,8 +197,8 @@ Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBa
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,
-                                   LoadFence fence) {
-  return parts_->loader.commit(load, pages, deadline, std::move(change), fence);
+                                   LoadFence fence, std::optional<PublishDraft> publish) {
+  return parts_->loader.commit(load, pages, deadline, std::move(change), fence, publish);
 }
 
 Task<> StoreNode::abandon_load(LoadId load, TableId table, Time deadline) {

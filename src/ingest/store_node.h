@@ -57,9 +57,10 @@ class StoreNode {
   // With `deletes`, `records` are keys to delete.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                     bool deletes = false, std::string user = {});
-  // The fence is for the table that `change` names, which must be the load's.
+  // The fence is for the table that `change` names, which must be the load's, unless the load is
+  // for a draft that is to be published with it.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change = {},
-                          LoadFence fence = {});
+                          LoadFence fence = {}, std::optional<PublishDraft> publish = {});
   Task<> abandon_load(LoadId load, TableId table, Time deadline);
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The

@@ -147,18 +147,13 @@ Task<> ResultTaker::await_stages(size_t most_left) {
 Task<> ResultTaker::finish(const JobOutcome& outcome) {
   if (!save_as_ || outcome.exception || outcome.failure) co_return;
   co_await await_stages(0);
-  StoreNode& store = context_.store;
-  if (draft_) {
-    if (pages_ > 0) co_await store.commit_load(load_, pages_, deadline_, {.table = table_});
-    progress_->committing = true;
-    co_await store.client().make_change(change_, PublishDraft{draft_, change_.table}, deadline_);
-  } else {
-    LoadFence fence;
-    if (pages_ > 0) fence.loads = began_;
-    if (save_as_->mode == SaveMode::kReplace) fence.writes = began_;
-    progress_->committing = true;
-    co_await store.commit_load(load_, pages_, deadline_, change_, fence);
-  }
+  LoadFence fence;
+  if (pages_ > 0) fence.loads = began_;
+  if (save_as_->mode == SaveMode::kReplace) fence.writes = began_;
+  std::optional<PublishDraft> publish;
+  if (draft_) publish = {draft_, change_.table};
+  progress_->committing = true;
+  co_await context_.store.commit_load(load_, pages_, deadline_, change_, fence, publish);
 }
 
 Task<> ResultTaker::settle(JobOutcome& outcome) {

@@ -1,7 +1,7 @@
 // Takes the parts of a job's result on its driver's node. It passes them on to the client, or
 // loads them into a table, which gets all of them or none. For the node's thread only.
 //
-// A new table is a draft until its records have committed. Records are replaced by one load whose
+// A new table is a draft until its records commit. Records are replaced by one load whose
 // first pages delete all that there were, so that load is refused if any write has come between.
 // Either way one change in the log makes the save, and only one of its attempts can.
 #pragma once

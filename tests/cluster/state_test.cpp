@@ -140,6 +140,19 @@ TEST_F(State, ALateRenewalDoesNotMoveALeaseOn) {
   EXPECT_EQ(state.horizon().retention, old);
 }
 
+TEST_F(State, AFenceCountsADraftsLoadFromItsPublishing) {
+  constexpr TableId kNew{8};
+  run(CreateTable{
+      .id = kNew, .name = "u", .schema = Schema::make({{"key"}}, {"key"}), .draft = DraftId{3}});
+  const CommitChunk part = chunk(1);
+  run(StagePage{LoadId{1}, kNew, 0, {part.chunk}, {part.witnesses}});
+  const Epoch loaded = run(FinishLoad{{LoadId{1}, 1}, kNew}).epoch;
+  const Epoch published = run(PublishDraft{DraftId{3}}).epoch;
+  EXPECT_TRUE(run(FinishLoad{{LoadId{2}, 0}, kNew, {.loads = loaded}}).refusal);
+  EXPECT_TRUE(run(FinishLoad{{LoadId{2}, 0}, kNew, {.writes = loaded}}).refusal);
+  EXPECT_FALSE(run(FinishLoad{{LoadId{2}, 0}, kNew, {published, published}}).refusal);
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

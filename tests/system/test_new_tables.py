@@ -5,7 +5,7 @@ import json
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from faulty_link import FaultyLink
@@ -169,6 +169,41 @@ def test_a_save_after_an_empty_result_keeps_the_rights(db, shared_cluster, numbe
         numbers.save(returned, {"value": {1: 2}}, to=name, mode="replace")
         assert list(table.scan()) == [{"key": 1, "value": 2}]
         assert list(table.scan(snapshot=empty)) == []
+
+
+def test_a_save_after_an_empty_result_changes_no_snapshot_that_was_read(db, numbers):
+    for day in range(5):
+        name = f"{numbers.name}_day{day}"
+        numbers.save(returned, {"value": {}}, to=name, mode="replace")
+        seen = {}
+        with ThreadPoolExecutor(1) as pool:
+            saving = pool.submit(numbers.save, returned, {"value": {1: 2}}, to=name, mode="replace")
+            while not saving.done():
+                with suppress(chunkwise.InvalidInput):  # The placeholder may go during the read.
+                    page = post(db, f"/v1/tables/{name}/scan")
+                    seen[page["snapshot"]] = page["rows"]
+        assert saving.result() == 1
+        assert {at: post(db, f"/v1/tables/{name}/scan", snapshot=at)["rows"] for at in seen} == seen
+
+
+@pytest.mark.parametrize("mark", [b"/import-users", b"/publish"])
+def test_a_restore_that_is_killed_at_its_end_can_be_run_again(start_cluster, tmp_path, mark):
+    old, new = start_cluster(1), start_cluster(1)
+    db = old.connect()
+    db.create_table("t", COLUMNS, "n").write([{"n": 1}])
+    db.users.add("ann")
+    db.users.grant("ann", "read", "t")
+    old.command("backup", tmp_path / "backup")
+    with closing(FaultyLink(new, new.nodes[0]["address"])) as link:
+        link.catch(mark)
+        line = [find_program(), "restore", tmp_path / "backup", f"--address={link.address}"]
+        with subprocess.Popen([*line, "--credentials", new.folder]) as command:
+            link.caught()
+            command.kill()
+    new.command("restore", tmp_path / "backup")
+    assert [(user.name, user.rights) for user in new.connect().users.list()] == [
+        ("ann", {"t": "read"})
+    ]
 
 
 def test_refused_saves_and_loads_free_their_places(start_cluster):

@@ -172,24 +172,33 @@ Task<HttpResponse> import_page(ApiCall& call) {
   co_return json_response({{"records", records}});
 }
 
-// They get no tokens, and a user who exists is left alone.
+// They get no tokens. A user who exists is left alone, but for one without a token, as a restore
+// that was killed leaves them: that one gets the rights on the draft's tables.
 Task<HttpResponse> import_users(ApiCall& call) {
   StoreNode& store = call.context.store;
   co_await store.client().refresh(call.deadline());
+  const DraftId draft = call.text("draft").empty() ? DraftId{} : call.draft(call.text("draft"));
   TableIds tables;
   for (const auto& [id, table] : store.view().layout().tables()) {
-    if (!table.draft) tables.emplace(table.name, id);
+    if (table.draft == draft) tables.emplace(table.name, id);
   }
   const std::vector<UserInfo> wanted = co_await call.take_body(
       [tables = std::move(tables)](const Bytes& body) { return parse_users(tables, body); });
   const ChangeOutcome outcome =
       co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
-        std::vector<UserInfo> users = wanted;
         const Users& known = store.view().layout().users();
-        std::erase_if(users, [&](const UserInfo& user) {
-          return known.named(user.name) != nullptr || known.is_retired(user.name);
-        });
-        if (known.all().size() + users.size() > kMaxUsers) throw too_many_users();
+        std::vector<UserInfo> users;
+        size_t total = known.all().size();
+        for (const UserInfo& user : wanted) {
+          const UserInfo* existing = known.named(user.name);
+          if (existing == nullptr && !known.is_retired(user.name)) {
+            users.push_back(user);
+            ++total;
+          } else if (existing != nullptr && draft && existing->tokens.empty()) {
+            users.emplace_back(*existing).rights.insert(user.rights.begin(), user.rights.end());
+          }
+        }
+        if (total > kMaxUsers) throw too_many_users();
         change.right = Right::kAdmin;
         change.note = users.size();
         std::optional<Command> command;

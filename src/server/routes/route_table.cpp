@@ -60,7 +60,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/export", routes::export_page, kRead, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/cut", routes::cut_table, kWrite},
     {"POST", "/v1/tables/*/import", routes::import_page, kWrite, kQuiet, "load page"},
-    {"POST", "/v1/import-users", routes::import_users, kAdmin, kAudited},
+    {"POST", "/v1/import-users", routes::import_users, kAdmin, kAudited, "draft"},
 
     {"POST", "/v1/tables/*/jobs", routes::run_job, kRead, kQuiet, kJobParameters, 10min},
     {"GET", "/v1/jobs", routes::list_jobs, kUser, kQuiet, "user table limit"},
