@@ -7,7 +7,7 @@ Found by an independent tester (a model).
 **Cause.** The token was checked on the request's head, a save's right before its job ran, and a job's right only on its first table.
 
 **Fix.** The token is checked again when the body has come. Each change names its user and the right that it needs, and the log checks that as it commits. A job's node checks all its
-tables, under a current lease, before any of the result leaves. A plain write is checked when its body has come, not in the log: one that waits for room can still commit after its right has gone.
+tables, under a current lease, before any of the result leaves. A plain write is checked when its body has come, not in the log: one that waits for room can still commit after its right has gone (`test_open_change_bugs.py`). Closing that needs the user in every batch that the log commits, and was not tried.
 
 **Tests.** `test_rights_in_flight.py`; `State.AChangeNeedsItsRightAsItCommits`.
 

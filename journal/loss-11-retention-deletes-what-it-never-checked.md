@@ -16,4 +16,5 @@ Days were multiplied by 24 after the check of their range.
 `test_a_count_from_another_year_is_not_taken_for_old` and `test_an_age_that_overflows_is_refused`.
 
 **Cost.** A record that is written during a check lives until the next expiry. A stored rule that would delete an `int` over nine years old
-pauses until it is set again with its year.
+pauses until it is set again with its year. A new rule of nine years or more is refused without one, since a tester found that it was accepted and could only
+ever pause (`test_a_rule_that_could_only_pause_is_refused`). Trusting stored rules was turned down, as they would go on deleting counts from other years.

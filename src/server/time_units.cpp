@@ -101,6 +101,14 @@ Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRu
   });
 }
 
+void check_rule_can_delete(const RetentionRule& rule) {
+  if (rule.oldest_year != 0 || std::cmp_less(rule.keep_seconds, kTrustedAgeSeconds)) return;
+  throw Error(ErrorCode::kInvalidInput,
+              "a rule that keeps an int's times for nine years or more needs the year of the first "
+              "one, as in --oldest-year 2005 (oldest_year=2005), since a count from a later year "
+              "than 1970 looks as old");
+}
+
 Task<> check_some_time_is_likely(JobService& jobs, ReadPoint point, RetentionRule rule) {
   const Column& column = point.table.schema.columns.at(rule.column);
   if (column.type != ColumnType::kInt) co_return;

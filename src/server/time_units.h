@@ -22,6 +22,9 @@ inline constexpr TimeUnit kTimeUnits[] = {
 Task<> check_no_time_is_too_early(JobService& jobs, ReadPoint point, RetentionRule rule,
                                   int64_t now);
 
+// The same if the rule could only ever pause, as all that it deletes needs an `oldest_year`.
+void check_rule_can_delete(const RetentionRule& rule);
+
 // The same if the table's first records show that the rule would never delete anything.
 Task<> check_some_time_is_likely(JobService& jobs, ReadPoint point, RetentionRule rule);
 

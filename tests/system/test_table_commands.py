@@ -121,3 +121,10 @@ def test_an_age_that_overflows_is_refused(shared_cluster, table):
     made = table({"at": "timestamp"}, "at")
     words = ["retention", made.name, "--column=at", "--keep=213504d"]
     assert "too long" in shared_cluster.command(*words, check=False).stderr
+
+
+def test_a_rule_that_could_only_pause_is_refused(table):
+    made = table({"at": "int"}, "at")
+    with pytest.raises(chunkwise.InvalidInput, match="oldest-year"):
+        made.set_retention("at", timedelta(days=3650), unit="s")
+    made.set_retention("at", timedelta(days=3650), unit="s", oldest_year=2005)

@@ -83,6 +83,7 @@ Task<HttpResponse> set_retention(ApiCall& call) {
                              units_per_second(table.schema.columns[column], body.text("unit", "")),
                              static_cast<uint32_t>(year)};
     if (table.schema.columns[column].type == ColumnType::kInt) {
+      check_rule_can_delete(rule);
       const ReadPoint point = co_await call.open_table();
       if (point.table.id != table.id) throw table_dropped_error();
       co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
