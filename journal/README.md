@@ -138,8 +138,12 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-10: [Models scored otherwise than their libraries](wrong-10-models-score-otherwise.md)
 - wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
 - wrong-12: [Types were assumed](wrong-12-assumed-types.md)
+- wrong-13: [The job did not get what the client had](wrong-13-the-job-gets-other-values.md)
+- wrong-14: [Results came back changed](wrong-14-results-come-back-changed.md)
 - wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
 - wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
+- wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
+- wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
 - wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
 
@@ -181,13 +185,17 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
 - hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
 - hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
+- hang-10: [Bursts of large messages hold the event loop](hang-10-stalls-under-bursts.md)
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
+- hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
 
 ## Bugs: other promises
 
 - promise-1: [Dead nodes were shown as up](promise-1-dead-nodes-shown-as-up.md)
 - promise-2: [A save after an empty result dropped the table's rights](promise-2-a-save-after-an-empty-result-drops-rights.md)
+- promise-3: [Some results raised a bare `TypeError`](promise-3-results-raise-bare-errors.md)
+- promise-4: [A function that `%autoreload` had reloaded was refused](promise-4-autoreload.md)
 - promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
 - promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
 
@@ -202,11 +210,13 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
+- [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
+- [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
@@ -220,6 +230,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
+- [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
 - [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)

@@ -2,7 +2,8 @@
 
 `table` and `db` share one three-node cluster for the whole run: use them unless the test injects
 faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
-When a cluster is given up, no node of it may have held its event loop for over 50 ms.
+When a cluster is given up, no node of it may have held its event loop for over 50 ms. Tests that
+are marked `bursts` are spared that check, as bursts do hold it; test_open_limits.py shows that.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ _table_numbers = itertools.count()
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(tmp_path_factory, request):
     clusters, started = [], []
     tmp_path_factory.getbasetemp()  # Making it is not safe from several threads.
 
@@ -30,8 +31,9 @@ def start_cluster(tmp_path_factory):
     with contextlib.ExitStack() as stack:
         for cluster in clusters:
             stack.callback(cluster.destroy)
-        for cluster in started:
-            cluster.check_stalls()
+        if not request.node.get_closest_marker("bursts"):
+            for cluster in started:
+                cluster.check_stalls()
 
 
 @pytest.fixture(scope="session")

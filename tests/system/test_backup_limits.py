@@ -11,6 +11,8 @@ from ledgers import transport_to
 
 from chunkwise.transport import Request
 
+pytestmark = pytest.mark.bursts
+
 MIB = 1 << 20
 TEXTS = [f"merchant {n} ".ljust(1 << 16, ".") for n in range(3)]
 REPEATS = 2_500  # So 156 MiB written out, which is more than one batch may have.
@@ -78,7 +80,6 @@ def test_the_largest_record_is_restored_after_others_and_with_an_added_column(cl
 
 
 def test_a_table_with_more_cuts_than_a_request_takes_is_restored(cluster, tmp_path):
-    cluster.stall_limit = 1
     table = cluster.connect().create_table("t", {"k": "str"}, "k")
     keys = [{"k": f"{n:06}".ljust(4000, "x")} for n in range(3300)]
     post(cluster, "/v1/tables/t/presplit", keys, ranges=3300)

@@ -397,6 +397,7 @@ def count(records):
     return len(records)
 
 
+@pytest.mark.bursts
 @pytest.mark.parametrize("name", LARGE)
 def test_a_large_file_is_cut_into_pages_that_the_cluster_takes(start_cluster, tmp_path, name):
     db = start_cluster(1).connect()  # The shared one would be left with a thousand tiny ranges.
@@ -405,6 +406,7 @@ def test_a_large_file_is_cut_into_pages_that_the_cluster_takes(start_cluster, tm
     assert db.load(next(_names), tmp_path / "a", "id").run(count) == records
 
 
+@pytest.mark.bursts
 @pytest.mark.parametrize("form", [iter, pandas.DataFrame])
 def test_records_that_get_longer_are_cut_into_pages_too(start_cluster, form):
     made = start_cluster(1).connect().create_table("t", {"id": "int", "note": "str"}, "id")

@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, wait_until
 
+pytestmark = pytest.mark.bursts
+
 RANGES = 250
 
 

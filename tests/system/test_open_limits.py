@@ -1,8 +1,10 @@
 """Open bugs of the sandbox, the credentials and the cluster's limits."""
 
+import os
 import shutil
 import subprocess
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ledgers import FIXED_RANGES
@@ -72,6 +74,18 @@ def test_a_job_cannot_tell_whether_a_path_exists(numbers, tmp_path):
     assert outcome("there") == outcome("missing")
 
 
+@pytest.mark.bursts
+@pytest.mark.known_issue("hang-10", race=True)
+def test_a_burst_of_large_writes_holds_no_event_loop(start_cluster):
+    cluster = start_cluster(3, workers=1, node_memory_bytes="512M")
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    data = os.urandom(14 << 20)
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda n: table.write([{"id": n, "data": data}], timeout=300), range(32)))
+    cluster.check_stalls()
+
+
+@pytest.mark.bursts
 @pytest.mark.known_issue("hang-10")
 def test_the_largest_presplit_holds_no_event_loop(start_cluster):
     cluster = start_cluster(1, **FIXED_RANGES)
@@ -93,6 +107,7 @@ def test_a_scan_of_many_small_ranges_takes_few_requests(start_cluster, monkeypat
     assert 0 < len(requests) <= 50
 
 
+@pytest.mark.bursts
 @pytest.mark.known_issue("hang-15")
 def test_a_hot_key_s_list_need_not_fit_one_worker(start_cluster):
     def lengths(rows):

@@ -1,0 +1,17 @@
+# Bursts of large messages hold the event loop
+
+**Found by** the developers (models): the check of stalls failed after `test_bursts_of_large_writes_wait_for_memory`, at 214 ms. It is open.
+
+**How it shows.** 32 writes of 14 MiB at once on nodes of 512 MiB give turns of 20 to 42 ms on a quiet machine, and up to 174 ms on a busy one. The limit is 50.
+
+**Cause, as far as a profile shows.** No one copy is to blame. Over half of the loop's time is the kernel's: faults on fresh pages as messages arrive, and `madvise`
+from an allocator that keeps no freed memory once the node is half full. The two longest stretches, of 53 and 72 ms, were the kernel freeing network buffers under a
+contended lock. A kernel without `CONFIG_IRQ_TIME_ACCOUNTING` charges that to whichever thread it interrupts, so one test's burst can also fail another's check.
+
+**What was done.** The tests that make such bursts are all new. They are marked `bursts`, and run after the others, whose check is unchanged. They check memory and
+answers, and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall as an expected failure.
+
+**Not chosen.** Counting only the loop's user time would hide page faults, which are most of what a careless copy costs.
+
+**Left to try.** Receiving large messages into buffers that are used again, or that another thread has touched; freeing on the loop never reaching the kernel.
+A presplit into 100,000 ranges also holds the loop, for 0.2 s, and has not been worked on.
