@@ -27,4 +27,4 @@ as a sign. They are also there when a frame of `float32` and `int64` columns is 
 ## Tests and cost
 
 `tests/system/test_models.py`: four scalers before five models, on whole, two-place and arbitrary values of both types, and the refusals.
-Each XGBoost tree costs three more dependent operations a record.
+Each XGBoost tree costs three more dependent operations a record. On three cores of a busy machine, 200 trees on 500,000 records took 1.9 to 2.9 s, where they took 0.8 to 0.9.

@@ -7,7 +7,7 @@ Found by independent testers (models).
 | a dict keyed by a dataclass of the job's had 3 entries for 100 | its stand-in always compared all fields | it has the class's options. A class with its own `__eq__` or `__hash__` is refused |
 | scoped IPv6 addresses became one key | `IPv6Address.__reduce__` leaves out the scope | it travels as text |
 | keys of a class whose pickle forgets something became one | nothing counted | with such a class among the job's, the client counts each dict's and set's entries |
-| a `defaultdict`'s factory made one more group | it was called, to find its value | it is called only if it reads no variable that holds state |
+| a `defaultdict`'s factory made one more group | it was called, to find its value | it is called only if that can change nothing |
 | a Counter keyed by the client's rule objects read 0 for each | its keys were copies | an object that is equal only to itself, and unchanged, is sent back by name |
 | a picked-up result had other classes | they were numbered in the order of packing | they go by name. A number counts only with a digest of all that was sent |
 | `except ValueError` missed the job's error | a class that the client lacked derived from `Exception` alone | the names of its bases follow its pickle |

@@ -86,7 +86,7 @@ def test_addresses_keep_their_scopes(txns, monkeypatch):
 
 def test_a_factory_with_state_is_not_called(txns):
     def job(rows):
-        found, numbers, width = [], itertools.count(), 2
+        found, numbers, width = [], itertools.count(), ["a", "b"]
 
         def new_group():
             found.append([])
@@ -97,7 +97,7 @@ def test_a_factory_with_state_is_not_called(txns):
         )
         for t in rows:
             groups[t.name].append(ids[t.n])
-        return groups, found, ids, collections.defaultdict(lambda: [0] * width)
+        return groups, found, ids, collections.defaultdict(lambda: [0] * len(width))
 
     ours, theirs = both(txns, job)
     assert ours == theirs and ours[3]["new"] == [0, 0]

@@ -1,5 +1,6 @@
 """A newer Python gets its own answer, or a refusal that names what has changed."""
 
+import contextlib
 import faulthandler
 import re
 import sys
@@ -94,4 +95,12 @@ def test_another_patch_release_is_refused(notebook, monkeypatch, expression, ref
     assert notebook.compare() == {"parallel"}
     notebook.run(f"def job(rows): return sum(bool({expression}) for t in rows)")
     with pytest.raises(chunkwise.Refused, match=refusal):
+        notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-20")
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="the text changed in 3.14")
+def test_a_difference_that_is_on_no_list(notebook):
+    notebook.run("def job(rows): return str(typing.Optional[int])")
+    with contextlib.suppress(chunkwise.Refused):
         notebook.compare()

@@ -110,16 +110,25 @@ py::object faithful_recipe(py::handle object) {
                                                                 : py::object();
 }
 
-// Whether a call gives the same whenever it is made, and changes nothing: the function reads no
-// variable that holds state.
+// Whether a call gives the same whenever it is made, and changes nothing: the function uses no
+// variable that holds state, except to read a plain container.
 bool is_constant_factory(py::handle function, int depth = 0) {
   const py::object used = library_object("inspect.getclosurevars")(function);
   const py::object code = function.attr("__code__");
+  bool only_reads = true;
   for (const py::handle step : library_object("dis.get_instructions")(code)) {
-    if (among(text_of(step.attr("opname")), {"STORE_DEREF", "STORE_GLOBAL", "STORE_ATTR"}))
-      return false;
+    const std::string operation = text_of(step.attr("opname"));
+    if (among(operation, {"STORE_DEREF", "STORE_GLOBAL", "STORE_ATTR"})) return false;
+    if (among(operation, {"STORE_SUBSCR", "DELETE_SUBSCR", "STORE_FAST"})) only_reads = false;
+    if (among(operation, {"LOAD_ATTR", "LOAD_METHOD"})) {
+      only_reads &= among(text_of(step.attr("argval")),
+                          {"copy", "deepcopy", "fromkeys", "get", "items", "keys", "values"});
+    }
   }
   const auto is_fixed = [&](py::handle value) {
+    if (PyList_CheckExact(value.ptr()) || PyDict_CheckExact(value.ptr()) ||
+        PySet_CheckExact(value.ptr()))
+      return only_reads && depth == 0;
     if (PyFunction_Check(value.ptr()) && !library_name(value))
       return depth < kMaxFactoryDepth && is_constant_factory(value, depth + 1);
     if (PyModule_Check(value.ptr())) return text_of(value.attr("__name__")) != "random";
