@@ -224,8 +224,9 @@ void JobBook::shelve(const JobPtr& job) {
   job->bytes = size_of(*job->request) + (job->keep ? job->reply.size() : 0) +
                job->report.outcome.passes.size() * sizeof(PassReceipt);
   const bool unclaimed = job->keep && job->followers == 0;
-  if (job->keep)
+  if (job->keep && job->summary.state != JobState::kCancelled) {
     job->wanted_until = env_.now() + (unclaimed ? patience_for_pick_up_ : kBetweenParts);
+  }
   Shelf& shelf = unclaimed ? unclaimed_ : recent_;
   const uint64_t budget = unclaimed ? kept_bytes() : kept_bytes() / 4;
   while (!shelf.jobs.empty() &&

@@ -20,7 +20,7 @@ from ledgers import (
     submit_stalled,
     transport_to,
 )
-from local_cluster import children, name_and_state, wait_until
+from local_cluster import name_and_state, wait_until
 
 import chunkwise
 
@@ -193,7 +193,7 @@ def test_a_move_does_not_drop_both_copies(start_cluster):
     ledger.run()
 
 
-def test_a_job_whose_node_is_drained_away_goes_to_another(start_cluster):
+def test_a_job_outlives_the_draining_of_its_node(start_cluster):
     def endless_passes(entries):
         while True:
             audit(entries)
@@ -203,15 +203,32 @@ def test_a_job_whose_node_is_drained_away_goes_to_another(start_cluster):
     ledger = Ledger(chunkwise.Database(transport), accounts=100, ranges=4)
     ledger.fill(range(100), 2)
     job = ledger.table.submit(endless_passes)
-    wait_until(lambda: children(cluster.nodes[3]["pid"]), what="the job's start")
-    transport.add_nodes([node["address"] for node in cluster.nodes])
+    wait_until(lambda: cluster.metrics(3)["jobs_running"], what="the job's start")
     cluster.command("drain", cluster.nodes[3]["address"])
-    wait_until(lambda: probe(cluster, "jobs.node_removed", [3]), what="the job's end there")
+    wait_until(lambda: cluster.metrics(3)["ranges"] == 0, what="the ranges' leaving")
     with pytest.raises(TimeoutError):
         job.result(timeout=1)
+    assert cluster.metrics(3)["jobs_running"] == 1
     job.cancel()
     with pytest.raises(chunkwise.Error, match="cancelled"):
         job.result()
+    wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the node's removal")
+
+
+def test_a_node_that_was_removed_while_it_slept_ends_its_jobs(start_cluster, tmp_path):
+    cluster = start_cluster(4, replace_after="2s", **FIXED_RANGES)
+    cluster.connect().create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    address = cluster.nodes[3]["address"]
+    source = tmp_path / "job.py"
+    source.write_text(
+        "def f(t):\n    n = 0\n    while True:\n        n += sum(r.id % (n + 2) for r in t)\n"
+    )
+    cluster.command("run", f"{source}:f", "--table", "t", "--detach", "--address", address)
+    cluster.command("drain", address)
+    cluster.pause(3)
+    wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the node's removal")
+    cluster.resume(3)
+    wait_until(lambda: probe(cluster, "jobs.node_removed", [3]), what="the job's end there")
 
 
 def test_a_range_with_no_route_is_named_and_never_left_out(start_cluster):
