@@ -15,6 +15,7 @@ compaction fail. 24 versions of a table of 1,000 columns took 917 MiB of 512.
 - A block's size was checked every 64 records, which may be 1 GiB. Large fields are now checked one by one.
 - A merge built its whole output in memory. It now writes pieces, which the format already allowed.
 - Each column of each input took two buffers of 19 KiB. A merge's are now as small as its blocks.
+- Choosing where to split such a range encoded its newest writes on the event loop. It now leaves large ones out.
 
 The rewritten record now peaks at 340 MiB of 1,024, and the wide table at 380 of 512. The tests are `HotKey.*` and `Merges.*` in `tests/storage`, and
 `test_many_versions_of_wide_records_are_merged_within_the_budget`.

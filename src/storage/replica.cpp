@@ -149,7 +149,9 @@ ReplicaState Replica::export_state() {
 }
 
 std::optional<Key> Replica::choose_cut() {
-  seal();
+  // Many would hold up the node's thread, and a cut need not be exact.
+  constexpr uint64_t kFewBytes = 1 << 20;
+  if (recent_.extent().bytes <= kFewBytes) seal();
   auto cut = capture([&] { return chunkwise::choose_cut(label_.schema, layers_); });
   if (!cut) mark_damaged(cut.error());
   return damaged_ ? std::nullopt : cut.take();

@@ -70,7 +70,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   ReplicaState export_state();
 
   // A cut near the middle by size, with records on both sides; none if there are not two keys. It
-  // falls between two values of the leading key unless one of them is too large for that.
+  // falls between two values of the leading key unless one of them is too large for that. Large
+  // recent writes count only after ReplicaStore::seal.
   std::optional<Key> choose_cut();
 
  private:

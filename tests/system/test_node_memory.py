@@ -234,7 +234,6 @@ def test_columns_that_writes_leave_out_count(cluster):
         in_a_burst(cluster, 40, "/v1/tables/t/write", rows)
 
 
-@pytest.mark.known_issue("hang-8", race=True)
 def test_many_versions_of_wide_records_are_merged_within_the_budget(cluster):
     table = cluster.connect().create_table("t", WIDE, "id")
     with staying_within_budget(cluster):
