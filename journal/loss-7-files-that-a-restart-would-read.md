@@ -19,6 +19,7 @@ The scrub checked a mapping, which outlives its file, and nothing read the manif
   is tried again at each start, and the parts of loads are taken back without a manifest.
 
 The same mistake was in the intake files: one bad header hid all later chunks, and the file was then removed. The reader now looks for the next header.
+Nothing checked them under a running node either; the scrub now does, and their lost chunks are copied again.
 
 ## Tests
 

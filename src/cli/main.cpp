@@ -278,9 +278,9 @@ class CommandLine {
     node.add_option("--address", node_.address,
                     "HOST:PORT, where others reach it; it must not change");
     node.add_option("--listen", node_.listen, "HOST:PORT to listen on, if that differs");
-    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes of the cluster")
+    add_list(node, "--seed", node_.seeds, "HOST:PORT of a few nodes; none for a cluster of one")
         ->delimiter(',');
-    node.add_flag("--found", node_.found, "Create the cluster: for one node's first start only");
+    node.add_flag("--found", node_.found, "Create the cluster, once for these credentials");
     add_list(node, "--set", node_.settings, "NAME=VALUE");
     node.add_option("--socket", node_.socket, "A listening descriptor to use")->group("");
 

@@ -17,11 +17,10 @@ Task<> Membership::join(std::vector<Stamp> held) {
       if (!sponsor.empty()) co_return co_await join_by(sponsor, held);
       co_await reload_layout(co_await try_join(held));
     });
+    const bool is_refused = !joined && joined.error().code() == ErrorCode::kInvalidInput;
+    const std::string earlier = std::exchange(refusal_, is_refused ? joined.error().what() : "");
     if (joined) co_return;
-    if (joined.error().code() == ErrorCode::kInvalidInput &&
-        std::exchange(refusal_, joined.error().what()) != joined.error().what()) {
-      spdlog::warn("{} cannot join yet: {}", env_.address(), refusal_);
-    }
+    if (is_refused && refusal_ != earlier) spdlog::warn("{} cannot join yet: {}", env_.address(), refusal_);
     co_await env_.sleep(backoff.next(env_.random()));
   }
 }

@@ -29,7 +29,7 @@ class Membership {
   // Replaces the view's layout with a newer one, for a node that is behind the trim epoch.
   Task<> reload_layout(Epoch at_least);
 
-  // Why the log last turned it away, if it has.
+  // Why the log turned its last attempt away, if it did.
   const std::string& refusal() const { return refusal_; }
 
   // Joins again whenever the node finds that it was given up for dead, unless it was drained.

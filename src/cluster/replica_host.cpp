@@ -7,7 +7,6 @@ namespace {
 
 // One takes about 10 µs.
 constexpr size_t kRangesInOneTurn = 256;
-constexpr Duration kBetweenFileChecks = 10s;
 
 }  // namespace
 
@@ -480,7 +479,7 @@ void ReplicaHost::suspect_damage(TableId table, const KeyInterval& keys) {
 Task<> ReplicaHost::check_files_forever() {
   const Epoch joined = view_.epoch();
   for (Time staged_scrubbed = env_.now(); true;) {
-    co_await env_.sleep(std::min(settings_.scrub_interval, kBetweenFileChecks));
+    co_await env_.sleep(settings_.file_check_interval());
     release_remnants(joined);
     if (!co_await attempt(store_.check_files())) disk_failing_ = true;
     if (env_.now() - staged_scrubbed < settings_.scrub_interval) continue;

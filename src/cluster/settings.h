@@ -25,6 +25,8 @@ struct ClusterSettings {
   // Follows from node_memory_bytes, as all that is on its way may be for one range.
   uint64_t most_undelivered_bytes = UINT64_MAX;
 
+  // How often a node makes sure that its files are still there.
+  Duration file_check_interval() const { return std::min<Duration>(scrub_interval, 10s); }
   Duration suspect_after() const { return 5 * heartbeat_interval; }
   // What nodes write between two flushes grows with their number.
   uint64_t untrimmed_limit(size_t nodes) const {

@@ -123,6 +123,7 @@ Task<> ChunkFiles::write_forever() {
   while (true) {
     co_await queued_.wait();
     if (next_.chunks.empty()) continue;
+    if (std::exchange(newest_is_spoiled_, false)) start_file();
     Group group = std::exchange(next_, {});
     writing_ = true;
     Result<> written = co_await attempt(write(group));
@@ -193,6 +194,30 @@ Task<bool> ChunkFiles::has(ChunkId id) {
   auto found = places_.find(id);
   if (found == places_.end()) co_return false;
   co_return found->second.checked || (co_await read(id)).has_value();
+}
+
+Task<> ChunkFiles::scrub(bool all) {
+  if (places_.empty()) co_return;
+  const Time began = env_.now();
+  std::map<std::string, uint64_t> sizes;
+  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
+    sizes[file.name] = file.size;
+  }
+  std::map<uint64_t, uint64_t> ends;
+  for (const uint64_t file : files_) {
+    ends[file] = sizes[file_name(file)];
+  }
+  std::vector<std::pair<ChunkId, uint64_t>> doubtful;
+  for (const auto& [id, place] : places_) {
+    if (place.stored < began && (all || place.offset + place.size > ends[place.file])) {
+      doubtful.emplace_back(id, place.file);
+    }
+  }
+  for (const auto& [id, file] : doubtful) {
+    const uint64_t before = losses_;
+    co_await attempt(read(id));
+    newest_is_spoiled_ |= losses_ != before && file == newest_file_;
+  }
 }
 
 bool ChunkFiles::has_checked(ChunkId id) const {

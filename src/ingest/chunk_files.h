@@ -30,6 +30,10 @@ class ChunkFiles {
   Task<bool> has(ChunkId id);
   bool has_checked(ChunkId id) const;
 
+  // Forgets the chunks that a restart would not find, so that they are copied again. It reads those
+  // whose files are missing or too short, or with `all` every one. Throws kDiskFailure.
+  Task<> scrub(bool all);
+
   void note_commit(const ChunkRef& chunk);
   // Parked chunks stay, whatever the trim epoch, until they are released.
   std::vector<ChunkId> parked() const;
@@ -81,6 +85,7 @@ class ChunkFiles {
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;
+  bool newest_is_spoiled_ = false;
   uint64_t losses_ = 0;
   Time failing_until_;
 

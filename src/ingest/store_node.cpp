@@ -72,7 +72,7 @@ struct StoreNode::Parts {
 
   Task<> start(bool found);
   Task<> open_disk();
-  Task<> scrub_log_forever();
+  Task<> scrub_forever();
   std::string trouble() const {
     if (!disk_trouble.empty()) return disk_trouble;
     if (!membership.refusal().empty()) return "was turned away: " + membership.refusal();
@@ -145,10 +145,17 @@ Task<> StoreNode::Parts::open_disk() {
   co_await store.emplace(env, settings.storage).open();
 }
 
-Task<> StoreNode::Parts::scrub_log_forever() {
-  while (true) {
-    co_await env.sleep(settings.cluster.scrub_interval);
-    member.rewrite_files();
+// ReplicaHost scrubs the replicas.
+Task<> StoreNode::Parts::scrub_forever() {
+  const Duration interval = settings.cluster.scrub_interval;
+  for (Time scrubbed = env.now(); true;) {
+    co_await env.sleep(settings.cluster.file_check_interval());
+    const bool all = env.now() - scrubbed >= interval;
+    if (all) {
+      scrubbed = env.now();
+      member.rewrite_files();
+    }
+    if (joined) co_await attempt(files->scrub(all));
   }
 }
 
@@ -162,7 +169,7 @@ StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings setting
     : parts_(std::make_unique<Parts>(env, seeds, std::move(settings))) {
   parts_->member.refer_to(parts_->log);
   parts_->tasks.spawn(parts_->start(found));
-  parts_->tasks.spawn(parts_->scrub_log_forever());
+  parts_->tasks.spawn(parts_->scrub_forever());
 }
 
 StoreNode::~StoreNode() = default;

@@ -1,4 +1,5 @@
 // Files that are damaged or removed, under a running node or between two starts.
+#include "base/probe.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {
@@ -103,6 +104,31 @@ TEST_F(Scrub, ADamagedHeaderLosesOneChunkAndNotThoseAfterIt) {
   const Epoch epoch = write(0, {{9, 9}});
   restart_with(0, [](DiskCopy& disk) { disk.at("intake/0000000001")[10] ^= 1; });
   EXPECT_EQ(read(0, std::max(epoch, node(0).view().retention()), {key(5), {}}), (Pairs{{9, 9}}));
+}
+
+TEST_F(Scrub, AChunkThatIsDamagedUnderARunningNodeIsCopiedAgain) {
+  settings.cluster.flush_interval = 1h;
+  settings.cluster.scrub_interval = 20s;
+  start(3);
+  create_table();
+  const Epoch epoch = write(0, {{1, 1}});
+  simulator.run_for(5s);
+  const uint64_t copied = probe_counter("ingest.chunk_copied");
+  // Of so many bits, some are the chunk's own.
+  for (int flips = 0; flips < 20; ++flips) {
+    ASSERT_TRUE(machine(2).corrupt_file("intake/"));
+  }
+  simulator.run_for(1min);
+  EXPECT_GT(probe_counter("ingest.chunk_copied"), copied);
+  for (size_t index = 0; index < 3; ++index) {
+    machine(index).crash();
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    restart_with(index, [&](DiskCopy& disk) {
+      std::erase_if(disk, [&](const auto& file) { return index < 2 && file.first.starts_with("intake/"); });
+    });
+  }
+  EXPECT_EQ(read(0, std::max(epoch, node(0).view().retention())), (Pairs{{1, 1}}));
 }
 
 }  // namespace

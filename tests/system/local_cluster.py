@@ -4,9 +4,11 @@ import contextlib
 import http.client
 import json
 import os
+import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -24,6 +26,20 @@ def wait_until(condition, seconds=60, what="the condition"):
         assert time.monotonic() < deadline, f"{what} did not hold within {seconds} s"
         time.sleep(0.05)
     return value
+
+
+def is_free(port):
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True
+
+
+def free_ports(count):
+    """Below those that Linux gives to outgoing connections, so a stopped node's stays free."""
+    ports = random.SystemRandom().sample(range(2_000, 10_000), 100)
+    return [port for port in ports if is_free(port)][:count]
 
 
 def children(pid):

@@ -2,16 +2,14 @@
 
 import os
 import shutil
-import socket
 import subprocess
-from contextlib import ExitStack
 from pathlib import Path
 
 import chunkwise
 import pytest
 from chunkwise.command import find_program
 from live_writes import COLUMNS, ids, rows
-from local_cluster import wait_until
+from local_cluster import free_ports, wait_until
 
 
 class Deployment:
@@ -24,11 +22,7 @@ class Deployment:
         keys = folder / "keys"
         subprocess.run([find_program(), "init", "--dir", keys, "--host", "localhost"], check=True)
         self.login = {"token": (keys / "token").read_text().strip(), "ca_file": keys / "ca.pem"}
-        with ExitStack() as probes:
-            free = [
-                probes.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(size)
-            ]
-            self.addresses = [f"localhost:{each.getsockname()[1]}" for each in free]
+        self.addresses = [f"localhost:{port}" for port in free_ports(size)]
         for node in range(size):
             shutil.copytree(keys, folder / f"keys{node}")
 
@@ -122,6 +116,8 @@ def test_node_without_seeds_survives_a_reboot_and_says_how_to_grow(nodes):
     nodes.start(1, [0])
     nodes.assert_has_the_writes(0)
     wait_until(lambda: f"Restart it with `--seed {nodes.addresses[1]}`" in nodes.log(1))
+    # Until it has recovered from the reboot, an empty seed could not vouch for it.
+    wait_until(lambda: [member["standing"] for member in nodes.members(0)] == ["sound"])
     nodes.kill(0)
     nodes.start(0, [1])
     nodes.assert_has_the_writes(1)

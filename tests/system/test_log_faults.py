@@ -1,6 +1,8 @@
 """The commit log on real processes, when disks go back and machines reboot."""
 
 import contextlib
+import fcntl
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 import chunkwise
 import pytest
 from live_writes import COLUMNS, LiveWrites, ids, rows
-from local_cluster import find_program, wait_until
+from local_cluster import find_program, is_free, wait_until
 
 
 def leader_of(cluster):
@@ -33,6 +35,12 @@ def start_without_waiting(cluster):
 @contextlib.contextmanager
 def started(cluster, node, **options):
     """Starts this node alone, where `up` would start them all."""
+    # A process that was just killed takes a moment to let go of its port and its folder.
+    wait_until(lambda: is_free(int(cluster.nodes[node]["address"].rpartition(":")[2])))
+    with contextlib.suppress(FileNotFoundError):
+        folder = os.open(cluster.nodes[node]["dir"], os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        os.close(folder)
     line = [find_program(), "node", "--credentials", cluster.folder]
     line += ["--dir", cluster.nodes[node]["dir"], "--address", cluster.nodes[node]["address"]]
     line += ["--seed", ",".join(each["address"] for each in cluster.nodes)]
