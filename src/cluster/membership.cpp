@@ -20,7 +20,8 @@ Task<> Membership::join(std::vector<Stamp> held) {
     const bool is_refused = !joined && joined.error().code() == ErrorCode::kInvalidInput;
     const std::string earlier = std::exchange(refusal_, is_refused ? joined.error().what() : "");
     if (joined) co_return;
-    if (is_refused && refusal_ != earlier) spdlog::warn("{} cannot join yet: {}", env_.address(), refusal_);
+    if (is_refused && refusal_ != earlier)
+      spdlog::warn("{} cannot join yet: {}", env_.address(), refusal_);
     co_await env_.sleep(backoff.next(env_.random()));
   }
 }

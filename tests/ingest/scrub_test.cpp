@@ -125,7 +125,8 @@ TEST_F(Scrub, AChunkThatIsDamagedUnderARunningNodeIsCopiedAgain) {
   }
   for (size_t index = 0; index < 3; ++index) {
     restart_with(index, [&](DiskCopy& disk) {
-      std::erase_if(disk, [&](const auto& file) { return index < 2 && file.first.starts_with("intake/"); });
+      std::erase_if(
+          disk, [&](const auto& file) { return index < 2 && file.first.starts_with("intake/"); });
     });
   }
   EXPECT_EQ(read(0, std::max(epoch, node(0).view().retention())), (Pairs{{1, 1}}));
