@@ -22,8 +22,11 @@ class Table:
         self.rows = [latest[k] for k in sorted(latest)]
 
     def records(self):
+        names = list(self.columns)
+        # A scanned record's text is a dict's.
+        members = {"__repr__": lambda record: repr({c: getattr(record, c) for c in names})}
         record = dataclasses.make_dataclass(
-            "Record", list(self.columns), frozen=True, slots=True, eq=False
+            "Record", names, namespace=members, frozen=True, slots=True, eq=False
         )
         # Each field is an object of its own, as it is when it comes from storage.
         return [
