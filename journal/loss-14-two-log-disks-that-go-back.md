@@ -19,7 +19,8 @@ Members that cannot vouch for their disks formed a quorum at one more than a maj
 - A seed outside the log that has seen more now stops such an election, and every node remembers what it has seen [across restarts](loss-6-replicas-of-a-lost-history.md).
 
 `FiveMembersTolerateTwoDiskFaultsThatNoMarkReveals`, `APausedLeaderGetsNoQuorumFromTwoOfFiveThatWentBack` and `ASeedOutsideTheLogStopsMembersThatAllWentBack`
-show it. Spin finds the old rule's loss in 86,000 states (`WEAK_SOME_LEFT_OUT`), and none in the new rule's 2 million. The second point has no test of its own.
+show it. Spin finds the old rule's loss in 86,000 states (`WEAK_SOME_LEFT_OUT`), and none in the new rule's 2 million. I stopped the search with five members, four entries and two faults
+before it finished. The second point has no test of its own.
 
 ## Cost
 
