@@ -132,6 +132,9 @@ class Heap {
   // Leaves out what cannot be hashed.
   void add_key(uint32_t id, Abstract key);
   void mark(bool& flag) { changed_ |= !std::exchange(flag, true); }
+  void mark(Kinds& kinds, Kinds more) {
+    changed_ |= (more & ~std::exchange(kinds, kinds | more)) != 0;
+  }
   bool take_changed() { return std::exchange(changed_, false); }
 
   Abstract contents(const Object& object) const;

@@ -47,6 +47,17 @@ bool may_go_by_identity(const Instruction& instruction, const Class& type, bool 
          !(is_operand && is_among(name, "== != builtins.len builtins.str builtins.repr"));
 }
 
+// Whether the inference of a function that works on containers allows for this keyword. It looks
+// for other arguments by their positions.
+bool is_followed(std::string_view function, std::string_view keyword) {
+  return is_among(keyword,
+                  "key reverse default start strict r repeat fillvalue n method lo hi maxlen") ||
+         is_among(
+             function,
+             "builtins.dict collections.Counter collections.OrderedDict collections.defaultdict "
+             "collections.deque heapq.nlargest heapq.nsmallest re.finditer");
+}
+
 bool is_question(std::string_view method) {
   return is_among(method,
                   "__str__ __repr__ __format__ __bool__ __len__ __hash__ __eq__ __ne__ __lt__ "
@@ -193,8 +204,9 @@ bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reache
 
 // Python calls these by itself, so an operation on an object may run any of them.
 Abstract Inferrer::run_special_methods(const Abstract& operands) {
-  if (operands.objects.empty()) return {};
-  const Abstract everything = heap_.everything_in(operands);
+  const Abstract everything = operands.objects.empty() ? operands : heap_.everything_in(operands);
+  if (!is_blind_to_identity(*instruction_))
+    heap_.mark(result_.compared, everything.kinds & (kForeign | kBuilt));
   Abstract result;
   for (const uint32_t id : everything.objects) {
     const auto holds_it = [&](uint32_t other) {
@@ -355,11 +367,21 @@ Abstract Inferrer::passed_through(const Call& call, bool picks) {
 Abstract Inferrer::call_library(const std::string& name, const Call& call) {
   for (const auto model : {&Inferrer::construct, &Inferrer::reduce, &Inferrer::transform,
                            &Inferrer::use_sorted_list}) {
-    if (auto result = (this->*model)(name, call)) return *result;
+    const std::optional<Abstract> result = (this->*model)(name, call);
+    if (!result) continue;
+    for (const auto& [keyword, value] : call.keywords) {
+      if (!is_followed(name, keyword))
+        refuse(fmt::format("it passes `{}` to `{}` by keyword", keyword, name));
+    }
+    return *result;
   }
   if (const auto yields = yield_of(Op::kCallLibrary, name)) {
+    // These go by identity in Python, and by what they are made of in a piece.
+    if (is_among(name, "string.Template struct.Struct") && (result_.compared & kBuilt) != 0)
+      refuse(fmt::format("it may compare a `{}` that it makes; make it before the loop", name));
     const Abstract arguments = call.all();
-    if (is_among(name, "builtins.abs builtins.round") && arguments.only(kNumbers | kNone)) {
+    if (is_among(name, "builtins.abs builtins.round") && arguments.only(kNumbers | kNone) &&
+        !call.positional.empty()) {
       cannot_raise(name == "builtins.abs" && call.positional.size() == 1 &&
                    arguments.only(kNumbers));
       if (name == "builtins.round" && call.positional.size() + call.keywords.size() == 1) {

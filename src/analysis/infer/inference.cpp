@@ -42,11 +42,12 @@ bool Inference::is_frozen(const Abstract& value) const {
   return !objects.intersects(mutated) && (heap.object_kinds(objects) & kinds_of(kIterator)) == 0;
 }
 
-bool Inference::makes_telling_nan(const Instruction& instruction) const {
+bool Inference::makes_telling_value(const Instruction& instruction) const {
   if (instruction.op == Op::kConstant) return nans_may_meet && holds_nan(instruction.constant);
   const bool computes = instruction.op == Op::kUnary || instruction.op == Op::kBinary ||
                         instruction.op == Op::kInPlace || instruction.op == Op::kMakeObject ||
                         (instruction.op >= Op::kCallLibrary && instruction.op <= Op::kCall);
+  if (computes && (of(instruction).result.kinds & compared & kForeign) != 0) return true;
   return nans_may_meet && computes && heap.may_hold_nan(of(instruction).result);
 }
 

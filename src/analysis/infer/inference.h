@@ -41,14 +41,16 @@ struct Inference {
   bool has_refusals() const;
   // Whether nothing in the value changes while the loop runs.
   bool is_frozen(const Abstract& value) const;
-  // Whether it may make a NaN, which the loop could tell from the same one made again.
-  bool makes_telling_nan(const Instruction& instruction) const;
+  // Whether it may make a NaN, or a library object that goes by identity, which the loop could tell
+  // from the same one made again.
+  bool makes_telling_value(const Instruction& instruction) const;
   // The variables that the instruction rebinds, or that reach an object which it changes.
   IndexSet writes_of(const Instruction& instruction) const;
 
   Heap heap;
   // Two NaNs of one record may meet in containers' comparison, which tries identity first.
   bool nans_may_meet = false;
+  Kinds compared = 0;  // Of kForeign and kBuilt: what the loop may compare or hash.
   std::unordered_map<const Instruction*, Behaviour> behaviours;
   std::vector<Abstract> registers;  // Of the body: all that each may hold.
 

@@ -112,7 +112,7 @@ class RepeatFinder {
     for_each_within(statement, [&](const Instruction& inner) {
       const Behaviour& behaviour = inference_.of(inner);
       holds = holds && behaviour.reached && !behaviour.has_effect() && inner.op != Op::kEmit &&
-              !inference_.makes_telling_nan(inner) &&
+              !inference_.makes_telling_value(inner) &&
               !behaviour.loads.intersects(inference_.written) &&
               std::ranges::all_of(behaviour.arguments,
                                   [&](auto& value) { return inference_.is_frozen(value); });

@@ -288,7 +288,7 @@ class Propagator {
 
   // Whether it yields the same object, or an equal immutable one, whenever it runs.
   bool is_repeatable(const Instruction& instruction, const Behaviour& behaviour) const {
-    if (inference_.makes_telling_nan(instruction)) return false;
+    if (inference_.makes_telling_value(instruction)) return false;
     switch (instruction.op) {
       case Op::kConstant:
       case Op::kField:

@@ -142,7 +142,7 @@ const Term* Terms::see_through(Register source, std::map<Register, const Term*>&
   if (definition == nullptr || !definition->blocks.empty()) return opaque();
   const Behaviour& behaviour = inference_.of(*definition);
   if (behaviour.has_effect() || behaviour.runs_job_code ||
-      !inference_.is_frozen(behaviour.result) || inference_.makes_telling_nan(*definition)) {
+      !inference_.is_frozen(behaviour.result) || inference_.makes_telling_value(*definition)) {
     return opaque();
   }
   TermList parts;

@@ -27,6 +27,18 @@ OrderHolder holder_of(ClassFlow& flow, VariableIndex variable, const Value& valu
   return flow.is_flat_below(variable, 1) ? OrderHolder::kDictOfFlat : OrderHolder::kDict;
 }
 
+// Whether a call of the function gives its local one value at most.
+bool is_bound_once(const Node& function, const std::string& name) {
+  bool repeats = false;
+  walk(function, [&](const Node& node) {
+    repeats = repeats || (node.is_loop() && count_bindings(node, name) > 0);
+    return !repeats;
+  });
+  const bool is_parameter = std::ranges::count(signature_of(function).names, name) > 0;
+  return !repeats && !function.scope->written_inside.contains(name) &&
+         count_bindings(function, name) == (is_parameter ? 0 : 1);
+}
+
 // Whether the variable is a local that only has its items got and set, from the statement with the
 // nest's loop to the end of its function.
 bool is_only_indexed_from_now(const Nest& nest, const Place& place, const std::string& name) {
@@ -218,17 +230,17 @@ void Lowerer::describe_model_lists() {
   }
 }
 
-// The library's name for `f` or `module.f`, where that is a global.
+// The library's name for `f` or `module.f`, where that is a global or a local that keeps its value.
 std::string Lowerer::library_callee(const Activation& frame, const Node& callee) {
   const Node& root = callee.kind == Syntax::kAttribute ? callee.at("value") : callee;
   if (root.kind != Syntax::kName) return "";
   const std::string& name = root.word("id");
   const Node* owner = owner_of(name, root.enclosing_scope());
   py::object object;
-  if (owner == nullptr) {
+  if (owner == nullptr && !source_.declares_global(name)) {
     object = Place::in_dict(frame.globals, name).get();
     if (!object) object = Place::in_dict(frame.builtins, name).get();
-  } else if (owner == frame.function && count_bindings(*owner, name) == 1) {
+  } else if (owner == frame.function && is_bound_once(*owner, name)) {
     object = Place::in_frame(frame.frame, name)->get();
   }
   if (object && &root != &callee) {

@@ -17,9 +17,7 @@ namespace {
 bool is_steady(const Node& name) {
   const Node* owner = owner_of(name.word("id"), name.enclosing_scope());
   if (owner != nullptr) return !owner->scope->written_inside.contains(name.word("id"));
-  return std::ranges::none_of(name.tree->nodes, [&](const Node& node) {
-    return node.scope && node.scope->globals.contains(name.word("id"));
-  });
+  return !declares_global(*name.tree, name.word("id"));
 }
 
 bool is_untouched_parameter(const Node& name) {
@@ -300,6 +298,7 @@ class Rewriter {
     if (end != nullptr && end->kind == Syntax::kConstant)
       return make("Constant", object, end->constant);
     if (end != nullptr && end->kind == Syntax::kName && is_steady(*end) &&
+        count_bindings(call, end->word("id")) == 0 &&
         (&result == &call || is_untouched_parameter(*end))) {
       return hook(end->word("id").c_str(), object);
     }

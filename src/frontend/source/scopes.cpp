@@ -1,5 +1,7 @@
 #include "frontend/source/scopes.h"
 
+#include <algorithm>
+
 namespace chunkwise {
 namespace {
 
@@ -109,6 +111,12 @@ const Node* owner_of(std::string_view name, const Node& scope) {
     if (node->scope->locals.contains(name)) return node;
   }
   return nullptr;
+}
+
+bool declares_global(const SyntaxTree& tree, std::string_view name) {
+  return std::ranges::any_of(tree.nodes, [&](const Node& node) {
+    return node.scope && node.scope->globals.contains(name);
+  });
 }
 
 Signature signature_of(const Node& function) {

@@ -17,6 +17,9 @@ std::string_view bound_name(const Node& node);
 // The function, lambda or comprehension that owns `name` as seen from `scope`; null for a global.
 const Node* owner_of(std::string_view name, const Node& scope);
 
+// Whether any function has a `global` statement for the name, and so may assign it.
+bool declares_global(const SyntaxTree& tree, std::string_view name);
+
 struct Signature {
   std::vector<std::string> names;  // Those that can be passed by position come first.
   size_t positional_only = 0;

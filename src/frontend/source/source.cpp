@@ -10,6 +10,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/place.h"
 #include "frontend/source/rewrite.h"
+#include "frontend/source/scopes.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/queues.h"
 
@@ -186,6 +187,11 @@ bool JobSource::has_word(std::string_view word) const {
   const auto has_it = [&](const auto& part) { return part.second.contains(word); };
   return std::ranges::any_of(
       units_, [&](const auto& unit) { return std::ranges::any_of(unit->words, has_it); });
+}
+
+bool JobSource::declares_global(const std::string& name) const {
+  return std::ranges::any_of(
+      units_, [&](const auto& unit) { return chunkwise::declares_global(*unit->tree, name); });
 }
 
 bool JobSource::assigns_outer_names() const {

@@ -57,6 +57,7 @@ class JobSource {
   bool uses_getattr() const;
   bool has_word(std::string_view word) const;  // Among CompiledUnit::words.
   bool names_decimal_context() const;
+  bool declares_global(const std::string& name) const;
   bool assigns_outer_names() const;  // By `global` or `nonlocal`.
   // The call that is running `frame`. Null unless it is in the function's own unit, and names it.
   const Node* call_by_name(py::handle frame) const;
