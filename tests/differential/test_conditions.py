@@ -121,8 +121,8 @@ def test_a_view_of_a_held_dict_is_returned_like_that_of_a_small_one(part):
         ),
         (
             "codecs",
-            "codecs.register_error('star', lambda e: ('*', e.end))",
-            "pass",
+            "codecs.register_error('ignore', lambda e: ('*', e.end))",
+            "codecs.register_error('ignore', codecs.ignore_errors)",
             "t.tag.encode('ascii', 'ignore')",
         ),
         (
