@@ -58,6 +58,13 @@ void print_status(const Target& target, bool as_json) {
   for (const Json& range : status["ranges_without_majority"]) {
     fmt::print("No majority: {}.\n", text_of(range));
   }
+  for (const Json& node : status["nodes"]) {
+    if (node["draining"] == false || node["ranges"] != 0) continue;
+    fmt::print(
+        "{} has no ranges left. It leaves once its jobs have ended and their results have been "
+        "picked up; `chunkwise jobs` lists them, and `chunkwise cancel` ends one.\n",
+        text_of(node["address"]));
+  }
   fmt::print("\n");
   print_nodes(status);
   if (!status["tables"].empty()) fmt::print("\n");

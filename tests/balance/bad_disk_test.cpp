@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "balance/balancer.h"
+#include "balance/world.h"
 #include "ingest/store_node.h"
 #include "io/sim/simulator.h"
 
@@ -91,7 +92,10 @@ TEST_P(BadDisk, LosesItsRangesAndStopsNoWrite) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, BadDisk,
-                         testing::Combine(testing::Values(3, 5, 12), testing::Values(0, 1),
+                         testing::Combine(testing::ValuesIn(balance::kSanitized
+                                                                ? std::vector{3}
+                                                                : std::vector{3, 5, 12}),
+                                          testing::Values(0, 1),
                                           testing::Values(Fault::kFull, Fault::kHung)));
 
 }  // namespace

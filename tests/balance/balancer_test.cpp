@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "balance/world.h"
 #include "base/probe.h"
 #include "ingest/store_node.h"
 #include "io/sim/simulator.h"
@@ -162,7 +163,8 @@ class SeededBalancerTest : public BalancerTest, public testing::WithParamInterfa
   SeededBalancerTest() : BalancerTest(GetParam()) {}
 };
 
-INSTANTIATE_TEST_SUITE_P(, SeededBalancerTest, testing::Range<uint64_t>(1, 9));
+INSTANTIATE_TEST_SUITE_P(, SeededBalancerTest,
+                         testing::Range<uint64_t>(1, balance::kSanitized ? 2 : 9));
 
 TEST_P(SeededBalancerTest, MuchReadKeysEndUpOnMoreNodes) {
   fill();

@@ -127,7 +127,7 @@ TEST(Domains, NoneOfThreeHasAMajorityOfTheLog) {
 }
 
 TEST(Domains, EveryOrderOfJoiningAndFailingEndsInAsManyAsAreUp) {
-  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < (kSanitized ? 10 : 100) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     World world(0, 0, 3 + random.below(10));

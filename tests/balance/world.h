@@ -11,6 +11,8 @@
 
 namespace chunkwise::balance {
 
+// The sanitizers make these tests 15 times slower, so they run fewer seeds.
+inline constexpr bool kSanitized = __has_feature(address_sanitizer);
 inline constexpr uint64_t kKeys = uint64_t{1} << 40;
 
 inline Key key_at(uint64_t position) {

@@ -1,11 +1,17 @@
 """Copies that are counted are on disk, and in different racks."""
 
+import contextlib
 import http.client
 import json
 import shutil
+from pathlib import Path
+
+import pytest
+from ledgers import connect_through
+from local_cluster import wait_until
+from test_log_faults import started
 
 import chunkwise
-from local_cluster import wait_until
 
 SMALL = {"node_memory_bytes": "512M", "workers": 1}
 COUNT = chunkwise.Source("def f(t): return sum(1 for r in t if r.id >= 0)", "f")
@@ -61,3 +67,36 @@ def test_the_largest_of_three_racks_can_be_lost(start_cluster):
     wait_until(lambda: cluster.status()["ranges_short_of_copies"] == 0, what="three racks")
     cluster.kill(0, 1, 2)
     assert table.submit(COUNT, timeout=30).result() == 1
+
+
+@pytest.mark.parametrize(
+    "ranges", [6, pytest.param(600, marks=pytest.mark.known_issue("hang-11", race=True))]
+)
+def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
+    cluster = start_cluster(3, flush_interval="1h", merge_after="1h", **SMALL)
+    cluster.stall_limit = 1  # This is about what can be read.
+    cluster.connect().create_table("t", {"id": "int"}, "id")
+    rows = [{"id": number} for number in range(ranges)]
+    assert post(cluster, f"/v1/tables/t/presplit?ranges={ranges}", rows)[1] == {"ranges": ranges}
+    cluster.connect().table("t").write(rows)
+    grow(cluster, 3)
+    # A write goes to its own node and to the next two by id.
+    fourth = cluster.status()["nodes"][3]["address"]
+    table = connect_through(cluster, [n["address"] for n in cluster.nodes].index(fourth)).table("t")
+
+    def intake_of_holders():
+        files = [file for node in cluster.nodes[:3] for file in Path(node["dir"]).glob("intake/*")]
+        return sum(file.stat().st_size for file in files)
+
+    def write_to_new_nodes_alone():
+        before = intake_of_holders()
+        table.write(rows[::2])
+        return intake_of_holders() == before
+
+    wait_until(write_to_new_nodes_alone, what="a write that only the new nodes hold")
+    cluster.kill_all()
+    with contextlib.ExitStack() as running:
+        for node in range(3):
+            running.enter_context(started(cluster, node))
+        wait_until(lambda: "is serving" in cluster.command("status", check=False).stdout)
+        assert connect_through(cluster, 0).table("t").get(1, timeout=10) is not None

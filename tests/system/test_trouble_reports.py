@@ -84,6 +84,6 @@ def test_a_drained_node_stays_for_its_jobs_and_results(start_cluster, tmp_path):
     assert running in cluster.command("jobs").stdout
     cluster.command("cancel", running)
     assert "cancel" in cluster.command("result", running, check=False).stderr
-    assert is_listed()
+    assert "It leaves once its jobs have ended" in cluster.command("status").stdout
     assert cluster.command("result", done).stdout.strip() == "1"
     wait_until(lambda: not is_listed(), what="the node's removal")
