@@ -1,0 +1,16 @@
+# Receipts of small tables say `parallel` too readily
+
+**Found by** the project's own documents ([unseen jobs](unseen-jobs.md)). **Still open.**
+
+**How it shows.** `parallel` means that no work for each record ran in one place. A loop that appends a float for every record is `partly` on
+150,000 records, and `parallel` on 2,000. A digest that never forgets its start is `partly` when 2,000 records are cut into pieces of about 250, and
+`parallel` when they make two pieces. Only the receipt is wrong.
+
+**Causes.** `PassStage::judge` overlooks the driver's work until there are 100,000 items of it. And `Chain::serial_records` counts waiting only after
+three repairs, which so few pieces never need.
+
+**Tests.** `tests/differential/test_receipt_modes.py` has each as an expected failure, beside the size at which the receipt is right.
+
+**What failed.** Lowering the 100,000 to 100 mends the first example and not the second. It also fails 39 of the 197 tests of cases, documented jobs and
+workload jobs, which run on small tables. They were not gone through one by one. On a small table, state of a bounded size can look like work for each
+record, so the verdict probably has to come from the plan as well as from counts.

@@ -1,0 +1,35 @@
+"""A receipt says `parallel` only if no work for each record ran in one place."""
+
+import pytest
+import tables
+from harness import split
+
+KEEPS_ALL = """
+    def job(txns):
+        kept = []
+        for t in txns:
+            kept.append(t.k * 0.1)
+        return kept
+"""
+NEVER_FORGETS = """
+    def job(txns):
+        digest = 1
+        for t in txns:
+            digest = (digest * digest + t.k) % 1_000_000_007
+        return digest
+"""
+OPEN = pytest.mark.known_issue("promise-6")
+
+
+def numbers(count):
+    return tables.Table({"k": "int"}, ["k"], [{"k": k} for k in range(count)])
+
+
+@pytest.mark.parametrize("records", [150_000, pytest.param(2000, marks=OPEN)])
+def test_a_list_that_the_driver_puts_together_is_partly_parallel(records):
+    assert split(KEEPS_ALL, numbers(records), piece_records=records // 8).modes == {"partly"}
+
+
+@pytest.mark.parametrize("piece_records", [250, pytest.param(2000, marks=OPEN)])
+def test_pieces_that_wait_for_one_another_are_partly_parallel(piece_records):
+    assert split(NEVER_FORGETS, numbers(2000), piece_records=piece_records).modes == {"partly"}
