@@ -145,7 +145,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
 - wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
 - wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
+- wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
+- wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
 
 ## Bugs: files in and out
 
@@ -197,6 +199,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - promise-3: [Some results raised a bare `TypeError`](promise-3-results-raise-bare-errors.md)
 - promise-4: [A function that `%autoreload` had reloaded was refused](promise-4-autoreload.md)
 - promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
+- promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
 - promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
 
 ## Bugs: tests
@@ -227,21 +230,25 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
+- [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
 - [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
+- [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+- [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
 
 ## Bugs: methods and decisions
 
-- [Comparing with a fresh library](a-fresh-library.md)
-- [Values that a file spells in two ways](ambiguous-values.md)
-- [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
-- [Newer clients: accept what has been shown to agree](newer-clients.md)
-- [The order of sent sets](order-of-sent-sets.md)
-- [The work that followed release 0.2](refused-work.md)
 - [Views and aliases](views-and-aliases.md)
+- [Newer clients: accept what has been shown to agree](newer-clients.md)
+- [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
+- [Comparing with a fresh library](a-fresh-library.md)
+- [The order of sent sets](order-of-sent-sets.md)
+- [What the fixes since release 0.2 cost the job mix](cost-of-the-fixes.md)
+- [Values that a file spells in two ways](ambiguous-values.md)
+- [The work that followed release 0.2](refused-work.md)

@@ -14,6 +14,6 @@ are read. A job's size counts its whole request.
 **Tests.** `test_columns_that_writes_leave_out_count`, `test_a_short_body_that_claims_many_records_is_refused_unread` and
 `test_all_of_a_finished_job_s_request_counts`.
 
-**What is left.** Merging many versions of such wide records still passes the budget for a moment: 665 to 917 MiB under 512, for 24 writes of the same 3,000 keys.
+Merging many versions of such wide records passed the budget too, at 665 to 917 MiB under 512: [that has its own fix](hang-8-merges-that-passed-the-budget.md).
 
 **Cost.** A JSON body is read once more, to count its records.

@@ -125,6 +125,7 @@ def in_a_burst(cluster, count, path, body):
         return list(pool.map(ask, range(count)))
 
 
+@pytest.mark.bursts
 @pytest.mark.parametrize("nodes", [1, 4])
 def test_bursts_of_reads_of_a_huge_record_wait_for_memory(start_cluster, nodes):
     cluster = start_cluster(nodes, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
@@ -137,6 +138,7 @@ def test_bursts_of_reads_of_a_huge_record_wait_for_memory(start_cluster, nodes):
     assert table.get(1).data == data
 
 
+@pytest.mark.bursts
 @pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
 def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
     cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
@@ -152,6 +154,7 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
     assert [record.id for record in table.scan(["id"])] == list(range(batches))
 
 
+@pytest.mark.bursts
 def test_a_batch_that_can_never_fit_is_refused(cluster):
     table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
     rows = [{"id": n, "data": os.urandom(10 << 20)} for n in range(4)]
@@ -162,6 +165,7 @@ def test_a_batch_that_can_never_fit_is_refused(cluster):
     assert table.get(3).data == rows[3]["data"]
 
 
+@pytest.mark.bursts
 def test_a_record_that_can_never_be_sent_is_refused(start_cluster):
     cluster = start_cluster(1, node_memory_bytes="256M")
     table = cluster.connect().create_table(
@@ -173,6 +177,7 @@ def test_a_record_that_can_never_be_sent_is_refused(start_cluster):
     assert [record.id for record in table.scan(["id"])] == [1]
 
 
+@pytest.mark.bursts
 def test_the_escapes_of_json_count(cluster):
     table = cluster.connect().create_table("t", {"id": "int", "a": "str", "b": "str"}, "id")
     table.load([{"id": n, "a": "\0" * (n << 20), "b": "\0" * (n << 20)} for n in (2, 16)])
@@ -182,6 +187,7 @@ def test_the_escapes_of_json_count(cluster):
             in_a_burst(cluster, 1, "/v1/tables/t/get", {"key": [16]})
 
 
+@pytest.mark.bursts
 def test_a_burst_of_large_results_stays_within_the_budget(cluster):
     numbers_in(cluster, 2)
     job = {"source": "def f(t): return ['x' * (1 << 16)] * 640", "function": "f"}
@@ -189,6 +195,7 @@ def test_a_burst_of_large_results_stays_within_the_budget(cluster):
         assert min(in_a_burst(cluster, 16, "/v1/tables/numbers/jobs", job)) > 40 << 20
 
 
+@pytest.mark.bursts
 def test_a_large_result_waits_until_earlier_ones_have_been_sent(cluster):
     source = "def f(t): return [str(n).ljust(1 << 16) for n in range(70 * 16)]"
     job = {"source": source, "function": "f", "result_format": "pickle"}
@@ -227,6 +234,7 @@ def test_a_budget_too_small_for_any_job_is_refused(start_cluster):
 WIDE = {"id": "int"} | {f"c{n}": "int?" for n in range(1000)}
 
 
+@pytest.mark.bursts
 def test_columns_that_writes_leave_out_count(cluster):
     cluster.connect().create_table("t", WIDE, "id")
     rows = [{"id": n} for n in range(4000)] + [{"id": "last"}]
@@ -234,6 +242,7 @@ def test_columns_that_writes_leave_out_count(cluster):
         in_a_burst(cluster, 40, "/v1/tables/t/write", rows)
 
 
+@pytest.mark.bursts
 def test_many_versions_of_wide_records_are_merged_within_the_budget(cluster):
     table = cluster.connect().create_table("t", WIDE, "id")
     with staying_within_budget(cluster):
@@ -252,6 +261,7 @@ def test_a_short_body_that_claims_many_records_is_refused_unread(cluster):
             transport.call(Request("POST", "/v1/tables/t/write", body + bytes(4), {}, packed))
 
 
+@pytest.mark.bursts
 def test_all_of_a_finished_job_s_request_counts(cluster):
     numbers_in(cluster, 2)
     job = {"source": "def f(t): return 1", "function": "f"}
