@@ -201,6 +201,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
 - promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
 - promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
+- promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
 
 ## Bugs: tests
 

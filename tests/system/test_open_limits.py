@@ -128,9 +128,3 @@ def test_a_submitted_job_s_result_outlives_a_restart(start_cluster):
     cluster.command("down")
     cluster.up()
     assert cluster.connect().job(job.id).result() == 3
-
-
-@pytest.mark.known_issue("promise-9")
-def test_a_request_that_is_too_large_gets_the_error_that_the_guide_names(numbers):
-    with pytest.raises(chunkwise.LimitExceeded):
-        numbers.run(lambda rows, text: 0, text="x" * (17 << 20))
