@@ -218,6 +218,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
+- [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)

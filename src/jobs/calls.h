@@ -73,6 +73,7 @@ struct SentOrder {
   int64_t nanoseconds_left = 0;
   uint64_t program_name = 0;  // The sender's (programs.h); 0 if it has none.
   bool has_program = true;
+  uint64_t name = 0;  // Random, for HasOrder.
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -117,6 +118,16 @@ struct RunOnHolder {
   SentOrder sent;
 
   CW_FIELDS(sent)
+};
+
+// Whether the node is at work on that order.
+struct HasOrder {
+  static constexpr std::string_view kMethod = "jobs.has_order";
+  using Reply = bool;
+
+  uint64_t name = 0;
+
+  CW_FIELDS(name)
 };
 
 // The holder refuses whatever of that order is still waiting for a worker.

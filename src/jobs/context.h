@@ -4,6 +4,7 @@
 #include "exchange/depot.h"
 #include "ingest/store_node.h"
 #include "jobs/crowding.h"
+#include "jobs/deliveries.h"
 #include "jobs/job_order.h"
 #include "jobs/peers.h"
 #include "jobs/programs.h"
@@ -21,6 +22,7 @@ struct Context {
   ClusterView& view = store.view();
   Peers peers{env, view, store.health(), settings.silence_limit};
   Programs programs{env, executor};
+  Deliveries deliveries{env};
   Traces traces;
   Crowding crowding{env, executor};
   // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
@@ -57,16 +59,19 @@ struct Context {
   template <class Call>
   Task<Answer> send(NodeId node, Order order) {
     const auto [name, is_known] = programs.introduce(*order.round, node);
-    const auto call = [&](Order sent, bool has_program) {
-      const Duration left = sent.deadline - env.now();
-      return env.rpc().call(view.address_of(node),
-                            Call{{std::move(sent), left.count(), name, has_program}}, left + 1s);
+    const Address address = view.address_of(node);
+    bool has_program = !is_known;
+    const auto call = [&](uint64_t order_name) {
+      const Duration left = order.deadline - env.now();
+      return env.rpc().call(address, Call{{order, left.count(), name, has_program, order_name}},
+                            left + 1s);
     };
     if (is_known) {
-      Answer answer = co_await call(order, false);
+      Answer answer = co_await deliveries.deliver(address, call);
       if (!answer.lacks_program) co_return answer;
     }
-    co_return co_await call(std::move(order), true);
+    has_program = true;
+    co_return co_await deliveries.deliver(address, call);
   }
 
   // The other end of `send`.
@@ -80,7 +85,7 @@ struct Context {
     }
     const Duration left(sent.nanoseconds_left);
     order.deadline = env.now() + left;
-    co_return co_await with_timeout(left, run(std::move(order)));
+    co_return co_await deliveries.serve(sent.name, with_timeout(left, run(std::move(order))));
   }
 };
 

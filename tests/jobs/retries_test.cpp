@@ -46,6 +46,33 @@ TEST_P(OneFault, AddsAtMostOneSecondToAJobOfManyRounds) {
   }
 }
 
+// The losses are too short for any node to seem silent.
+TEST(Retries, AnOrderIsSentAgainIfItOrItsAnswerIsLost) {
+  JobCluster cluster({.nodes = 9, .cell_size = 3, .ranges = 18});
+  warm(cluster);
+  const Duration usual = cluster.wait(cluster.start(0, {JobCluster::round()})).time;
+  const ProbeCount repeats("jobs.order_sent_again");
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    const auto running = cluster.start(0, {JobCluster::round()});
+    cluster.simulator.run_for(usual * tenth / 10);
+    cluster.simulator.network_faults().drop = 1;
+    cluster.simulator.run_for(usual / 10);
+    cluster.simulator.network_faults().drop = 0;
+    cluster.check(cluster.wait(running));
+  }
+  EXPECT_GT(repeats(), 0);
+}
+
+TEST(Retries, AnOrderThatOnlyTakesLongIsSentOnce) {
+  JobCluster cluster({.nodes = 9, .cell_size = 3, .ranges = 18});
+  cluster.set_time_per_record(50ms);
+  const ProbeCount repeats("jobs.order_sent_again");
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}, {.timeout = 10min}));
+  cluster.check(job);
+  EXPECT_GT(job.time, 10s);
+  EXPECT_EQ(repeats(), 0);
+}
+
 TEST(Retries, APausedNodesLateResultIsDroppedAndCounted) {
   JobCluster cluster({});
   warm(cluster);
