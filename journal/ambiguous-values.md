@@ -9,9 +9,10 @@ nothing about the next, and a script never reads a note. The same held for the o
 | other columns decide, with a note | the fault |
 | keep the column as text | nothing is lost, but every job on it fails far from the cause |
 | refuse whenever the column itself has no proof | it would refuse any CSV with a rate of three decimals, such as those of pandas and of our own export |
-| **refuse, unless the reading is the text's own as a Python literal and nothing in the file speaks against it** | |
+| trust another column with a decimal point | it loaded `1.234` from files with tabs, bars or semicolons unasked, which a reviewer (a model) found |
+| **refuse, unless the file is JSON or has commas between its fields, and nothing in it speaks against the point** | |
 
-So other columns can raise a doubt, but never take a mark out of a number that could have two values. What remains is a comma-separated
+So other columns can raise a doubt, but never settle one. What remains is a comma-separated
 file whose only sign of dotted thousands is the ambiguous column itself.
 
 Left as they are: a later record with the same key replaces the earlier, which is what a key means, and is counted; and `NA` or `-` among

@@ -9,7 +9,7 @@ it has another width, a word where the column has numbers, or the look of prose.
 A later row stops the load if it names the key, or shows two of these signs: a column's name, a word among numbers, a blank line before it. One sign would refuse `Bob,unknown`.
 A glossary may hold its own column's name, so `--second-header` settles it. `--header-line` was not used for that, since an option is to switch off only its own check.
 
-Nothing marks a second table of only text that shares no name with the first, or the lack of a header in a file of only text loaded with `--line-column`. Those read as ordinary files.
+Nothing marks a second table of only text that has none of the first one's names in its place, and no blank line above it. That reads as an ordinary file. [A missing header](file-24-a-first-record-taken-for-the-header.md) and [repeated titles](file-23-repeated-titles.md) came later.
 
 `tests/system/test_load_accounts.py` shows it. So does `test_round_trips.py`, which saves random tables in random dialects. In 1,800 of them it found one more misread, a title with a delimiter and a space above two columns of text, which now stops the load.
 

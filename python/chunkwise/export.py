@@ -13,40 +13,50 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
+from .errors import InvalidInput
 from .table import Table
 
 _BATCH_RECORDS = 500
 # What a spreadsheet or `load` would take for something other than text.
+_DATE = r"""
+    \s*(\d+[-./\s])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./\s]\d
+    | \s*\d+[-./]\d+[-./]\d+(\s*$|,?[T\s]\d+:\d)
+"""
 _NOT_TEXT = re.compile(
     r"""
     [\s\ufeff]*[=+\-@＝＋－＠] | [\t\r\n]                                     # a formula
-    | [\s$€£¥(−.,]*\d[\d\s$€£¥)+\-.,'’e/:]*$                                # a number or a date
-    | \s*(\d+[-./\s])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-./\s]\d
-    | \s*\d+[-./]\d+[-./]\d+,?[T\s]\d+:\d                                   # a time
+    | [\s$€£¥(−.,]*\d[\d\s$€£¥)+\-.,'’e/:]*$                                # a number
     | \s*(true|false|nan|inf|infinity)\s*$
-    | [\W\d]*(sub|grand)?\W?(totals?|sum|summe|gesamt)\b                    # a row of totals
-    """,
+    |"""
+    + _DATE,
     re.IGNORECASE | re.VERBOSE,
 )
+_LIKE_A_DATE = re.compile(_DATE, re.IGNORECASE | re.VERBOSE)
 _STORED_DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
 _MARKED = re.compile(r'=".*"', re.DOTALL)
+_LIKE_THOUSANDS = re.compile(r"-?[1-9][0-9]{0,2}\.[0-9]{3}")
 
 
 def _quoted(text: str) -> str:
     return '"' + text.replace('"', '""') + '"'
 
 
-def _text_writer(names: set[str], marks_blanks: bool, plain: bool) -> Callable[[str], str]:
+def _text_writer(name: str, marks_blanks: bool, plain: bool, alone: bool) -> Callable[[str], str]:
     """To a spreadsheet and to `load`, the field ="007" is the text 007."""
 
     def needs_mark(text: str) -> bool:
-        if plain:
-            return bool(_MARKED.fullmatch(text))
-        if not text.strip():
-            return marks_blanks or text != ""
-        if _NOT_TEXT.match(text):
-            return not _STORED_DATE.fullmatch(text)
-        return text.casefold() in names
+        if _STORED_DATE.fullmatch(text):
+            return False
+        is_blank = not text.strip() and (marks_blanks or text != "")
+        is_name = alone and text.strip() == name
+        if not plain:
+            return is_blank or is_name or bool(_NOT_TEXT.match(text))
+        if alone and (is_name or (is_blank and not text) or _LIKE_A_DATE.match(text)):
+            raise InvalidInput(
+                f"column '{name}' has {text!r}, which would not load again as it is from a plain "
+                "file of one column; export another column with it, or leave out --plain"
+            )
+        return bool(_MARKED.fullmatch(text))
 
     @functools.lru_cache(_BATCH_RECORDS * 8)
     def write(text: str) -> str:
@@ -55,20 +65,27 @@ def _text_writer(names: set[str], marks_blanks: bool, plain: bool) -> Callable[[
     return write
 
 
+def _lone_number_text(number: object) -> str:
+    """With no comma between fields, 1.085 might be a thousand and more."""
+    text = str(number)
+    return text.replace(".", "") + "E-3" if _LIKE_THOUSANDS.fullmatch(text) else text
+
+
 def _time_text(time: datetime) -> str:
     return time.replace(tzinfo=None).isoformat(" ", "microseconds") + "Z"
 
 
-def _field_writer(table: Table, name: str, plain: bool) -> Callable[[Any], str]:
+def _field_writer(table: Table, name: str, plain: bool, alone: bool) -> Callable[[Any], str]:
     declared = table.columns[name]
-    names = {column.casefold() for column in table.columns}
-    text = _text_writer(names, declared.endswith("?") or name in table.key, plain)
+    text = _text_writer(name, declared.endswith("?") or name in table.key, plain, alone)
     writers: dict[str, Callable[[Any], str]] = {
         "str": text,
         "bytes": lambda value: text(base64.b64encode(value).decode()),
         "bool": lambda value: "true" if value else "false",
         "timestamp": _time_text,
     }
+    if alone:
+        writers["float"] = writers["decimal"] = _lone_number_text
     return writers.get(declared.rstrip("?"), str)
 
 
@@ -76,10 +93,13 @@ def write_csv(
     table: Table, file: Path, columns: Sequence[str], snapshot: int | None, plain: bool
 ) -> int:
     records = table.scan(columns, snapshot=snapshot)
-    writers = {name: _field_writer(table, name, plain) for name in columns}
+    alone = len(set(columns)) == 1
+    writers = {name: _field_writer(table, name, plain, alone) for name in columns}
+    *others, last = writers
     count = 0
     with file.open("w", newline="", encoding="utf-8") as out:
-        out.write(",".join(map(_quoted, writers)) + "\n")
+        # By the lack of quotes around the last name, `load` knows that all rows are records.
+        out.write(",".join([*map(_quoted, others), _quoted(last) if alone else last]) + "\n")
         while batch := list(itertools.islice(records, _BATCH_RECORDS)):
             fields = [
                 ["" if value is None else write(value) for value in map(itemgetter(name), batch)]

@@ -142,10 +142,22 @@ class CommandLine {
         ->check(CLI::IsMember({"point", "comma"}));
     load.add_option("--dates", load_.dates, "Day or month first, if the file does not show it")
         ->check(CLI::IsMember({"dmy", "mdy"}));
-    load.add_option("--totals", load_.totals, "What to do with rows of totals")
-        ->check(CLI::IsMember({"skip", "load"}));
+    const auto take_totals = [this](const std::vector<std::string>& words) {
+      for (const std::string& word : words) {
+        if (word == "skip" || word == "load") {
+          load_.totals = word;
+        } else {
+          load_.totals_lines.insert(std::stoull(word));
+        }
+      }
+    };
+    load.add_option_function<std::vector<std::string>>(
+            "--totals", take_totals, "Skip or load rows of totals, or leave out these lines")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(CLI::IsMember({"skip", "load"}) | CLI::Range(int64_t{1}, INT64_MAX, "LINES"));
     load.add_option("--second-header", load_.second_header,
-                    "Skip a row of units under the header, or load rows that look like a header")
+                    "Skip a row of units and repeated titles, or load rows that look like a header")
         ->check(CLI::IsMember({"skip", "load"}));
   }
 

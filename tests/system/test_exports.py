@@ -13,6 +13,7 @@ import pandas
 import pytest
 
 import chunkwise
+from chunkwise.export import export as export_table
 
 NOON = datetime(2026, 1, 1, 12, tzinfo=UTC)
 KINDS = "int float bool str bytes timestamp decimal".split()
@@ -111,6 +112,55 @@ def test_a_spreadsheet_takes_exported_text_for_text(db, table, export, tmp_path)
     constants = ['="{}"'.format(text.replace('"', '""')) for text in [*risky, ""]]
     assert cells() == [*constants, *plain, ""]
     assert list(db.load(made.name + "_copy", tmp_path / "a.csv", "id").scan()) == records
+
+
+MISTAKABLE = {
+    "totals": ("shop:str n:int", [("A", 5), ("B", 6), ("Итого", 11), ("Shops total", 11)]),
+    "a last sum": ("shop:str? n:int", [("A", 5), ("B", 6), (None, 11)]),
+    "a sum by a time": ("t:timestamp? n:int", [(NOON, 5), (NOON, 6), (None, 11)]),
+    "names": ("user_id:str full_name:str", [("User ID", "Full name"), ("user_id", "full_name")]),
+    "units": ("k:str a:str b:str", [("a", "(kg)", "m"), ("b", "2026-01-31", "2026-01-31")]),
+    "dates": ("k:int day:str n:float", [(1, "31.01.2026", 1.085), (2, "02.03.2026", 2.5)]),
+    "commas": ("k:int s:str n:decimal", [(1, "1,5", Decimal("1.085"))]),
+    "blanks": ("k:str s:str?", [("", None), (" ", ""), ("a", "NULL")]),
+    "rows in text": ("k:int s:str", [(1, "a\n2,b\n3,c"), (2, "k,s")]),
+    "a lone float": ("n:float", [(1.085,)]),
+    "a lone decimal": ("n:decimal", [(Decimal("-12.500"),)]),
+}
+
+
+@pytest.mark.parametrize("plain", [False, True])
+@pytest.mark.parametrize("name", MISTAKABLE)
+def test_no_exported_record_is_taken_for_something_else(table, tmp_path, name, plain):
+    declared, rows = MISTAKABLE[name]
+    columns = dict(column.split(":") for column in declared.split())
+    key = "n" if declared.split()[0].endswith("?") else next(iter(columns))
+    made, copy = table(columns, key, [dict(zip(columns, row)) for row in rows]), table(columns, key)
+    export_table(made, tmp_path / "a.csv", None, None, plain)
+    copy.load(tmp_path / "a.csv")
+    assert repr(list(copy.scan())) == repr(list(made.scan()))
+
+
+def test_what_is_added_to_an_export_is_checked(table, tmp_path):
+    file, columns = tmp_path / "a.csv", {"shop": "str", "n": "int"}
+    made, copy = table(columns, "shop", [{"shop": "Total", "n": 5}]), table(columns, "shop")
+    export_table(made, file, None, None, False)
+    file.write_text(file.read_text() * 2 + "Total,10\n")
+    with pytest.raises(chunkwise.InvalidInput, match="line 5: this looks like a row of totals"):
+        copy.load(file)
+    assert copy.load(file, totals="skip").records == 2 and list(copy.scan()) == list(made.scan())
+
+
+@pytest.mark.parametrize("text", ["", "31.01.2026", "s"])
+def test_an_export_of_one_column_loads_again_or_fails(table, tmp_path, text):
+    records = [{"id": 1, "s": "2026-01-31"}, {"id": 2, "s": text}]
+    made = table({"id": "int", "s": "str?"}, "id", records)
+    export_table(made, tmp_path / "a.csv", ["s"], None, False)
+    copy = table({"line": "int", "s": "str?"}, "line")
+    copy.load(tmp_path / "a.csv", line_column="line")
+    assert [record.s for record in copy.scan()] == ["2026-01-31", text]
+    with pytest.raises(chunkwise.InvalidInput, match="column 's'"):
+        export_table(made, tmp_path / "a.csv", ["s"], None, True)
 
 
 def test_whole_numbers_are_not_rounded_beside_floats():

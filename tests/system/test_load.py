@@ -123,6 +123,10 @@ def test_it_loads_like_the_clean_file(db, table, load, name):
         ("id,a,n\n1,31.01.2026,1.085", "thousands or decimals", "--decimal=comma", 1085),
         ("id,n\n1,1.085 €", "thousands or decimals", "--decimal=comma", 1085),
         ("id\tn\n1\t1.085", "thousands or decimals", "--decimal=comma", 1085),
+        ("id|n\n1|1.234\n2|2.500", "thousands or decimals", "--decimal=comma", 2500),
+        ("id;a;n\n1;2.5;1.085", "column 'n' has \"1.085\"", "--decimal=point", 1.085),
+        ("id|a|n\n1|2.5|1.085", "column 'n' has \"1.085\"", "--decimal=comma", 1085),
+        ("id\ta\tn\n1\t2.5\t1.085", "column 'n' has \"1.085\"", "--decimal=point", 1.085),
         ("id\n1.085", "thousands or decimals", "--decimal=comma", 1085),
         ("id,a,d\n1,13/03/2026,02/03/2026", "column 'd' has", "--dates=dmy", "2026-03-02"),
         ("id,d\n1,02.03.2026", "the day or the month", "--dates=dmy", "2026-03-02"),
@@ -189,7 +193,7 @@ def test_no_value_is_silently_misread(db, load, values, kind, note):
         assert [row[1] for row in rows(db, made)] == values
 
 
-@pytest.mark.parametrize("text", ["id,ip,n\n1,192.168.100.200,1.085", "id;a;n\n1;2.5;1.085"])
+@pytest.mark.parametrize("text", ["id,ip,n\n1,192.168.100.200,1.085", '{"id": 1, "n": 1.085}'])
 def test_three_decimals_as_programs_write_them(db, load, text):
     assert rows(db, load(text, "--key", "id"))[0][-1] == 1.085
 

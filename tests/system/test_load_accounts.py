@@ -108,7 +108,11 @@ def test_the_last_letter_is_kept(load, encoding, name):
         ("Report, May\n\na;n\nAnn;5,5\nBob;6,5\n", KEYLESS, [("Ann", 5.5), ("Bob", 6.5)]),
         (",Who,,Much\na,b,c,n\nx,y,z,5\n", KEYLESS, [("x", "y", "z", 5)]),
         ("land,2025,2026\nDE,5,6\n", KEYLESS, [("DE", 5, 6)]),
-        ('tags\nred\n""\nred;blue\n', KEYLESS, [("red",), ("",), ("red;blue",)]),
+        (
+            'tags\nred\n""\nred;blue\n',
+            KEYLESS + " --header-line 1",
+            [("red",), ("",), ("red;blue",)],
+        ),
         ("Shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
         ("Ann;12,50\nBob;7,25\n", "--key a --columns a,n", [("Ann", 12.5), ("Bob", 7.25)]),
         ("1\t12,50\n2\t7,25\n", "--key a --columns a,n", [(1, 12.5), (2, 7.25)]),
@@ -195,20 +199,14 @@ RECORDS = [("Inn", "Bonn", 5.5), ("Bar", "Rome", 6.0)]
     [
         "Total amount,,11.5",
         "Total (2 shops),,11.5",
-        "TOTAL EUR,all,11.5",
         "Gesamtergebnis,,11.5",
         "Grand Total:,2,11.5",
         "Shops total,-,11.5",
         "** Sum **,,11.5",
         "2026,Total,11.5",
         "Итого,,11.5",
-        "All shops,,11.5",
         ",,11.5",
-        "Total amount,,99",
-        "Grand total in EUR,all,11.5",
-        "Totalbetrag,all,11.5",
         "2026,Total amount,11.5",
-        "Total amount,,11.5 EUR",
         "Total,11.5",
     ],
 )
@@ -216,6 +214,156 @@ def test_a_row_of_totals_is_never_a_record_unasked(load, row):
     assert "line 4: this looks like a row of totals" in load(SHOPS + row, KEYLESS)
     assert load(SHOPS + row + "\n,,\n", KEYLESS + " --totals skip") == RECORDS
     assert "rows of totals left out: line 4" in load.said
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "TOTAL EUR,all,11.5",
+        "All shops,,11.5",
+        "Total amount,,99",
+        "Grand total in EUR,all,11.5",
+        "Totalbetrag,all,11.5",
+        "Total amount,,11.5 EUR",
+        "Total Wine,,7",
+        "Total Energies,Paris,11.5",
+        "Total,Paris,11.5",
+        "Kiosk,,11.5",
+    ],
+)
+def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
+    for options in KEYLESS, KEYLESS + " --totals skip":
+        said = load(SHOPS + row, options)
+        assert "line 4: this looks like a row of totals" in said and "--totals 4" in said
+    assert load(SHOPS + row + "\n,,\n", KEYLESS + " --totals 4") == RECORDS
+    assert "rows of totals left out: line 4" in load.said
+    assert len(load(SHOPS + row, KEYLESS + " --totals load")) == 3
+
+
+@pytest.mark.parametrize(
+    "text, line",
+    [
+        ("shop,n\nA,2\nB,3\nTotal Wine,5\nC,4\n", 4),
+        ("shop,n\nA,2\nB,3\nTotal Wine,5\n", 4),
+        ("shop,n\nA,2\nB,3\nDim Sum,5\nC,4\nTotal,14\n", 4),
+        ("shop,n\nA,2\nB,3\nTotal,5\nC,4\n", 4),
+        ("id,shop,n\n1,A,5\n2,B,6\n3,Total,11\n", 4),
+        ("shop,city,n\nA,,2\nB,Rome,3\nTotal,,9\n", 4),
+        ("shop,city,n\nA,Bonn,2\nTotal,,9\nB,Rome,3\n", 3),
+    ],
+)
+def test_skipping_totals_drops_no_record(load, text, line):
+    assert f"line {line}: this looks like" in load(text, KEYLESS + " --totals skip")
+
+
+def test_the_lines_of_totals_are_rows_of_one_file(load):
+    text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
+    assert load(text, KEYLESS + " --totals 5") == [*RECORDS, ("Total Wine", "", 7.0)]
+    assert load(text, KEYLESS + " --totals 4,5") == RECORDS
+    assert "line 6: --totals names it" in load(text, KEYLESS + " --totals 5,6")
+    assert "one file" in load([text, text], KEYLESS + " --totals 5")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "n,shop\n5,A\n6,B\n11,Total\n",
+        "n,m,shop\n5,1,A\n6,4,B\n11,5,Total:\n",
+        "id,n,shop\n1,5,A\n2,6,B\n,11,Grand total\n",
+        "a,b,c,d,e,shop\n1,2,3,4,5,A\n4,1,1,1,1,B\n5,3,4,5,6,Total\n",
+        "day,n,city,shop\n2026-01-01,5,Bonn,A\n2026-01-02,6,Rome,B\n,11,,Total amount\n",
+        "n,shop\n11,Total\n5,A\n6,B\n",
+    ],
+)
+def test_the_word_may_come_after_the_sums(load, text):
+    assert "this looks like a row of totals" in load(text, KEYLESS)
+    assert [row[-1] for row in load(text, KEYLESS + " --totals skip")] == ["A", "B"]
+
+
+@pytest.mark.parametrize("options", [KEYLESS, "--key {}"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "shop,n\nShell,40\nTotal,45\nAral,30\n",
+        "shop,n\nTotal,45\nShell,40\nAral,30\n",
+        "shop,n,memo\nShell,40,fuel\nTotal,45,\nAral,30,\n",
+        "shop,city,n,memo\nShell,Bonn,40,x\nTotal,Nice,45,\nAral,Rome,30,y\n",
+        "shop,city,n\nShell,Bonn,40\nAral,Rome,30\nTotal Energies,Nice,\n",
+        "id,shop,n\n1,Shell,50\n2,Total,50\n3,Aral,7\n",
+        "id,shop,n\n1,Shell,40\n2,Aral,30\n3,Total,45\n",
+        "shop,city,n\nA,Bonn,10\nB,Rome,20\nC,,30\n",
+        "shop,city,n\nA,Bonn,0\nB,Rome,20\nC,,20\n",
+        "user,role\nann,admin\nbob,user\n",
+        "id,state\nk1,TX\nk2,ID\n",
+        "city,kind\nBonn,city\nOye,village\n",
+        "code,name,kind\nA1,Pen,tool\nA2,Name,tag\nA3,Cup,dish\n",
+    ],
+)
+def test_an_ordinary_record_is_neither_totals_nor_a_header(load, text, options):
+    key = text.split(",")[0]
+    if options == KEYLESS and key == "user":
+        options += " --header-line 1"
+    loaded = load(text, options.format(key))
+    assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "Sales report\n",
+        "Sales report,,\n",
+        ",Sales report,\n",
+        "Sales report,,Page {}\nAccount:,DE89,\n\n",
+        "Page {} of 12,,\n",
+        "sep=,\nSales report\n",
+    ],
+)
+def test_the_titles_of_later_pages_are_left_out(load, titles):
+    pages = [titles.format(n * 5) + f"shop,city,n\nS{n},Bonn,{n}\n" for n in (1, 2, 3)]
+    assert load("".join(pages), "--key shop") == [(f"S{n}", "Bonn", n) for n in (1, 2, 3)]
+
+
+@pytest.mark.parametrize(
+    "first, later",
+    [
+        ("May,,\nIn euros,,\n", "June,,\nIn euros,,\n"),
+        ("Period:,May,\n", "Period:,June,\n"),
+        (",May,\n", ",June,\n"),
+        ("", "June,,\n"),
+    ],
+)
+def test_another_title_above_a_later_header_stops_the_load(load, first, later):
+    text = f"{first}shop,city,n\nA,Bonn,1\n{later}shop,city,n\nB,Rome,2\n"
+    assert f"line {first.count(chr(10)) + 3}: this looks like the title" in load(text, "--key shop")
+
+
+def test_a_title_that_no_header_follows_may_be_a_record(load):
+    for rest in "", "Bar,6\n":
+        text = "May,\nshop,n\nInn,5\nMay,\n" + rest
+        assert "line 4: this looks like the file's title" in load(text, "--key shop")
+        assert ("May", None) in load(text, "--key shop --second-header load")
+        assert ("May", None) not in load(text, "--key shop --second-header skip")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Ann,Paris\nBob,Rome\n",
+        "ann,red\nbob,blue\n",
+        "Ann\nBob\n",
+        "Ann,true\nBob,false\n",
+        "Ann,NA\nBob,5\n",
+        "Ann,,x\nBob,5,y\n",
+        "Ann,1984\nBob,5\n",
+        "0,1,5\n1,0,7\n",
+        "A1,ann@example.org\nA2,bob@example.org\n",
+        "Guests,\nAnn,Paris\nBob,Rome\n",
+    ],
+)
+def test_a_first_record_is_not_taken_for_the_header(load, text):
+    assert "this looks like a record" in load(text, KEYLESS)
+    names = ",".join("abc"[: text.splitlines()[-1].count(",") + 1])
+    assert len(load(text, f"{KEYLESS} --columns {names}")) == text.count("\n")
 
 
 def test_totals_at_the_top_between_groups_and_without_gaps(load):
@@ -271,11 +419,22 @@ def test_names_match_in_any_case(load, table, one, other):
     both = [(1, 5), (2, 6)]
     first, second = json.dumps({"id": 1, one: 5}), json.dumps({"id": 2, other: 6})
     assert load([f"id,{one}\n1,5", f"id,{other}\n2,6"], "--key id") == both
-    assert load([first, second], "--key id") == both
+    assert f"--type {one}=TYPE to make them one" in load([first, second], "--key id")
+    assert load([first, second], f"--key id --type {one}=int") == both
     assert f'"{other}" as {one}' in load.said
-    assert load(f"{first}\n{second}", "--key id") == both
     assert load([first, f"id,{other}\n2,6"], "--key id") == both
     assert load(f"ID,{one}\n1,5", table=table({"id": "int", other: "int"}, "id")) == both[:1]
+
+
+def test_json_members_that_differ_in_case_are_two_columns(load, table):
+    lower, upper, both = '{"id": 1, "t": 5}\n', '{"ID": 2, "T": 6}\n', '{"id": 3, "t": 7, "T": 8}\n'
+    records = [(1, 5, None), (2, None, 6), (3, 7, 8)]
+    assert load(lower + upper, "--key id") == records[:2]
+    assert "'t' and 'T' are two columns" in load.said
+    assert load(lower * 3 + upper + both, "--key id") == records
+    assert load([lower, upper, both], "--key id --type t=int --type T=int") == records
+    assert "name this file first" in load([lower, upper, both], "--key id --type t=int")
+    assert "no column 'T'" in load(lower + upper, table=table({"id": "int", "t": "int?"}, "id"))
 
 
 def test_names_that_may_mean_two_things_are_not_merged(load, table):
@@ -286,14 +445,15 @@ def test_names_that_may_mean_two_things_are_not_merged(load, table):
     assert "may be the column" in load("id,AB\n1,5", table=twins)
 
 
-def test_a_column_in_a_folders_name_is_not_dropped(shared_cluster, tmp_path):
-    files = [tmp_path / f"year={year}" / "part.csv" for year in (2025, 2026)]
+@pytest.mark.parametrize("name, below", [("year", ""), ("sale-year", ""), ("sale year", "batch")])
+def test_a_column_in_a_folders_name_is_not_dropped(shared_cluster, tmp_path, name, below):
+    files = [tmp_path / f"{name}={year}" / below / "part.csv" for year in (2025, 2026)]
     for file in files:
-        file.parent.mkdir()
+        file.parent.mkdir(parents=True)
         file.write_text("id,n\n1,5\n")
     line = "load", next(_names), *files, "--key=id"
-    assert "'year' is in the folder's name" in shared_cluster.command(*line, check=False).stderr
-    shared_cluster.command(*line, "--ignore=year")
+    assert f"'{name}' is in the folder's name" in shared_cluster.command(*line, check=False).stderr
+    shared_cluster.command(*line, f"--ignore={name}")
 
 
 @pytest.mark.parametrize(

@@ -170,13 +170,13 @@ def any_table(rng, table):
 
 
 def through(form, made, folder):
-    if form in ("csv", "parquet"):
-        export(made, folder / f"a.{form}", None, None, plain=False)
+    if form in ("csv", "plain.csv", "parquet"):
+        export(made, folder / f"a.{form}", None, None, plain=form == "plain.csv")
         return folder / f"a.{form}"
     return made.to_arrow() if form == "arrow" else made.to_pandas()
 
 
-@pytest.mark.parametrize("form", ["csv", "pandas", *["arrow", "parquet"] * HAS_ARROW])
+@pytest.mark.parametrize("form", ["csv", "plain.csv", "pandas", *["arrow", "parquet"] * HAS_ARROW])
 def test_what_is_exported_loads_again_as_the_same_values(db, table, tmp_path, form, seeds):
     def stored(kind, value):
         if isinstance(value, Decimal) and form in ("arrow", "parquet"):
@@ -186,6 +186,8 @@ def test_what_is_exported_loads_again_as_the_same_values(db, table, tmp_path, fo
 
     for seed in seeds[::2]:
         made = any_table(random.Random(seed), table)
+        if form == "plain.csv" and len(made.columns) == 1:
+            continue  # It may be refused, as test_exports.py shows.
         copy = table(made.columns, "id")
         copy.load(through(form, made, tmp_path))
         before, after = (

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/text.h"
 #include "cli/load/spellings.h"
 #include "server/api/cells.h"
 
@@ -57,6 +58,7 @@ class CsvReader {
   bool in_row() const { return in_row_; }
 
   void read(std::string_view line, uint64_t number) {
+    if (dialect_.exported) find_quoted_fields(line);
     if (!in_row_) {
       row_line_ = number;
       // Files that were joined each bring their mark.
@@ -98,6 +100,33 @@ class CsvReader {
     throw LineError(number, fmt::format("field {} has a stray quote; quote the whole field, and "
                                         "double the quotes inside it, or say --quotes none",
                                         ends_.size() + 1));
+  }
+
+  // The library does not tell.
+  void find_quoted_fields(std::string_view line) {
+    if (!in_row_) quoted_fields_.assign(1, 0);
+    for (bool inside = in_row_; const char c : line) {
+      if (c == '"') {
+        inside = !inside;
+        quoted_fields_.back() = 1;
+      } else if (!inside && c == dialect_.delimiter) {
+        quoted_fields_.push_back(0);
+      }
+    }
+  }
+
+  // A word without quotes shows a header, or a row that somebody has added.
+  bool is_as_exported() const {
+    if (!dialect_.exported || fields_.size() < 2 || quoted_fields_.size() != fields_.size()) {
+      return false;
+    }
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      const std::string_view field = fields_[i];
+      if (quoted_fields_[i] != 0 || field.empty() || is_digit(field[0]) || field[0] == '-')
+        continue;
+      if (!among(field, {"true", "false", "nan", "inf", "NaN", "Infinity"})) return false;
+    }
+    return true;
   }
 
   LineError other_line_end() const {
@@ -185,12 +214,14 @@ class CsvReader {
 
   void emit() {
     // Programs write "" for a row of one empty field, so that it is not taken for a blank line.
-    const bool blank = std::ranges::all_of(fields_, is_blank) &&
+    const bool exported = is_as_exported();
+    const bool blank = !exported && std::ranges::all_of(fields_, is_blank) &&
                        !(quoted_ && fields_.size() == 1 && dialect_.one_column);
     const bool after_blank = std::exchange(after_blank_, blank);
     if (blank) return;
     try {
-      sink_({fields_, row_line_, after_blank});
+      sink_({fields_, row_line_, after_blank,
+             std::span(quoted_fields_).first(exported ? fields_.size() : 0)});
     } catch (const LineError&) {
       throw;
     } catch (const Error& error) {
@@ -213,6 +244,7 @@ class CsvReader {
   std::string line_;
   std::string text_;
   std::vector<size_t> ends_;
+  std::vector<uint8_t> quoted_fields_;
   std::vector<std::string_view> fields_;
   std::exception_ptr failure_;
 };

@@ -17,6 +17,7 @@ struct Dialect {
   bool padded = false;  // Spaces after a delimiter are not data.
   bool quoting = true;  // Otherwise quotes are data.
   bool one_column = false;
+  bool exported = false;  // By `export`, which quotes all text and nothing else.
   // If not 0, a quoted field may not span lines that each look like a row of this many fields.
   size_t width = 0;
 };
@@ -27,6 +28,10 @@ struct CsvRow {
   Fields fields;
   uint64_t line = 0;  // Where it starts.
   bool after_blank = false;
+  // Whether each field has quotes, if the row is as `export` wrote it. Then it is a record.
+  std::span<const uint8_t> quoted;
+
+  bool is_exported() const { return !quoted.empty(); }
 };
 
 // A row from a file's start, which may be a title and need not be well-formed.

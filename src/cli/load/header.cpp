@@ -1,5 +1,7 @@
 #include "cli/load/header.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -46,6 +48,18 @@ bool is_year(std::string_view field) {
          std::ranges::all_of(field, is_digit);
 }
 
+bool has_digit(std::string_view text) {
+  return std::ranges::any_of(text, is_digit);
+}
+
+bool repeats_a_title(const SampledRow& row, Rows above) {
+  return std::ranges::any_of(
+      above.first(std::min(above.size(), kRowsConsidered)), [&](const SampledRow& title) {
+        return std::ranges::equal(row.fields, title.fields, is_same_but_for_numbers) &&
+               std::ranges::any_of(title.fields, is_word);
+      });
+}
+
 // One way to read the file.
 struct Candidate {
   Dialect dialect;
@@ -71,6 +85,16 @@ struct Candidate {
       any = true;
     }
     return any;
+  }
+
+  // Whether most of a column's fields are such, in any kind of row.
+  bool column_is_mostly(size_t place, bool (*is_such)(std::string_view)) const {
+    int64_t lead = 0;
+    for (const SampledRow& each : below) {
+      if (place >= each.fields.size() || is_absent(each.fields[place])) continue;
+      lead += is_such(each.fields[place]) ? 1 : -1;
+    }
+    return lead > 0;
   }
 
   // A word above a column of numbers or dates is not one of them.
@@ -129,9 +153,6 @@ bool begin_a_table(Rows rows, const Candidate& header, const std::vector<std::st
     return names_all(header.row->fields, {text});
   };
   if (std::ranges::count_if(fields, is_name) >= 2) return true;
-  const auto has_digit = [](const std::string& text) {
-    return std::ranges::any_of(text, is_digit);
-  };
   if (std::ranges::any_of(fields, has_digit) || rows[0].fields.size() != rows[1].fields.size()) {
     return false;
   }
@@ -159,11 +180,8 @@ bool is_of_a_table(const SampledRow& row, const Candidate& header) {
          (row.malformed && std::ranges::any_of(fields, has_rows)) || could_be_a_record(row, header);
 }
 
-// Where no name shows the header, a record could be taken for it. Years and dates do name columns
-// of other things, and pandas numbers columns from 0.
-bool is_a_record(const Candidate& header) {
-  const std::vector<std::string> fields = filled_fields(*header.row);
-  if (fields.size() > 1 && fields[0] == "0" && fields[1] == "1") return false;
+// Years and dates do name columns of other things.
+bool has_a_records_value(const Candidate& header) {
   if (is_value(header.row->fields[0])) return true;
   for (size_t place = 0; place < header.width; ++place) {
     const std::string_view field = trim(header.row->fields[place]);
@@ -176,9 +194,45 @@ bool is_a_record(const Candidate& header) {
   return false;
 }
 
+// What no name looks like.
+bool is_data(std::string_view field) {
+  return has_digit(field) || field.find('@') != field.npos ||
+         among(fold_name(field), {"true", "false", "yes", "no"});
+}
+
+bool is_lower_case(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_islower) &&
+         std::ranges::none_of(field, absl::ascii_isupper);
+}
+
+// Where no name shows the header, it must differ from the rows below, or it may be one of them.
+bool may_be_a_record(const Candidate& header) {
+  if (has_a_records_value(header)) return true;
+  const std::vector<std::string> fields = filled_fields(*header.row);
+  if (header.stands_out(*header.row) || std::ranges::count_if(fields, is_value) > 1) return false;
+  const bool is_in_lower_case = std::ranges::all_of(fields, is_lower_case);
+  for (size_t place = 0; place < header.width; ++place) {
+    const std::string& field = header.row->fields[place];
+    if (!is_word(field)) continue;
+    const auto is_all = [&](auto is_such) {
+      const auto lacks_it = [&](const SampledRow& row) {
+        return place >= row.fields.size() || is_absent(row.fields[place]) ||
+               trim(row.fields[place]) == trim(field);
+      };
+      return !std::ranges::all_of(header.below, lacks_it) &&
+             std::ranges::all_of(header.below, [&](const SampledRow& row) {
+               return lacks_it(row) || is_such(row.fields[place]);
+             });
+    };
+    if (!is_data(field) && is_all(is_data)) return false;
+    if (is_in_lower_case && is_all(std::not_fn(is_lower_case))) return false;
+  }
+  return true;
+}
+
 // A header that nothing marks as one must be the first row, or be set apart from its titles.
 bool is_plainly_the_header(const Candidate& header) {
-  if (header.is_named || header.stands_out(*header.row) || header.row->after_blank) return true;
+  if (header.stands_out(*header.row) || header.row->after_blank) return true;
   return std::ranges::all_of(header.above, [&](const SampledRow& row) {
     return (row.fields.size() == header.row->fields.size() && width_of(row) == 1) ||
            row.fields[0].starts_with("sep=");
@@ -187,7 +241,7 @@ bool is_plainly_the_header(const Candidate& header) {
 
 // As in "Made by, Ann", or "Made by,Ann" and a blank line, above a table of text.
 bool may_be_a_title(const Candidate& header) {
-  if (header.is_named || header.below.size() < 2) return false;
+  if (header.below.size() < 2) return false;
   const bool is_apart = header.below[0].after_blank && !header.below[1].after_blank;
   return (is_apart || header.is_prose) && std::ranges::none_of(header.below[0].fields, is_value);
 }
@@ -206,6 +260,21 @@ bool has_decimal_commas(const Candidate& reading) {
 
 std::string shown(char delimiter) {
   return delimiter == '\t' ? "tab" : fmt::format("'{}'", delimiter);
+}
+
+// `export` puts all names but the last in quotes. Readers of CSV see no difference, and other
+// writers have no reason to, so this tells its files from those that people have arranged.
+std::optional<Header> header_of_export(std::string_view start) {
+  const std::string line(start.substr(0, start.find('\n')));
+  Header header{.dialect = {.exported = true}, .fields = absl::StrSplit(line, ','), .line = 1};
+  if (header.fields.size() < 2) return std::nullopt;
+  for (std::string& name : std::span(header.fields).first(header.fields.size() - 1)) {
+    if (name.size() < 3 || !name.starts_with('"') || !name.ends_with('"')) return std::nullopt;
+    name = name.substr(1, name.size() - 2);
+  }
+  if (!std::ranges::all_of(header.fields, is_column_name)) return std::nullopt;
+  header.is_named = true;
+  return header;
 }
 
 class HeaderFinder {
@@ -269,8 +338,9 @@ class HeaderFinder {
       Candidate each{
           dialect, {rows.begin(), row}, &*row, {row + (has_no_header() ? 0 : 1), rows.end()}};
       each.width = options_.columns.empty() ? width_of(*row) : options_.columns.size();
-      each.fitting =
-          std::ranges::count_if(each.below, [&](const auto& r) { return fits(r, each.width); });
+      each.fitting = std::ranges::count_if(each.below, [&](const SampledRow& other) {
+        return fits(other, each.width) || repeats_a_title(other, each.above);
+      });
       each.is_named = options_.columns.empty() && is_named(*row);
       each.is_prose = dialect.padded && i + 1 < plain.size() && !is_padded(plain[i + 1]);
       all_.push_back(each);
@@ -364,17 +434,20 @@ class HeaderFinder {
         refuse(rival.row->line);
       }
     }
-    if (!best.is_named && is_a_record(best)) {
-      throw LineError(line, fmt::format("this looks like a record, not a header; name the columns "
-                                        "with --columns, or give the header's line, as in "
-                                        "--header-line {}",
-                                        line));
+    if (best.is_named) return;
+    if (!has_a_records_value(best)) {
+      if (!is_plainly_the_header(best)) refuse(best.above[0].line);
+      if (may_be_a_title(best)) {
+        throw LineError(line, fmt::format("this may be the header, or a title above the one on "
+                                          "line {1}; say --header-line {0} or --header-line {1}",
+                                          line, best.below[0].line));
+      }
     }
-    if (!is_plainly_the_header(best)) refuse(best.above[0].line);
-    if (!may_be_a_title(best)) return;
-    throw LineError(line, fmt::format("this may be the header, or a title above the one on line "
-                                      "{1}; say --header-line {0} or --header-line {1}",
-                                      line, best.below[0].line));
+    if (!may_be_a_record(best)) return;
+    throw LineError(line, fmt::format("this looks like a record as much as a header; say "
+                                      "--header-line {} if it is the header, or name the columns "
+                                      "with --columns if the file has none",
+                                      line));
   }
 
   Header describe(const Candidate& best) const {
@@ -390,9 +463,14 @@ class HeaderFinder {
         header.is_bare &= header.fields.back() == field && !best.dialect.padded;
       }
       if (best.column_is(place, is_value)) header.value_places.push_back(place);
+      if (best.column_is_mostly(place, has_digit)) header.digit_places.push_back(place);
     }
     for (const SampledRow& row : best.above) {
-      header.titles.push_back(fmt::format("{}", fmt::join(filled_fields(row), " ")));
+      Title& title = header.titles.emplace_back();
+      title.is_like_a_record = options_.header_line != 0 && is_of_a_table(row, best);
+      for (const std::string& field : std::span(row.fields).first(width_of(row))) {
+        title.fields.emplace_back(trim(field));
+      }
     }
     header.is_named = best.is_named || options_.header_line != 0;
     header.first_row = best.below.empty() ? 0 : best.below[0].line;
@@ -424,6 +502,12 @@ class HeaderFinder {
 
 Header find_header(std::string_view start, const std::vector<std::string>& key,
                    const ColumnNames& names, const LoadOptions& options) {
+  const bool is_as_usual = options.columns.empty() && options.header_line <= 1 &&
+                           options.quotes != "none" && among(options.delimiter, {"", ","});
+  if (const auto header = header_of_export(start);
+      header && is_as_usual && (key.empty() || names_all(header->fields, key))) {
+    return *header;
+  }
   return HeaderFinder(start, key, names, options).find();
 }
 

@@ -10,18 +10,25 @@
 
 namespace chunkwise {
 
+// A row above the table.
+struct Title {
+  std::vector<std::string> fields;  // Trimmed, and without blank ones at the end.
+  bool is_like_a_record = false;    // Then only --header-line made it a title.
+};
+
 struct Header {
   Dialect dialect;
   std::vector<std::string> fields;  // Trimmed, and without blank ones at the end.
   bool is_bare = true;              // None needed trimming.
   uint64_t line = 0;                // Where it starts; 0 if the file has none.
   uint64_t first_line = 1;          // Of the table.
-  std::vector<std::string> titles;  // The rows above that.
+  std::vector<Title> titles;
 
   // What tells a record from another header.
   bool is_named = false;             // The key, or known names, showed it to be the header.
   uint64_t first_row = 0;            // The line of the row below it.
   std::vector<size_t> value_places;  // The columns that begin with numbers or dates.
+  std::vector<size_t> digit_places;  // Those, and the ones with codes such as A17.
 };
 
 // `start` is the file's first whole lines. Throws kInvalidInput.

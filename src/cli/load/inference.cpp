@@ -99,7 +99,7 @@ bool may_group_by_dots(const SurveyedFile& file) {
 bool is_plain_fraction(const SurveyedFile& file, const ColumnSurvey& column) {
   if (column.has_comma || !column.currencies.empty() || may_group_by_dots(file)) return false;
   const Header& header = file.rows.header();
-  return (header.dialect.delimiter == ',' && header.fields.size() > 1) || shows_mark(file, kPoint);
+  return header.dialect.delimiter == ',' && header.fields.size() > 1;
 }
 
 Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
@@ -385,17 +385,24 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
 
 // Spark and Hive keep a column's value in a folder's name, such as year=2026, and not in the file.
 void Inference::check_folders(const SurveyedFile& file, const Schema& schema) const {
-  for (auto folder = absolute(file.rows.path()).parent_path();; folder = folder.parent_path()) {
+  bool is_adjacent = true;  // Only such folders are between it and the file.
+  for (auto folder = absolute(file.rows.path()).parent_path(); folder.has_relative_path();
+       folder = folder.parent_path()) {
     const std::string part = folder.filename();
     const std::string name = part.substr(0, part.find('='));
-    if (name == part || !is_column_name(name)) return;
+    const bool names_column = name != part && !name.empty();
+    is_adjacent &= names_column;
     const auto is_elsewhere = [&](const SurveyedFile& other) {
       const std::filesystem::path path = absolute(other.rows.path());
       return std::ranges::count(path, folder.filename()) == 0;
     };
-    if (std::ranges::count(file.rows.header().fields, fold_name(name), fold_name) > 0 ||
-        std::ranges::count(options_.ignored, name) > 0 ||
-        (!schema.find(name) && std::ranges::none_of(files_, is_elsewhere))) {
+    const auto is_it = [&](const std::string& other) {
+      return fold_name(other) == fold_name(name);
+    };
+    if (!names_column || std::ranges::any_of(file.rows.header().fields, is_it) ||
+        std::ranges::any_of(options_.ignored, is_it) ||
+        (!(is_adjacent && std::ranges::any_of(schema.columns, is_it, &Column::name)) &&
+         std::ranges::none_of(files_, is_elsewhere))) {
       continue;
     }
     throw Error(ErrorCode::kInvalidInput,

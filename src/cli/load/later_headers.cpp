@@ -9,14 +9,31 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kMostTitles = 50;
+
 bool is_marked_as_text(std::string_view field) {
   return field.starts_with("=\"");
+}
+
+// Without the blank ones with which a spreadsheet pads a title to the table's width.
+Fields up_to_last_filled(Fields fields) {
+  while (!fields.empty() && is_blank(fields.back())) {
+    fields = fields.first(fields.size() - 1);
+  }
+  return fields;
+}
+
+// A printed page may begin with a form feed.
+std::string_view bare(std::string_view field) {
+  return trim(field.substr(field.starts_with('\f') ? 1 : 0));
 }
 
 }  // namespace
 
 LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, std::string option)
     : header_(std::move(header)), option_(std::move(option)) {
+  auto& titles = header_.titles;
+  if (titles.size() > kMostTitles) titles.erase(titles.begin(), titles.end() - kMostTitles);
   std::ranges::transform(key, std::back_inserter(key_), fold_name);
   for (size_t place = 0; place < header_.fields.size(); ++place) {
     const std::string& heading = header_.fields[place];
@@ -26,20 +43,34 @@ LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, s
   }
 }
 
-bool LaterHeaders::is_left_out(const CsvRow& row, uint64_t& lone_line) const {
-  const uint64_t title_line = std::exchange(lone_line, 0);
+bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
+  if (row.is_exported()) {
+    above = {};
+    return false;
+  }
   if (is_repeat(row.fields)) {
-    if (title_line == 0) return true;
-    throw LineError(title_line,
+    const Above last = std::exchange(above, {});
+    if (last.shaped_line == 0 || last.rows_since >= std::max<size_t>(header_.titles.size(), 1)) {
+      return true;
+    }
+    throw LineError(last.shaped_line,
                     "this looks like the title of a second table; save each table in a file of its "
                     "own, and load them together, or say --second-header load if it is a record");
   }
+  const Fields filled = up_to_last_filled(row.fields);
+  ++above.rows_since;
+  if (is_a_title_again(filled)) {
+    if (option_ == "skip" || !could_be_a_record(row.fields)) return true;
+    if (option_ == "load") return false;
+    if (above.title_line == 0) above.title_line = row.line;
+    return true;
+  }
   if (option_ == "load") return false;
-  // A spreadsheet pads a title to the table's width, so in joined files it would fit.
-  if (!header_.titles.empty() && row.fields.size() > 1 &&
-      std::ranges::all_of(row.fields.subspan(1), is_blank)) {
-    if (std::ranges::count(header_.titles, row.fields[0]) > 0) return true;
-    if (header_.fields.size() > 1) lone_line = row.line;
+  if (has_shape_of_title(filled)) {
+    above.shaped_line = row.line;
+    above.rows_since = 0;
+  } else {
+    finish(std::exchange(above, {}));
   }
   const bool is_first = row.line == header_.first_row;
   if (is_first && (continues_header(row.fields) || begins_a_table(row))) {
@@ -54,6 +85,44 @@ bool LaterHeaders::is_left_out(const CsvRow& row, uint64_t& lone_line) const {
   throw Error(ErrorCode::kInvalidInput,
               "this looks like a second header, unlike the first; save each table in a file of "
               "its own, and load them together, or say --second-header load if it is a record");
+}
+
+void LaterHeaders::finish(const Above& above) {
+  if (above.title_line == 0) return;
+  throw LineError(above.title_line,
+                  "this looks like the file's title again, but no header follows it; say "
+                  "--second-header skip to leave such rows out, or --second-header load if they "
+                  "are records");
+}
+
+bool LaterHeaders::is_a_title_again(Fields filled) const {
+  return std::ranges::any_of(header_.titles, [&](const Title& title) {
+    if (title.fields.size() != filled.size()) return false;
+    if (std::ranges::equal(filled, title.fields, {}, bare, bare)) return true;
+    return !title.is_like_a_record && header_.fields.size() > 1 &&
+           std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare) &&
+           std::ranges::any_of(title.fields, is_word);
+  });
+}
+
+// It has one field, or gaps, words and numbers where a title has them.
+bool LaterHeaders::has_shape_of_title(Fields filled) const {
+  if (filled.empty()) return false;
+  if (header_.fields.size() > 1 && std::ranges::all_of(filled.first(filled.size() - 1), is_blank) &&
+      (!header_.titles.empty() || is_word(filled.back()))) {
+    return true;
+  }
+  const auto is_alike = [](std::string_view one, std::string_view other) {
+    return is_blank(one) == is_blank(other) && is_value(one) == is_value(other);
+  };
+  return std::ranges::any_of(header_.titles, [&](const Title& title) {
+    return std::ranges::equal(filled, title.fields, is_alike);
+  });
+}
+
+bool LaterHeaders::could_be_a_record(Fields fields) const {
+  const size_t width = header_.fields.size();
+  return fields.size() >= width && up_to_last_filled(fields).size() <= width;
 }
 
 // A file of one column of text may well hold that column's name.
@@ -112,8 +181,21 @@ bool LaterHeaders::begins_a_table(const CsvRow& row) const {
   });
   // Years and dates may name columns too.
   if (!words) return names_key && is_name(fields[0]) && (row.after_blank || has_years_);
-  const size_t signs = names + odd + (row.after_blank ? 1 : 0);
-  return names_key || signs > 1 || (key_.empty() && names > 0);
+  const auto has_digit = [&](size_t place) {
+    return place < fields.size() && std::ranges::any_of(fields[place], is_digit);
+  };
+  const auto& codes = header_.digit_places;
+  const bool has_codes = !codes.empty() && std::ranges::all_of(codes, has_digit);
+  if (has_codes && !row.after_blank && !is_name(fields[0])) return false;
+  // One name shows nothing where a value may be, as "user" among roles or "ID" among states.
+  const auto is_in_place = [&](size_t place) {
+    return place < fields.size() && fold_name(fields[place]) == fold_name(header_.fields[place]);
+  };
+  if (key_.empty() ? is_in_place(0) : std::ranges::all_of(key_places_, is_in_place)) return true;
+  const bool is_narrower = up_to_last_filled(fields).size() < header_.fields.size();
+  const bool is_unlike = (!codes.empty() && !has_codes) || (names_key && is_narrower);
+  if (is_unlike && (names_key || (key_.empty() && names > 0))) return true;
+  return names + odd + (row.after_blank ? 1 : 0) > 1;
 }
 
 }  // namespace chunkwise

@@ -1,6 +1,6 @@
-// Tells records from the headers that come below the first: its repeats in joined files, a row of
-// units, and that of another table, under which values would land in the wrong columns.
-// Thread-safe.
+// Tells records from the headers that come below the first: its repeats and those of its titles in
+// joined files and paged reports, a row of units, and the header of another table, under which
+// values would land in the wrong columns. Thread-safe.
 #pragma once
 
 #include "cli/load/header.h"
@@ -12,12 +12,23 @@ class LaterHeaders {
   LaterHeaders() = default;
   LaterHeaders(Header header, const std::vector<std::string>& key, std::string option);
 
+  // What the rows just above were, for one reading of a block.
+  struct Above {
+    uint64_t title_line = 0;   // Of a title that is one only if the header follows it.
+    uint64_t shaped_line = 0;  // Of a row that was kept, though it has the shape of a title.
+    size_t rows_since = 0;     // After that.
+  };
+
   // Throws kInvalidInput for a row that may be either, unless --second-header settles it.
-  // `lone_line` is that of the row before if it has one filled field, and is kept up to date.
-  bool is_left_out(const CsvRow& row, uint64_t& lone_line) const;
+  bool is_left_out(const CsvRow& row, Above& above) const;
+  // At the file's end.
+  static void finish(const Above& above);
 
  private:
   bool is_repeat(Fields fields) const;
+  bool is_a_title_again(Fields filled) const;
+  bool has_shape_of_title(Fields filled) const;
+  bool could_be_a_record(Fields fields) const;
   bool continues_header(Fields fields) const;
   bool begins_a_table(const CsvRow& row) const;
 

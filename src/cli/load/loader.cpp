@@ -84,6 +84,9 @@ class Loader {
 
   void run() {
     validate_table_name(options_.table);
+    if (!options_.totals_lines.empty() && (options_.files.size() > 1 || !options_.totals.empty())) {
+      throw Error(ErrorCode::kInvalidInput, "--totals takes skip, load, or the lines of one file");
+    }
     find_table();
     survey_files();
     decide();
@@ -145,11 +148,27 @@ class Loader {
           bar_.show(fmt::format("checking: {} records", rows_), std::nullopt);
         });
     rows_ = 0;
+    know_chosen_members();
     for (SurveyedFile& file : files_) {
       file.rows.settle(file.survey, names_);
       rows_ += file.survey.rows;
     }
     bar_.clear();
+  }
+
+  // The JSON members that --type spells are columns, whichever file has them.
+  void know_chosen_members() {
+    std::set<std::string> chosen;
+    for (const std::string& assignment : options_.types) {
+      const std::string name = assignment.substr(0, assignment.find('='));
+      const auto has_it = [&](const SurveyedFile& file) { return file.survey.find(name); };
+      if (is_column_name(name) && !names_.is_known(name) && std::ranges::any_of(files_, has_it)) {
+        chosen.insert(name);
+      }
+    }
+    for (const std::string& name : chosen) {
+      names_.add_known(name);
+    }
   }
 
   bool lines_are_in_key() const { return std::ranges::count(key_, options_.line_column) > 0; }

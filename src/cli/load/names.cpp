@@ -8,6 +8,7 @@
 #include <clocale>
 #include <cwctype>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
@@ -164,6 +165,33 @@ std::vector<std::string> ColumnNames::name_all(const std::vector<std::string>& h
   return names;
 }
 
+std::vector<std::string> ColumnNames::name_members(const std::vector<std::string>& members,
+                                                   const std::vector<std::string>& ignored,
+                                                   const Together& together) {
+  const size_t known_before = known_.size();
+  std::vector<std::string> names = name_all(members, ignored, true, together);
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (names[i] == members[i] || !is_column_name(members[i])) continue;
+    if (std::ranges::count(members_, names[i]) == 0) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "the member \"{1}\" may be the \"{0}\" of an earlier file, or another; say --type "
+                "{0}=TYPE to make them one column, and also --type {1}=TYPE to make two",
+                names[i], members[i]);
+  }
+  for (const std::string& name : std::span(known_).subspan(known_before)) {
+    if (std::ranges::count(members, name) > 0) members_.push_back(name);
+  }
+  return names;
+}
+
+bool ColumnNames::are_two_members(const std::string& one, const std::string& other,
+                                  const std::vector<std::string>& key) const {
+  if (!is_column_name(one) || !is_column_name(other)) return false;
+  // A column that is known takes "userId" beside "user_id", and no record can lack its key.
+  return !is_known(one) ||
+         (one.size() == other.size() && std::ranges::count(key, fold_name(one)) == 0);
+}
+
 // A word leaves out the heading that it spells exactly, or else the only one that is like it.
 std::vector<bool> ColumnNames::find_ignored(const std::vector<std::string>& headings,
                                             const std::vector<std::string>& ignored) {
@@ -197,6 +225,13 @@ std::vector<bool> ColumnNames::find_ignored(const std::vector<std::string>& head
 
 // "Amount ($)" may be "amount", but it is not "Amount (€)", and "Fee %" is not "Fee".
 void ColumnNames::check_same_meaning(const std::string& name, const std::string& heading) {
+  for (const auto& [column, spelling] : spellings_) {
+    if (spelling != heading || column == name || fold_name(heading).empty()) continue;
+    throw Error(ErrorCode::kInvalidInput,
+                "\"{}\" would be the column '{}' here, but '{}' in an earlier file; name this file "
+                "first",
+                heading, name, column);
+  }
   const std::string signs = signs_of(heading);
   for (auto [each, end] = spellings_.equal_range(name); each != end; ++each) {
     if (each->second == heading) return;

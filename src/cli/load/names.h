@@ -45,6 +45,13 @@ class ColumnNames {
   std::vector<std::string> name_all(const std::vector<std::string>& headings,
                                     const std::vector<std::string>& ignored, bool keep_case,
                                     const Together& together);
+  // The same for JSON, where case counts: `t` in one file is not taken for `T` in another.
+  std::vector<std::string> name_members(const std::vector<std::string>& members,
+                                        const std::vector<std::string>& ignored,
+                                        const Together& together);
+  // Whether two like members of one file are two columns, as `t` and `T`. `key` is folded.
+  bool are_two_members(const std::string& one, const std::string& other,
+                       const std::vector<std::string>& key) const;
 
  private:
   std::vector<bool> find_ignored(const std::vector<std::string>& headings,
@@ -52,6 +59,7 @@ class ColumnNames {
   void check_same_meaning(const std::string& name, const std::string& heading);
 
   std::vector<std::string> known_;
+  std::vector<std::string> members_;                   // Known only since some JSON spells them so.
   std::map<std::string, bool> was_ignored_;            // By heading.
   std::multimap<std::string, std::string> spellings_;  // Headings, by their names.
 };

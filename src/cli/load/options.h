@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,10 +24,11 @@ struct LoadOptions {
   std::string delimiter;
   std::string quotes;  // "standard" or "none".
   std::string encoding;
-  std::string decimal_mark;   // "point" or "comma".
-  std::string dates;          // "dmy" or "mdy".
-  std::string totals;         // "skip" or "load".
-  std::string second_header;  // "skip" or "load".
+  std::string decimal_mark;         // "point" or "comma".
+  std::string dates;                // "dmy" or "mdy".
+  std::string totals;               // "skip" or "load".
+  std::set<uint64_t> totals_lines;  // In place of that, the rows to leave out.
+  std::string second_header;        // "skip" or "load".
 };
 
 }  // namespace chunkwise

@@ -97,7 +97,8 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
   }
   const auto add_row = cells_for(add);
   survey.headers = read_rows(block, [&](const CsvRow& row, bool is_last) {
-    if (options_.totals == "load" || !may_be_totals(row.fields, is_last)) return add_row(row);
+    const bool looks = options_.totals_lines.empty() && options_.totals != "load";
+    if (looks ? !may_be_totals(row, is_last) : !is_named_as_totals(row.line)) return add_row(row);
     survey.lacks_rows = true;
   });
   return survey;
@@ -105,19 +106,25 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
 
 void RowFile::settle(Survey& survey, ColumnNames& names) {
   if (survey.lacks_rows) find_totals(survey);
+  for (const uint64_t line : options_.totals_lines) {
+    if (std::ranges::binary_search(totals_, line)) continue;
+    throw blame(LineError(line, "--totals names it, but no row of the table starts here"));
+  }
   if (format_ != TextFormat::kDelimited) name_members(survey, names);
 }
 
 void RowFile::name_members(Survey& survey, ColumnNames& names) {
   const std::vector<ColumnSurvey>& members = survey.columns;
   std::ranges::transform(members, std::back_inserter(header_.fields), &ColumnSurvey::name);
+  const std::vector<std::string>& key = survey.key;
   // If two meet in some other record, it is refused for giving a column twice.
   const auto together = [&](size_t one, size_t other) {
-    return members[one].given.line == members[other].given.line ||
+    return names.are_two_members(members[one].name, members[other].name, key) ||
+           members[one].given.line == members[other].given.line ||
            members[one].given.count + members[other].given.count > survey.rows;
   };
   try {
-    columns_ = names.name_all(header_.fields, options_.ignored, true, together);
+    columns_ = names.name_members(header_.fields, options_.ignored, together);
   } catch (const Error& error) {
     throw blame(error);
   }
@@ -128,17 +135,19 @@ void RowFile::name_members(Survey& survey, ColumnNames& names) {
 void RowFile::find_totals(Survey& survey) {
   const LineSink add = [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); };
   const auto add_row = cells_for(add);
-  TotalsFinder finder(columns_.size(), options_.totals == "skip",
-                      [&](const CsvRow& row, bool is_totals) {
-                        if (!is_totals) return add_row(row);
-                        totals_.push_back(row.line);
-                        if (first_totals_.size() == kMostNamed) return;
-                        first_totals_.push_back(
-                            fmt::format("line {} (\"{:.60}\")", row.line, label_of(row.fields)));
-                      });
+  const auto take = [&](const CsvRow& row, bool is_totals) {
+    if (!is_totals) return add_row(row);
+    totals_.push_back(row.line);
+    if (first_totals_.size() == kMostNamed) return;
+    first_totals_.push_back(fmt::format("line {} (\"{:.60}\")", row.line, label_of(row.fields)));
+  };
+  TotalsFinder finder(columns_.size(), options_.totals == "skip", take);
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     try {
-      read_rows(block, std::bind_front(&TotalsFinder::add, &finder));
+      read_rows(block, [&](const CsvRow& row, bool is_last) {
+        if (options_.totals_lines.empty()) finder.add(row, is_last);
+        if (is_named_as_totals(row.line)) take(row, true);
+      });
       if (block.is_last) finder.finish();
     } catch (const Error& error) {
       throw blame(error);
@@ -153,8 +162,10 @@ std::vector<std::string> RowFile::notes(const Survey& survey) const {
     if (applies) notes.push_back(fmt::format("{}: {}", path_.string(), text));
   };
   std::vector<std::string> titles;
-  for (const std::string& title : header_.titles) {
+  for (Title row : header_.titles) {
     if (titles.size() == kMostNamed) break;
+    std::erase(row.fields, "");
+    const std::string title = fmt::format("{}", fmt::join(row.fields, " "));
     titles.push_back(is_utf8(title) ? fmt::format("{:?}", fmt::format("{:.60}", title))
                                     : "a title");
   }
@@ -169,6 +180,13 @@ std::vector<std::string> RowFile::notes(const Survey& survey) const {
     } else if (columns_[i] != header_.fields[i]) {
       renamed.push_back(fmt::format("\"{}\" as {}", header_.fields[i], columns_[i]));
     }
+  }
+  std::vector<std::string> folded(columns_.size());
+  std::ranges::transform(columns_, folded.begin(), fold_name);
+  for (size_t i = 0; i < columns_.size() && format_ != TextFormat::kDelimited; ++i) {
+    const auto twin = std::ranges::find(folded, folded[i]) - folded.begin();
+    note(!columns_[i].empty() && columns_[twin] != columns_[i],
+         fmt::format("'{}' and '{}' are two columns", columns_[twin], columns_[i]));
   }
   note(!renamed.empty(), fmt::format("read {}", fmt::join(renamed, ", ")));
   note(!ignored.empty(), fmt::format("columns left out: {}", fmt::join(ignored, ", ")));
@@ -208,12 +226,14 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
                 line_at(block.text, block.text.find_last_not_of(blanks), header_.dialect.newline);
   }
   uint64_t headers = 0;
-  uint64_t lone_line = 0;
+  LaterHeaders::Above above;
   read_csv_rows(block.text, block.first_line, header_.dialect, [&](const CsvRow& row) {
     if (row.line == header_.line) return;
-    if (later_headers_.is_left_out(row, lone_line)) return void(++headers);
+    if (is_named_as_totals(row.line)) return sink(row, false);
+    if (later_headers_.is_left_out(row, above)) return void(++headers);
     sink(row, row.line == last_line);
   });
+  if (block.is_last) LaterHeaders::finish(above);
   return headers;
 }
 
@@ -231,8 +251,9 @@ std::function<void(const CsvRow&)> RowFile::cells_for(const LineSink& sink) cons
       if (columns_[i].empty()) continue;
       const bool may_be_marked = fields[i].starts_with('=') && header_.dialect.quoting;
       const auto text = may_be_marked ? marked_text(fields[i], scratch[i]) : std::nullopt;
-      cells.push_back(
-          {columns_[i], text ? Cell::Kind::kString : Cell::Kind::kBare, text.value_or(fields[i])});
+      const bool is_text = text || (row.is_exported() && row.quoted[i] != 0);
+      cells.push_back({columns_[i], is_text ? Cell::Kind::kString : Cell::Kind::kBare,
+                       text.value_or(fields[i])});
     }
     sink(cells, row.line);
   };

@@ -43,6 +43,7 @@ class RowFile {
   void read_json(const TextBlock& block, const LineSink& sink) const;
   void name_members(Survey& survey, ColumnNames& names);
   void find_totals(Survey& survey);
+  bool is_named_as_totals(uint64_t line) const { return options_.totals_lines.contains(line); }
 
   std::filesystem::path path_;
   const LoadOptions& options_;

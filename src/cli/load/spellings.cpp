@@ -148,6 +148,20 @@ bool is_absent(std::string_view field) {
   return field.empty() || is_missing_marker(field);
 }
 
+bool is_same_but_for_numbers(std::string_view one, std::string_view other) {
+  while (!one.empty() && !other.empty()) {
+    if (is_digit(one[0]) && is_digit(other[0])) {
+      take_digits(one);
+      take_digits(other);
+      continue;
+    }
+    if (one[0] != other[0]) return false;
+    one.remove_prefix(1);
+    other.remove_prefix(1);
+  }
+  return one.empty() && other.empty();
+}
+
 bool is_word(std::string_view field) {
   std::string scratch;
   return !is_absent(field) && !is_value(field) && !read_number(trim(field), '.', scratch);

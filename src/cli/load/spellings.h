@@ -49,4 +49,7 @@ bool is_date(std::string_view field);    // Perhaps with a time.
 bool is_value(std::string_view field);   // A number or a date, spelled in any way.
 bool is_word(std::string_view field);    // None of these.
 
+// As are "Page 9" and "Page 10".
+bool is_same_but_for_numbers(std::string_view one, std::string_view other);
+
 }  // namespace chunkwise

@@ -1,6 +1,7 @@
 #include "cli/load/totals.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <charconv>
@@ -13,9 +14,10 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kLabelPlaces = 4;
 constexpr size_t kLongestLabel = 80;
 constexpr size_t kMostStarts = 64;
+constexpr uint64_t kTermsBeyondChance = 6;
+constexpr size_t kMostLinesNamed = 30;
 // A report rounds each row, and its total apart.
 constexpr double kRoundingShare = 1e-3;
 constexpr double kFloatShare = 1e-11;
@@ -72,32 +74,41 @@ size_t first_filled(Fields fields) {
   return std::ranges::find_if_not(fields, is_blank) - fields.begin();
 }
 
-// A phrase counts only in the row's first text.
+// A phrase counts only in the row's first text, or in a row with gaps.
 std::pair<Label, size_t> find_label(Fields fields) {
-  const size_t first = first_filled(fields);
+  const bool has_gaps = std::ranges::any_of(fields, &std::string_view::empty);
   bool after_text = false;
-  for (size_t place = first; place < std::min(fields.size(), first + kLabelPlaces); ++place) {
-    if (!after_text) {
-      if (const Label label = label_in(fields[place]); label != Label::kNone) return {label, place};
-      after_text = std::ranges::any_of(fields[place], is_letter);
-    } else if (!fields[place].empty() && is_letter(fields[place].back()) &&
-               is_totals_word(fields[place])) {
+  for (size_t place = 0; place < fields.size(); ++place) {
+    const std::string_view field = fields[place];
+    if (!after_text || has_gaps) {
+      if (const Label label = label_in(field); label != Label::kNone) return {label, place};
+      after_text |= std::ranges::any_of(field, is_letter);
+    } else if (field.size() > 2 && !field.starts_with('=') && is_totals_word(field)) {
       return {Label::kAlone, place};
     }
   }
   return {Label::kNone, 0};
 }
 
+size_t hash_of(std::string_view field) {
+  return std::hash<std::string_view>()(trim(field));
+}
+
+bool is_near(double one, double other, double share) {
+  return std::abs(one - other) <= std::abs(one) * share;
+}
+
 }  // namespace
 
 std::string_view label_of(Fields fields) {
   const auto [label, place] = find_label(fields);
-  const std::string_view text = trim(fields[label == Label::kNone ? first_filled(fields) : place]);
-  return is_utf8(text) ? text : "";
+  const size_t shown = label == Label::kNone ? first_filled(fields) : place;
+  return shown < fields.size() && is_utf8(fields[shown]) ? trim(fields[shown]) : "";
 }
 
-bool may_be_totals(Fields fields, bool is_last) {
-  if (fields.size() < 2) return false;
+bool may_be_totals(const CsvRow& row, bool is_last) {
+  const Fields fields = row.fields;
+  if (fields.size() < 2 || row.is_exported()) return false;
   if (find_label(fields).first != Label::kNone) return true;
   return is_last && !is_value(fields[0]) && std::ranges::any_of(fields, is_blank) &&
          std::ranges::any_of(fields, is_number) &&
@@ -105,118 +116,199 @@ bool may_be_totals(Fields fields, bool is_last) {
                              [](auto f) { return is_absent(f) || is_number(f); });
 }
 
-struct TotalsFinder::Shape {
-  Label label = Label::kNone;
-  size_t label_place = 0;
-  bool label_leads = false;
-  bool has_gaps = false;
-  bool lacks_text = false;  // Where every record so far has some.
-  bool has_text = false;    // Or dates, besides the label.
-  bool has_numbers = false;
-};
-
 TotalsFinder::TotalsFinder(size_t width, bool skip, Verdict verdict)
-    : skip_(skip), verdict_(std::move(verdict)), always_text_(width, true) {
-  sums_.columns.resize(width);
-  starts_.push_back(sums_);
-}
+    : skip_(skip), verdict_(std::move(verdict)), sums_(width), starts_{sums_}, habits_(width) {}
 
 void TotalsFinder::add(const CsvRow& row, bool is_last) {
-  if (!may_be_totals(row.fields, is_last)) return count(row.fields);
-  if (sums_.rows == 0 && !is_last) {
+  if (!may_be_totals(row, is_last)) {
+    learn(row.fields);
+    return add_up(row.fields);
+  }
+  if (records_ == 0 && first_.line == 0 && !is_last) {
     first_ = {{row.fields.begin(), row.fields.end()}, row.line};
-    count(row.fields);
+    add_up(row.fields);
   } else if (!settle(row, is_last)) {
-    return count(row.fields);
+    return add_up(row.fields);
   }
   starts_.push_back(sums_);
   if (starts_.size() > kMostStarts) starts_.erase(starts_.begin() + 2);
 }
 
 void TotalsFinder::finish() {
-  if (first_.line == 0) return;
-  const std::vector<std::string_view> fields(first_.fields.begin(), first_.fields.end());
-  starts_ = {starts_[1]};
-  settle({fields, first_.line}, false);
-}
-
-void TotalsFinder::count(Fields fields) {
-  ++sums_.rows;
-  for (size_t place = 0; place < std::min(fields.size(), always_text_.size()); ++place) {
-    const std::array numbers = {number_in(fields[place], 0), number_in(fields[place], 1)};
-    sums_.columns[place][0] += numbers[0].value_or(0);
-    sums_.columns[place][1] += numbers[1].value_or(0);
-    if (numbers[0] || numbers[1] || is_absent(fields[place])) always_text_[place] = false;
+  if (first_.line != 0) {
+    const std::vector<std::string_view> fields(first_.fields.begin(), first_.fields.end());
+    starts_ = {starts_[1]};
+    settle({fields, first_.line}, false);
   }
+  std::erase_if(suspects_, [&](const Suspect& row) { return !is_in_doubt(row); });
+  std::ranges::sort(suspects_, {}, &Suspect::line);
+  const auto unsure =
+      std::ranges::find_if(suspects_, [&](const Suspect& row) { return !is_surely_totals(row); });
+  if (unsure == suspects_.end()) {
+    if (skip_ || suspects_.empty()) return;
+    throw LineError(suspects_[0].line,
+                    fmt::format("this looks like a row of totals (\"{}\"); say --totals skip, or "
+                                "--totals load if it is a record",
+                                suspects_[0].label));
+  }
+  std::vector<uint64_t> lines(std::min(suspects_.size(), kMostLinesNamed));
+  std::ranges::transform(std::span(suspects_).first(lines.size()), lines.begin(), &Suspect::line);
+  throw LineError(
+      unsure->line,
+      fmt::format("this looks like a row of totals (\"{}\"), but {}; say --totals load if all rows "
+                  "are records, or give the lines of all totals, as in --totals {}{}",
+                  unsure->label,
+                  unsure->match == Match::kNone ? "is not the sum of the rows above"
+                                                : "may be a record that happens to hold their sum",
+                  fmt::join(lines, ","), lines.size() < suspects_.size() ? ",..." : ""));
 }
 
-TotalsFinder::Shape TotalsFinder::shape_of(Fields fields) const {
-  const auto [label, label_place] = find_label(fields);
-  Shape shape{label, label_place, label != Label::kNone && label_place == first_filled(fields)};
-  for (size_t place = 0; place < always_text_.size(); ++place) {
-    if (place >= fields.size() || is_absent(fields[place])) {
-      shape.has_gaps = true;
-      shape.lacks_text |= always_text_[place];
-    } else if (place != label_place) {
-      (is_number(fields[place]) ? shape.has_numbers : shape.has_text) = true;
+void TotalsFinder::add_up(Fields fields) {
+  for (size_t place = 0; place < std::min(fields.size(), sums_.size()); ++place) {
+    for (const size_t mark : {0U, 1U}) {
+      const double number = number_in(fields[place], mark).value_or(0);
+      if (number == 0) continue;
+      sums_[place].at(mark).value += number;
+      ++sums_[place].at(mark).terms;
+      habits_[place].last_term.at(mark) = number;
     }
   }
-  return shape;
 }
 
-// The less the row looks like totals, the more its numbers must show.
-bool TotalsFinder::adds_up(Fields fields, const Shape& shape) const {
-  const bool likely = shape.label != Label::kNone && !shape.has_text;
-  const uint64_t least_rows = shape.label == Label::kAlone || (likely && shape.has_gaps) ? 1 : 2;
-  return std::ranges::any_of(starts_, [&](const Sums& start) {
-    if (sums_.rows - start.rows < least_rows) return false;
-    size_t numbers = 0;
-    size_t sums = 0;
-    for (size_t place = shape.label_place + 1;
-         place < std::min(fields.size(), start.columns.size()); ++place) {
-      bool counts = false;
-      bool is_sum = false;
-      for (const size_t mark : {0U, 1U}) {
-        const double number = number_in(fields[place], mark).value_or(0);
-        const double sum = sums_.columns[place].at(mark) - start.columns[place].at(mark);
-        counts |= number != 0;
-        is_sum |= number != 0 && std::abs(number - sum) <=
-                                     std::abs(number) * (likely ? kRoundingShare : kFloatShare);
-      }
-      numbers += counts ? 1 : 0;
-      sums += is_sum ? 1 : 0;
+void TotalsFinder::learn(Fields fields) {
+  ++records_;
+  for (size_t place = 0; place < std::min(fields.size(), habits_.size()); ++place) {
+    Habit& habit = habits_[place];
+    habit.last_hash = hash_of(fields[place]);
+    if (is_absent(fields[place])) {
+      habit.has_gaps = true;
+    } else {
+      (is_value(fields[place]) ? habit.has_values : habit.has_words) = true;
     }
-    return sums > 0 && (likely || shape.label_leads || 2 * sums >= numbers);
-  });
+  }
 }
 
 bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
-  const Shape shape = shape_of(row.fields);
-  const bool bare = !shape.has_text && shape.has_numbers;
-  bool is_totals = adds_up(row.fields, shape) && (shape.label != Label::kNone || shape.lacks_text);
-  bool in_doubt = false;
-  if (!is_totals && shape.label_leads) {
-    // The rows that it sums may have been filtered, or it may hold averages.
-    const bool alone = shape.label == Label::kAlone;
-    in_doubt = alone ? shape.has_gaps || bare : (shape.has_gaps && bare) || shape.lacks_text;
-    is_totals = (in_doubt && is_last) || (alone && shape.has_gaps && !shape.has_text) ||
-                (alone && is_last && skip_);
+  Suspect suspect = describe(row, is_last);
+  for (const Sums& start : starts_) {
+    compare(row.fields, start, suspect);
   }
-  in_doubt |= shape.label_leads && is_last && skip_;
-  if (is_totals && !skip_) {
-    throw LineError(row.line, fmt::format("this looks like a row of totals (\"{:.60}\"); say "
-                                          "--totals skip, or --totals load if it is a record",
-                                          label_of(row.fields)));
-  }
-  if (in_doubt && !is_totals) {
-    throw LineError(row.line,
-                    fmt::format("this looks like a row of totals (\"{:.60}\"), but is not the sum "
-                                "of the rows above; say --totals load if it is a record, or else "
-                                "remove it",
-                                label_of(row.fields)));
-  }
+  const bool adds_up = suspect.match != Match::kNone;
+  adding_up_ += adds_up ? 1 : 0;
+  is_closed_ |= adds_up && (is_last || row.line == first_.line);
+  const bool is_totals = adds_up || is_surely_totals(suspect);
+  // Later records can make it look more like them, but not less.
+  const bool is_suspect = is_totals || records_ == 0 || is_in_doubt(suspect);
+  if (!is_totals && !suspect.label_place) learn(row.fields);
+  if (is_suspect) suspects_.push_back(std::move(suspect));
   verdict_(row, is_totals);
   return is_totals;
+}
+
+TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) const {
+  const Fields fields = row.fields;
+  const auto [label, label_place] = find_label(fields);
+  Suspect suspect{
+      .line = row.line, .label = fmt::format("{:.60}", label_of(fields)), .is_last = is_last};
+  if (label != Label::kNone && label_place < habits_.size()) {
+    suspect.label_place = label_place;
+    suspect.is_alone = label == Label::kAlone;
+    suspect.leads = label_place == first_filled(fields);
+    suspect.ends = std::ranges::all_of(fields.subspan(label_place + 1), is_blank);
+  }
+  for (size_t place = 0; place < habits_.size(); ++place) {
+    if (place == suspect.label_place) continue;
+    const std::string_view field = place < fields.size() ? trim(fields[place]) : "";
+    if (is_absent(field)) {
+      suspect.gaps.push_back(place);
+    } else if (is_number(field)) {
+      suspect.numbers.push_back(place);
+    } else if (!is_digit(field[0]) || is_date(field) || habits_[place].has_words) {  // Not "5 kg".
+      suspect.has_text = true;
+      suspect.has_own_text |= hash_of(field) != habits_[place].last_hash;
+    }
+  }
+  return suspect;
+}
+
+// The more the row looks like a record, the more its numbers must show.
+void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const {
+  const bool is_unlike = is_unlike_records(row);
+  if (!row.label_place && !is_unlike) return;
+  const bool likely = row.label_place && !row.has_own_text;
+  const bool is_plain = likely && (row.leads || row.ends) && (row.is_alone || is_unlike);
+  const uint64_t least_terms = (is_plain && row.leads) || (likely && is_unlike) ? 1 : 2;
+  Match best = Match::kNone;
+  size_t sums = 0;
+  size_t others = 0;
+  uint64_t most_terms = 0;
+  for (const size_t place : row.numbers) {
+    Match match = Match::kNone;
+    bool counts = false;
+    for (const size_t mark : {0U, 1U}) {
+      const double number = number_in(fields[place], mark).value_or(0);
+      const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
+      const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
+      counts |= number != 0 && terms > 0;
+      // 1, 2, 3 is counting.
+      const bool counts_on =
+          terms == 2 && is_near(2 * number, 3 * habits_[place].last_term.at(mark), kFloatShare);
+      const bool may_be_key = place == 0 && row.numbers.size() > 1;
+      if (number == 0 || terms < least_terms || (counts_on && (may_be_key || !likely))) continue;
+      if (likely && is_near(number, sum, kRoundingShare)) match = std::max(match, Match::kRounded);
+      if (!is_near(number, sum, kFloatShare)) continue;
+      match = Match::kExact;
+      most_terms = std::max(most_terms, terms);
+    }
+    best = std::max(best, match);
+    if (match != Match::kNone) {
+      ++sums;
+    } else if (counts && hash_of(fields[place]) != habits_[place].last_hash) {
+      ++others;
+    }
+  }
+  if (best <= row.match || (!likely && !row.leads && sums < others)) return;
+  row.match = best;
+  row.terms = most_terms;
+  // Counts and averages follow a label. What comes before one may be a record's key.
+  row.has_own_number = others > 0 && !(is_plain && row.leads);
+}
+
+bool TotalsFinder::is_misplaced(const Suspect& row) const {
+  return row.label_place && habits_[*row.label_place].has_values &&
+         !habits_[*row.label_place].has_words;
+}
+
+bool TotalsFinder::is_unlike_records(const Suspect& row) const {
+  const auto is_new_gap = [&](size_t place) { return !habits_[place].has_gaps; };
+  const auto is_among_words = [&](size_t place) {
+    return habits_[place].has_words && !habits_[place].has_values;
+  };
+  return records_ > 0 && (is_misplaced(row) || std::ranges::any_of(row.gaps, is_new_gap) ||
+                          std::ranges::any_of(row.numbers, is_among_words));
+}
+
+bool TotalsFinder::is_surely_totals(const Suspect& row) const {
+  if (row.match == Match::kNone) {
+    // The rows that it sums may have been filtered, or it may hold averages.
+    return row.is_alone && row.leads && !row.has_own_text && row.is_last && is_unlike_records(row);
+  }
+  if (is_misplaced(row)) return true;
+  if (row.has_own_text || row.has_own_number) return false;
+  if (is_unlike_records(row)) return true;
+  // Only other totals, or a long sum, tell "North total,5" from "Total Wine,5".
+  const bool is_no_accident = adding_up_ > 1 || row.terms >= kTermsBeyondChance;
+  return is_closed_ && (row.is_alone || (row.match == Match::kExact && is_no_accident));
+}
+
+bool TotalsFinder::is_in_doubt(const Suspect& row) const {
+  if (row.match != Match::kNone) return true;
+  const bool is_bare = row.is_alone && !row.has_text;
+  if (row.leads && row.is_last && (skip_ || is_bare)) return true;
+  if (row.leads && skip_ && is_bare) return true;
+  if (!is_unlike_records(row)) return false;
+  if (!row.leads) return is_bare && row.ends && row.is_last;
+  return is_misplaced(row) || !row.has_own_text || (row.is_alone && row.is_last);
 }
 
 }  // namespace chunkwise
