@@ -165,6 +165,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - file-12: [Loads that refused their own pages](file-12-pages-over-the-limit.md)
 - file-13: [Sound input that was refused](file-13-sound-input-refused.md)
 - file-14: [An interrupted load or restore left its tables](file-14-a-killed-load-leaves-its-table.md)
+- file-20: [Records taken for totals, and totals for records](file-20-totals-and-records.md)
+- file-21: [Exports that did not load again](file-21-exports-that-did-not-load.md)
+- file-22: [JSON members that were merged, and folders that were not read](file-22-members-and-folders.md)
+- file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
+- file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
 
 ## Bugs: security
 

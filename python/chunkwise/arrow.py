@@ -1,9 +1,13 @@
 """Arrow's arrays and tables, and Parquet files, as the values that they stand for."""
 
+import gc
+import itertools
+import keyword
+import os
 import re
 import sys
 import urllib.parse
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -65,9 +69,8 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
             if index.startswith("__index_level_"):
                 columns = [(n, c) for n, c in columns if n != index or not _numbers_rows(n, c)]
         elif index["name"] is not None and index["name"] not in table.schema.names:
-            # A range is kept in the metadata alone, which stays as it is when a table is sorted.
             numbers = range(index["start"], index["stop"], index["step"])
-            if len(numbers) != metadata.get("rows"):
+            if len(numbers) != metadata.get("rows") and not _is_in_order(table, index, numbers):
                 raise InvalidInput(
                     f"the index {index['name']!r} is not stored with the rows, and may no longer "
                     "fit them; convert the frame with preserve_index=True, or after reset_index()"
@@ -75,6 +78,28 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
             part = pyarrow.array(numbers[first : first + len(table)], "int64")
             columns.insert(0, (index["name"], part))
     return pyarrow.table([column for _, column in columns], [name for name, _ in columns])
+
+
+def _is_in_order(table: Any, index: Mapping[str, Any], numbers: range) -> bool:
+    """A range is kept in the metadata alone, which stays as it is when a table is sorted. So only
+    the frame that the table was made from can show that the two still go together."""
+    pandas, pyarrow = sys.modules.get("pandas"), sys.modules["pyarrow"]
+    if len(numbers) != len(table) or pandas is None:
+        return False
+
+    rows, wanted = pyarrow.table(table.columns, table.schema.names), pandas.Index(numbers)
+
+    def is_its_frame(frame: Any) -> bool:
+        try:
+            if frame.index.name != index["name"] or not frame.index.equals(wanted):
+                return False
+            made = pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
+            return bool(made.cast(rows.schema).equals(rows))
+        except (AttributeError, KeyError, TypeError, ValueError, pyarrow.ArrowException):
+            return False
+
+    frames = (each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame))
+    return len(numbers) < 2 or any(map(is_its_frame, frames))
 
 
 def _numbers_rows(name: str, column: Any) -> bool:
@@ -104,22 +129,54 @@ def open_parquet(file: str, int96_unit: str = "us") -> Any:
     return opened
 
 
-def partition_of(file: str) -> dict[str, str | None]:
-    """The columns that Spark and Hive keep in the names of a file's folders, as in year=2026."""
-    values: dict[str, str | None] = {}
-    for folder in Path(file).parents:
-        if not (match := re.fullmatch(r"([^\W\d]\w*)=(.*)", folder.name)):
-            break
-        values[match[1]] = None if match[2] == _HIVE_NONE else urllib.parse.unquote(match[2])
-    stored = open_parquet(file).schema_arrow.names if values else []
-    return {name: values[name] for name in reversed(values) if name not in stored}
+def _folded(name: str) -> str:
+    return re.sub(r"[\W_]", "", name).casefold()
+
+
+def _column_for(label: str, known: Collection[str]) -> str:
+    """The known column that a folder's label means, or else a name for it: `order date` gives
+    `order_date`."""
+    clean = re.sub(r"\W+", "_", label).strip("_")
+    clean = clean if clean[:1].isalpha() else f"c{clean}"
+    clean += "_" * keyword.iskeyword(clean)
+    alike = [name for name in known if _folded(name) == _folded(clean)]
+    return alike[0] if len(alike) == 1 else clean
+
+
+def partitions_of(files: Sequence[str], known: Collection[str] = ()) -> list[dict[str, str | None]]:
+    """For each file, the columns that Spark and Hive keep in the names of its folders, as in
+    year=2026. Above a folder of another kind, only those count in which the files differ."""
+    common = Path(os.path.commonpath(files))
+    partitions = []
+    for file in files:
+        folders = Path(file).parents
+        adjacent = list(itertools.takewhile(lambda folder: "=" in folder.name, folders))
+        named = [
+            match.groups()
+            for folder in folders
+            if folder in adjacent or common in folder.parents
+            if (match := re.fullmatch(r"([^=]+)=(.*)", folder.name))
+        ]
+        stored = open_parquet(file).schema_arrow.names if named else []
+        values: dict[str, str | None] = {}
+        for quoted, text in reversed(named):
+            if (label := urllib.parse.unquote(quoted)) in stored:
+                continue
+            name = _column_for(label, [name for name in known if name not in stored])
+            value = None if text == _HIVE_NONE else urllib.parse.unquote(text)
+            if name in stored or values.setdefault(name, value) != value:
+                raise InvalidInput(
+                    f"{file}: the folder {label}={text} gives the column {name!r} a second time"
+                )
+        partitions.append(values)
+    return partitions
 
 
 def read_partitioned(
     files: Sequence[str], types: Mapping[str, str], columns: Sequence[str] | None = None
 ) -> Iterator[Any]:
     """`read_parquet` with the columns in the folders' names, for a table of these `types`."""
-    partitions = list(map(partition_of, files))
+    partitions = partitions_of(files, types)
     for name in dict.fromkeys(name for each in partitions for name in each if name not in types):
         if len({each.get(name) for each in partitions}) > 1:
             raise InvalidInput(f"the table has no column {name!r}, which the files' folders name")

@@ -77,7 +77,7 @@ def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
                 raise InvalidInput(
                     f"the files call a column both {one!r} and {other!r}; rename one"
                 )
-    partitions = list(map(arrow.partition_of, files))
+    partitions = arrow.partitions_of(files)
     for name in dict.fromkeys(name for partition in partitions for name in partition):
         texts = [partition.get(name) for partition in partitions]
         whole = all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", t) for t in texts if t is not None)

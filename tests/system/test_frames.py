@@ -98,7 +98,7 @@ def test_the_index_of_pandas_own_files(db, tmp_path):
     frame, file = pandas.DataFrame({"n": numpy.arange(300_000) ** 2}), tmp_path / "a.parquet"
     for indexed in frame.rename_axis("id"), frame.iloc[[1, 7, 299_999]].rename_axis("id"):
         indexed.to_parquet(file)
-        for source in file, pyarrow.Table.from_pandas(indexed, preserve_index=True):
+        for source in file, indexed, pyarrow.Table.from_pandas(indexed):
             made = db.load(next(_names), source, "id")
             assert made.columns == {"id": "int", "n": "int"} and made.get(299_999).n == 299_999**2
     frame.iloc[[1, 7, 8]].to_parquet(file)
@@ -122,8 +122,15 @@ def test_each_file_has_a_say_in_the_columns(db, tmp_path):
 
 def test_a_sorted_table_does_not_get_the_index_of_its_frame(db):
     frame = pandas.DataFrame({"n": [30, 10, 20]}).rename_axis("id")
-    with pytest.raises(chunkwise.InvalidInput, match="index 'id' .* preserve_index=True"):
-        db.load(next(_names), pyarrow.Table.from_pandas(frame).sort_by("n"), "id")
+    frame["s"], frame["x"] = ["a", None, "c"], [0.5, None, 1.5]
+    arrow = pyarrow.Table.from_pandas(frame)
+    for moved in arrow.sort_by("n"), arrow.take([2, 1, 0]), arrow.slice(1):
+        with pytest.raises(chunkwise.InvalidInput, match="index 'id' .* preserve_index=True"):
+            db.load(next(_names), moved, "id")
+    for same in arrow, arrow.select(["s", "n"]), pyarrow.RecordBatch.from_pandas(frame):
+        made = db.load(next(_names), same, "id")
+        made.write(same)
+        assert [(record.id, record.n) for record in made.scan()] == [(0, 30), (1, 10), (2, 20)]
 
 
 @pytest.mark.parametrize("kind", ["pandas.period", "somebody.celsius"])
@@ -164,6 +171,21 @@ def test_columns_in_the_names_of_folders_are_loaded(db, table, tmp_path):
     assert list(db.load(next(_names), files, ("id", "year")).scan()) == records
     with pytest.raises(chunkwise.InvalidInput, match="no column 'year'"):
         table({"id": "int", "shop": "str?"}, "id").load(files)
+
+
+@pytest.mark.parametrize("label", ["sale-year", "sale year", "Sale.Year"])
+@pytest.mark.parametrize("below", ["", "batch1"])
+def test_a_folder_may_have_any_name_for_its_column(db, table, tmp_path, label, below):
+    files = [tmp_path / "shop=a" / f"{label}={year}" / below / "0.parquet" for year in (2025, 2026)]
+    for number, file in enumerate(files):
+        file.parent.mkdir(parents=True)
+        parquet.write_table(pyarrow.table({"id": [number]}), file)
+    made = db.load(next(_names), files, "id")
+    assert [name.lower() for name in made.columns] == ["id", *["shop"] * (not below), "sale_year"]
+    assert [list(record.values())[-1] for record in made.scan()] == [2025, 2026]
+    existing = table({"id": "int", "SaleYear": "int?"}, "id")
+    existing.load(files)
+    assert [record.SaleYear for record in existing.scan()] == [2025, 2026]
 
 
 def test_files_that_spell_a_name_in_two_cases_do_not_make_two_columns(db, tmp_path):
