@@ -80,6 +80,21 @@ def test_a_command_moves_on_from_a_node_that_stalls(shared_cluster, numbers, tmp
             assert command.communicate()[0] == "2\n"
 
 
+def test_a_command_outlasts_a_restart_of_every_node(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    db = cluster.connect()
+    db.create_table("t", {"n": "int"}, "n")
+    (job := tmp_path / "job.py").write_text("def f(t):\n    return sum(iter(range(10**8)))")
+    with ThreadPoolExecutor(1) as pool:
+        run = pool.submit(cluster.command, "run", f"{job}:f", "--table", "t", check=False)
+        wait_until(db.jobs, what="the job's start")
+        cluster.kill_all()
+        cluster.up()
+        assert run.result().stdout.split() == [
+            str(10**8 * (10**8 - 1) // 2)
+        ], run.result().stderr
+
+
 def test_a_client_learns_of_nodes_that_join_later(start_cluster, monkeypatch):
     monkeypatch.setattr(transport, "LEARN_INTERVAL", 0.1, raising=False)
     cluster = start_cluster(3)

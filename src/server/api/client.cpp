@@ -114,6 +114,7 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
                                                 Stream::connect(reactor_, node, credentials_.tls)));
       // A paused node accepts connections too.
       co_await connection_->exchange(make_request("GET", "/health"), kConnectTimeout);
+      has_been_answered_ = true;
     }
   } catch (const Error& error) {
     throw Error(ErrorCode::kStale, "{}: {}", node, error.what());
@@ -152,12 +153,12 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     if (unanswered && ++silent_nodes < nodes_.size()) deadline += scheduler_.now() - sent;
 
     unreached_in_a_row = unreached ? unreached_in_a_row + 1 : 0;
-    const bool all_down = unreached_in_a_row == nodes_.size();
-    if (all_down || scheduler_.now() > deadline) {
+    const bool all_down = unreached_in_a_row >= nodes_.size();
+    if ((all_down && !has_been_answered_) || scheduler_.now() > deadline) {
       throw Error(is_change && maybe_applied ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
                   "{}{}", all_down ? "no node answers; is the cluster up? " : "", error.what());
     }
-    if (!unreached) std::this_thread::sleep_for(kRetryDelay);
+    if (!unreached || all_down) std::this_thread::sleep_for(kRetryDelay);
   }
 }
 

@@ -9,7 +9,7 @@ namespace chunkwise {
 
 class ApiClient {
  public:
-  // A call keeps trying for as long as `patience`.
+  // A call keeps trying for as long as `patience`, unless no node has ever answered this client.
   ApiClient(std::vector<Address> nodes, ClientCredentials credentials, Duration patience = 30s);
 
   // These throw the error that the node answers with, or kUnavailable if none answers. A request
@@ -53,6 +53,7 @@ class ApiClient {
   uint64_t sequence_ = 0;
   size_t current_ = 0;
   size_t moves_ = 0;
+  bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
   SteadyScheduler scheduler_;
   Reactor reactor_;
