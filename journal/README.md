@@ -143,6 +143,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
 - wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
 - wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
+- wrong-18: [`--param` still gave words another type than the job's](wrong-18-more-words-of-another-type.md)
 - wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
 - wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
 - wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
@@ -219,6 +220,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
+- [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)

@@ -23,6 +23,11 @@ Hint column_read_by(const Node& node, const Schema& schema) {
   return index ? Hint(schema.columns[*index].type) : Hint();
 }
 
+// Empty if it is no call.
+std::string_view callee_of(const Node& node) {
+  return node.kind == Syntax::kCall ? last_name(node.at("func")) : "";
+}
+
 const Node& element_of(const Node& comprehension) {
   const Node* node = &comprehension;
   while (!node->list("body").empty())
@@ -141,7 +146,8 @@ class Finder {
   }
 
   Hint type_of(const Node& node, const Node& function) {
-    if (const Hint column = column_read_by(node, schema_)) return column;
+    if (const Hint column = column_read_by(node, schema_))
+      return is_own_container(node.at("value"), function) ? entry_type(node, function) : column;
     switch (node.kind) {
       case Syntax::kConstant:
         if (PyUnicode_Check(node.constant.ptr())) return ColumnType::kStr;
@@ -149,10 +155,11 @@ class Finder {
       case Syntax::kJoinedStr:
         return ColumnType::kStr;
       case Syntax::kAttribute:
-        return among(node.word("attr"), {"year", "month", "day", "days", "hour", "minute"})
+        return among(node.word("attr"), {"year", "month", "week", "day", "days", "hour", "minute"})
                    ? Hint(ColumnType::kInt)
                    : Hint();
       case Syntax::kSubscript:
+        if (callee_of(node.at("value")) == "isocalendar") return ColumnType::kInt;
         return type_of(node.at("value"), function) == ColumnType::kStr ? Hint(ColumnType::kStr)
                                                                        : Hint();
       case Syntax::kBinOp:
@@ -161,13 +168,10 @@ class Finder {
         const Hint hint = type_of(first, function);
         return hint == ColumnType::kTimestamp ? Hint() : hint;
       }
-      case Syntax::kCall: {
-        const std::string_view name = last_name(node.at("func"));
-        if (among(name, {"int", "float", "len", "weekday", "isoweekday"})) return ColumnType::kInt;
-        const bool is_text = among(name, {"str", "strip", "lstrip", "rstrip", "lower", "upper",
-                                          "replace", "zfill", "strftime", "isoformat"});
-        return is_text ? Hint(ColumnType::kStr) : Hint();
-      }
+      case Syntax::kUnaryOp:
+        return node.word("op") == "Not" ? ColumnType::kBool : type_of(node.at("operand"), function);
+      case Syntax::kCall:
+        return result_of(node, function);
       case Syntax::kName:
         return through_assignments(node, function, [&](const Node& use, const Node& user) {
           return use.role == "targets" && user.kind == Syntax::kAssign
@@ -177,6 +181,54 @@ class Finder {
       default:
         return {};
     }
+  }
+
+  Hint result_of(const Node& call, const Node& function) {
+    const Node& callee = call.at("func");
+    const std::string_view name = last_name(callee);
+    const Nodes given = call.list("args");
+    if (among(name, {"int", "float", "len", "weekday", "isoweekday"})) return ColumnType::kInt;
+    if (name == "abs" && given.size() == 1) return type_of(*given[0], function);
+    if (name == "replace" && given.size() >= 2) return ColumnType::kStr;
+    if (callee.kind == Syntax::kAttribute && among(name, {"replace", "astimezone", "quantize"}))
+      return type_of(callee.at("value"), function);
+    const bool is_text = among(name, {"str", "strip", "lstrip", "rstrip", "lower", "upper", "zfill",
+                                      "strftime", "isoformat"});
+    return is_text ? Hint(ColumnType::kStr) : Hint();
+  }
+
+  // Whether the function makes it, so that it is no record, whatever its keys are called.
+  static bool is_own_container(const Node& variable, const Node& function) {
+    bool is_own = false;
+    if (variable.kind != Syntax::kName) return is_own;
+    walk(function, [&](const Node& node) {
+      if (node.is_name(variable.word("id")) && node.role == "targets" &&
+          node.parent->kind == Syntax::kAssign) {
+        const Node& value = node.parent->at("value");
+        is_own |= value.kind == Syntax::kDict || value.kind == Syntax::kDictComp ||
+                  among(callee_of(value), {"Counter", "defaultdict", "SimpleNamespace"});
+      }
+      return !is_own;
+    });
+    return is_own;
+  }
+
+  // Of `d["name"]`, if a display gives `d` that key.
+  Hint entry_type(const Node& read, const Node& function) {
+    return through_assignments(read.at("value"), function, [&](const Node& use, const Node& user) {
+      if (use.role != "targets" || user.kind != Syntax::kAssign) return Hint();
+      const Node& made = user.at("value");
+      if (callee_of(made) == "Counter") return Hint(ColumnType::kInt);
+      if (made.kind != Syntax::kDict || read.kind != Syntax::kSubscript) return Hint();
+      for (size_t i = 0; const Node* key : made.list("keys")) {
+        const Node& value = *made.list("values")[i++];
+        if (key != nullptr && key->kind == Syntax::kConstant &&
+            key->constant.equal(read.at("slice").constant)) {
+          return type_of(value, function);
+        }
+      }
+      return Hint();
+    });
   }
 
   // Of what a container is searched for or, with `by_place`, subscripted by.
@@ -240,11 +292,10 @@ WordHints hints_for(const std::string& parameter, const Node* function, const Jo
   return finder.hints;
 }
 
-bool reads_text(const JobSource& source, const Schema& schema) {
+bool reads_column_of(ColumnType type, const JobSource& source, const Schema& schema) {
   return std::ranges::any_of(source.units(), [&](const auto& unit) {
-    return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
-      return column_read_by(node, schema) == ColumnType::kStr;
-    });
+    return std::ranges::any_of(
+        unit->tree->nodes, [&](const Node& node) { return column_read_by(node, schema) == type; });
   });
 }
 

@@ -18,7 +18,7 @@ struct WordHints {
 WordHints hints_for(const std::string& parameter, const Node* function, const JobSource& source,
                     const Schema& schema);
 
-// Whether the job reads a column of text, which a bare number might have been meant for.
-bool reads_text(const JobSource& source, const Schema& schema);
+// Whether the job reads a column of that type, which a word might have been meant for.
+bool reads_column_of(ColumnType type, const JobSource& source, const Schema& schema);
 
 }  // namespace chunkwise

@@ -34,22 +34,39 @@ py::object attempt(const char* function, py::handle argument) {
   }
 }
 
-// Empty if it names any other class, such as a list. It may be text, an alias or a union.
-Types types_in(py::handle annotation) {
+// The annotation may be text, an alias or a union. None is left out.
+std::set<std::string> classes_in(py::handle annotation) {
   const py::object text = PyType_Check(annotation.ptr()) ? annotation.attr("__name__")
                                                          : py::object(py::str(annotation));
-  Types types;
+  std::set<std::string> names;
   for (const py::handle word : library_object("re.findall")(R"(\w+\b(?!\.))", text)) {
-    const std::string name = text_of(word);
+    std::string name = text_of(word);
+    if (!among(name, {"Optional", "Union", "None", "NoneType", "ForwardRef"}))
+      names.insert(std::move(name));
+  }
+  return names;
+}
+
+// Empty if it names any other class, such as a list.
+Types types_in(py::handle annotation) {
+  Types types;
+  for (const std::string& name : classes_in(annotation)) {
     const auto* const found =
         std::ranges::find_if(kTypes, [&](auto& t) { return t.first == name; });
-    if (found != kTypes.end()) {
-      types.insert(found->second);
-    } else if (!among(name, {"Optional", "Union", "None", "NoneType", "ForwardRef"})) {
-      return {};
-    }
+    if (found == kTypes.end()) return {};
+    types.insert(found->second);
   }
   return types;
+}
+
+// Whether it names only classes that no word spells, and whose values equal no text or number.
+bool is_unspellable(py::handle annotation) {
+  if (py::isinstance(annotation, library_object("enum.EnumType")))
+    return library_object("builtins.object").is(py::object(annotation.attr("_member_type_")));
+  const std::set<std::string> names = classes_in(annotation);
+  return !names.empty() && std::ranges::all_of(names, [](const std::string& name) {
+    return among(name, {"date", "time", "timedelta", "UUID", "IPv4Address", "IPv6Address"});
+  });
 }
 
 class Word {
@@ -68,6 +85,10 @@ class Word {
   bool is_number() const {
     return literal_ && PyNumber_Check(literal_.ptr()) != 0 && !PyBool_Check(literal_.ptr());
   }
+
+  bool is_float() const { return literal_ && PyFloat_Check(literal_.ptr()); }
+
+  bool is_time() const { return !literal_ && attempt("datetime.datetime.fromisoformat", text_); }
 
   bool is_tuple() const { return literal_ && PyTuple_Check(literal_.ptr()); }
 
@@ -113,6 +134,14 @@ class Word {
     return types.contains(ColumnType::kStr) ? text_ : py::object();
   }
 
+  // Unlike `as_any`, it gives no int for a float or a Decimal, which only compare alike.
+  py::object as_declared(const Types& types) const {
+    py::object value = as_any(types);
+    if (!value || !PyLong_CheckExact(value.ptr()) || types.contains(ColumnType::kInt)) return value;
+    if (types.contains(ColumnType::kFloat)) return attempt("builtins.float", value);
+    return types.contains(ColumnType::kDecimal) ? attempt("decimal.Decimal", value) : value;
+  }
+
   [[noreturn]] void refuse(std::string_view why) const {
     throw Error(ErrorCode::kInvalidInput,
                 "{0}={1} {2}; write \"{0}='{1}'\" for text, or another Python literal, or declare "
@@ -135,9 +164,11 @@ py::object read_word(const std::string& name, const Word& word, const py::object
     return std::string_view(part) == "default" ? types_in(py::type::of(given)) : types_in(given);
   };
   if (const Types declared = types_of("annotation"); !declared.empty()) {
-    if (py::object value = word.as_any(declared)) return value;
+    if (py::object value = word.as_declared(declared)) return value;
     word.refuse("is not of the type that the function declares");
   }
+  if (is_unspellable(py::getattr(parameter, "annotation", py::none())))
+    word.refuse("cannot be given the type that the function declares, so convert it there");
   WordHints hints = hints_for(name, function, source, schema);
   const Types of_default = types_of("default");
   if (of_default.contains(ColumnType::kStr)) return word.as(ColumnType::kStr);
@@ -149,17 +180,27 @@ py::object read_word(const std::string& name, const Word& word, const py::object
   // Arithmetic may mix it with floats, so only a comparison by itself asks for a Decimal.
   if (hints.types == Types{ColumnType::kDecimal} && word.as(ColumnType::kDecimal))
     return word.as(ColumnType::kDecimal);
+  if (of_default == Types{ColumnType::kDecimal} || of_default == Types{ColumnType::kFloat}) {
+    if (py::object value = word.as_declared(of_default)) return value;
+  }
   hints.types.insert(of_default.begin(), of_default.end());
   if (!hints.types.empty()) {
     if (py::object value = word.as_any(hints.types)) return value;
     word.refuse("is not of the type that the function uses it as");
   }
+  const auto may_match = [&](ColumnType type) {
+    return hints.is_matched && reads_column_of(type, source, schema);
+  };
   if (word.is_number()) {
     const std::optional<ColumnIndex> column = schema.find(name);
     if (column && schema.columns[*column].type == ColumnType::kStr)
       word.refuse(fmt::format("reads as a number, but the column '{}' holds text", name));
-    if (!column && hints.is_matched && reads_text(source, schema))
+    if (!column && may_match(ColumnType::kStr))
       word.refuse("reads as a number, but may be looked for among texts");
+    if (word.is_float() && may_match(ColumnType::kDecimal))
+      word.refuse("reads as a float, but may be looked for among decimals");
+  } else if (word.is_time() && may_match(ColumnType::kTimestamp)) {
+    word.refuse("reads as text, but may be looked for among times or dates");
   } else if (word.is_nearly_literal() && (hints.is_matched || word.as(ColumnType::kBool))) {
     word.refuse("reads as text, but may not be meant so");
   } else if (word.is_tuple() && hints.is_matched) {

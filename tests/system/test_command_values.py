@@ -8,6 +8,8 @@ import pytest
 
 HEAD = """
 import collections, enum, functools, ipaddress, types
+from datetime import date
+from decimal import Decimal
 from typing import Optional
 def logged(g):
     @functools.wraps(g)
@@ -44,6 +46,18 @@ WORDS = [
     ("x", "len(first([r.account for r in t], x))", "10", 1),
     ("x", "sum(r.month in x for r in t)", "1,2", 1),
     ("x", "x", "10", 10),
+    ("x: Decimal", "x / 1000 == Decimal('0.1')", "100", True),
+    ("x=Decimal(1)", "x / 1000 == Decimal('0.1')", "100", True),
+    ("x: float", "f'{x}'", "100", "100.0"),
+    ("x: int | float", "f'{x}'", "100", "100"),
+    ("x", "sum(abs(-r.price) == x for r in t)", "19.99", 1),
+    ("x", "sum(r.at.replace(hour=0) == x for r in t)", "2026-01-01T00:00Z", 1),
+    ("x", "sum(r.at.isocalendar()[1] == x for r in t if r.account)", "1", 1),
+    ("x", "sum(r.at.strftime('%F') == x for r in t)", "2026-01-01", 1),
+    ("x: date", "sum(r.at.date() == x for r in t)", "2026-01-01", None),
+    ("x: Right", "x == Right.READ", "1", None),
+    ("x", "sum(r.at.date() == x for r in t)", "2026-01-01", None),
+    ("x", "sum(max(r.price, 0) == x for r in t)", "19.99", None),
     ("x: float", "sum(r.month == x for r in t)", "1,000", None),
     ("x", "sum(r.month == x for r in t)", "May", None),
     ("x", "0 if x else 1", "false", None),
@@ -80,6 +94,15 @@ def run(shared_cluster, table, tmp_path):
 def test_a_word_has_the_type_that_the_job_wants(run, parameter, expression, word, expected):
     text = f"@logged\ndef f(t, {parameter}): return {expression}"
     assert run(text, "--param", f"x={word}") == expected
+
+
+@pytest.mark.parametrize(
+    "made",
+    ["{'account': len({r.account for r in t})}", "collections.Counter('account' for r in t)"],
+)
+def test_a_key_of_the_jobs_own_dict_is_no_column(run, made):
+    text = f"def f(t, x):\n    own = {made}\n    return own['account'] == x"
+    assert run(text, "--param", "x=1") is True
 
 
 @pytest.mark.parametrize("expression, expected", RESULTS)
