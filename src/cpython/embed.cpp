@@ -69,7 +69,7 @@ void start_python() {
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);
   }
-  encode_records_as_json();
+  let_library_take_records();
   watch_nans();
   pybind11::module_::import("site").attr("setquit")();  // For exit() and quit().
   // A collection in a forked child would otherwise copy every page that these objects are on.

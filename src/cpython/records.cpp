@@ -204,7 +204,8 @@ py::dict fields_of(PyObject* object) {
   if (record.origin) record.origin->complete();
   py::dict fields;
   for (ColumnIndex i = 0; i < record.state->schema.columns.size(); ++i) {
-    fields[py::str(record.state->schema.columns[i].name)] = field_of(record, i);
+    fields[py::str(record.state->schema.columns[i].name)] =
+        same_nan(object, i, field_of(record, i));
   }
   return fields;
 }
@@ -320,6 +321,19 @@ PyObject* merge_records(PyObject* left, PyObject* right) {
   return guarded([&] { return as_dict(left) | as_dict(right); });
 }
 
+PyObject* merge_into_record(PyObject* object, PyObject* /*more*/) {
+  return refuse_change(object, nullptr);
+}
+
+PyObject* reverse_columns(PyObject* object, PyObject* /*unused*/) {
+  return guarded([&] { return as_dict(object).attr("__reversed__")(); });
+}
+
+// Code that has found a record to be a dict makes another with `type(record)(...)`.
+PyObject* make_dict(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
+  return PyObject_Call(reinterpret_cast<PyObject*>(&PyDict_Type), arguments, keywords);
+}
+
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
   if (op != Py_EQ && op != Py_NE) Py_RETURN_NOTIMPLEMENTED;
   if (PyDict_Check(right)) {
@@ -351,6 +365,7 @@ PyObject* copy_record(PyObject* object, PyObject* /*memo*/) {
 
 py::object make_type(State& state) {
   static PyMethodDef methods[] = {{"__reduce__", reduce_record, METH_NOARGS},
+                                  {"__reversed__", reverse_columns, METH_NOARGS},
                                   {"__copy__", copy_record, METH_NOARGS},
                                   {"__deepcopy__", copy_record, METH_O},
                                   {}};
@@ -393,6 +408,8 @@ py::object make_type(State& state) {
                          {Py_sq_contains, reinterpret_cast<void*>(contains_column)},
                          {Py_tp_iter, reinterpret_cast<void*>(iterate_columns)},
                          {Py_nb_or, reinterpret_cast<void*>(merge_records)},
+                         {Py_nb_inplace_or, reinterpret_cast<void*>(merge_into_record)},
+                         {Py_tp_new, reinterpret_cast<void*>(make_dict)},
                          {Py_tp_methods, methods},
                          {Py_tp_members, state.members.data()},
                          {Py_tp_getset, state.getters.data()},
@@ -400,8 +417,7 @@ py::object make_type(State& state) {
   PyType_Spec spec{
       .name = kRecordClassName.data(),
       .basicsize = static_cast<int>(sizeof(RecordObject) + state.eager.size() * sizeof(PyObject*)),
-      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_MAPPING | Py_TPFLAGS_DISALLOW_INSTANTIATION |
-               Py_TPFLAGS_IMMUTABLETYPE,
+      .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_MAPPING | Py_TPFLAGS_IMMUTABLETYPE,
       .slots = slots};
   return checked(PyType_FromSpec(&spec));
 }
@@ -422,7 +438,7 @@ bool is_record_method(std::string_view name) {
   return std::ranges::count(kReadingMethods, name) + std::ranges::count(kChangingMethods, name) > 0;
 }
 
-void encode_records_as_json() {
+void let_library_take_records() {
   const py::module_ encoder = py::module_::import("json.encoder");
   encoder.attr("c_make_encoder") =
       py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
@@ -433,6 +449,14 @@ void encode_records_as_json() {
         });
         return real(*options);
       });
+  const py::object printer = library_object("pprint.PrettyPrinter");
+  for (const char* name : {"_format", "_safe_repr"}) {
+    const py::cpp_function method([real = py::object(printer.attr(name))](
+                                      py::handle self, py::handle value, const py::args& rest) {
+      return real(self, checked(guarded([&] { return as_dict(value.ptr()); })), *rest);
+    });
+    printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
+  }
 }
 
 std::string attribute_name(const Column& column) {

@@ -23,8 +23,8 @@ inline constexpr const char* kRecordChangeEvent = "chunkwise.record_change";  //
 // Whether a dict has a public method of that name. So has a record, unless it is a column's.
 bool is_record_method(std::string_view name);
 
-// Lets json's encoder, which asks for a real dict, take a record. Call it once.
-void encode_records_as_json();
+// Lets json's encoder and pprint, which ask for a real dict, take a record. Call it once.
+void let_library_take_records();
 
 // Python normalises the names in source text, so `t.Nº` asks for `No`.
 std::string attribute_name(const Column& column);

@@ -4,7 +4,7 @@ import pytest
 
 import chunkwise
 
-HEAD = "import collections.abc, copy, csv, functools, io, json, operator, pprint\n"
+HEAD = "import collections.abc, copy, csv, dataclasses, functools, io, json, operator, pprint\n"
 USES = [
     "t.get('x', 0.0)",
     "t.get('missing', 7)",
@@ -36,8 +36,17 @@ USES = [
     "len(collections.Counter(t))",
     "shape(t)",
     "bool(t)",
+    "list(reversed(t))",
+    "type(t)((k, v) for k, v in t.items())",
+    "dataclasses.asdict(Alert(t))",
+    "dataclasses.astuple(Alert([t]))",
+    "pprint.pformat(t, width=10)",
+    "pprint.pformat([t], width=500)",
 ]
 SHAPE = """
+@dataclasses.dataclass
+class Alert:
+    about: object
 def shape(t):
     match t:
         case {"name": "n1", **rest}:
@@ -95,10 +104,26 @@ def popped(rows):
     return sum(t.pop("n") for t in rows)
 
 
-@pytest.mark.parametrize("job", [changed, popped])
+def merged_into(rows):
+    for t in rows:
+        t |= {"fee": t["n"] / 100}
+    return sum(t.get("fee", 0) for t in rows)
+
+
+@pytest.mark.parametrize("job", [changed, popped, merged_into])
 def test_a_change_to_a_record_is_refused(txns, job):
     with pytest.raises(chunkwise.Refused, match="change a record"):
         txns.run(job)
+
+
+def test_a_nan_in_a_column_that_the_job_does_not_name_is_one_object(cluster):
+    def job(rows):
+        known = {tuple(t.values()) for t in rows}
+        return sum(tuple(t.values()) in known for t in rows), sum(dict(t) == t for t in rows)
+
+    table = cluster.create_table("unnamed_nans", {"id": "int", "score": "float"}, "id")
+    table.load([{"id": i, "score": float("nan")} for i in range(50)])
+    assert table.run(job) == job(list(table.scan())) == (50, 50)
 
 
 @pytest.mark.known_issue("wrong-17")

@@ -1,0 +1,17 @@
+# Records that pose as dicts could not be rebuilt
+
+**Found by** an independent tester (a model), reading the code.
+
+**How it showed.** After the fix of [wrong-17](wrong-17-records-are-not-dicts.md), `dataclasses.asdict` on an object that held a record raised `TypeError`.
+`t |= {...}` was lost. `dict(t) == t` was false with a NaN in a column that the job did not name. `pprint` wrote one unsorted line, and `reversed` raised.
+
+**Cause.** Code that finds a dict calls its type, which could make nothing. `|=` fell back to `|`. `fields_of` made each NaN anew.
+
+**Fix.** Calling the type makes a dict. `|=` is refused like any other change. Every read of a NaN gives the same object. `pprint` is given the fields, as
+json's encoder is.
+
+**Still open,** as part of wrong-17: `type(t) is dict` is false.
+
+**Tests.** `tests/client/test_records.py`.
+
+**Cost.** None for jobs that use attributes and subscripts.
