@@ -331,7 +331,7 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
       }
       for (const uint32_t id : any.objects) {
         heap_.put(id, nullptr, any);
-        heap_.add_key(id, {kStr});
+        heap_.add_key(id, {kStr | bytes});
       }
       return any;
     }
@@ -411,8 +411,17 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
       result.merge(call.at(1));
     if (name == "math.prod") result.kinds |= call.at(SIZE_MAX, "start").kinds;
     if (name == "statistics.median") result.kinds |= heap_.iterated(call.at(0, "data")).kinds;
-    if (name == "calendar.timegm")
-      result.kinds |= heap_.iterated(call.at(0, "tuple")).kinds & kFloat;
+    if (name == "html.unescape") result.merge(call.at(0, "s"));
+    // These take whatever is false for empty bytes, and may return it as it is.
+    if (name.starts_with("urllib.parse.url") && name != "urllib.parse.urlencode") {
+      const Abstract given = name == "urllib.parse.urljoin" || *yields != Yield::kText
+                                 ? arguments
+                                 : heap_.iterated(arguments);
+      if (!given.only(kStr)) result.kinds |= kBytes;
+      if (!given.only(kStr) && *yields == Yield::kText) result.merge(given);
+    }
+    if (name.starts_with("calendar.") && *yields == Yield::kInt)
+      result.kinds |= heap_.everything_in(arguments).kinds & (kFloat | kDecimal | kBuilt | kHuge);
     if (std::ranges::count(kOfNumbers, *yields) > 0) {
       result.merge(passed_through(call, *yields == Yield::kNumber));
     }

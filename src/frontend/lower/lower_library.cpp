@@ -57,6 +57,16 @@ std::optional<py::object> known_classes(const Operand& classes) {
   return py::tuple(all);
 }
 
+bool subclasses_str(const JobSource& source) {
+  const auto is_base = [](const Node& node) {
+    return last_name(node) == "StrEnum" ||
+           (node.is_name("str") && (node.role == "bases" || node.parent->word("arg") == "type"));
+  };
+  return std::ranges::any_of(source.units(), [&](const auto& unit) {
+    return std::ranges::any_of(unit->tree->nodes, is_base);
+  });
+}
+
 }  // namespace
 
 std::string Lowerer::name_for_people(py::handle callable) {
@@ -274,8 +284,16 @@ Operand Lowerer::call_cached(const py::object& callee, Arguments arguments) {
   };
   const auto stop = [&] { out_->stop(""); };
   const bool lone = arguments.positional.size() == 1 && arguments.names.empty();
+  // A lone text is its own key. In a tuple it shares its entry with a subclass's equal one, which
+  // the driver may meet before, in or after the loop.
+  if (!lone && subclasses_str(source_) && !py::bool_(callee.attr("cache_parameters")()["typed"])) {
+    throw Unsupported{"the cached function " + name_for_people(callee) +
+                      ", in a job with a subclass of str; give its cache `typed=True`"};
+  }
   for (const auto* values : {&arguments.positional, &arguments.values}) {
     for (const Operand& value : *values) {
+      // A member of an enum may be the same key as its value, or as another enum's member.
+      when(call_helper("is_enum_member", {value}), stop);
       when(is_a(value, "builtins.str"), {}, [&] {
         const auto require_none = [&] { when(compare("is", value, Operand::none()), {}, stop); };
         if (!lone) return require_none();
