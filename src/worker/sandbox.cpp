@@ -134,6 +134,8 @@ Sandbox::Sandbox() : file_rules_(make_file_rules()), call_filter_(make_call_filt
 void Sandbox::enter(MemoryLimit limit) const {
   limit_memory(limit);
   set_limit(RLIMIT_CORE, 0);
+  // Recursion through a hooked call takes a few times the stack that it does in plain Python.
+  set_limit(RLIMIT_STACK, 64 << 20);
   set_limit(RLIMIT_FSIZE, 0);
   // The read that ends one message may bring the next one's descriptors too.
   set_limit(RLIMIT_NOFILE, 3 * kMaxDescriptorsPerMessage);

@@ -91,6 +91,26 @@ def test_jobs_get_cpythons_answers_on_lists(tables):
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
 
 
+def all_but_the_best(txns, accounts, labels):
+    best = max(accounts, key=lambda a: a.opened)
+    return sum(a.account for a in accounts if a is not best)
+
+
+def other_pairs(txns, accounts, labels):
+    return sum(a is not b for a in labels if a.id < 100 for b in labels)
+
+
+def distinct_ids(txns, accounts, labels):
+    return len({id(a) for a in labels})
+
+
+def test_a_second_tables_record_is_one_object(tables):
+    txns, others = tables
+    lists = {name: list(table.scan()) for name, table in others.items()}
+    for function in all_but_the_best, other_pairs, distinct_ids:
+        assert txns.run(function, **others) == function([], **lists), function
+
+
 def first_above_its_rank(txns, accounts, labels):
     ranks = sorted(a.account / 40 for a in accounts)
     ranked = sorted(txns, key=lambda t: t.usd)

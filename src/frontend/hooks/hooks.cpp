@@ -19,6 +19,7 @@
 #include "frontend/remote/hooks.h"
 #include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
+#include "frontend/text_of.h"
 #include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
@@ -83,14 +84,18 @@ bool is_record(py::handle object) {
   return std::string_view(Py_TYPE(object.ptr())->tp_name) == "chunkwise.Record";
 }
 
-bool is_field_like(py::handle object) {
+// Each read of a record makes its fields anew, and each loop over a second table its records, with
+// or without passes, unless the job runs as plain Python.
+bool is_made_anew(py::handle object) {
+  if (PyTuple_Check(object.ptr()) && !PyTuple_CheckExact(object.ptr())) {
+    return text_of(checked(PyType_GetQualName(Py_TYPE(object.ptr()))))
+        .starts_with(kSecondTablesFile);
+  }
   return PyUnicode_CheckExact(object.ptr()) || scalar_to_value(object).kind() > Kind::kBool;
 }
 
-// Each read of a record makes its fields anew, with or without passes, unless the job runs as plain
-// Python.
 void doubt_identity(py::handle object, std::string_view question) {
-  if (is_field_like(object)) {
+  if (is_made_anew(object)) {
     note_rare_feature(question, PyFrame_GetLineNumber(PyEval_GetFrame()), true);
   }
   if (current_run().may_hold_copies) give_up_model(kCopies);
@@ -115,7 +120,7 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
       return py::bool_(left.is(right));
     }
     if (is_record(left)) return py::bool_(left.equal(right));
-    const bool may_be_copy = current_run().may_hold_copies ? is_copied(left) : is_field_like(left);
+    const bool may_be_copy = current_run().may_hold_copies ? is_copied(left) : is_made_anew(left);
     if (may_be_copy && ((is_nan(left) && is_nan(right)) ||
                         PyObject_RichCompareBool(left.ptr(), right.ptr(), Py_EQ) != 0)) {
       PyErr_Clear();
@@ -328,6 +333,17 @@ py::object zip_neighbours(py::handle zip, Stack arguments) {
   return zip(all, all[checked(PySlice_New(py::int_(1).ptr(), nullptr, nullptr))]);
 }
 
+// CPython's own calls of a built-in function do not count towards the recursion limit. Null with
+// the error set: the job's own exceptions are too common to unwind C++ for.
+py::object call_as_it_stands(PyObject* function, Stack arguments, PyObject* names) {
+  PyThreadState* const thread = PyThreadState_Get();
+  const int allowance = PyCFunction_Check(function) ? 1 : 0;
+  thread->recursion_remaining += allowance;
+  PyObject* const result = PyObject_Vectorcall(function, arguments.data(), arguments.size(), names);
+  thread->recursion_remaining -= allowance;
+  return py::reinterpret_steal<py::object>(result);
+}
+
 PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {
   const Stack arguments(all + 2, count - 2);
   const auto involves_table = [](PyObject* argument) {
@@ -338,12 +354,18 @@ PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count,
       return pairs;
     if (py::object result = call_by_position(all[1], arguments, names, PyUnicode_Check(all[0])))
       return result;
-    if (std::ranges::any_of(arguments, involves_table) && !current_run().rare_feature) {
-      return HookedCall(all[1], arguments, names, held_as).run(all[0]);
+    if (std::ranges::none_of(arguments, involves_table) || current_run().rare_feature) {
+      return call_as_it_stands(all[1], arguments, names);
     }
-    // Null with the error set: the job's own exceptions are too common to unwind C++ for.
-    return py::reinterpret_steal<py::object>(
-        PyObject_Vectorcall(all[1], arguments.data(), arguments.size(), names));
+    try {
+      return HookedCall(all[1], arguments, names, held_as).run(all[0]);
+    } catch (const py::error_already_set& error) {
+      // A model's frames count towards the limit too.
+      if (error.matches(PyExc_RecursionError) && !job_interrupted()) {
+        note_rare_feature("deep recursion", PyFrame_GetLineNumber(PyEval_GetFrame()), false);
+      }
+      throw;
+    }
   });
 }
 
