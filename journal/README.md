@@ -149,6 +149,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
 - wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
+- wrong-40: [`is` and `id` on a second table's records](wrong-40-identity-of-a-second-tables-records.md)
+- wrong-41: [Records that pose as dicts could not be rebuilt](wrong-41-records-that-pose-as-dicts.md)
+- wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
+- wrong-43: [A job that started again kept its changes to the library](wrong-43-a-restart-kept-changes-to-the-library.md)
+- wrong-44: [Assumed types of URLs, and equal keys of a cache](wrong-44-types-of-urls-and-keys-of-caches.md)
 
 ## Bugs: files in and out
 

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/codec.h"
 #include "base/probe.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
@@ -72,13 +73,23 @@ void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIn
   }
 }
 
+// What the runs that were given up have taught.
+struct Lessons {
+  Setbacks setbacks;
+  Names banned_models;
+  std::vector<CollectionNote> notes;  // On why the job was started again.
+
+  CW_FIELDS(setbacks, banned_models, notes)
+};
+
 class Job {
  public:
   Job(const JobRequest& request, TableLink& table, const SendPart& send, JobOutcome& outcome)
       : request_(request), table_(table), send_(send), outcome_(outcome) {}
 
   // Each restart gives up something that caused it, so there are few.
-  void run() {
+  void run(const Restarts& restarts) {
+    if (!restarts.lessons.empty()) lessons_ = decode<Lessons>(restarts.lessons);
     compile();
     for (;;) {
       try {
@@ -86,8 +97,12 @@ class Job {
       } catch (const StartOver&) {
         CW_PROBE("driver.start_over");
       } catch (const ModelUnfaithful& unfaithful) {
-        CW_CHECK(banned_models_.insert(unfaithful.model).second);
-        if (unfaithful.note) notes_.push_back(*unfaithful.note);
+        CW_CHECK(lessons_.banned_models.insert(unfaithful.model).second);
+        if (unfaithful.note) lessons_.notes.push_back(*unfaithful.note);
+      }
+      if (std::exchange(sending_, false)) send_({.first = true});
+      if (restarts.has_left_trace && restarts.has_left_trace()) {
+        throw StartElsewhere{encode(lessons_)};
       }
     }
   }
@@ -105,7 +120,6 @@ class Job {
   void run_once() {
     outcome_ = {.python_version = outcome_.python_version};
     explanation_ = {};
-    if (std::exchange(sending_, false)) send_({.first = true});
     take_interruption();  // An earlier run's objects may have been finalised after it ended.
     JobWorld world(request_);
     std::exception_ptr failure;
@@ -129,12 +143,12 @@ class Job {
     std::optional<StreamContext> context;
     SecondTables second_tables;
     const JobTable table([&] { return open_stream(*context); }, table_.schema(), source_,
-                         banned_models_);
-    current_run().notes = notes_;
+                         lessons_.banned_models);
+    current_run().notes = lessons_.notes;
     try {
       const auto [function, parameters] = world.rebuild(source_);
       records.emplace(make_record_class(table_, eager_columns(parameters)));
-      context.emplace(table_, source_, *records, setbacks_, outcome_.passes,
+      context.emplace(table_, source_, *records, lessons_.setbacks, outcome_.passes,
                       request_.explain ? &explanation_ : nullptr);
       current_run().arguments = SoleArguments::of(function, parameters, source_);
       current_run().spreader = make_spreader(*context);
@@ -202,10 +216,8 @@ class Job {
   JobOutcome& outcome_;
   bool sending_ = false;  // A run that is given up may have sent parts.
   JobSource source_;
-  Setbacks setbacks_;
   Explanation explanation_;
-  Names banned_models_;
-  std::vector<CollectionNote> notes_;  // On why the job was started again.
+  Lessons lessons_;
 };
 
 }  // namespace
@@ -227,7 +239,8 @@ void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes) {
   arm_memory_alarm(memory_bytes);
 }
 
-JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
+JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send,
+                   const Restarts& restarts) {
   JobOutcome outcome{.python_version = python_version()};
   Bytes kept;
   if (!send) {
@@ -243,7 +256,7 @@ JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send) {
     release_plans();
     std::optional<JobRequest> extended;
     if (!request.tables.empty()) extended = with_second_tables(request);
-    Job(extended ? *extended : request, table, send, outcome).run();
+    Job(extended ? *extended : request, table, send, outcome).run(restarts);
     if (!outcome.exception) outcome.value.insert(0, kept);
   } catch (const Error& error) {
     fail(error);

@@ -15,8 +15,22 @@ void prepare_driver();
 // one.
 void hold_above(uint64_t entries, uint64_t memory_bytes, uint64_t page_bytes);
 
+// Thrown when a job must start again, and the run that it gave up may have changed the standard
+// library. Another process is to run it, with these lessons.
+struct StartElsewhere {
+  Bytes lessons;
+
+  CW_FIELDS(lessons)
+};
+
+struct Restarts {
+  Bytes lessons;                         // Of the process before, if there was one.
+  std::function<bool()> has_left_trace;  // Without it, every run is in this process.
+};
+
 // start_python() must have been called. Every failure, the link's included, is in the outcome.
 // A large value goes through `send`, which may throw Error; without it the outcome has all of it.
-JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send = {});
+JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send = {},
+                   const Restarts& restarts = {});
 
 }  // namespace chunkwise

@@ -86,8 +86,8 @@ bool LoopRunner::take_asker(const Asker& asker) {
 
 // If the loop loses its model, the next run sees no nest, and should still say why.
 void LoopRunner::explain_next_run(std::string reason) {
-  context_.setbacks[{nullptr, receipt().line}] = {.caution = Caution::kSequential,
-                                                  .reason = std::move(reason)};
+  context_.setbacks[{0, receipt().line}] = {.caution = Caution::kSequential,
+                                            .reason = std::move(reason)};
 }
 
 std::string LoopRunner::unlowered(const Nest& nest, const std::string& reason) {
@@ -114,7 +114,7 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
   receipt().line = position.line;
   if (source_ != nullptr) receipt().source = StandIn::of(source_->owner)->name();
   Strategy::Lasting& lasting =
-      context_.setbacks[{nest.empty() ? nullptr : nest.front().loop, position.line}];
+      context_.setbacks[{nest.empty() ? 0 : nest.front().loop->id, position.line}];
   if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
   const Clock::time_point start = Clock::now();
   Strategy strategy{.lasting = lasting, .closes_groups = closes_groups_};

@@ -16,9 +16,9 @@ namespace chunkwise {
 // The job must run again from the top, because a failed pass had changed its objects.
 struct StartOver {};
 
-// What failed passes have taught, by each one's innermost loop and the analyst's line. It outlasts
-// a run of the job.
-using Setbacks = std::map<std::pair<const Node*, uint32_t>, Strategy::Lasting>;
+// What failed passes have taught, by the id of each one's innermost loop, or 0, and the analyst's
+// line. It outlasts a run of the job, and its process.
+using Setbacks = std::map<std::pair<uint32_t, uint32_t>, Strategy::Lasting>;
 
 // What the streams of one run of a job share.
 struct StreamContext {

@@ -68,12 +68,15 @@ long peak_kibibytes() {
   return usage.ru_maxrss;
 }
 
-void serve_one_job(Pipe& node) {
+// `untouched` is the digest of a process in which no job has left a trace.
+void serve_one_job(Pipe& node, size_t untouched) {
   auto start = decode<StartJob>(node.receive_now());
   hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
   NodeLink link(node, std::move(start.schema), start.rough_size);
-  const Bytes outcome = encode(
-      FromDriver(run_job(start.request, link, [&](const ResultPart& part) { link.send(part); })));
+  const auto send = [&](const ResultPart& part) { link.send(part); };
+  const Restarts restarts{std::move(start.lessons),
+                          [&] { return digest_shared_state() != untouched; }};
+  const Bytes outcome = encode(FromDriver(run_job(start.request, link, send, restarts)));
   try {
     node.send_now(outcome);
   } catch (const Error& error) {
@@ -89,7 +92,11 @@ void serve_as_driver(Pipe& node) {
   const size_t untouched = digest_shared_state();
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
   while (true) {
-    serve_one_job(node);
+    try {
+      serve_one_job(node, untouched);
+    } catch (const StartElsewhere& request) {
+      return node.send_now(encode(FromDriver(request)));
+    }
     if (peak_kibibytes() > most_kibibytes || digest_shared_state() != untouched) return;
     node.send_now(kDriverReady);
   }

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/job.h"
+#include "driver/driver.h"
 #include "jobs/executor.h"
 
 namespace chunkwise::worker {
@@ -64,8 +65,9 @@ struct StartJob {
   uint64_t memory_bytes = UINT64_MAX;
   uint64_t rough_size = 0;  // Of the table.
   uint64_t page_bytes = 0;
+  Bytes lessons;  // From a StartElsewhere.
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons)
 };
 
 // It has no answer.
@@ -82,7 +84,7 @@ struct Compile {
 };
 
 using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,
-                                JobOutcome, Compile>;
+                                JobOutcome, Compile, StartElsewhere>;
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 

@@ -48,7 +48,9 @@ ToDriver reply_of(Result<Reply> result) {
   return JobFailure{error.code(), error.what()};
 }
 
-Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
+using Ending = std::variant<JobOutcome, StartElsewhere>;
+
+Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
   co_await driver.send(co_await encode_aside(std::move(start)));
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
@@ -76,6 +78,8 @@ Task<JobOutcome> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     } else if (const auto* drop = std::get_if<Drop>(&message)) {
       drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
       continue;
+    } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
+      co_return std::move(*elsewhere);
     } else {
       co_return std::get<JobOutcome>(std::move(message));
     }
@@ -128,39 +132,12 @@ class ProcessExecutor final : public Executor {
   }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
-    const Thrift thrift = link.memory().thrift;
-    const bool is_paged = thrift == Thrift::kPages;
-    DriverPool::Driver driver = is_paged ? nursery_.fork(Role::kDriver, true) : drivers_.take(user);
-    if (is_paged) driver->work_for(user);
-    // Forking the next driver afterwards keeps it from competing with this job for a core.
-    const absl::Cleanup restock = [this] { drivers_.restock(); };
-    MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
-    seat.take(*driver, /*fresh=*/true);
-    const uint64_t hold_above = std::min(
-        settings_.hold_above,
-        thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
-    TaskGroup pacing;
-    pacing.spawn(pace(env_, *driver, seat, link));
-    Result<JobOutcome> outcome =
-        co_await attempt(serve(*driver,
-                               {request, link.schema(), hold_above, settings_.job_memory_bytes,
-                                link.rough_size(), driver->page_bytes()},
-                               link));
-    pacing.cancel();
-    driver->set_paused(false);
-    if (seat.verdict() != MemoryWatch::Verdict::kNone) {
-      if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
-        throw seat.verdict() == MemoryWatch::Verdict::kCrowdedOut ? memory_.crowded_out()
-                                                                  : memory_.too_large();
-      }
-      co_return outcome.take();  // It has said what is too large, or has finished in time.
+    for (Bytes lessons; true;) {
+      Ending ending = co_await drive_once(user, request, std::move(lessons), link);
+      if (auto* outcome = std::get_if<JobOutcome>(&ending)) co_return std::move(*outcome);
+      lessons = std::move(std::get<StartElsewhere>(ending).lessons);
+      link.space().drop_runs();
     }
-    if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
-    // One that has grown would only leave, and should not hold its memory while it tidies up.
-    const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
-    if (outcome.ok() && !is_paged && !has_grown)
-      drivers_.give_back(std::move(driver), std::move(user));
-    co_return outcome.take();
   }
 
   void set_background_user(const std::string& user) override { nursery_.set_background_user(user); }
@@ -191,6 +168,43 @@ class ProcessExecutor final : public Executor {
   }
 
  private:
+  Task<Ending> drive_once(std::string user, const JobRequest& request, Bytes lessons,
+                          JobLink& link) {
+    const Thrift thrift = link.memory().thrift;
+    const bool is_paged = thrift == Thrift::kPages;
+    DriverPool::Driver driver = is_paged ? nursery_.fork(Role::kDriver, true) : drivers_.take(user);
+    if (is_paged) driver->work_for(user);
+    // Forking the next driver afterwards keeps it from competing with this job for a core.
+    const absl::Cleanup restock = [this] { drivers_.restock(); };
+    MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
+    seat.take(*driver, /*fresh=*/true);
+    const uint64_t hold_above = std::min(
+        settings_.hold_above,
+        thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
+    TaskGroup pacing;
+    pacing.spawn(pace(env_, *driver, seat, link));
+    Result<Ending> outcome =
+        co_await attempt(serve(*driver,
+                               {request, link.schema(), hold_above, settings_.job_memory_bytes,
+                                link.rough_size(), driver->page_bytes(), std::move(lessons)},
+                               link));
+    pacing.cancel();
+    driver->set_paused(false);
+    if (seat.verdict() != MemoryWatch::Verdict::kNone) {
+      if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) {
+        throw seat.verdict() == MemoryWatch::Verdict::kCrowdedOut ? memory_.crowded_out()
+                                                                  : memory_.too_large();
+      }
+      co_return outcome.take();  // It has said what is too large, or has finished in time.
+    }
+    if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
+    // One that has grown would only leave, and should not hold its memory while it tidies up.
+    const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
+    if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_paged && !has_grown)
+      drivers_.give_back(std::move(driver), std::move(user));
+    co_return outcome.take();
+  }
+
   // The zygote keeps the modules that it read at the start.
   std::string describe_libraries(bool with_zones) const {
     std::string text = fmt::format("CPython {} with glibc {} ({}) and standard library {:016x}",

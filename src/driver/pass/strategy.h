@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "base/key.h"
 #include "program/ir.h"
 
@@ -40,6 +41,8 @@ struct Strategy {
   struct Lasting {
     Caution caution = Caution::kNone;
     std::string reason;  // For that.
+
+    CW_FIELDS(caution, reason)
   };
 
   void learn(const PassFailed& failure);
