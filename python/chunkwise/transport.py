@@ -111,6 +111,15 @@ def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
     return _Overtaken(error) if error.settled and isinstance(error, Unavailable) else error
 
 
+def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InvalidInput(
+            f"ca_file {os.fspath(ca_file)!r} cannot be read as a PEM certificate: {error}"
+        ) from None
+
+
 class Transport:
     def __init__(
         self,
@@ -122,7 +131,7 @@ class Transport:
         self._find_addresses = addresses
         self._token = token
         self._ca_file = ca_file
-        self._tls = None if ca_file is None else ssl.create_default_context(cafile=ca_file)
+        self._tls = None if ca_file is None else _trusting(ca_file)
         self._lock = threading.Lock()
         self._addresses: list[str] = []
         self._turn = random.SystemRandom().randrange(1 << 16)

@@ -105,6 +105,12 @@ def test_a_client_learns_of_nodes_that_join_later(start_cluster, monkeypatch):
         wait_until(lambda: db.tables() == [] and option in db._transport.command_options()[0], 20)
 
 
+@pytest.mark.parametrize("name", ["missing.pem", "token"])
+def test_a_ca_file_that_is_no_certificate_is_named(shared_cluster, name):
+    with pytest.raises(chunkwise.InvalidInput, match=f"ca_file .*{name}.* PEM certificate"):
+        chunkwise.connect(shared_cluster.folder, ca_file=shared_cluster.folder / name)
+
+
 def test_a_client_passes_over_a_node_that_it_cannot_verify(tmp_path):
     own, other = (LocalCluster(tmp_path / name, 1, {}) for name in ("own", "other"))
     try:

@@ -99,7 +99,6 @@ CHANGES = [
     Change(12, "NormalDist.samples", "NormalDist samples"),
     Change(12, "Counter.total as a value (calling it is fine)", "<unbound total>"),
     Change(12, "%:z in a format", "<%:z>"),
-    Change(12, "the text of an OrderedDict", "OrderedDict <shows an object>"),
     Change(
         12, "the weekday from calendar.monthrange ([1] is fine)", "calendar <weekday of a month>"
     ),

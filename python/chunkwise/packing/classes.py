@@ -154,7 +154,7 @@ class Outline:
         self.arguments = ", ".join(self._arguments())
         self.statements = "; ".join(["'.'", *self._statements()])  # Saves making a docstring.
 
-    def finishers(self) -> Iterator[tuple[Any, bool]]:
+    def finishers(self) -> Iterator[tuple[Verbatim, bool]]:
         """The decorators to apply, each with whether it makes a new class."""
         kind = self._kind
         if params := vars(kind).get("__dataclass_params__"):
@@ -167,7 +167,7 @@ class Outline:
         codes = [m.__code__ for m in vars(kind).values() if isinstance(m, FunctionType)]
         if any(code.co_filename == functools.wraps.__code__.co_filename for code in codes):
             if any("_from_" in code.co_name for code in codes):
-                yield functools.total_ordering, False
+                yield Verbatim(f"{import_expression('functools')}.total_ordering"), False
 
     def _arguments(self) -> Iterator[str]:
         kind, typed = self._kind, import_expression("typing")

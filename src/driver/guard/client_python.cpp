@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/versioned_dataclass.h"
+#include "cpython/versioned_ordered_dict.h"
 #include "cpython/versioned_sort.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
@@ -203,6 +204,7 @@ void follow_client(const ClientPython& client) {
   followed = client;
   compare_dataclasses_by_field(client.minor >= kFirstPythonToCompareFields);
   sort_with_longer_runs(client.minor >= kFirstPythonWithLongerRuns);
+  show_ordered_dicts_as_dicts(client.minor > PY_MINOR_VERSION);
   if (client.minor > PY_MINOR_VERSION) {
     watch_strftime<true>("datetime.date");
     watch_strftime<false>("datetime.time");
