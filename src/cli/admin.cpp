@@ -128,4 +128,13 @@ void make_credentials(const std::filesystem::path& folder, const std::vector<std
       folder.string());
 }
 
+void replace_secret(const std::filesystem::path& folder) {
+  Credentials::replace_secret(folder);
+  fmt::print(
+      "Replaced the secret and the token in {}.\n"
+      "  Stop every node, give each the new secret, and start them. Until then the old ones work.\n"
+      "  Every user then needs a new token, from `chunkwise token add`.\n",
+      folder.string());
+}
+
 }  // namespace chunkwise

@@ -50,6 +50,7 @@ void drain_node(const Target& target, const Address& node, bool cancel);
 void wait_until_stoppable(const Target& target, const Address& node, Duration patience);
 void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
+void replace_secret(const std::filesystem::path& folder);
 
 // config_file.cpp
 // Fills in what the command line left out from `file`, if that is not empty.

@@ -300,6 +300,11 @@ class CommandLine {
                                  [this] { make_credentials(node_.credentials, hosts_); });
     init.add_option("--dir", node_.credentials, "Where to put them")->required();
     add_list(init, "--host", hosts_, "The nodes' names or IP addresses")->delimiter(',');
+
+    add_command("replace-secret", "Make a new secret and token for the same cluster",
+                [this] { replace_secret(node_.credentials); })
+        .add_option("--dir", node_.credentials, "The folder that has the old ones")
+        ->required();
   }
 
   void add_backup() {

@@ -5,6 +5,8 @@
 #include <openssl/hmac.h>
 #include <sys/random.h>
 
+#include <regex>
+
 #include "base/codec.h"
 #include "io/posix.h"
 
@@ -25,17 +27,26 @@ std::string read_secret_line(const posix::Path& path) {
   return *line;
 }
 
+std::string new_secret() {
+  return absl::BytesToHexString(secure_random_bytes(kSecretBytes));
+}
+
 }  // namespace
 
 void Credentials::create(const Path& folder) {
   std::filesystem::create_directories(folder);
   if (!exists(folder / "secret")) {
-    posix::replace_file(folder / "secret",
-                        absl::BytesToHexString(secure_random_bytes(kSecretBytes)) + '\n');
+    posix::replace_file(folder / "secret", new_secret() + '\n');
   }
   if (!exists(folder / "token")) {
     posix::replace_file(folder / "token", Credentials(folder).token() + '\n');
   }
+}
+
+void Credentials::replace_secret(const Path& folder) {
+  const ClusterId cluster = Credentials(folder).cluster_id();
+  posix::replace_file(folder / "secret", fmt::format("{} {:016x}\n", new_secret(), cluster));
+  posix::replace_file(folder / "token", Credentials(folder).token() + '\n');
 }
 
 Credentials::Credentials(const Path& folder) : secret_(read_secret_line(folder / "secret")) {
@@ -43,7 +54,11 @@ Credentials::Credentials(const Path& folder) : secret_(read_secret_line(folder /
 }
 
 ClusterId Credentials::cluster_id() const {
-  return {std::stoull(sign("cluster id", "").substr(0, 16), nullptr, 16) | 1};
+  static const std::regex replaced("[0-9a-f]{64} ([0-9a-f]{16})");
+  std::smatch parts;
+  const std::string digits =
+      std::regex_match(secret_, parts, replaced) ? parts[1] : sign("cluster id", "").substr(0, 16);
+  return {std::stoull(digits, nullptr, 16) | 1};
 }
 
 std::string Credentials::sign(std::string_view purpose, std::string_view message) const {

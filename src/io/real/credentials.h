@@ -1,6 +1,7 @@
 // What a cluster's members and clients prove themselves with. It is kept in one folder:
 //
-//   secret    for nodes. The cluster's id and the token come from it.
+//   secret    for nodes. The token comes from it, and so does the cluster's id, unless it has
+//             been replaced: then the id follows it, after a space.
 //   token     for clients.
 //   ca.pem    for both, if the cluster uses TLS.
 //   node.pem  for nodes, if it does: a certificate and its key.
@@ -23,6 +24,8 @@ class Credentials {
 
   // Makes the secret and the token, unless the folder has them.
   static void create(const Path& folder);
+  // Makes a new secret and token for the same cluster. Users' tokens end with the old secret.
+  static void replace_secret(const Path& folder);
   // Makes a node.pem that is good for `hosts`, and first an authority if there is none.
   static void certify(const Path& folder, const std::vector<std::string>& hosts);
 

@@ -1,0 +1,46 @@
+"""The procedure of docs/operations.md for a secret or token that has leaked."""
+
+import shutil
+import subprocess
+
+import pytest
+from local_cluster import free_ports, wait_until
+
+import chunkwise
+from chunkwise.command import find_program
+
+
+def total(rows):
+    return sum(r.n for r in rows)
+
+
+def test_the_data_and_rights_stay_and_nothing_old_works(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    db = cluster.connect()
+    db.create_table("t", {"n": "int"}, "n").write([{"n": n} for n in range(4)])
+    tokens = [cluster.command("user", "add", "ann").stdout.strip()]
+    db.users.grant("ann", "read", "t")
+    for _ in range(2):
+        tokens.append(cluster.token)
+        shutil.copy(cluster.folder / "secret", tmp_path)
+        cluster.command("down")
+        cluster.command("replace-secret")
+        cluster.up()
+        assert cluster.connect().table("t").run(total) == 6
+        for token in tokens:
+            with pytest.raises(chunkwise.Denied):
+                chunkwise.connect(cluster.folder, token=token).tables()
+        cluster.command("token", "revoke", "ann", "all")
+        tokens.append(cluster.command("token", "add", "ann").stdout.strip())
+        assert chunkwise.connect(cluster.folder, token=tokens[-1]).table("t").run(total) == 6
+
+    log = tmp_path / "old.log"
+    line = [find_program(), "node", "--dir", tmp_path / "old", "--credentials", tmp_path]
+    line += ["--address", f"127.0.0.1:{free_ports(1)[0]}", "--seed", cluster.nodes[0]["address"]]
+    with log.open("w") as output, subprocess.Popen(line, stdout=output, stderr=output) as old:
+        try:
+            logs = log, cluster.folder / "node1.log"
+            wait_until(lambda: any("cluster's secret" in each.read_text() for each in logs), 20)
+        finally:
+            old.kill()
+    assert len(cluster.status()["nodes"]) == 3
