@@ -121,7 +121,11 @@ Task<uint64_t> Overseer::on_ask_credit(AskCredit ask) {
 
 Task<> Overseer::watch_forever() {
   while (true) {
+    const Time before = env_.now();
+    const Epoch epoch = state_.horizon().epoch;
     co_await env_.sleep(settings_.heartbeat_interval / 2);
+    if (member_.is_leader() || state_.horizon().epoch != epoch)
+      working_time_ += std::min(env_.now() - before, 2 * settings_.heartbeat_interval);
     sample_epoch();
     if (!follow_leadership()) continue;
     census_.follow(state_.layout(), env_.now());
@@ -178,7 +182,7 @@ std::vector<Command> Overseer::clean_up_commands() const {
 }
 
 void Overseer::sample_epoch() {
-  const Time now = env_.now();
+  const Duration now = working_time_;
   const Epoch epoch = state_.horizon().epoch;
   if (!samples_.empty() &&
       (samples_.back().epoch == epoch ||
@@ -194,7 +198,7 @@ void Overseer::sample_epoch() {
 
 // An epoch that had been reached that long ago.
 Epoch Overseer::epoch_as_of(Duration ago) const {
-  auto later = std::ranges::upper_bound(samples_, env_.now() - ago, {}, &Sample::time);
+  auto later = std::ranges::upper_bound(samples_, working_time_ - ago, {}, &Sample::time);
   return later == samples_.begin() ? Epoch{} : std::prev(later)->epoch;
 }
 

@@ -20,7 +20,7 @@ class Overseer {
 
  private:
   struct Sample {
-    Time time;
+    Duration time;  // As `working_time_`.
     Epoch epoch;
   };
 
@@ -50,6 +50,8 @@ class Overseer {
   std::set<NodeId> failing_;
   std::optional<CreditBank> credit_;
   WaitList reported_;
+  // It passes only while this node sees the log work, since no lease can be renewed otherwise.
+  Duration working_time_{};
   std::deque<Sample> samples_;
 
   Semaphore large_replies_{1};

@@ -137,5 +137,27 @@ TEST_F(Replicas, ALeaseKeepsASnapshotUntilItIsReleased) {
   EXPECT_EQ(error.code(), ErrorCode::kSnapshotExpired);
 }
 
+TEST_F(Replicas, ALeaseOutlastsATimeInWhichItCouldNotBeRenewed) {
+  start(3);
+  create_table();
+  write(0, {{1, 1}});
+  const Snapshot held =
+      on(1, [](StoreNode& store, Time end) { return store.snapshots().latest(end); });
+  for (const std::vector<size_t>& paused : {std::vector<size_t>{0, 2}, {0, 1, 2}}) {
+    simulator.run_for(settings.cluster.snapshot_retention / 2);
+    write(0, {{1, 2}});
+    simulator.run_for(settings.cluster.snapshot_retention / 8);
+    for (const size_t i : paused) {
+      machine(i).pause();
+    }
+    simulator.run_for(3 * settings.cluster.snapshot_retention);
+    for (const size_t i : paused) {
+      machine(i).resume();
+    }
+    simulator.run_for(settings.cluster.snapshot_retention);
+    expect_everywhere(held.epoch, {{1, 1}});
+  }
+}
+
 }  // namespace
 }  // namespace chunkwise
