@@ -109,6 +109,11 @@ bool fits(ColumnType value, ColumnType column) {
                              (column == ColumnType::kFloat || column == ColumnType::kDecimal));
 }
 
+[[noreturn]] void refuse_to_save(const SaveAs& save_as, std::string_view why) {
+  throw Error(ErrorCode::kInvalidInput, "the result cannot be saved as table {}: {}", save_as.table,
+              why);
+}
+
 class Saver {
  public:
   Saver(const ResultEntries& entries, SaveAs save_as)
@@ -167,10 +172,7 @@ class Saver {
     bool nullable = false;
   };
 
-  [[noreturn]] void refuse(std::string_view why) const {
-    throw Error(ErrorCode::kInvalidInput, "the result cannot be saved as table {}: {}",
-                save_as_.table, why);
-  }
+  [[noreturn]] void refuse(std::string_view why) const { refuse_to_save(save_as_, why); }
 
   // A dict's key or a set's item is the table's key. A list's key is the position.
   template <class Read, class Visit>
@@ -389,7 +391,11 @@ class Saver {
 }  // namespace
 
 void save_entries(const ResultEntries& entries, const SaveAs& save_as, const SendPart& send) {
-  Saver(entries, save_as).save(send);
+  try {
+    Saver(entries, save_as).save(send);
+  } catch (const NotPlainData& error) {
+    refuse_to_save(save_as, fmt::format("it has {}, which fits no column type", error.what()));
+  }
 }
 
 }  // namespace chunkwise

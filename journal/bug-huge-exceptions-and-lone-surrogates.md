@@ -1,0 +1,9 @@
+# Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`
+
+Leads of an independent tester (a model).
+
+- Six jobs that each raised 20 MiB of control characters took a node of 1 GiB to 1.9. The message was held as itself, in the traceback, and in JSON at six bytes a character. Those texts are now cut
+  at 1 MiB. The pickle is whole, so Python clients still get the exception as it was raised.
+- The error for a text that is not Unicode was one that only passes expected. A save now answers `InvalidInput`, with the cause.
+
+Tests: `tests/system/test_odd_outcomes.py`. The lead about small `import` bodies that unpack to much had been dealt with: their size is reserved before they are unpacked.
