@@ -184,6 +184,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hole-3: [A job could be hidden from the audit, or shown to another user](hole-3-audit-matches-text.md)
 - hole-4: [Formulas in exported CSV](hole-4-formulas-in-exports.md)
 - hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
+- hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
 
 ## Bugs: crashes and hangs
 
@@ -202,6 +203,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
 - hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
+- hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
 
 ## Bugs: other promises
 
@@ -212,6 +214,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
 - promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
 - promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
+- promise-7: [A snapshot could expire under a running job](promise-7-a-snapshot-expired-under-a-job.md)
 - promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
 
 ## Bugs: tests
@@ -231,6 +234,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
+- [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
@@ -243,6 +247,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
+- [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
+- [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)

@@ -31,6 +31,7 @@ struct Round {
   uint64_t page_room = 0;   // As PageRequest::room.
   // How much earlier its job began.
   int64_t seniority_nanoseconds = 0;
+  int64_t began_nanoseconds = 0;  // By the clock of the driver's node.
   JobId job;
   uint64_t number = 0;            // Among the job's rounds, from 1.
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
@@ -38,7 +39,7 @@ struct Round {
   // The program and its machine code are sent apart too, and only to a node that lacks them.
   CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
             keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room,
-            seniority_nanoseconds, job, number)
+            seniority_nanoseconds, began_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;

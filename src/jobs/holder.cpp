@@ -238,14 +238,17 @@ Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answe
 Refusal HolderRole::refuse(const Round& round, const KeyInterval& keys, const Error& error) {
   // Another replica may still have the versions that this one has let go of.
   if (!is_transient(error.code()) && error.code() != ErrorCode::kSnapshotExpired) throw error;
-  if (error.code() == ErrorCode::kCorrupt) {
-    if (round.source.table) throw exchange::lost_on(context_.view.self(), error.what());
+  if (error.code() == ErrorCode::kCorrupt && !round.source.table) {
     CW_PROBE("jobs.corrupt_replica");
     for (const Range* range : context_.view.layout().ranges_in(round.table, keys)) {
       context_.store.report_corrupt(round.table, range->keys.intersect(keys));
     }
-    // The damage may be in a side, which has no other replica.
-    if (!round.source.sides.empty()) throw exchange::lost_on(context_.view.self(), error.what());
+  }
+  // What cannot be read may be the job's own state, which has no other replica.
+  const bool reads_scratch = round.source.table || !round.source.sides.empty();
+  if ((error.code() == ErrorCode::kCorrupt && reads_scratch) ||
+      (error.code() == ErrorCode::kDiskFailure && (reads_scratch || round.annex))) {
+    throw exchange::lost_on(context_.view.self(), error.what());
   }
   return {keys, error.code(), fmt::format("{} says: {}", context_.env.address(), error.what())};
 }
@@ -301,7 +304,11 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
             recalled,
             {job_began, arrival},
             std::move(code),
-            {context_.job_order, JobOrder::Part::kShare, space, round.user, job_began},
+            {context_.job_order,
+             JobOrder::Part::kShare,
+             space,
+             round.user,
+             {job_began, Time(Duration(round.began_nanoseconds))}},
             {context_.results, space}};
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);

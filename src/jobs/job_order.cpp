@@ -13,15 +13,17 @@ constexpr int kFarHeavier = 16;
 constexpr Duration kCheckInterval = 10ms;
 // A job's work is remembered for this long between its rounds.
 constexpr Duration kRememberedTime = 10s;
+// Two estimates that differ by more are not from one clock: the driver's node has rebooted.
+constexpr Duration kLongestTransit = 1s;
 
 }  // namespace
 
 JobOrder::Claim::Claim(JobOrder& order, Part part, exchange::SpaceId space, const std::string& user,
-                       Time began)
+                       Start began)
     : order_(order),
       part_(part),
       space_(space),
-      job_(order.jobs_.try_emplace(space, user, began).first->second),
+      job_(order.jobs_.try_emplace(space, user, order.in_step(space.driver, began)).first->second),
       crowd_count_(order.crowding_.count(user)) {
   job_.claims.push_back(this);
   if (auto rested = order.resting_.extract(space)) job_.work += rested.mapped().work;
@@ -91,6 +93,17 @@ Duration JobOrder::Job::weight() const {
   return sum;
 }
 
+// The jobs of one driver's node keep their order. Otherwise each holder would favour others among
+// those that came together, and a job ends only with its last holder.
+JobOrder::Start JobOrder::in_step(NodeId driver, Start began) const {
+  const auto fellow = jobs_.lower_bound({driver});
+  if (fellow == jobs_.end() || fellow->first.driver != driver) return began;
+  const Start& known = fellow->second.began;
+  const Time here = known.here + (began.at_driver - known.at_driver);
+  if (std::chrono::abs(here - began.here) < kLongestTransit) began.here = here;
+  return began;
+}
+
 Duration JobOrder::heavy_work() const {
   return kHeavyWorkPerCore * cores_;
 }
@@ -118,7 +131,7 @@ void JobOrder::reconsider() {
     heavy.push_back({&job, space, job.weight(), std::min(cores, cores_)});
   }
   std::ranges::sort(heavy, {},
-                    [](const Heavy& each) { return std::pair(each.job->began, each.space); });
+                    [](const Heavy& each) { return std::pair(each.job->began.here, each.space); });
   std::vector<Heavy> running;
   for (const Heavy& next : heavy) {
     Job& job = *next.job;

@@ -21,10 +21,17 @@ class JobOrder {
  public:
   enum class Part : uint8_t { kDriver, kShare };
 
+  // When a job began, by two clocks.
+  struct Start {
+    Time here;  // Too late by as long as its order took to come.
+    Time at_driver;
+  };
+
   // One job's driver, or its share of a round.
   class Claim {
    public:
-    Claim(JobOrder& order, Part part, exchange::SpaceId space, const std::string& user, Time began);
+    Claim(JobOrder& order, Part part, exchange::SpaceId space, const std::string& user,
+          Start began);
     Claim(const Claim&) = delete;
     ~Claim();
 
@@ -60,7 +67,7 @@ class JobOrder {
  private:
   struct Job {
     std::string user;
-    Time began;
+    Start began;
     Time last_seen;
     Duration work{};
     std::list<Claim*> claims;
@@ -75,6 +82,7 @@ class JobOrder {
     Time since;
   };
 
+  Start in_step(NodeId driver, Start began) const;
   Duration heavy_work() const;
   void rest(exchange::SpaceId space, Duration work);
   void reconsider();

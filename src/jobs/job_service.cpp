@@ -23,6 +23,27 @@ constexpr int kMostKills = 3;
 constexpr uint64_t kFirstRoomDivisor = 8;
 constexpr int kMostDoublings = 5;
 constexpr Duration kFirstPause = 200ms;
+// A page that ends early with its range goes on into the next ones, within these.
+constexpr Duration kFillingTime = 100ms;
+constexpr uint64_t kFilledBytes = 256 << 10;
+constexpr uint64_t kMostRecordsOfSmallRange = 4096;
+
+// Otherwise a scan would take a request for each range, however small. `page` is whole throughout.
+Task<> fill(Page& page, jobs::Reader& reader, const Schema& schema, PageRequest request) {
+  const uint64_t records = request.max_records;
+  const uint64_t bytes = request.room > 0 ? std::min(request.room, kFilledBytes) : kFilledBytes;
+  while (page.resume && page.room_needed == 0 && page.records.size < records &&
+         page.records.byte_size() < bytes) {
+    request.keys = request.keys.intersect(KeyInterval{*page.resume});
+    request.max_records = std::min(records - page.records.size, kMostRecordsOfSmallRange);
+    request.room = bytes - page.records.byte_size();
+    const Page next = co_await reader.read_page(request);
+    if (next.room_needed > 0) break;
+    if (next.records.size > 0) page.records.append(next.records.view(schema), 0, next.records.size);
+    page.resume = next.resume;
+    if (next.records.size == request.max_records) break;
+  }
+}
 
 std::string describe_pace(const JobProgress& progress, const Costs& costs) {
   std::string text = costs.records > 0 ? ". Its pieces took " + costs.describe() : "";
@@ -43,6 +64,13 @@ std::string describe_timeout(const ReadPoint& point) {
 
 Error timeout_error(const ReadPoint& point, const jobs::Reader& reader, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
+  if (const std::string& cause = reader.shortage(); !cause.empty()) {
+    return {
+        ErrorCode::kLimitExceeded,
+        "the job on table {} did not finish within its timeout of {}. It had run out of memory, "
+        "and begun again in a slower way: {}",
+        point.table.name, describe_timeout(point), cause};
+  }
   if (!point.progress->started) {
     return {ErrorCode::kLimitExceeded,
             "the job on table {} was still waiting for other jobs at its timeout of {}; give it "
@@ -101,7 +129,7 @@ struct JobService::Parts {
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
       if (failure && failure->code == ErrorCode::kOutOfMemory && point.progress->rounds > 0 &&
-          reader.be_thriftier()) {
+          reader.be_thriftier(failure->message)) {
         // Collections are held by their number of entries, and these may be large.
         CW_PROBE("jobs.started_again_to_hold_more");
         spdlog::info("starting job {} again, to hold more: {}", point.progress->job,
@@ -259,8 +287,14 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
 Task<Page> JobService::read_page(ReadPoint point, PageRequest request) {
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, "");
   const Key first = request.keys.empty() ? Key{} : request.keys.intervals().front().begin;
-  std::optional<Page> page = co_await until(point.deadline, reader.read_page(std::move(request)));
-  if (page) co_return std::move(*page);
+  std::optional<Page> page = co_await until(point.deadline, reader.read_page(request));
+  if (page) {
+    const Time filled_by = std::min(point.deadline, parts_->context.env.now() + kFillingTime);
+    // Trouble with a later range is for the next request to meet.
+    if (page->resume)
+      co_await attempt(until(filled_by, fill(*page, reader, point.table.schema, request)));
+    co_return std::move(*page);
+  }
   // A page is little work, so a late one means that its holder is in trouble.
   const Layout& layout = parts_->context.view.layout();
   if (layout.table(point.table.id) == nullptr) throw table_dropped_error();

@@ -85,11 +85,12 @@ Reader::Reader(Context& context, HeadRole& head, Spans& spans, ReadPoint point, 
   begin_attempt();
 }
 
-bool Reader::be_thriftier() {
+bool Reader::be_thriftier(std::string shortage) {
   if (thrift_ == Thrift::kPages || (thrift_ == Thrift::kHoldsAll && !has_uncut_state_))
     return false;
   thrift_ = thrift_ == Thrift::kNone ? Thrift::kHoldsAll : Thrift::kPages;
   has_uncut_state_ = false;
+  shortage_ = std::move(shortage);
   return true;
 }
 
@@ -140,6 +141,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .merge = request.merge && !request.relay,
                            .relay = request.relay,
                            .seniority_nanoseconds = (started - point_.started).count(),
+                           .began_nanoseconds = point_.started.time_since_epoch().count(),
                            .source = std::move(source)},
                           request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);

@@ -42,7 +42,9 @@ class Reader final : public JobLink {
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
 
   // For a job that has run out of memory. False if there is nothing more to try.
-  bool be_thriftier();
+  bool be_thriftier(std::string shortage);
+  // Why it last had to be; empty if it never had.
+  const std::string& shortage() const { return shortage_; }
 
   // What the driver that is about to start has, and its pieces must have too.
   void set_libraries(std::string libraries) { libraries_ = std::move(libraries); }
@@ -50,7 +52,7 @@ class Reader final : public JobLink {
   // Counts the job's driver among those that want this node's cores, until the next attempt.
   void claim_cores() {
     claim_.emplace(context_.job_order, JobOrder::Part::kDriver, space_->id(), user_,
-                   point_.started);
+                   JobOrder::Start{point_.started, point_.started});
   }
   bool is_heavy() const { return claim_ && claim_->is_heavy(); }
 
@@ -91,6 +93,7 @@ class Reader final : public JobLink {
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
   std::optional<exchange::Space> space_;
+  std::string shortage_;
   std::optional<JobOrder::Claim> claim_;
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;

@@ -189,6 +189,31 @@ TEST(Exchange, AsksAgainWhenMessagesAreLost) {
   }
 }
 
+TEST(Exchange, StartsAgainIfASpilledPartCannotBeOpened) {
+  Regrouping job({});
+  auto& instead = job.cluster.node(1).executor.instead;
+  instead = [&, usual = instead](PieceTask task) {
+    if (job.attempts == 1 && task.round->code.program == "count")
+      throw Error(ErrorCode::kDiskFailure, "cannot open it");
+    return usual(std::move(task));
+  };
+  run_and_check(job);
+  EXPECT_EQ(job.attempts, 2);
+}
+
+TEST(Exchange, ATimeoutNamesTheMemoryThatHadRunOut) {
+  Regrouping job({});
+  job.at = [&](std::string_view) -> Task<> {
+    if (job.attempts == 1) throw Error(ErrorCode::kOutOfMemory, "at line 5, `notes` is large");
+    co_await job.cluster.machine(0).env().sleep(1h);
+  };
+  const auto failure = job.cluster.wait(job.cluster.start(0, {})).report.outcome.failure;
+  ASSERT_TRUE(failure);
+  EXPECT_EQ(job.attempts, 2);
+  EXPECT_NE(failure->message.find("timeout"), std::string::npos) << failure->message;
+  EXPECT_NE(failure->message.find("`notes`"), std::string::npos) << failure->message;
+}
+
 TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
   Regrouping job({.jobs = {.job_memory_bytes = kLittleMemory}});
   bool gathered = false;

@@ -260,6 +260,7 @@ TEST(Scheduling, HeavyJobsFinishOneAfterAnotherAndLightOnesPassThem) {
     times.push_back(job->value().time);
   }
   std::ranges::sort(times);
+  EXPECT_LT(times.front(), alone * 5 / 2);  // Every holder takes the same two first.
   for (size_t i = 0; i < times.size(); ++i) {
     EXPECT_LT(times[i], alone * (i + 4));
   }

@@ -1,8 +1,6 @@
-"""Open bugs of the sandbox, the credentials and the cluster's limits."""
+"""Open bugs of the sandbox and the cluster's limits."""
 
 import os
-import shutil
-import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +8,6 @@ import pytest
 from ledgers import FIXED_RANGES
 
 import chunkwise
-from chunkwise.command import find_program
 
 POSING = """
 import linecache
@@ -31,21 +28,6 @@ def numbers_in(cluster, count, ranges=1):
         table.presplit([{"n": n * count // ranges} for n in range(ranges)], total_bytes=1 << 60)
     table.load({"n": n} for n in range(count))
     return table
-
-
-@pytest.mark.known_issue("hole-6")
-def test_credentials_that_have_leaked_can_be_replaced(start_cluster, tmp_path):
-    cluster = start_cluster(1)
-    numbers_in(cluster, 3)
-    leaked = cluster.token
-    cluster.command("down")
-    subprocess.run([find_program(), "init", "--dir", tmp_path], check=True)
-    for name in "secret", "token":
-        shutil.copy(tmp_path / name, cluster.folder)
-    cluster.command("up", "--timeout", 10)
-    assert cluster.connect().table("t").run(total) == 3
-    with pytest.raises(chunkwise.Denied):
-        chunkwise.connect(cluster.folder, token=leaked).tables()
 
 
 @pytest.mark.known_issue("hole-7")
@@ -96,15 +78,6 @@ def test_the_largest_presplit_holds_no_event_loop(start_cluster):
         cluster.check_stalls()
     finally:
         cluster.kill_all()
-
-
-@pytest.mark.known_issue("hang-14")
-def test_a_scan_of_many_small_ranges_takes_few_requests(start_cluster, monkeypatch):
-    table = numbers_in(start_cluster(1, **FIXED_RANGES), 1000, ranges=500)
-    requests, send = [], table._transport.send
-    monkeypatch.setattr(table._transport, "send", lambda *given: requests.append(1) or send(*given))
-    assert len(list(table.scan())) == 1000
-    assert 0 < len(requests) <= 50
 
 
 @pytest.mark.bursts

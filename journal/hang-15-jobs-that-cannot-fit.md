@@ -1,0 +1,9 @@
+# A job that could not fit ended with a bare timeout
+
+Found by an independent tester (a model). A hot key's list or set is one piece, and `extend` and many a `zip` bring a collection to the driver.
+
+Five such jobs were run on three nodes with `job_memory_bytes` at 16 and 48 MiB: a hot list, a hot set, `extend`, `zip` and a huge temporary. Each finished, or ended within 11 s with the line and
+the variable or operation. But a job that runs out starts again in slower ways first, and if its timeout came meanwhile, the error only advised a longer one. It now says what had run out
+(`Exchange.ATimeoutNamesTheMemoryThatHadRunOut`). The guide no longer lists `extend`, most `update`s and most `zip`s as parallel.
+
+A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted.
