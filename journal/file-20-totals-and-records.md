@@ -9,4 +9,5 @@ the load with or without `skip`. A file with both a doubtful record and true tot
 
 What stays undecidable is a last row such as `Total,11` below 5 and 6. `--totals skip` drops it, and names it.
 
-`tests/system/test_load_accounts.py` shows it. The price is a second try, with the lines, for totals such as `TOTAL EUR,all,11.5`.
+`tests/system/test_load_accounts.py` shows it, and so do the random reports of `test_round_trips.py`. The price is a second try, with the lines, for totals such as `TOTAL EUR,all,11.5`.
+The first reading of 2 million rows took 0.7 to 1.3 s for 0.6 to 0.8 s, and with a row of totals 2.0 to 2.8 s for 1.9 to 2.1 s (`--dry-run`, three cores of a busy machine, three runs each in turn).

@@ -133,6 +133,62 @@ def test_a_saved_table_loads_exactly_or_is_refused(shared_cluster, db, tmp_path,
     assert loaded >= 0.7 * len(seeds)
 
 
+def report(rng, names, rows):
+    """The rows with what people arrange around them: totals, or pages with titles."""
+    if rng.random() < 0.5:
+        title = [""] * len(names)
+        title[rng.randrange(2)] = rng.choice(["Sales", "Sales, page {}", "Page {}"])
+        titles, lines = [title, *[["Made by:", "Ann", *title[2:]]] * rng.randrange(2)], []
+        for start in range(0, len(rows), 4):
+            lines += [[field.format(start) for field in each] for each in titles]
+            lines += [*[[]] * rng.randrange(2), names, *rows[start : start + 4]]
+        return lines
+    label = rng.choice(["Total", "Total:", "Grand total", "Total amount", "Summe"])
+    place = names.index(rng.choice([name for name in names if name not in ("amount", "count")]))
+
+    def totals(part):
+        sums = [
+            round(sum(row[i] for row in part), 2) if name in ("amount", "count") else None
+            for i, name in enumerate(names)
+        ]
+        return [*sums[:place], label, *sums[place + 1 :]]
+
+    if len(rows) < 4 or rng.random() < 0.6:
+        return [names, *rows, totals(rows)]
+    return [names, *rows[:2], totals(rows[:2]), *rows[2:], totals(rows[2:]), totals(rows)]
+
+
+def test_a_report_loads_as_its_records_or_is_refused(shared_cluster, db, tmp_path, seeds):
+    loaded = 0
+    for seed in seeds:
+        rng = random.Random(seed)
+        shops = ["Inn", "Bar", "Shell", "Aral", "Kiosk", "Total", "Total Wine", "Dim Sum", "Shop"]
+        makers = {
+            "shop": lambda i: rng.choice(shops),
+            "amount": lambda i: rng.randrange(1, 9999) / 100,
+            "id": lambda i: i + 1,
+            "count": lambda i: rng.randint(1, 5),
+            "city": lambda i: rng.choice(["Bonn", "Rome", "Oslo", "Nice", ""] if i else ["Ulm"]),
+            "day": lambda i: f"2026-01-{rng.randint(10, 31)}",
+        }
+        names = ["shop", "amount", *rng.sample(list(makers)[2:], rng.randint(0, 4))]
+        rng.shuffle(names)
+        rows = [[makers[name](i) for name in names] for i in range(rng.choice([3, 5, 12, 60]))]
+        file, name = tmp_path / f"{seed}.csv", f"report{seed}"
+        with file.open("w", newline="") as out:
+            csv.writer(out).writerows(report(rng, names, rows))
+        options = ["--line-column=line", *["--totals=skip"] * rng.randrange(2)]
+        done = shared_cluster.command("load", name, file, *options, check=False)
+        if done.returncode != 0:
+            assert f"{file}, line " in done.stderr, done.stderr
+            continue
+        loaded += 1
+        got = [list(record.values())[:-1] for record in db.table(name).scan()]
+        assert same(got, rows), f"{file} {options}: {done.stderr}"
+        db.drop_table(name)
+    assert loaded >= 0.3 * len(seeds)
+
+
 def any_value(rng, kind):
     if kind == "int":
         return rng.choice([0, -(2**63), 2**63 - 1, 2**53 + 1, rng.randint(-9999, 9999)])

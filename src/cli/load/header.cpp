@@ -209,7 +209,9 @@ bool is_lower_case(std::string_view field) {
 bool may_be_a_record(const Candidate& header) {
   if (has_a_records_value(header)) return true;
   const std::vector<std::string> fields = filled_fields(*header.row);
-  if (header.stands_out(*header.row) || std::ranges::count_if(fields, is_value) > 1) return false;
+  const bool has_years = std::ranges::count_if(fields, is_value) > 1 && !header.below.empty() &&
+                         std::ranges::count_if(header.below[0].fields, is_value) > 1;
+  if (has_years || header.stands_out(*header.row)) return false;
   const bool is_in_lower_case = std::ranges::all_of(fields, is_lower_case);
   for (size_t place = 0; place < header.width; ++place) {
     const std::string& field = header.row->fields[place];
@@ -472,7 +474,12 @@ class HeaderFinder {
         title.fields.emplace_back(trim(field));
       }
     }
-    header.is_named = best.is_named || options_.header_line != 0;
+    const auto is_in_lower_case = [](const SampledRow& row) {
+      return std::ranges::all_of(filled_fields(row), is_lower_case);
+    };
+    header.is_named = best.is_named || options_.header_line != 0 ||
+                      (!has_no_header() && !best.below.empty() && is_in_lower_case(*best.row) &&
+                       !is_in_lower_case(best.below[0]));
     header.first_row = best.below.empty() ? 0 : best.below[0].line;
     header.dialect.one_column = best.width == 1;
     if (options_.quotes.empty() && best.width > 1 && !has_quoted_names(header)) {

@@ -25,7 +25,7 @@ struct Header {
   std::vector<Title> titles;
 
   // What tells a record from another header.
-  bool is_named = false;             // The key, or known names, showed it to be the header.
+  bool is_named = false;             // The key, known names or its lower case showed it.
   uint64_t first_row = 0;            // The line of the row below it.
   std::vector<size_t> value_places;  // The columns that begin with numbers or dates.
   std::vector<size_t> digit_places;  // Those, and the ones with codes such as A17.

@@ -69,8 +69,9 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
   if (has_shape_of_title(filled)) {
     above.shaped_line = row.line;
     above.rows_since = 0;
+    if (row.after_blank && filled.size() == 1) above.footer_line = row.line;
   } else {
-    finish(std::exchange(above, {}));
+    refuse_lone_title(std::exchange(above, {}));
   }
   const bool is_first = row.line == header_.first_row;
   if (is_first && (continues_header(row.fields) || begins_a_table(row))) {
@@ -88,6 +89,15 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
 }
 
 void LaterHeaders::finish(const Above& above) {
+  refuse_lone_title(above);
+  if (above.footer_line == 0) return;
+  throw LineError(above.footer_line,
+                  fmt::format("this looks like a remark below the table; say --totals {} to leave "
+                              "it out, or --second-header load if it is a record",
+                              above.footer_line));
+}
+
+void LaterHeaders::refuse_lone_title(const Above& above) {
   if (above.title_line == 0) return;
   throw LineError(above.title_line,
                   "this looks like the file's title again, but no header follows it; say "
@@ -99,8 +109,10 @@ bool LaterHeaders::is_a_title_again(Fields filled) const {
   return std::ranges::any_of(header_.titles, [&](const Title& title) {
     if (title.fields.size() != filled.size()) return false;
     if (std::ranges::equal(filled, title.fields, {}, bare, bare)) return true;
-    return !title.is_like_a_record && header_.fields.size() > 1 &&
-           std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare) &&
+    if (title.is_like_a_record || header_.fields.size() < 2) return false;
+    // As in "Sales (continued)".
+    if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) return true;
+    return std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare) &&
            std::ranges::any_of(title.fields, is_word);
   });
 }

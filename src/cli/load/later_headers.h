@@ -17,6 +17,7 @@ class LaterHeaders {
     uint64_t title_line = 0;   // Of a title that is one only if the header follows it.
     uint64_t shaped_line = 0;  // Of a row that was kept, though it has the shape of a title.
     size_t rows_since = 0;     // After that.
+    uint64_t footer_line = 0;  // Of a lone word below a blank line.
   };
 
   // Throws kInvalidInput for a row that may be either, unless --second-header settles it.
@@ -25,6 +26,7 @@ class LaterHeaders {
   static void finish(const Above& above);
 
  private:
+  static void refuse_lone_title(const Above& above);
   bool is_repeat(Fields fields) const;
   bool is_a_title_again(Fields filled) const;
   bool has_shape_of_title(Fields filled) const;

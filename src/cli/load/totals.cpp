@@ -74,13 +74,13 @@ size_t first_filled(Fields fields) {
   return std::ranges::find_if_not(fields, is_blank) - fields.begin();
 }
 
-// A phrase counts only in the row's first text, or in a row with gaps.
-std::pair<Label, size_t> find_label(Fields fields) {
-  const bool has_gaps = std::ranges::any_of(fields, &std::string_view::empty);
+// A phrase counts only in the row's first text, in a row with gaps, or in the last row.
+std::pair<Label, size_t> find_label(Fields fields, bool is_last) {
+  const bool anywhere = is_last || std::ranges::any_of(fields, &std::string_view::empty);
   bool after_text = false;
   for (size_t place = 0; place < fields.size(); ++place) {
     const std::string_view field = fields[place];
-    if (!after_text || has_gaps) {
+    if (!after_text || anywhere) {
       if (const Label label = label_in(field); label != Label::kNone) return {label, place};
       after_text |= std::ranges::any_of(field, is_letter);
     } else if (field.size() > 2 && !field.starts_with('=') && is_totals_word(field)) {
@@ -101,7 +101,7 @@ bool is_near(double one, double other, double share) {
 }  // namespace
 
 std::string_view label_of(Fields fields) {
-  const auto [label, place] = find_label(fields);
+  const auto [label, place] = find_label(fields, true);
   const size_t shown = label == Label::kNone ? first_filled(fields) : place;
   return shown < fields.size() && is_utf8(fields[shown]) ? trim(fields[shown]) : "";
 }
@@ -109,7 +109,7 @@ std::string_view label_of(Fields fields) {
 bool may_be_totals(const CsvRow& row, bool is_last) {
   const Fields fields = row.fields;
   if (fields.size() < 2 || row.is_exported()) return false;
-  if (find_label(fields).first != Label::kNone) return true;
+  if (find_label(fields, is_last).first != Label::kNone) return true;
   return is_last && !is_value(fields[0]) && std::ranges::any_of(fields, is_blank) &&
          std::ranges::any_of(fields, is_number) &&
          std::ranges::all_of(fields.subspan(1),
@@ -207,7 +207,7 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
 
 TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) const {
   const Fields fields = row.fields;
-  const auto [label, label_place] = find_label(fields);
+  const auto [label, label_place] = find_label(fields, is_last);
   Suspect suspect{
       .line = row.line, .label = fmt::format("{:.60}", label_of(fields)), .is_last = is_last};
   if (label != Label::kNone && label_place < habits_.size()) {
@@ -236,42 +236,45 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   const bool is_unlike = is_unlike_records(row);
   if (!row.label_place && !is_unlike) return;
   const bool likely = row.label_place && !row.has_own_text;
-  const bool is_plain = likely && (row.leads || row.ends) && (row.is_alone || is_unlike);
-  const uint64_t least_terms = (is_plain && row.leads) || (likely && is_unlike) ? 1 : 2;
+  const uint64_t least_terms = likely && (is_unlike || (row.is_alone && row.leads)) ? 1 : 2;
   Match best = Match::kNone;
   size_t sums = 0;
+  size_t progressions = 0;  // Of those. 1, 2, 3 may be counting.
   size_t others = 0;
   uint64_t most_terms = 0;
   for (const size_t place : row.numbers) {
     Match match = Match::kNone;
     bool counts = false;
+    bool counts_on = false;
     for (const size_t mark : {0U, 1U}) {
       const double number = number_in(fields[place], mark).value_or(0);
       const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
       const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
       counts |= number != 0 && terms > 0;
-      // 1, 2, 3 is counting.
-      const bool counts_on =
-          terms == 2 && is_near(2 * number, 3 * habits_[place].last_term.at(mark), kFloatShare);
-      const bool may_be_key = place == 0 && row.numbers.size() > 1;
-      if (number == 0 || terms < least_terms || (counts_on && (may_be_key || !likely))) continue;
+      if (number == 0 || terms < least_terms) continue;
       if (likely && is_near(number, sum, kRoundingShare)) match = std::max(match, Match::kRounded);
       if (!is_near(number, sum, kFloatShare)) continue;
       match = Match::kExact;
       most_terms = std::max(most_terms, terms);
+      counts_on |=
+          terms == 2 && is_near(2 * number, 3 * habits_[place].last_term.at(mark), kFloatShare);
     }
     best = std::max(best, match);
+    progressions += counts_on ? 1 : 0;
     if (match != Match::kNone) {
       ++sums;
     } else if (counts && hash_of(fields[place]) != habits_[place].last_hash) {
       ++others;
     }
   }
-  if (best <= row.match || (!likely && !row.leads && sums < others)) return;
+  const bool only_counts_on = sums == progressions;
+  if (best <= row.match || (only_counts_on && (!likely || others > 0))) return;
+  if (!likely && !row.leads && sums < others) return;
   row.match = best;
   row.terms = most_terms;
-  // Counts and averages follow a label. What comes before one may be a record's key.
-  row.has_own_number = others > 0 && !(is_plain && row.leads);
+  // Counts and averages follow the bare word. Elsewhere such a number may be a record's.
+  row.has_own_number =
+      (others > 0 && !(row.is_alone && row.leads)) || (progressions > 0 && !row.leads && sums > 1);
 }
 
 bool TotalsFinder::is_misplaced(const Suspect& row) const {
@@ -290,8 +293,10 @@ bool TotalsFinder::is_unlike_records(const Suspect& row) const {
 
 bool TotalsFinder::is_surely_totals(const Suspect& row) const {
   if (row.match == Match::kNone) {
-    // The rows that it sums may have been filtered, or it may hold averages.
-    return row.is_alone && row.leads && !row.has_own_text && row.is_last && is_unlike_records(row);
+    // The rows that it sums may have been filtered, or it may hold averages. But if others add up,
+    // one of them may be a record that it counts.
+    return adding_up_ == 0 && row.is_alone && row.leads && !row.has_own_text && row.is_last &&
+           is_unlike_records(row);
   }
   if (is_misplaced(row)) return true;
   if (row.has_own_text || row.has_own_number) return false;
@@ -306,6 +311,7 @@ bool TotalsFinder::is_in_doubt(const Suspect& row) const {
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;
   if (row.leads && skip_ && is_bare) return true;
+  if (row.ends && row.is_last && is_bare && (skip_ || row.numbers.size() == 1)) return true;
   if (!is_unlike_records(row)) return false;
   if (!row.leads) return is_bare && row.ends && row.is_last;
   return is_misplaced(row) || !row.has_own_text || (row.is_alone && row.is_last);
