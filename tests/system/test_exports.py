@@ -122,6 +122,7 @@ MISTAKABLE = {
     "units": ("k:str a:str b:str", [("a", "(kg)", "m"), ("b", "2026-01-31", "2026-01-31")]),
     "dates": ("k:int day:str n:float", [(1, "31.01.2026", 1.085), (2, "02.03.2026", 2.5)]),
     "commas": ("k:int s:str n:decimal", [(1, "1,5", Decimal("1.085"))]),
+    "no number": ("k:int n:decimal", [(1, Decimal("-NaN")), (2, Decimal("-Infinity"))]),
     "blanks": ("k:str s:str?", [("", None), (" ", ""), ("a", "NULL")]),
     "rows in text": ("k:int s:str", [(1, "a\n2,b\n3,c"), (2, "k,s")]),
     "a lone float": ("n:float", [(1.085,)]),

@@ -98,7 +98,8 @@ bool is_missing_marker(std::string_view text) {
 
 std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch) {
   if (auto plain = read_plain_number(text, decimal_mark)) return plain;
-  for (const std::string_view word : {"NaN", "nan", "inf", "-inf", "Infinity", "-Infinity"}) {
+  for (const std::string_view word :
+       {"NaN", "-NaN", "nan", "inf", "-inf", "Infinity", "-Infinity"}) {
     if (text == word) return Number{text};
   }
   Number number;
