@@ -9,7 +9,7 @@ The second node now copies the log as a learner. If the voter answers with a sho
 witness for the voter's disk after a reboot, so the two come back from a power cut even if the only seed of both is the voter.
 
 Two voters would have needed no operator in some cases. But the log would then stop with either node, so that a dead one could not be replaced, and the loss of the
-second node's disk, which mends itself today, would need `trust-disks` too. The price of a learner is that a commit does not wait for it: a write in the last
-moment before the voter's disk is lost can be missing, which is why the operator must accept a loss.
+second node's disk, which mends itself today, would need `trust-disks` too. The price of a learner is that a commit does not wait for it, which is why the operator must accept a loss.
+[Batches do wait](bug-a-learners-replicas-outran-its-log.md).
 
 `test_cluster_of_two_goes_on_without_the_disk_of_its_voter` shows it.

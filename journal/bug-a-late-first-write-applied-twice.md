@@ -5,6 +5,6 @@ Found by an independent tester (a model), who held one connection back while 20,
 **Cause.** Only retries said how old their batch was, and a new client could only say "epoch 0". For a first attempt the node took the present.
 
 **Fix.** Every attempt names a snapshot from shortly before the first. A client that has heard of none for 5 s asks for one.
-An HTTP client that leaves it out is still exposed (`test_open_change_bugs.py`): such a request is the same, byte for byte, as a new writer's first, which must be accepted.
+For an HTTP client that leaves it out, see [loss-16](loss-16-attempts-that-do-not-say-their-age.md).
 
 **Tests.** The last two in `test_changes_once.py`. **Cost.** One more round trip for a write after a pause of 5 s.

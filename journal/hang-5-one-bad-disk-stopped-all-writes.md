@@ -20,3 +20,7 @@ which disks are failing: writes and new tables avoid them, and `status`, `/ready
 **Cost.** A disk that takes over 15 s for one operation loses its ranges, even if it is only slow. Time in a queue does not count.
 
 **Not taken.** Leaving a failing node's replicas out of its report was simpler, but then a range whose three disks are full could never be copied to a new node.
+
+**By loads.** Another tester (a model) filled a disk with loads, and it never counted as failing: only intake files and flushes reported their errors, and the parts of a load are neither. A part that cannot be staged
+now does too. The trial must then be as large as that part, up to a quarter of the disk, or a disk with room for a chunk and not for a part would seem sound a moment later.
+`test_a_disk_that_loads_have_filled_counts_as_failing` shows it.

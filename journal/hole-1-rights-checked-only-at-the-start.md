@@ -7,8 +7,9 @@ Found by an independent tester (a model).
 **Cause.** The token was checked on the request's head, a save's right before its job ran, and a job's right only on its first table.
 
 **Fix.** The token is checked again when the body has come. Each change names its user and the right that it needs, and the log checks that as it commits. A job's node checks all its
-tables, under a current lease, before any of the result leaves. A plain write is checked when its body has come, not in the log: one that waits for room can still commit after its right has gone (`test_open_change_bugs.py`). Closing that needs the user in every batch that the log commits, and was not tried.
+tables, under a current lease, before any of the result leaves. A plain write may wait long for room, so each batch names its user too. The log disowns the chunk of a batch that it denies, or a repeat of the command could commit it once the right was back.
 
-**Tests.** `test_rights_in_flight.py`; `State.AChangeNeedsItsRightAsItCommits`.
+**Tests.** `test_rights_in_flight.py`; `test_late_changes.py`; `State.AChangeNeedsItsRightAsItCommits` and `ABatchNeedsItsRightAsItCommitsAndStaysRefused`.
 
 **Cost.** A user's job that takes over a second may end with one more read of the log, and waits for it if the log is down.
+Each batch adds its user's name to the log.

@@ -11,3 +11,6 @@ both were destroyed: no copy is left, and only refusing the write would have avo
 Both are mended with [loss-5](loss-5-copies-that-were-counted-but-not-there.md). The third copy is made within a few seconds of a third disk being able to take it.
 
 **Test.** `ABatchOnTwoDisksIsShortUntilItHasItsThird` in `tests/ingest/copies_test.cpp`.
+
+**Waiting for three copies** while three nodes can store does not help in this case, where only two could. It would put the slowest of three disks into every write, to cover two disks that
+are destroyed within the moment that the third copy takes. Refusing every write that cannot get three would let one dead node stop a cluster of three. Neither was built.

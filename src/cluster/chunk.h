@@ -22,7 +22,8 @@ struct BatchId {
   WriterId writer;
   uint64_t sequence = 0;  // Rises with each new batch of the writer, from 1.
   // Any epoch that the client had seen before its first attempt. It tells a writer that
-  // the log has forgotten from a new one. It may be left out of the first attempt.
+  // the log has forgotten from a new one. Without it, an unknown writer counts as new only while
+  // the log has forgotten none.
   std::optional<Epoch> first_tried_after;
 
   CW_FIELDS(writer, sequence, first_tried_after)

@@ -120,8 +120,9 @@ struct SetRetention {
   TableId table;
   std::optional<RetentionRule> rule;
   Epoch replaces;
+  int64_t time = 0;  // Of day, in seconds since 1970. A later one renews the same rule.
 
-  CW_FIELDS(table, rule, replaces)
+  CW_GROWN_FIELDS((table, rule, replaces), time)
 };
 
 // Deletes the records written through `checked` whose time is below `before`, if the table still
@@ -183,8 +184,9 @@ struct MoveRange {
 struct BatchInfo {
   TableId table;
   BatchId id;
+  std::string user;  // Who must still have the right to write.
 
-  CW_FIELDS(table, id)
+  CW_GROWN_FIELDS((table, id), user)
 };
 
 // The nodes that have synced a chunk. One that has restarted since may have lost it.
@@ -334,10 +336,11 @@ using ChangeId = Id<struct ChangeTag>;
 // One sending of a change that a client has asked for. All its attempts have the same id.
 struct ChangeAttempt {
   ChangeId id;
-  uint64_t number = 0;      // It rises with each retry.
-  Epoch first_tried_after;  // It had committed before the first attempt was sent.
+  uint64_t number = 0;        // It rises with each retry.
+  Epoch first_tried_after;    // It had committed before the first attempt was sent,
+  bool may_be_older = false;  // unless the client did not say, and this is when it arrived.
 
-  CW_FIELDS(id, number, first_tried_after)
+  CW_FIELDS(id, number, first_tried_after, may_be_older)
 };
 
 struct ClientChange {
@@ -405,6 +408,7 @@ enum class BatchFate : uint8_t {
   kExpired,    // Its chunk will never commit.
   kNoTable,
   kForgotten,  // The log can no longer tell whether it has the batch.
+  kDenied,
 };
 
 struct BatchOutcome {

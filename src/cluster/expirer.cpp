@@ -11,6 +11,7 @@ namespace {
 // Each expiry makes scans find their live records anew, so there are few in a record's life.
 constexpr int64_t kExpiriesPerLifetime = 64;
 constexpr int64_t kLongestStepSeconds = 3600;
+constexpr int64_t kLongestRestartSeconds = 60;
 constexpr Duration kCallTimeout = 2s;
 
 }  // namespace
@@ -43,12 +44,21 @@ Task<> Expirer::expire_forever() {
 
 Task<> Expirer::expire() {
   std::vector<TableInfo> tables;
+  const bool one_clock = has_one_clock();
+  const auto believed = [&](const TableInfo& table, int64_t clock) {
+    return one_clock ? without_jumps(table, clock) : clock;
+  };
+  std::erase_if(reckonings_, [&](const auto& entry) {
+    return !one_clock || view_.layout().table(entry.first) == nullptr;
+  });
   for (const auto& [id, table] : view_.layout().tables()) {
-    if (!busy_.contains(id) && due(table, calendar_())) tables.push_back(table);
+    if (table.retention && due(table, believed(table, calendar_())) && !busy_.contains(id))
+      tables.push_back(table);
   }
   if (tables.empty()) co_return;
-  const int64_t now = co_await agreed_time();
+  const int64_t clock = co_await agreed_time();
   for (const TableInfo& table : tables) {
+    const int64_t now = believed(table, clock);
     const std::optional<ExpireRecords> command = due(table, now);
     if (!command) continue;
     busy_.insert(table.id);
@@ -91,6 +101,50 @@ Task<int64_t> Expirer::agreed_time() {
   co_return times[majority - 1];
 }
 
+bool Expirer::has_one_clock() const {
+  const auto host = [](std::string_view address) { return address.substr(0, address.rfind(':')); };
+  return std::ranges::all_of(view_.layout().nodes(), [&](const auto& entry) {
+    return host(entry.second.address) == host(env_.address());
+  });
+}
+
+// A jump cannot be told from a long time switched off. After either, the rule goes on by the time
+// for which this node has run, so records go late and never early.
+int64_t Expirer::without_jumps(const TableInfo& table, int64_t clock) {
+  const RetentionRule& rule = *table.retention;
+  int64_t recorded = table.retention_time;
+  if (table.last_expiry() > table.retention_set) {
+    recorded = table.expiries.back().before / static_cast<int64_t>(rule.units_per_second) +
+               static_cast<int64_t>(rule.keep_seconds);
+  }
+  Reckoning& known = reckonings_[table.id];
+  if (recorded == 0 || !table.first_write) {
+    known = {table.retention_set, clock, env_.now()};
+  } else if (known.rule_set != table.retention_set) {
+    known = {table.retention_set, recorded, env_.now()};
+  }
+  const int64_t reckoned = known.time + (env_.now() - known.at) / 1s;
+  // The last expiry may have been a whole step before a restart.
+  if (clock <= reckoned + step_of(rule) + kLongestRestartSeconds) {
+    if (clock > reckoned) known = {table.retention_set, clock, env_.now()};
+    return clock;
+  }
+  if (!std::exchange(known.has_warned, true)) {
+    spdlog::warn(
+        "the clock has jumped by {} s, or the cluster was off for that long, so records of table "
+        "{} "
+        "expire that much later; if the clock is right, set the table's retention again",
+        clock - reckoned, table.name);
+  }
+  return reckoned;
+}
+
+int64_t Expirer::step_of(const RetentionRule& rule) const {
+  const auto keep = static_cast<int64_t>(rule.keep_seconds);
+  return std::max({std::min(keep / kExpiriesPerLifetime, kLongestStepSeconds),
+                   settings_.snapshot_retention / 4s, int64_t{1}});
+}
+
 std::optional<ExpireRecords> Expirer::due(const TableInfo& table, int64_t now) const {
   if (!table.retention || !table.first_write) return std::nullopt;
   const RetentionRule& rule = *table.retention;
@@ -98,11 +152,9 @@ std::optional<ExpireRecords> Expirer::due(const TableInfo& table, int64_t now) c
   const auto units = static_cast<int64_t>(rule.units_per_second);
   int64_t before = 0;
   if (__builtin_mul_overflow(now - keep, units, &before)) return std::nullopt;
-  const int64_t step = std::max({std::min(keep / kExpiriesPerLifetime, kLongestStepSeconds),
-                                 settings_.snapshot_retention / 4s, int64_t{1}});
   // One that lies far ahead came from clocks that were wrong, and must not stop the rule.
   if (table.last_expiry() > table.retention_set &&
-      std::abs(now - keep - table.expiries.back().before / units) < step) {
+      std::abs(now - keep - table.expiries.back().before / units) < step_of(rule)) {
     return std::nullopt;
   }
   return ExpireRecords{table.id, rule, before, table.last_expiry()};

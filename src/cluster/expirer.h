@@ -1,6 +1,7 @@
 // Carries out the tables' retention rules: the log's leader commits an expiry for each now and
 // then. This is the one place where the time of day decides anything, and it deletes data, so it
-// takes a time that most of the log's members have reached. For the node's thread only.
+// takes a time that most of the log's members have reached. Where all share one machine's clock, it
+// believes no jump in that. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
@@ -21,11 +22,21 @@ class Expirer {
 
  private:
   struct AskTime;
+  // A time of day that was believed for one rule, and when that was.
+  struct Reckoning {
+    Epoch rule_set;
+    int64_t time = 0;
+    Time at;
+    bool has_warned = false;
+  };
 
   Task<> expire_forever();
   Task<> expire();
   Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
   Task<int64_t> agreed_time();
+  bool has_one_clock() const;
+  int64_t without_jumps(const TableInfo& table, int64_t clock);
+  int64_t step_of(const RetentionRule& rule) const;
   std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
 
   Env& env_;
@@ -36,6 +47,7 @@ class Expirer {
   Calendar calendar_;
   Check check_;
   std::set<TableId> busy_;  // Being checked, or resting after a failed check.
+  std::map<TableId, Reckoning> reckonings_;
   Service service_;
   TaskGroup tasks_;
 };

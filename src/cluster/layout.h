@@ -89,14 +89,16 @@ struct TableInfo {
   Epoch last_load;    // Of its newest bulk load, if any.
   std::optional<RetentionRule> retention;
   Epoch retention_set;
-  Expiries expiries;  // All that some readable snapshot needs.
-  Epoch created;      // Earlier snapshots do not have it.
-  DraftId draft;      // None once it is published.
+  Expiries expiries;           // All that some readable snapshot needs.
+  Epoch created;               // Earlier snapshots do not have it.
+  DraftId draft;               // None once it is published.
+  int64_t retention_time = 0;  // The time of day at which the rule was set, if that is known.
+  std::string creator;         // The user who made it, if any.
 
   Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }
 
   CW_GROWN_FIELDS((id, name, schema, first_write, last_load, retention, retention_set, expiries),
-                  created, draft)
+                  created, draft, retention_time, creator)
 };
 
 // What one epoch did to the layout. Its parts apply in this order.

@@ -158,7 +158,8 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
                       .name = create.name,
                       .schema = create.schema,
                       .created = epoch,
-                      .draft = create.draft}},
+                      .draft = create.draft,
+                      .creator = creator != nullptr ? creator->name : ""}},
           .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid),
           .users = {creator != nullptr ? epoch : Epoch{}},
           .creator = creator != nullptr ? creator->name : ""};
@@ -237,7 +238,7 @@ LayoutChange LayoutRules::operator()(const AddColumn& add) const {
 
 LayoutChange LayoutRules::operator()(const SetRetention& set) const {
   TableInfo table = require_table(layout, set.table);
-  if (table.retention == set.rule) return {};
+  if (table.retention == set.rule && set.time <= table.retention_time) return {};
   if (table.retention_set != set.replaces) {
     throw Error(ErrorCode::kStale, "the retention of {} was changed meanwhile", table.name);
   }
@@ -253,6 +254,7 @@ LayoutChange LayoutRules::operator()(const SetRetention& set) const {
   }
   table.retention = set.rule;
   table.retention_set = epoch;
+  table.retention_time = set.time;
   return {.tables = {std::move(table)}};
 }
 

@@ -9,6 +9,13 @@ std::optional<ChangeOutcome> ChangeOutcomes::recall(const ChangeAttempt& attempt
     if (found->second.outcome) CW_PROBE("cluster.change_repeated");
     return found->second.outcome;
   }
+  if (attempt.may_be_older && forgotten_through_) {
+    throw Error(
+        ErrorCode::kOutcomeUnknown,
+        "the cluster has forgotten some changes, so it cannot tell this attempt from a late "
+        "copy, and did nothing; send Chunkwise-Began with Chunkwise-Attempt, or upgrade the "
+        "client");
+  }
   if (attempt.first_tried_after >= forgotten_through_) return std::nullopt;
   throw Error(ErrorCode::kOutcomeUnknown,
               "so many changes have followed this one's first attempt that the cluster cannot tell "

@@ -162,6 +162,10 @@ void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
     result.batches.push_back(commit_batch(commit.batches[index], commit, is_new));
     if (!is_new) chunk.skipped.push_back(index);
   }
+  // A late repeat of this command must not find the right given back.
+  if (std::ranges::count(result.batches, BatchFate::kDenied, &BatchOutcome::fate) > 0) {
+    run(DisownChunks{{commit.chunk.id}, commit.chunk.expiry}, result);
+  }
   if (chunk.skipped.size() == commit.batches.size()) return;
   writes_.horizon.untrimmed_bytes += chunk.info.bytes;
   writes_.chunks.push_back(std::move(chunk));
@@ -171,6 +175,7 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
                                         bool& is_new) {
   if (auto outcome = writes_.writers.recall(batch.id)) return *outcome;
   if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
+  if (!layout_.users().allows(batch.user, batch.table, Right::kWrite)) return {BatchFate::kDenied};
   if (is_too_late(commit.chunk)) {
     CW_PROBE("cluster.chunk_expired");
     return {BatchFate::kExpired};

@@ -38,11 +38,16 @@ const UserInfo* Users::with_token(const std::string& digest) const {
   return found == names_by_token_.end() ? nullptr : named(found->second);
 }
 
-void Users::require(const std::string& name, TableId table, Right right) const {
-  if (is_retired(name)) throw Error(ErrorCode::kDenied, "the user {} has been removed", name);
+bool Users::allows(const std::string& name, TableId table, Right right) const {
+  if (is_retired(name)) return false;
   const UserInfo* user = named(name);
-  if (user == nullptr || user->admin || right == Right::kNone) return;
-  if (table && user->right_on(table) >= right) return;
+  if (user == nullptr || user->admin || right == Right::kNone) return true;
+  return table && user->right_on(table) >= right;
+}
+
+void Users::require(const std::string& name, TableId table, Right right) const {
+  if (allows(name, table, right)) return;
+  if (is_retired(name)) throw Error(ErrorCode::kDenied, "the user {} has been removed", name);
   throw Error(ErrorCode::kDenied, "{} no longer has the {} right that this needs", name,
               name_of(right));
 }

@@ -59,8 +59,10 @@ class Users {
     const UserInfo* user = named(name);
     return user != nullptr && !user->admin;
   }
-  // Throws kDenied. With no table, kAdmin is for administrators. A name that no user has had stands
-  // for the cluster's own token.
+  // With no table, kAdmin is for administrators. A name that no user has had stands for the
+  // cluster's own token.
+  bool allows(const std::string& name, TableId table, Right right) const;
+  // Throws kDenied unless it does.
   void require(const std::string& name, TableId table, Right right) const;
 
   // The user must exist.

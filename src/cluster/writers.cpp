@@ -15,6 +15,8 @@ std::optional<BatchOutcome> Writers::recall(const BatchId& id) const {
     }
     forgotten_through = writer.forgotten_through;
     forgotten = id.sequence <= writer.forgotten_sequence;
+    // Whatever was dropped with an earlier entry came before all the batches of this one.
+    if (!id.first_tried_after && id.sequence > writer.epochs.begin()->first) return std::nullopt;
   }
   if (!forgotten && id.first_tried_after.value_or(Epoch{}) >= forgotten_through) {
     return std::nullopt;

@@ -20,13 +20,14 @@ Task<Bytes> copy_of(Env& env, std::shared_ptr<const Bytes> bytes) {
 }  // namespace
 
 ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files,
-                         ReplicaStore& store, Offers& offers, Signal& damage_found,
+                         ReplicaStore& store, Offers& offers, DiskWatch& disk, Signal& damage_found,
                          const IngestSettings& settings)
     : env_(env),
       view_(view),
       log_(log),
       files_(files),
       store_(store),
+      disk_(disk),
       settings_(settings),
       service_(env.rpc()) {
   // They were stored before this node joined, which bounds their expiry.
@@ -105,6 +106,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
   }
   if (info.kind == ChunkKind::kLoadPart) {
     Result<SegmentPtr> staged = co_await attempt(store_.stage(info.id.value, std::move(bytes)));
+    if (!staged && staged.error().code() == ErrorCode::kDiskFailure) disk_.note_failed_write(size);
     // Even a failure may leave it staged.
     parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
     if (staged.take() == load_part(info.id)) sound_parts_.insert(info.id);
@@ -291,7 +293,12 @@ Task<> ChunkHolder::check_parts_forever(Signal& damage_found) {
 }
 
 Task<bool> ChunkHolder::verify(ChunkId id, SegmentPtr part) {
-  if (co_await attempt(env_.offload([part] { part->verify(); }))) co_return true;
+  Result<> verified = co_await attempt(env_.offload([part] { part->verify(); }));
+  while (!verified && !shows_damage(verified)) {
+    co_await env_.sleep(1s);
+    verified = co_await attempt(env_.offload([part] { part->verify(); }));
+  }
+  if (verified) co_return true;
   if (load_part(id) != part) co_return false;
   CW_PROBE("ingest.corrupt_load_part");
   store_.unstage(id.value);

@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "ingest/chunk_calls.h"
 #include "ingest/chunk_files.h"
+#include "ingest/disk_watch.h"
 #include "ingest/offers.h"
 #include "log/client.h"
 #include "storage/replica_store.h"
@@ -17,7 +18,8 @@ class ChunkHolder {
  public:
   // `files` and `store` must be open, and the node must have joined.
   ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles& files, ReplicaStore& store,
-              Offers& offers, Signal& damage_found, const IngestSettings& settings);
+              Offers& offers, DiskWatch& disk, Signal& damage_found,
+              const IngestSettings& settings);
 
   void note_commit(const ChunkRef& chunk);
   // `chunks` are all those that name this node, of the epochs (after, through].
@@ -72,6 +74,7 @@ class ChunkHolder {
   LogClient& log_;
   ChunkFiles& files_;
   ReplicaStore& store_;
+  DiskWatch& disk_;
   const IngestSettings& settings_;
 
   std::map<ChunkId, Part> parts_;

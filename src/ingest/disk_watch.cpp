@@ -16,16 +16,26 @@ DiskWatch::DiskWatch(Env& env, std::function<bool()> is_in_trouble, uint64_t tri
   tasks_.spawn(watch_forever());
 }
 
+void DiskWatch::note_failed_write(uint64_t bytes) {
+  failed_bytes_ = std::max(failed_bytes_, bytes);
+  fail();
+}
+
+void DiskWatch::fail() {
+  if (std::exchange(has_failed_, true)) return;
+  CW_PROBE("ingest.disk_failing");
+  spdlog::warn("the disk of {} is full, hung or broken, so its data moves to other nodes",
+               env_.address());
+}
+
 Task<> DiskWatch::watch_forever() {
   while (true) {
     co_await env_.sleep(interval_);
     if (is_in_trouble_()) {
-      if (std::exchange(has_failed_, true)) continue;
-      CW_PROBE("ingest.disk_failing");
-      spdlog::warn("the disk of {} is full, hung or broken, so its data moves to other nodes",
-                   env_.address());
+      fail();
     } else if (has_failed_ && co_await attempt(try_to_write())) {
       has_failed_ = false;
+      failed_bytes_ = 0;
       spdlog::info("the disk of {} works again", env_.address());
     }
   }
@@ -34,7 +44,13 @@ Task<> DiskWatch::watch_forever() {
 Task<> DiskWatch::try_to_write() {
   const std::string name = fmt::format("{}/trial", kScratchFolder);
   Result<> written = co_await attempt([&]() -> Task<> {
-    co_await env_.disk().append(name, Bytes(trial_bytes_, 'x'));
+    // A disk is not unfit for ever because it was once sent more than it could hold.
+    const uint64_t most = (co_await env_.disk().space()).total_bytes / 4;
+    uint64_t bytes = 0;
+    do {
+      co_await env_.disk().append(name, Bytes(trial_bytes_, 'x'));
+      bytes += trial_bytes_;
+    } while (bytes < std::min(failed_bytes_, most));
     co_await env_.disk().sync(name);
   });
   co_await env_.disk().remove(name);

@@ -13,14 +13,18 @@ class DiskWatch {
   DiskWatch(Env& env, std::function<bool()> is_in_trouble, uint64_t trial_bytes, Duration interval);
 
   bool failing() const { return has_failed_ || is_in_trouble_(); }
+  // The trial must then be as large.
+  void note_failed_write(uint64_t bytes);
 
  private:
+  void fail();
   Task<> watch_forever();
   Task<> try_to_write();
 
   Env& env_;
   std::function<bool()> is_in_trouble_;
   uint64_t trial_bytes_;
+  uint64_t failed_bytes_ = 0;
   Duration interval_;
   bool has_failed_ = false;
   TaskGroup tasks_;

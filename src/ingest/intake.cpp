@@ -38,6 +38,19 @@ TouchedRanges find_touched(const Layout& layout, const ChunkBatches& batches, ui
   return {layout, {ranges.begin(), ranges.end()}};
 }
 
+Error forgotten_error(const BatchId& id) {
+  if (id.first_tried_after) {
+    return {
+        ErrorCode::kOutcomeUnknown,
+        "the batch is too old for the log to tell whether it has it; read its keys to find out"};
+  }
+  return {
+      ErrorCode::kOutcomeUnknown,
+      "the log has forgotten some writers, so it cannot tell this attempt from a late copy, and "
+      "did nothing; add first_tried_after, a snapshot from shortly before the first attempt "
+      "(GET /v1/snapshot)"};
+}
+
 }  // namespace
 
 Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
@@ -56,20 +69,20 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
   tasks_.spawn(seal_forever());
 }
 
-Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
-  if (!id.first_tried_after) id.first_tried_after = known_epoch();
+Task<Epoch> Intake::write(BatchId id, TableBatch batch, std::string user, Time deadline) {
+  const BatchInfo info{batch.table, id, std::move(user)};
   // Measuring reads only the codes of text fields.
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
                                 [whole = batch.batch] { return whole->expanded_size(); });
   for (bool may_have_committed = false; true;) {
-    auto outcome = co_await attempt(write_once(id, batch, bytes, deadline));
+    auto outcome = co_await attempt(write_once(info, batch, bytes, deadline));
     if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;
     if (outcome && outcome->fate == BatchFate::kNoTable) throw table_dropped_error();
-    if (outcome && outcome->fate == BatchFate::kForgotten) {
-      throw Error(ErrorCode::kOutcomeUnknown,
-                  "the batch is too old for the log to tell whether it has it; read its keys to "
-                  "find out");
+    if (outcome && outcome->fate == BatchFate::kForgotten) throw forgotten_error(id);
+    if (outcome && outcome->fate == BatchFate::kDenied) {
+      throw Error(may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kDenied,
+                  "{} no longer has the write right that this needs", info.user);
     }
     const Error failure = outcome
                               ? Error(ErrorCode::kUnavailable, "the write took too long to store")
@@ -81,11 +94,13 @@ Task<Epoch> Intake::write(BatchId id, TableBatch batch, Time deadline) {
   }
 }
 
-Task<BatchOutcome> Intake::write_once(BatchId id, TableBatch batch, uint64_t bytes, Time deadline) {
+Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t bytes,
+                                      Time deadline) {
   // In this order, so that writes to a range that is down leave the room to others.
   co_await wait_until_writable(batch, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
-  Future<BatchOutcome> decided = queue_.emplace_back(id, batch, bytes, deadline).outcome.future();
+  Future<BatchOutcome> decided =
+      queue_.emplace_back(std::move(info), batch, bytes, deadline).outcome.future();
   queued_bytes_ += bytes;
   arrived_.notify();
   if (auto outcome = co_await until(deadline + settings_.seal_interval, decided))
@@ -233,7 +248,7 @@ Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>&
                                    Time deadline) {
   CommitChunk command{std::move(chunk.info), std::move(chunk.witnesses), {}, settings_.max_writers};
   for (const Queued& write : writes) {
-    command.batches.push_back({write.batch.table, write.id});
+    command.batches.push_back(write.info);
   }
   auto result = co_await attempt(client_.submit(std::move(command), deadline));
   log_in_doubt_ = !result;

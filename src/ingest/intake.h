@@ -26,7 +26,7 @@ class Intake {
   Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
          const IngestSettings& settings);
 
-  Task<Epoch> write(BatchId id, TableBatch batch, Time deadline);
+  Task<Epoch> write(BatchId id, TableBatch batch, std::string user, Time deadline);
 
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);
@@ -36,14 +36,14 @@ class Intake {
 
  private:
   struct Queued {
-    BatchId id;
+    BatchInfo info;
     TableBatch batch;
     uint64_t bytes = 0;  // Its expanded size.
     Time deadline;
     Promise<BatchOutcome> outcome;
   };
 
-  Task<BatchOutcome> write_once(BatchId id, TableBatch batch, uint64_t bytes, Time deadline);
+  Task<BatchOutcome> write_once(BatchInfo info, TableBatch batch, uint64_t bytes, Time deadline);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);
   std::optional<Error> obstacle(const TableBatch& batch) const;

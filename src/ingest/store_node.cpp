@@ -8,6 +8,7 @@
 #include "cluster/replica_copier.h"
 #include "ingest/bulk_loader.h"
 #include "ingest/copy_counter.h"
+#include "ingest/disk_share.h"
 #include "ingest/disk_watch.h"
 #include "ingest/subscriber.h"
 #include "ingest/trimmer.h"
@@ -27,12 +28,12 @@ struct StoreNode::Parts {
   struct Joined {
     explicit Joined(Parts& node)
         : host(node.env, node.view, *node.store, node.settings.cluster),
-          holder(node.env, node.view, node.log, *node.files, *node.store, node.offers,
-                 host.damage_found(), node.settings.ingest),
-          copier(node.env, node.view, node.log, *node.store, host, node.settings.cluster),
           disk(
               node.env, [this, &node] { return host.cannot_sync() || node.files->failing(); },
               node.settings.ingest.chunk_bytes, 2 * node.settings.cluster.heartbeat_interval),
+          holder(node.env, node.view, node.log, *node.files, *node.store, node.offers, disk,
+                 host.damage_found(), node.settings.ingest),
+          copier(node.env, node.view, node.log, *node.store, host, node.settings.cluster),
           heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
                      [this, &node] {
                        NodeReport report = host.report();
@@ -52,9 +53,9 @@ struct StoreNode::Parts {
                   node.settings.cluster) {}
 
     ReplicaHost host;
+    DiskWatch disk;
     ChunkHolder holder;
     ReplicaCopier copier;
-    DiskWatch disk;
     Heartbeats heartbeats;
     Relay relay;
     Subscriber subscriber;
@@ -79,6 +80,7 @@ struct StoreNode::Parts {
     return "waits for the commit log: " + log.trouble();
   }
   Task<> wait_until_joined(Time deadline);
+  Task<Epoch> on_two_logs(Task<Epoch> commit, Time deadline);
 
   Env& env;
   const StoreSettings settings;
@@ -120,7 +122,9 @@ Task<> StoreNode::Parts::start(bool found) {
     co_await env.sleep(1s);
   }
   for (Result<> opened; !(opened = co_await attempt(open_disk()));) {
-    if (opened.error().code() != ErrorCode::kDiskFailure) env.halt(opened.error().what());
+    const ErrorCode code = opened.error().code();
+    if (code != ErrorCode::kDiskFailure && code != ErrorCode::kOverloaded)
+      env.halt(opened.error().what());
     disk_trouble = fmt::format("cannot open its data: {}", opened.error().what());
     spdlog::warn("{} {}", env.address(), disk_trouble);
     co_await env.sleep(1s);
@@ -165,6 +169,16 @@ Task<> StoreNode::Parts::wait_until_joined(Time deadline) {
               trouble());
 }
 
+// In a cluster of two, a batch would otherwise be lost with the voter's disk.
+Task<Epoch> StoreNode::Parts::on_two_logs(Task<Epoch> commit, Time deadline) {
+  const Epoch epoch = co_await commit;
+  if (co_await until(deadline, member.wait_for_copy(epoch))) co_return epoch;
+  throw Error(ErrorCode::kOutcomeUnknown,
+              "the batch is in the commit log of {} alone, as no other node has saved its copy in "
+              "time; see `chunkwise status`",
+              env.address());
+}
+
 StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found)
     : parts_(std::make_unique<Parts>(env, seeds, std::move(settings))) {
   parts_->member.refer_to(parts_->log);
@@ -192,20 +206,27 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
   }
   co_await parts_->wait_until_joined(deadline);
   if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
+  co_await require_disk_share(parts_->env, view().layout(), replicas(), request.table,
+                              request.user);
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
-  co_return co_await parts_->intake.write(request.id, {request.table, std::move(batch)}, deadline);
+  co_return co_await parts_->on_two_logs(
+      parts_->intake.write(request.id, {request.table, std::move(batch)}, std::move(request.user),
+                           deadline),
+      deadline);
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
                              Time deadline, bool deletes, std::string user) {
   co_await parts_->wait_until_joined(deadline);
+  co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes,
                                 std::move(user));
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,
                                    LoadFence fence, std::optional<PublishDraft> publish) {
-  return parts_->loader.commit(load, pages, deadline, std::move(change), fence, publish);
+  return parts_->on_two_logs(
+      parts_->loader.commit(load, pages, deadline, std::move(change), fence, publish), deadline);
 }
 
 Task<> StoreNode::abandon_load(LoadId load, TableId table, Time deadline) {

@@ -28,6 +28,7 @@ struct WriteRequest {
   TableId table;
   BatchId id;
   WriteBatch batch;
+  std::string user;  // If any, the log checks their right as it commits.
 };
 
 class StoreNode {
@@ -45,9 +46,10 @@ class StoreNode {
   // What it waits for until then.
   std::string trouble() const;
 
-  // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kUnavailable (this
-  // attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any node. Afterwards
-  // log().seen() is at or after that epoch, and is what the client should show next time.
+  // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kDenied,
+  // kUnavailable (this attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any
+  // node. Afterwards log().seen() is at or after that epoch, and is what the client should show
+  // next time.
   Task<Epoch> write(WriteRequest request, Time deadline);
 
   // Bulk load: draw an id, stage numbered pages on any nodes, in parallel, then commit them all in

@@ -3,9 +3,10 @@
 // Names are relative, such as "log/000017"; folders appear as needed. A file holds a descriptor
 // from a write until its sync or removal, unless it is in the scratch folder. An
 // operation starts when it is called and is carried out even if its Future is dropped. Operations
-// on one name run in the order of the calls. Failures throw kDiskFailure; after a failed write or
-// sync, whatever was not yet synced in that file may be lost, even if a later sync succeeds. A
-// crash loses or tears anything that was not synced. Checksums are the caller's.
+// on one name run in the order of the calls. Failures throw kDiskFailure, or kOverloaded for want
+// of descriptors or memory; after a failed write or sync, whatever was not yet synced in that file
+// may be lost, even if a later sync succeeds. A crash loses or tears anything that was not synced.
+// Checksums are the caller's.
 #pragma once
 
 #include <optional>

@@ -13,7 +13,10 @@ namespace chunkwise::posix {
 
 void fail(std::string_view action, const Path& path) {
   const std::string reason = std::generic_category().message(errno);
-  throw Error(ErrorCode::kDiskFailure, "cannot {} {}: {}", action, path.string(), reason);
+  // A process that is short of descriptors or memory has learnt nothing about the file.
+  const bool is_short = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  throw Error(is_short ? ErrorCode::kOverloaded : ErrorCode::kDiskFailure, "cannot {} {}: {}",
+              action, path.string(), reason);
 }
 
 Descriptor open(const Path& path, int flags) {

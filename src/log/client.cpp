@@ -78,7 +78,11 @@ class LogClient::Impl {
   // One leader writes one history.
   Task<> follow(Stamp stamp) {
     const Time deadline = env_.now() + kLongestHold * settings_.election_timeout;
-    if (!shares_leader(stamp)) co_await read_index(deadline);
+    // A lone voter answers its learner only once that has the epoch on its disk.
+    const bool may_be_learner =
+        finder_.members().size() == 1 && finder_.members().front() != env_.address();
+    if (!shares_leader(stamp) || (may_be_learner && stamp.epoch > seen_.epoch))
+      co_await read_index(deadline);
     if (shares_leader(stamp)) co_return note(stamp);
     co_await verify(stamp, deadline);
   }

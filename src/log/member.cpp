@@ -82,6 +82,12 @@ class LogMember::Impl {
     }
   }
 
+  Task<> wait_for_copy(Epoch epoch) {
+    while (is_leader() && raft_->all_learners_lack(epoch)) {
+      co_await changed_.wait();
+    }
+  }
+
   Task<> hand_over() {
     if (!is_leader()) co_return;
     raft_->hand_over(voters());
@@ -117,9 +123,11 @@ class LogMember::Impl {
       work_.notify();
       return Empty{};
     });
-    service_.serve<raft::Propose>(
-        [this](raft::Propose call, const Address& from) { return propose(std::move(call), from); });
-    service_.serve<raft::Read>([this](raft::Read call) { return read(std::move(call)); });
+    service_.serve<raft::Propose>([this](raft::Propose call, const Address& from) {
+      return tell(from, propose(std::move(call), from));
+    });
+    service_.serve<raft::Read>(
+        [this](raft::Read call, const Address& from) { return tell(from, read(std::move(call))); });
     service_.serve<raft::Locate>([this](raft::Locate call) { return locate(call); });
     service_.serve<raft::TrustDisk>([this](raft::TrustDisk call) {
       if (raft_->trust_disk()) {
@@ -323,6 +331,16 @@ class LogMember::Impl {
     return stamp.epoch <= applied_.epoch && raft_->log().contains(stamp);
   }
 
+  // A lone voter's learner may have to go on from its copy of the log. So its node must not hear of
+  // an epoch that the copy lacks, or its replicas and its landmark would be of another history.
+  Task<Answer> tell(Address node, Task<Answer> answering) {
+    Answer answer = co_await answering;
+    while (is_leader() && raft_->learner_lacks(node, answer.reply.stamp.epoch)) {
+      co_await changed_.wait();
+    }
+    co_return answer;
+  }
+
   Task<Answer> propose(raft::Propose call, Address from) {
     const Term term = co_await established_term();
     if (!has_applied(call.seen)) {
@@ -439,6 +457,9 @@ Stamp LogMember::applied() const {
 }
 Task<> LogMember::reach(Epoch epoch) {
   return impl_->reach(epoch);
+}
+Task<> LogMember::wait_for_copy(Epoch epoch) {
+  return impl_->wait_for_copy(epoch);
 }
 std::vector<Address> LogMember::voters() const {
   return impl_->voters();

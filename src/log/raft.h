@@ -70,6 +70,10 @@ class Raft {
   // Once confirmed_round has reached the result, it was still the leader after this call.
   uint64_t request_round();
   uint64_t confirmed_round() const;
+  // Whether it is the only voter, and this learner has yet to sync `epoch`.
+  bool learner_lacks(const Address& learner, Epoch epoch) const;
+  // The same, if it has learners and none has.
+  bool all_learners_lack(Epoch epoch) const;
   // Takes the next safe step towards these voters, if there is one now. True when they are reached.
   // `learners` get the log and no vote.
   bool steer(const std::vector<Address>& voters, const std::vector<Address>& learners);

@@ -29,6 +29,18 @@ bool Raft::is_fit(const Address& address) const {
          progress.synced().value + kMaxLagEpochs >= committed_.value;
 }
 
+bool Raft::learner_lacks(const Address& learner, Epoch epoch) const {
+  const auto found = leadership_->followers.find(learner);
+  return found != leadership_->followers.end() && found->second.synced() < epoch &&
+         log_.membership().voters().size() == 1;
+}
+
+bool Raft::all_learners_lack(Epoch epoch) const {
+  return !leadership_->followers.empty() &&
+         std::ranges::all_of(leadership_->followers,
+                             [&](const auto& each) { return learner_lacks(each.first, epoch); });
+}
+
 bool Raft::steer(const std::vector<Address>& voters, const std::vector<Address>& learners) {
   // Without an entry of its own term committed, a leader could start a second change beside one
   // that an earlier leader began.

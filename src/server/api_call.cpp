@@ -196,6 +196,7 @@ ChangeAttempt ApiCall::change_attempt() const {
   }
   const std::string label(request.header("chunkwise-attempt"));
   if (label.empty()) return attempt;
+  attempt.may_be_older = began.empty();
   const TextPair parts = absl::StrSplit(label, absl::MaxSplits('.', 1));
   uint64_t call = 0;
   if (!absl::SimpleAtoi(parts.first, &call) || !absl::SimpleAtoi(parts.second, &attempt.number)) {

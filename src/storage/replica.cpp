@@ -153,8 +153,8 @@ std::optional<Key> Replica::choose_cut() {
   constexpr uint64_t kFewBytes = 1 << 20;
   if (recent_.extent().bytes <= kFewBytes) seal();
   auto cut = capture([&] { return chunkwise::choose_cut(label_.schema, layers_); });
-  if (!cut) mark_damaged(cut.error());
-  return damaged_ ? std::nullopt : cut.take();
+  if (shows_damage(cut)) mark_damaged(cut.error());
+  return damaged_ || !cut ? std::nullopt : cut.take();
 }
 
 void Replica::check_sound() const {

@@ -120,4 +120,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
 using ReplicaPtr = std::shared_ptr<Replica>;
 
+// Of reading or mending a segment. A node that was short of descriptors may try again later.
+template <class T>
+bool shows_damage(const Result<T>& result) {
+  return !result.ok() && result.error().code() != ErrorCode::kOverloaded;
+}
+
 }  // namespace chunkwise

@@ -279,7 +279,7 @@ Task<bool> ReplicaStore::scrub(ReplicaPtr replica) {
       if (!held.in_memory()) co_return co_await files_.scrub(held.file, segment);
       co_await env_.offload([segment] { segment->verify(); });
     });
-    if (!result) replica->mark_damaged(result.error());
+    if (shows_damage(result)) replica->mark_damaged(result.error());
   }
   co_return !replica->damaged_;
 }
@@ -288,7 +288,7 @@ Task<bool> ReplicaStore::scrub_staged() {
   bool sound = true;
   for (auto next = staged_.begin(); next != staged_.end();) {
     const FileId id = next->first;
-    sound &= (co_await attempt(files_.scrub(id, next->second))).ok();
+    sound &= !shows_damage(co_await attempt(files_.scrub(id, next->second)));
     next = staged_.upper_bound(id);
   }
   co_return sound;
@@ -297,7 +297,7 @@ Task<bool> ReplicaStore::scrub_staged() {
 Task<> ReplicaStore::check_files() {
   for (const auto& [id, segment] : co_await files_.find_vanished()) {
     const Result<> mended = co_await attempt(files_.scrub(id, segment));
-    if (mended) continue;
+    if (!shows_damage(mended)) continue;
     for (const ReplicaPtr& replica : replicas_) {
       if (std::ranges::count(replica->layers_, id, &HeldLayer::file) > 0) {
         replica->mark_damaged(mended.error());

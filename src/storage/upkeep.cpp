@@ -158,7 +158,7 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
   const std::span files(replica.layers_.begin(),
                         std::ranges::find_if(replica.layers_, &HeldLayer::in_memory));
   auto worthwhile = capture([&] { return has_much_expired(files, settled); });
-  if (!worthwhile) replica.mark_damaged(worthwhile.error());
+  if (shows_damage(worthwhile)) replica.mark_damaged(worthwhile.error());
   if (worthwhile.ok() && *worthwhile) return LayerRange{0, files.size()};
   replica.weighed_expiry_ = settled.back().epoch;
   return std::nullopt;

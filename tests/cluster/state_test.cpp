@@ -80,6 +80,26 @@ TEST_F(State, AChangeIsMadeOnceOrSaidToBeForgotten) {
     ASSERT_TRUE(make({ChangeId{10 + id}, 0, epoch()}, 0).outcome);
   }
   EXPECT_EQ(make({ChangeId{1}, 0, began}, 0).refusal, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(make({ChangeId{1}, 0, epoch(), /*may_be_older=*/true}, 0).refusal,
+            ErrorCode::kOutcomeUnknown);
+}
+
+TEST_F(State, ABatchNeedsItsRightAsItCommitsAndStaysRefused) {
+  const auto grant = [&](Right right) {
+    run(ChangeUsers{
+        {state.layout().users().version(), {{.name = "ann", .rights = {{kTable, right}}}}}});
+  };
+  CommitChunk command = chunk(1);
+  command.batches.front().user = "ann";
+  grant(Right::kRead);
+  EXPECT_EQ(commit(command).fate, BatchFate::kDenied);
+  grant(Right::kWrite);
+  EXPECT_EQ(commit(command).fate, BatchFate::kExpired);
+  command.chunk.id = ChunkId{2};
+  const Epoch written = commit(command).epoch;
+  grant(Right::kRead);
+  EXPECT_EQ(commit(command).epoch, written);
+  EXPECT_EQ(state.chunks().size(), 1);
 }
 
 TEST_F(State, AChangeNeedsItsRightAsItCommits) {

@@ -1,8 +1,10 @@
 """Nodes started by hand: no old or emptied folder, and no --found, starts a second history."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import chunkwise
@@ -197,6 +199,38 @@ def test_cluster_of_two_goes_on_without_the_disk_of_its_voter(nodes, tmp_path, r
     trust = [find_program(), "trust-disks", "--accept-loss", "--address", nodes.addresses[1]]
     subprocess.run([*trust, "--credentials", tmp_path / "keys"], check=True)
     nodes.assert_has_the_writes(0)
+
+
+def test_cluster_of_two_goes_on_from_a_copy_of_the_log_that_fell_behind(nodes, tmp_path):
+    nodes.start(0, [0, 1], "--found", "--set=flush_interval=200ms")
+    nodes.start(1, [0, 1], "--set=flush_interval=200ms")
+    wait_until(lambda: [m["standing"] for m in nodes.members(1)] == ["sound"] * 2)
+    nodes.write()
+    log = tmp_path / "data1" / "commit-log"
+    with nodes.connect(0) as db:
+        table = db.table("t")
+        wait_until(lambda: db.status()["ranges_short_of_copies"] == 0)
+        # Its log can no longer be written, but its replicas can.
+        log.rename(tmp_path / "log")
+        log.mkdir()
+        acknowledged = set(range(10))
+        with contextlib.suppress(chunkwise.OutcomeUnknown):
+            table.write(rows(10, 11), timeout=3)
+            acknowledged.add(10)
+        time.sleep(2)
+    nodes.power_off(0, 1)
+    log.rmdir()
+    (tmp_path / "log").rename(log)
+    shutil.rmtree(tmp_path / "data0")
+    nodes.start(0, [0, 1])
+    nodes.start(1, [0, 1])
+
+    trust = [find_program(), "trust-disks", "--accept-loss", "--address", nodes.addresses[1]]
+    trust += ["--credentials", tmp_path / "keys"]
+    wait_until(lambda: all("starting at" in nodes.log(node) for node in (0, 1)))
+    wait_until(lambda: subprocess.run(trust) and "leads the commit log" in nodes.log(1))
+    with nodes.connect(1) as db:
+        assert acknowledged <= set(ids(db.table("t"))) <= set(range(11))
 
 
 def test_cluster_of_two_with_one_seed_comes_back_from_a_power_cut(nodes):

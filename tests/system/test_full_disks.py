@@ -4,10 +4,12 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import chunkwise
 import pytest
+from local_cluster import wait_until
 
 
 @pytest.fixture
@@ -59,7 +61,24 @@ def test_drop_frees_space(cluster, filled_by):
     assert [kept.get(key) is not None for key in (1, 2, 3)] == [True, True, False]
 
 
-@pytest.mark.known_issue("hole-5")
+def test_a_disk_that_loads_have_filled_counts_as_failing(cluster):
+    db = cluster.connect()
+    table = db.create_table("large", {"id": "int", "s": "bytes"}, "id")
+
+    def failing():
+        return [node.get("disk_failing", False) for node in cluster.status()["nodes"]]
+
+    with pytest.raises(chunkwise.Unavailable):
+        for load in range(30):
+            rows = [{"id": load * 400 + i, "s": os.urandom(5000)} for i in range(400)]
+            table.load(rows, timeout=3)
+    wait_until(lambda: any(failing()), what="a failing disk")
+    time.sleep(3)
+    assert any(failing())
+    db.drop_table("large")
+    wait_until(lambda: not any(failing()), what="sound disks")
+
+
 def test_a_user_without_rights_cannot_fill_every_disk(cluster):
     db = cluster.connect()
     kept = db.create_table("kept", {"id": "int", "s": "bytes"}, "id")
@@ -67,3 +86,14 @@ def test_a_user_without_rights_cannot_fill_every_disk(cluster):
         with pytest.raises(chunkwise.Error):
             write_megabytes(ann.create_table("own", {"id": "int", "s": "bytes"}, "id"), 100, 3)
     write_megabytes(kept, 3, 3)
+
+
+def test_a_user_without_rights_cannot_fill_every_disk_with_loads(cluster):
+    db = cluster.connect()
+    kept = db.create_table("kept", {"id": "int", "s": "bytes"}, "id")
+    with chunkwise.connect(cluster.folder, token=db.users.add("ann")) as ann:
+        with pytest.raises(chunkwise.LimitExceeded, match="the tables that ann has made"):
+            for load in range(30):
+                rows = [{"id": i, "s": os.urandom(5000)} for i in range(200)]
+                ann.load(f"own_{load}", rows, "id")
+    write_megabytes(kept, 2, 10)

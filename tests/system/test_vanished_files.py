@@ -1,6 +1,8 @@
 """Files that go missing under a running node, and files that a starting node cannot read."""
 
+import resource
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -51,3 +53,17 @@ def test_an_unreadable_manifest_is_tried_again_at_the_next_start(start_cluster):
     cluster.up()
     assert ids(cluster.connect().table("t")) == list(range(RECORDS))
     assert ids(cluster.connect().table("other")) == [0]
+
+
+def test_a_scrub_that_is_short_of_descriptors_loses_nothing(start_cluster):
+    cluster = start_cluster(1, flush_interval="200ms", scrub_interval="200ms")
+    flushed_table(cluster)
+    node = cluster.nodes[0]["pid"]
+    limits = resource.prlimit(node, resource.RLIMIT_NOFILE)
+    resource.prlimit(node, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(3)
+    resource.prlimit(node, resource.RLIMIT_NOFILE, limits)
+    assert cluster.connect().table("t").get(1, timeout=10) is not None
+    cluster.kill(0)
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(RECORDS))

@@ -89,7 +89,7 @@ Task<HttpResponse> set_retention(ApiCall& call) {
       co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
       co_await check_some_time_is_likely(call.context.jobs, point, rule);
     }
-    co_return SetRetention{table.id, rule, table.retention_set};
+    co_return SetRetention{table.id, rule, table.retention_set, std::time(nullptr)};
   });
 }
 

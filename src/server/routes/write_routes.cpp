@@ -95,11 +95,11 @@ std::optional<BatchId> clients_batch_id(const ApiCall& call) {
 }
 
 BatchId borrow_writer(ApiContext& context) {
-  if (context.idle_writers.empty()) return {{context.env.random().nonzero()}, 1};
-  BatchId id = context.idle_writers.back();
+  const Epoch now = context.store.client().new_attempt().first_tried_after;
+  if (context.idle_writers.empty()) return {{context.env.random().nonzero()}, 1, now};
+  const BatchId last = context.idle_writers.back();
   context.idle_writers.pop_back();
-  ++id.sequence;
-  return id;
+  return {last.writer, last.sequence + 1, now};
 }
 
 // Clients see the codes that stay between nodes as Unavailable, which would promise too much here.
@@ -135,9 +135,10 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
       Haste::kWrite);
   refuse_if_too_large(batch, call.context.env.memory());
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
-  HttpResponse response = co_await call.acknowledge(
-      doubt_failure(call.context.store.write({table.id, id, std::move(batch)}, call.deadline())),
-      {{"records", records}});
+  HttpResponse response =
+      co_await call.acknowledge(doubt_failure(call.context.store.write(
+                                    {table.id, id, std::move(batch), call.user}, call.deadline())),
+                                {{"records", records}});
   call.context.metrics.count_written(records);
   if (!clients_id) call.context.idle_writers.push_back(id);
   co_return response;

@@ -1,4 +1,4 @@
-"""What can still go wrong with late writes, lowered rights and retention."""
+"""Late writes, rights that are lowered under a write, and retention under a wrong clock."""
 
 import contextlib
 import http.client
@@ -8,6 +8,7 @@ import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from local_cluster import wait_until
 
 CLOCK_A_YEAR_AHEAD = """
 #include <time.h>
@@ -33,18 +34,26 @@ def status_of(link):
         return link.getresponse().status
 
 
-@pytest.mark.known_issue("loss-16")
 def test_a_late_first_attempt_that_does_not_say_its_age_is_not_applied_again(start_cluster):
     cluster = start_cluster(1, max_writers=4)
     table = cluster.connect().create_table("t", {"key": "int", "value": "int"}, "key")
-    for writer in [*range(1, 8), 1]:
-        status_of(
-            begin_write(cluster, [{"key": 1, "value": writer}], f"writer={writer}&sequence=1")
-        )
+
+    def write(value, query):
+        return status_of(begin_write(cluster, [{"key": 1, "value": value}], query))
+
+    def dated(writer):
+        snapshot = table.write([{"key": 2, "value": 0}]).snapshot
+        return f"writer={writer}&sequence=1&first_tried_after={snapshot}"
+
+    assert write(1, "writer=1&sequence=1") == 200
+    for writer in range(2, 8):
+        assert write(writer, dated(writer)) == 200
+    assert write(1, "writer=1&sequence=1") != 200
     assert table.get(1).value == 7
+    # A writer that the log knows need not say it, and nor need a request that names none.
+    assert [write(8, "writer=7&sequence=2"), write(9, "")] == [200, 200]
 
 
-@pytest.mark.known_issue("hole-1", race=True)
 def test_a_write_that_waits_does_not_commit_after_its_right_has_gone(start_cluster):
     cluster = start_cluster(1, seal_interval="3s")
     db = cluster.connect()
@@ -60,9 +69,9 @@ def test_a_write_that_waits_does_not_commit_after_its_right_has_gone(start_clust
     assert table.get(1) == was_there
 
 
-@pytest.mark.known_issue("loss-15", race=True)
-def test_a_wrong_clock_expires_nothing_in_a_cluster_of_one(start_cluster, tmp_path, monkeypatch):
-    cluster = start_cluster(1)
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, monkeypatch, nodes):
+    cluster = start_cluster(nodes)
     table = cluster.connect().create_table("t", {"at": "timestamp"}, "at")
     table.write([{"at": datetime.now(UTC)}])
     table.set_retention("at", timedelta(days=90))
@@ -76,3 +85,7 @@ def test_a_wrong_clock_expires_nothing_in_a_cluster_of_one(start_cluster, tmp_pa
     while time.monotonic() < deadline:
         assert len(list(table.scan())) == 1
         time.sleep(0.1)
+
+    # It is the operator who says that the clock is right.
+    table.set_retention("at", timedelta(days=90))
+    wait_until(lambda: not list(table.scan()), what="an expiry")

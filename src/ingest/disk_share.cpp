@@ -1,0 +1,34 @@
+#include "ingest/disk_share.h"
+
+namespace chunkwise {
+
+Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
+                          std::string writer) {
+  const TableInfo* info = layout.table(table);
+  if (info == nullptr || !layout.users().has_quota(writer) ||
+      !layout.users().has_quota(info->creator)) {
+    co_return;
+  }
+  const std::string creator = info->creator;
+  const auto is_theirs = [&](TableId id) {
+    const TableInfo* other = layout.table(id);
+    return other != nullptr && other->creator == creator;
+  };
+  uint64_t taken = 0;
+  for (const ReplicaPtr& replica : store.replicas()) {
+    if (is_theirs(replica->label().table)) taken += replica->bytes();
+  }
+  for (const auto& [id, part] : store.staged()) {
+    if (is_theirs(part->label().table)) taken += part->image()->size();
+  }
+  // A disk that hangs must not hold up writes that other nodes can store.
+  auto space = co_await within(100ms, attempt(env.disk().space()));
+  if (!space || !*space || (*space)->total_bytes == 0 || taken <= (*space)->free_bytes) co_return;
+  throw Error(
+      ErrorCode::kLimitExceeded,
+      "the tables that {} has made take {} MiB on {}, which is more than its disk has free; "
+      "drop one, add nodes, or have an administrator make the table",
+      creator, taken >> 20, env.address());
+}
+
+}  // namespace chunkwise
