@@ -123,6 +123,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - loss-13: [Messages advised accepting a loss during a plain cut](loss-13-advice-to-accept-a-loss.md)
 - loss-14: [A batch on two disks](loss-14-a-batch-on-two-disks.md)
 - loss-14: [Two of five log members that went back lost writes](loss-14-two-log-disks-that-go-back.md)
+- loss-15: [One clock that jumped made retention delete early](loss-15-one-clock-that-jumps.md)
+- loss-16: [A late attempt that did not say its age was applied again](loss-16-attempts-that-do-not-say-their-age.md)
 
 ## Bugs: wrong answers
 
@@ -215,6 +217,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
 - promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
 - promise-7: [A snapshot could expire under a running job](promise-7-a-snapshot-expired-under-a-job.md)
+- promise-7: [The seconds before a range counts as down](promise-7-the-seconds-before-a-range-counts-as-down.md)
 - promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
 
 ## Bugs: tests
@@ -230,9 +233,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
+- [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
+- [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)

@@ -172,6 +172,8 @@ Task<> StoreNode::Parts::wait_until_joined(Time deadline) {
 // In a cluster of two, a batch would otherwise be lost with the voter's disk.
 Task<Epoch> StoreNode::Parts::on_two_logs(Task<Epoch> commit, Time deadline) {
   const Epoch epoch = co_await commit;
+  // A commit may end just after its deadline.
+  deadline = std::max(deadline, env.now() + 500ms);
   if (co_await until(deadline, member.wait_for_copy(epoch))) co_return epoch;
   throw Error(ErrorCode::kOutcomeUnknown,
               "the batch is in the commit log of {} alone, as no other node has saved its copy in "

@@ -65,7 +65,10 @@ class LogClient::Impl {
 
   raft::LeaderFinder& finder() { return finder_; }
   void take_detour(raft::Detour& detour) { detour_ = &detour; }
-  void steer_by(raft::Landmark& landmark) { landmark_ = &landmark; }
+  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat) {
+    landmark_ = &landmark;
+    has_seat_ = std::move(has_seat);
+  }
   Stamp seen() const { return seen_; }
   bool shares_leader(Stamp stamp) const { return raft::tag_of(stamp) == raft::tag_of(seen_); }
 
@@ -79,9 +82,9 @@ class LogClient::Impl {
   Task<> follow(Stamp stamp) {
     const Time deadline = env_.now() + kLongestHold * settings_.election_timeout;
     // A lone voter answers its learner only once that has the epoch on its disk.
-    const bool may_be_learner =
-        finder_.members().size() == 1 && finder_.members().front() != env_.address();
-    if (!shares_leader(stamp) || (may_be_learner && stamp.epoch > seen_.epoch))
+    const bool is_learner =
+        finder_.members().size() == 1 && finder_.members().front() != env_.address() && has_seat_();
+    if (!shares_leader(stamp) || (is_learner && stamp.epoch > seen_.epoch))
       co_await read_index(deadline);
     if (shares_leader(stamp)) co_return note(stamp);
     co_await verify(stamp, deadline);
@@ -353,6 +356,7 @@ class LogClient::Impl {
   raft::LeaderFinder finder_;
   raft::Detour* detour_ = nullptr;
   raft::Landmark* landmark_ = nullptr;
+  std::function<bool()> has_seat_ = [] { return false; };
   Semaphore slots_{kCallsInCrowd};
   Stamp seen_;
   std::optional<Time> answered_;
@@ -391,8 +395,8 @@ Task<Stamp> LogClient::read_index(Time deadline) {
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);
 }
-void LogClient::steer_by(raft::Landmark& landmark) {
-  impl_->steer_by(landmark);
+void LogClient::steer_by(raft::Landmark& landmark, std::function<bool()> has_seat) {
+  impl_->steer_by(landmark, std::move(has_seat));
 }
 void LogClient::take_detour(raft::Detour& detour) {
   impl_->take_detour(detour);

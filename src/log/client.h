@@ -58,7 +58,8 @@ class LogClient {
   Task<> follow(Stamp stamp);
 
   // Keeps the node's landmark up to date. Until a log that has it answers, the calls above wait.
-  void steer_by(raft::Landmark& landmark);
+  // `has_seat` says whether this node keeps a copy of the log.
+  void steer_by(raft::Landmark& landmark, std::function<bool()> has_seat);
   // From now on the calls above go where `detour` says. It must live for as long as any is made.
   void take_detour(raft::Detour& detour);
   // Makes another client's call. Only with `may_detour` can it be joined with others, and pass

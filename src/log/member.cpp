@@ -27,7 +27,9 @@ class LogMember::Impl {
 
   void refer_to(LogClient& client) {
     referrer_ = &client;
-    client.steer_by(landmark_);
+    client.steer_by(landmark_, [this] {
+      return raft_ && raft_->log().membership().find(env_.address()) != nullptr;
+    });
   }
 
   void screen_questions(std::function<void(std::string_view)> screen) {
@@ -335,7 +337,7 @@ class LogMember::Impl {
   // an epoch that the copy lacks, or its replicas and its landmark would be of another history.
   Task<Answer> tell(Address node, Task<Answer> answering) {
     Answer answer = co_await answering;
-    while (is_leader() && raft_->learner_lacks(node, answer.reply.stamp.epoch)) {
+    while (!answer.missing && is_leader() && raft_->learner_lacks(node, answer.reply.stamp.epoch)) {
       co_await changed_.wait();
     }
     co_return answer;
