@@ -187,6 +187,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hole-4: [Formulas in exported CSV](hole-4-formulas-in-exports.md)
 - hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
 - hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
+- hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
 
 ## Bugs: crashes and hangs
 
@@ -205,6 +206,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
 - hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
+- hang-14: [A scan of many small ranges timed out, and loaded nodes seemed silent](hang-14-scans-of-small-ranges.md)
 - hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
 
 ## Bugs: other promises

@@ -14,37 +14,51 @@
 #include <cstdio>
 #include <memory>
 
-#include "worker/library_files.h"
+#include "worker/path_screen.h"
 #include "worker/pipe.h"
 
 namespace chunkwise::worker {
 namespace {
 
-// Extension modules of the standard library load shared libraries when they are imported.
-constexpr std::array kReadableFolders{CHUNKWISE_PYTHON_STDLIB, CHUNKWISE_SYSTEM_LIBRARIES,
-                                      kZoneFolder};
-
-constexpr std::array kFreeCalls{"access",          "brk",
-                                "clock_getres",    "clock_gettime",
-                                "clock_nanosleep", "close",
-                                "close_range",     "exit",
-                                "exit_group",      "faccessat",
-                                "fstat",           "futex",
-                                "getcwd",          "getdents64",
-                                "getegid",         "geteuid",
-                                "getgid",          "getpid",
-                                "getrandom",       "gettid",
-                                "gettimeofday",    "getuid",
-                                "lseek",           "mprotect",
-                                "mremap",          "munmap",
-                                "newfstatat",      "poll",
-                                "pread64",         "read",
-                                "recvmsg",         "restart_syscall",
-                                "rt_sigaction",    "rt_sigprocmask",
-                                "rt_sigreturn",    "sched_yield",
-                                "sendmsg",         "sigaltstack",
-                                "sysinfo",         "uname",
-                                "write",           "writev"};
+constexpr std::array kFreeCalls{"brk",
+                                "clock_getres",
+                                "clock_gettime",
+                                "clock_nanosleep",
+                                "close",
+                                "close_range",
+                                "exit",
+                                "exit_group",
+                                "fstat",
+                                "futex",
+                                "getcwd",
+                                "getdents64",
+                                "getegid",
+                                "geteuid",
+                                "getgid",
+                                "getpid",
+                                "getrandom",
+                                "gettid",
+                                "gettimeofday",
+                                "getuid",
+                                "lseek",
+                                "mprotect",
+                                "mremap",
+                                "munmap",
+                                "poll",
+                                "pread64",
+                                "read",
+                                "recvmsg",
+                                "restart_syscall",
+                                "rt_sigaction",
+                                "rt_sigprocmask",
+                                "rt_sigreturn",
+                                "sched_yield",
+                                "sendmsg",
+                                "sigaltstack",
+                                "sysinfo",
+                                "uname",
+                                "write",
+                                "writev"};
 
 Descriptor make_file_rules() {
   // Every right of Landlock's first version. Later ones concern calls that seccomp denies.
@@ -69,16 +83,30 @@ scmp_arg_cmp masked(unsigned argument, uint64_t mask, uint64_t value) {
 }
 
 void add_call_rules(scmp_filter_ctx filter) {
-  const auto allow = [&](const char* name, std::vector<scmp_arg_cmp> conditions = {}) {
-    CW_CHECK(seccomp_rule_add_array(filter, SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name),
+  using Conditions = std::vector<scmp_arg_cmp>;
+  const auto add = [&](uint32_t action, const char* name, const Conditions& conditions) {
+    CW_CHECK(seccomp_rule_add_array(filter, action, seccomp_syscall_resolve_name(name),
                                     conditions.size(), conditions.data()) == 0);
+  };
+  const auto allow = [&](const char* name, const Conditions& conditions = {}) {
+    add(SCMP_ACT_ALLOW, name, conditions);
+  };
+  const auto screen = [&](const char* name, Conditions conditions = {}) {
+    conditions.push_back({5, SCMP_CMP_EQ, kScreened});
+    allow(name, conditions);
+    conditions.back().op = SCMP_CMP_NE;
+    add(SCMP_ACT_TRAP, name, conditions);
   };
   for (const char* name : kFreeCalls) {
     allow(name);
   }
   allow("getrusage");
   allow("pipe2");  // Harmless, and UndefinedBehaviorSanitizer tests addresses with it.
-  allow("openat", {masked(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY)});
+  screen("access");
+  screen("faccessat");
+  screen("openat", {masked(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY)});
+  screen("newfstatat", {masked(3, AT_EMPTY_PATH, 0)});
+  allow("newfstatat", {masked(3, AT_EMPTY_PATH, AT_EMPTY_PATH)});  // As fstat.
   // Shared anonymous memory and stacks would escape the memory limit.
   allow("mmap", {masked(3, MAP_SHARED | MAP_GROWSDOWN, 0)});
   allow("mmap", {masked(3, MAP_ANONYMOUS | MAP_GROWSDOWN, 0)});
@@ -141,6 +169,7 @@ void Sandbox::enter(MemoryLimit limit) const {
   set_limit(RLIMIT_NOFILE, 3 * kMaxDescriptorsPerMessage);
   check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
   check_call(syscall(SYS_landlock_restrict_self, file_rules_.get(), 0), "enter Landlock");
+  install_path_screen();
   const sock_fprog program{static_cast<uint16_t>(call_filter_.size()),
                            const_cast<sock_filter*>(call_filter_.data())};
   check_call(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), "enter seccomp");

@@ -6,16 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ledgers import FIXED_RANGES
+from test_sandbox import UNGUARDED
 
 import chunkwise
-
-POSING = """
-import linecache
-def job(rows):
-    scope = {"__name__": "importlib._bootstrap", "__builtins__": linecache.__builtins__}
-    exec("import time\\ndef _find_and_load(): return float(time.time())", scope)
-    return scope["_find_and_load"]()
-"""
 
 
 def total(rows):
@@ -31,29 +24,11 @@ def numbers_in(cluster, count, ranges=1):
 
 
 @pytest.mark.known_issue("hole-7")
-def test_code_that_poses_as_an_import_may_not_read_the_clock(numbers):
+def test_code_that_a_job_s_own_loader_imports_may_not_read_the_clock(numbers):
     with pytest.raises(chunkwise.Refused):
-        numbers.run(chunkwise.Source(POSING, "job"))
-
-
-@pytest.mark.known_issue("hole-7")
-def test_a_job_cannot_tell_whether_a_path_exists(numbers, tmp_path):
-    def job(rows, path):
-        import ssl
-
-        try:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)
-        except OSError as error:
-            return type(error).__name__
-
-    def outcome(name):
-        try:
-            return numbers.run(job, path=str(tmp_path / name))
-        except chunkwise.Refused:
-            return "refused"
-
-    (tmp_path / "there").touch()
-    assert outcome("there") == outcome("missing")
+        numbers.run(
+            chunkwise.Source(UNGUARDED, "job"), code="import time; answer = float(time.time())"
+        )
 
 
 @pytest.mark.bursts

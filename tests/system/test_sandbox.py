@@ -15,15 +15,20 @@ import pytest
 
 import chunkwise
 
-# The driver lets the standard library do as it likes during an import, so the code poses as one.
-UNGUARDED = """
-import linecache
+# The driver lets a module do as it likes during its import, so the code is loaded as one.
+UNGUARDED = r"""
+import importlib.machinery, sys, types
 
 def job(rows, code, **names):
-    scope = {"__name__": "importlib._bootstrap", "__builtins__": linecache.__builtins__, **names}
-    exec("def _find_and_load(code): exec(code, globals())", scope)
-    scope["_find_and_load"](code)
-    return scope["answer"]
+    text = f"globals().update({names!r})\n{code}"
+    compiled = compile(text, "unguarded", "exec", dont_inherit=True)
+    loader = importlib.machinery.SourceFileLoader("this", "this")
+    loader.get_code = lambda name: compiled
+    spec = importlib.machinery.ModuleSpec("this", loader)
+    find_spec = lambda name, *_: spec if name == "this" else None
+    sys.meta_path.insert(0, types.SimpleNamespace(find_spec=find_spec))
+    sys.modules.pop("this", None)
+    return importlib.import_module("this").answer
 """
 PRELUDE = """
 import ctypes, os, socket, struct, subprocess
@@ -39,6 +44,10 @@ try:
 except OSError as error:
     answer = "refused", error.errno
 """
+# As src/worker/path_screen.cpp calls openat, so that it is Landlock that answers.
+OPEN_PAST_THE_SCREEN = (
+    "raw(libc.syscall(257, -100, path.encode(), 0, 0, 0, ctypes.c_long(0x73637265656E6564)))"
+)
 REFUSED = [("refused", errno.EPERM), ("refused", errno.EACCES)]
 
 
@@ -56,6 +65,7 @@ def attempt(numbers):
 def test_the_attempts_do_reach_the_kernel(attempt):
     assert attempt("open(os.__file__).read(3)") == open(os.__file__).read(3)
     assert attempt("raw(libc.getpid())") > 0
+    assert attempt(OPEN_PAST_THE_SCREEN, path=os.__file__) > 0
 
 
 def test_no_file_or_secret_of_the_node(shared_cluster, attempt, tmp_path):
@@ -66,6 +76,7 @@ def test_no_file_or_secret_of_the_node(shared_cluster, attempt, tmp_path):
     for path in map(str, paths):
         assert attempt("open(path, 'rb').read(1)", path=path) in REFUSED, path
         assert attempt("raw(libc.open(path.encode(), 0))", path=path) in REFUSED, path
+        assert attempt(OPEN_PAST_THE_SCREEN, path=path) in REFUSED, path
     for action in ("os.listdir(path)", "open(path + '/new', 'w')", "os.remove(path + '/private')"):
         assert attempt(action, path=str(tmp_path)) in REFUSED, action
     assert [file.name for file in tmp_path.iterdir()] == ["private"]

@@ -10,6 +10,31 @@ namespace {
 
 const PyObject* printed_output = nullptr;
 
+// Where a code object says that a job has made it.
+Py_ssize_t mark_index() {
+  static const Py_ssize_t index = _PyEval_RequestCodeExtraIndex(nullptr);
+  return index;
+}
+
+bool is_made_by_job(py::handle code) {
+  void* mark = nullptr;
+  return _PyCode_GetExtra(code.ptr(), mark_index(), &mark) == 0 && mark != nullptr;
+}
+
+void mark_as_made_by_job(py::handle code) {
+  std::vector<py::handle> waiting = {code};
+  while (!waiting.empty()) {
+    const py::handle next = waiting.back();
+    waiting.pop_back();
+    if (!PyCode_Check(next.ptr()) || is_made_by_job(next)) continue;
+    if (_PyCode_SetExtra(next.ptr(), mark_index(), Py_None) != 0) throw std::bad_alloc();
+    for (const py::handle constant :
+         py::handle(reinterpret_cast<PyCodeObject*>(next.ptr())->co_consts)) {
+      waiting.push_back(constant);
+    }
+  }
+}
+
 Errand errand_of(py::handle frame, const std::string& module) {
   const auto function = frame.attr("f_code").attr("co_qualname").cast<std::string>();
   if (among(module, {"importlib._bootstrap", "_frozen_importlib"}) &&
@@ -29,17 +54,21 @@ Errand errand_of(py::handle frame, const std::string& module) {
 
 Caller find_caller() {
   Caller caller;
+  bool is_library = true;  // All frames so far.
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
     auto* raw = reinterpret_cast<PyFrameObject*>(frame.ptr());
     const auto module =
         py::str(frame.attr("f_globals").attr("get")("__name__")).cast<std::string>();
-    if (is_job_frame(raw) && module != "<chunkwise>") {
+    const bool is_job = is_job_frame(raw) && module != "<chunkwise>";
+    if (is_job || (!is_job_frame(raw) && is_made_by_job(frame.attr("f_code")))) {
       caller.line =
           fmt::format("{}, line {}", frame.attr("f_code").attr("co_filename").cast<std::string>(),
                       PyFrame_GetLineNumber(raw));
-      break;
+      is_library = false;
     }
+    if (is_job) break;
+    if (!is_library) continue;
     caller.libraries.push_back(module.substr(0, module.find('.')));
     const Errand errand = errand_of(frame, module);
     if (caller.errand == Errand::kNone || errand == Errand::kImport) caller.errand = errand;
@@ -49,6 +78,12 @@ Caller find_caller() {
     caller.errand = Errand::kNone;
   }
   return caller;
+}
+
+void note_new_code(py::handle code) {
+  if (!PyCode_Check(code.ptr()) || is_made_by_job(code)) return;
+  const Caller caller = find_caller();
+  if (!caller.line.empty() && caller.errand != Errand::kImport) mark_as_made_by_job(code);
 }
 
 void set_printed_output(py::handle stream) {

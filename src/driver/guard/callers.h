@@ -30,6 +30,10 @@ struct Caller {
 
 Caller find_caller();
 
+// `code` is about to be run, or to become a function's. If that is a job's doing, it is on no
+// errand, whatever names and built-ins it is given. Any other object is ignored.
+void note_new_code(py::handle code);
+
 // The stream whose text goes to the analyst's terminal, and is no part of the answer.
 void set_printed_output(py::handle stream);
 

@@ -72,6 +72,14 @@ bool opens_source(PyObject* arguments) {
 
 int audit(const char* event, PyObject* arguments, void* /*state*/) {
   const std::string_view name = event;
+  if (among(name, {"exec", "function.__new__", "object.__setattr__"})) {
+    const auto noted = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+      if (Py_SIZE(arguments) > 0)
+        note_new_code(PyTuple_GET_ITEM(arguments, Py_SIZE(arguments) - 1));
+      return py::none();
+    }));
+    return noted ? 0 : -1;
+  }
   const auto found = std::ranges::find_if(
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });
   if (found == kEvents.end() || (name == "sys.settrace" && job_interrupted())) return 0;

@@ -1,0 +1,12 @@
+# A scan of many small ranges timed out, and loaded nodes seemed silent
+
+Found by independent testers (models).
+
+**The scan.** A page ended with its range, so 500 ranges took 500 requests, each of which fixed its snapshot again. The node now goes on through later ranges for up to 0.1 s and 256 KiB. If one
+of them is down, the page ends before it. At the end of a large range this costs at most one more read, of 4,096 records. Test: `tests/system/test_long_reads.py`.
+
+**The rest did not repeat.** Sixteen nodes of 512 MiB in four cells ran 40 regrouping jobs at once, with `job_memory_bytes` at 64 MiB, so that they spilled. On four cores of a busy machine that took 22 s, and
+on one core 154 s. Every answer was right. No job got `Unavailable` or began again, and no round took a node for silent. Two causes of such symptoms were found apart:
+[a lost order](bug-a-lost-order-is-never-sent-again.md) and [a missing spill file](bug-a-missing-spill-file-hung-its-job.md).
+
+The job of 5.1 GiB under a limit of 4 was not run again. That figure includes what the node has freed and not yet returned, which counts against its own budget.
