@@ -31,6 +31,8 @@ def test_code_that_poses_as_an_import_may_not_read_the_clock(numbers, way):
 LOOKING = """
 import importlib.util, os, ssl, sys, zoneinfo
 
+ROOT = "/usr/share/zoneinfo/../../.."
+
 def job(rows, path):
     folder, name = path.rsplit("/", 1)
     try:
@@ -40,7 +42,7 @@ def job(rows, path):
 """
 LOOKS = [
     "ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(path)",
-    "ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain('/usr/share/zoneinfo/../../..' + path)",
+    "ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(ROOT + path)",
     "zoneinfo.reset_tzpath([folder]); zoneinfo.ZoneInfo(name)",
     "sys.path.insert(0, path + 's'); importlib.util.find_spec('this');"
     " return sys.path_importer_cache[path + 's'] is None",
