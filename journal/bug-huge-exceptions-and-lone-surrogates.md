@@ -6,4 +6,4 @@ Leads of an independent tester (a model).
   at 1 MiB. The pickle is whole, so Python clients still get the exception as it was raised.
 - The error for a text that is not Unicode was one that only passes expected. A save now answers `InvalidInput`, with the cause.
 
-Tests: `tests/system/test_odd_outcomes.py`. The lead about small `import` bodies that unpack to much had been dealt with: their size is reserved before they are unpacked.
+Tests: `tests/system/test_odd_outcomes.py`. The lead about small `import` bodies that unpack to much had been dealt with: their size is reserved before they are unpacked. Eight of 8 KB, each 250 MiB unpacked, took that node to 0.4 GiB. The six exceptions now take it to 0.5.

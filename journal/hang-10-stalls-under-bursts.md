@@ -14,4 +14,4 @@ answers, and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall 
 **Not chosen.** Counting only the loop's user time would hide page faults, which are most of what a careless copy costs.
 
 **Left to try.** Receiving large messages into buffers that are used again, or that another thread has touched; freeing on the loop never reaching the kernel.
-A presplit into 100,000 ranges also holds the loop, for 0.2 s, and has not been worked on.
+A presplit into 100,000 ranges also holds the loop, for 0.2 s, and has [its own entry](hang-10-the-largest-presplit.md).
