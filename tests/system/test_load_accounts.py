@@ -345,6 +345,23 @@ def test_another_title_above_a_later_header_stops_the_load(load, first, later):
     assert f"line {first.count(chr(10)) + 3}: this looks like the title" in load(text, "--key shop")
 
 
+@pytest.mark.parametrize("title", ["June,,\n", "Page 2,,\nB,Rome,2\n"])
+def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
+    header, block = "shop,city,n\n", 4 << 20
+    rows = [f"S{n:05},{'x' * 1000},1\n" for n in range(block // 1010 - 1)]
+    room = block - len(header) - len("".join(rows)) - len("A,,1\n") - 1
+    text = "".join(
+        ["Page 1,,\n", header, *rows, f"A,{'x' * room},1\n", title, header, "C,Graz,3\n"]
+    )
+    assert f"line {len(rows) + 4}: this looks like the" in load(text, "--key shop")
+
+
+@pytest.mark.known_issue("file-24")
+def test_a_first_record_with_a_word_for_a_number_is_not_lost(load):
+    loaded = load("Ann,unknown\nBob,5\nCy,6\n", KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 3
+
+
 def test_a_title_that_no_header_follows_may_be_a_record(load):
     for rest in "", "Bar,6\n":
         text = "May,\nshop,n\nInn,5\nMay,\n" + rest

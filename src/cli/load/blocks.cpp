@@ -6,6 +6,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMostRowBytes = 48 << 20;
+// More than a header may have titles.
+constexpr size_t kRowsCarriedOver = 64;
 
 // Finds where rows end, in text that grows at its end. One thread does this for all the others.
 class RowEnds {
@@ -84,6 +86,8 @@ void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, Bl
   uint64_t line = header.first_line;
   size_t rows = 0;
   size_t row_end = 0;
+  std::array<size_t, kRowsCarriedOver> row_starts{};
+  Bytes rows_before;
   const auto cut = [&](size_t end) {
     Bytes rest = text.substr(end);
     text.resize(end);
@@ -93,14 +97,18 @@ void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, Bl
       rest.insert(0, "[");
     }
     const uint64_t lines = ends.take_lines();
-    take({std::exchange(text, std::move(rest)), std::exchange(line, line + lines), lines});
+    const bool carries = format == TextFormat::kDelimited && end == row_end;
+    Bytes last_rows = carries ? text.substr(row_starts[rows % row_starts.size()]) : "";
+    take({std::exchange(text, std::move(rest)), std::exchange(line, line + lines), lines, false,
+          std::exchange(rows_before, std::move(last_rows))});
     rows = row_end = 0;
+    row_starts = {};
   };
   do {
     // So that the last row is in the last block.
     const size_t blank_end = text.size() - (text.find_last_not_of("\r\n\t ,;|") + 1);
     while (ends.next(text)) {
-      row_end = ends.position();
+      row_starts[rows % row_starts.size()] = std::exchange(row_end, ends.position());
       const bool full = ++rows >= size.rows || row_end >= size.bytes;
       if (full && row_end + blank_end < text.size()) cut(row_end);
     }
@@ -113,7 +121,7 @@ void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, Bl
     }
     text.reserve(size.bytes + size.bytes / 4);
   } while (file.read(text));
-  take({std::move(text), line, ends.take_lines() + 1, true});
+  take({std::move(text), line, ends.take_lines() + 1, true, std::move(rows_before)});
 }
 
 }  // namespace chunkwise

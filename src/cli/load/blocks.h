@@ -15,6 +15,8 @@ struct TextBlock {
   uint64_t first_line = 1;
   uint64_t lines = 0;
   bool is_last = false;
+  // Of delimited text, the last rows of the block before, which may be titles of a header in this.
+  Bytes rows_before;
 };
 
 // A block ends with the row that reaches either.

@@ -227,6 +227,12 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
   }
   uint64_t headers = 0;
   LaterHeaders::Above above;
+  const uint64_t line_before =
+      block.first_line - std::ranges::count(block.rows_before, header_.dialect.newline);
+  read_csv_rows(block.rows_before, line_before, header_.dialect, [&](const CsvRow& row) {
+    if (row.line != header_.line && !is_named_as_totals(row.line))
+      later_headers_.is_left_out(row, above);
+  });
   read_csv_rows(block.text, block.first_line, header_.dialect, [&](const CsvRow& row) {
     if (row.line == header_.line) return;
     if (is_named_as_totals(row.line)) return sink(row, false);
