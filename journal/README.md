@@ -228,6 +228,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
 - test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
 - test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
+- test-7: [A stall of 96 ms that did not repeat](test-7-a-stall-that-did-not-repeat.md)
 
 ## Bugs: found while those were fixed
 
