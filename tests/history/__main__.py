@@ -15,7 +15,12 @@ def _parse():
     local = commands.add_parser("local", help="start a cluster, record it under faults, and check")
     local.add_argument("--nodes", type=int, default=5)
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
-    local.add_argument("--faults", nargs="*", default=nemesis.FAULTS, choices=nemesis.FAULTS)
+    local.add_argument(
+        "--faults",
+        nargs="*",
+        default=nemesis.FAULTS,
+        choices=nemesis.FAULTS + nemesis.FURTHER_FAULTS,
+    )
     remote = commands.add_parser("record", help="record a cluster that is already running")
     remote.add_argument("--address", required=True, help="every node, as HOST:PORT,...")
     remote.add_argument("--credentials", required=True, type=Path)

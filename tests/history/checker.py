@@ -83,6 +83,8 @@ def _count_setting(figures, ops):
             figures["faults"][op["fault"]] += 1
         elif op["kind"] == "stewarded":
             figures["tables"]["made, saved to, altered and dropped"] += 1
+        elif op["kind"] == "kept":
+            figures["tables"][op["what"]] += 1
         elif op["kind"] == "column":
             figures["columns"]["added"] += 1
         elif "error" in op:

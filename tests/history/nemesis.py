@@ -4,6 +4,7 @@ It knows only the command line and cluster.json. One fault is in force at a time
 with every node running again.
 """
 
+import contextlib
 import json
 import os
 import random
@@ -47,6 +48,8 @@ PROCESS_FAULTS = (
 )
 DISK_FAULTS = ("old_disk", "old_disk_reboot", "empty_disk", "corrupt_disk")
 FAULTS = PROCESS_FAULTS + DISK_FAULTS
+# Only if asked for. A full disk needs the right to mount one.
+FURTHER_FAULTS = ("drain", "full_disk")
 # One disk may be lost at a time. This is ample to copy a node's few megabytes, or to scrub them.
 REPAIR_SECONDS = 12
 
@@ -157,6 +160,10 @@ class Nemesis:
             self._slow_down(victims)
         elif fault.startswith("old_disk"):
             self._roll_back(victims[0])
+        elif fault == "drain":
+            self._drain(victims[0])
+        elif fault == "full_disk":
+            self._fill_disk(victims[0])
         else:
             cluster.kill(victims)
         for node in victims:
@@ -181,6 +188,34 @@ class Nemesis:
             time.sleep(0.15)
             self._cluster.send(signal.SIGCONT, nodes)
             time.sleep(0.002)
+
+    def _drain(self, node):
+        """If it has left the cluster by the end, it joins as a new node when it is restarted."""
+        self._cluster.command("drain", node["address"])
+        time.sleep(self._longest)
+        self._cluster.command("drain", "--cancel", node["address"])
+        self._cluster.kill([node])
+
+    def _fill_disk(self, node):
+        """Moves the node to a small file system for a while, and has another program fill that."""
+        folder, aside = Path(node["dir"]), self._cluster.folder / "aside"
+        self._cluster.kill([node])
+        shutil.copytree(folder, aside)
+        size = sum(path.stat().st_size + 4096 for path in aside.rglob("*")) + (32 << 20)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", folder], check=True)
+        try:
+            shutil.copytree(aside, folder, dirs_exist_ok=True)
+            shutil.rmtree(aside)
+            self._cluster.command("up")
+            with contextlib.suppress(OSError):
+                (folder / "foreign").write_bytes(bytes(size))
+            time.sleep(self._longest)
+            self._cluster.kill([one for one in self._cluster.nodes() if one["dir"] == node["dir"]])
+            shutil.copytree(folder, aside, ignore=shutil.ignore_patterns("foreign"))
+        finally:
+            subprocess.run(["umount", "--lazy", folder], check=True)
+        shutil.rmtree(folder)
+        aside.rename(folder)
 
     def _roll_back(self, node):
         """Copies the folder of a node that is standing still, and later puts the copy back."""

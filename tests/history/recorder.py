@@ -9,6 +9,7 @@ import traceback
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
+from .keeper import Keeper
 from .record import COLUMNS, KEY, TABLE, Failure, Log
 from .steward import Steward
 from .workload import Analyst, Client, Designer, Detective, Reader, Writer
@@ -25,6 +26,7 @@ class Options:
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
     stewards: int = 0  # In each process; see steward.py.
+    keepers: int = 0  # Of the processes, how many have one; see keeper.py.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
@@ -56,6 +58,9 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     for steward in range(options.stewards):
         rngs.append(random.Random(f"{options.seed} {number} steward {steward}"))
         roles.append((Steward(cluster.connect(), log, rngs[-1]), 1))
+    if number <= options.keepers:
+        rngs.append(random.Random(f"{options.seed} {number} keeper"))
+        roles.append((Keeper(cluster, log), 1))
     threads = [
         threading.Thread(
             target=_repeat, args=(role, pauses * options.pause, rng, log, stop), daemon=True

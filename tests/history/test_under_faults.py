@@ -1,5 +1,7 @@
 """A short run of the recorder, the nemesis and the checker on real processes."""
 
+import subprocess
+
 import pytest
 
 from . import checker, jobs, nemesis, record, recorder
@@ -51,3 +53,19 @@ def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
     report = checker.check(record.read(tmp_path / "record"), processes=1)
     assert not report.violations, f"{tmp_path}\n{report}"
     assert report.figures["faults"] and report.figures["tables"], str(report)
+
+
+@pytest.mark.parametrize("fault", nemesis.FURTHER_FAULTS)
+def test_rights_and_backups_hold_while_nodes_drain_and_disks_fill(tmp_path, fault):
+    if fault == "full_disk":
+        if subprocess.run(["mount", "-t", "tmpfs", "tmpfs", tmp_path]).returncode:
+            pytest.skip("this user cannot mount a small file system")
+        subprocess.run(["umount", tmp_path], check=True)
+    options = recorder.Options(seconds=15, processes=1, records=1000, pause=0.2, keepers=1)
+    with nemesis.LocalCluster(tmp_path / "cluster", nodes=4) as cluster:
+        faults = nemesis.Nemesis(cluster, options.seed, (fault,), longest=4)
+        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
+    report = checker.check(record.read(tmp_path / "record"), processes=1)
+    assert not report.violations, f"{tmp_path}\n{report}"
+    assert report.figures["faults"], str(report)
+    assert report.figures["tables"]["backed up and restored"], str(report)
