@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/decimal_word.h"
+#include "base/text.h"
 #include "program/built_times.h"
 #include "program/decimal.h"
 
@@ -141,6 +142,14 @@ std::optional<Value> canonical_form(const Value& value) {
   return is_canonical ? std::optional(value) : std::nullopt;
 }
 
+// Of an enum or one of its bases.
+bool extends_scalar(const Class& type, Classes classes) {
+  return std::ranges::any_of(type.bases, [&](const Value& base) {
+    if (base.kind() != Kind::kInt) return !among(base.text(), {"enum.Enum", "builtins.object"});
+    return extends_scalar(classes[base.number()], classes);
+  });
+}
+
 // A named tuple is a tuple, an IntEnum or StrEnum member is its value, and a datetime whose offset
 // is sure is its instant.
 std::optional<Value> built_in_form(const Value& value, Classes classes) {
@@ -148,10 +157,7 @@ std::optional<Value> built_in_form(const Value& value, Classes classes) {
   const Class* type = standard_class(value, classes);
   if (type == nullptr) return std::nullopt;
   if (type->kind == ClassKind::kNamedTuple) return fields_of(value, *type);
-  const auto mixes_in = [](const Value& base) {
-    return base.text() != "enum.Enum" && base.text() != "enum.Flag";
-  };
-  if (type->kind == ClassKind::kEnum && std::ranges::any_of(type->bases, mixes_in)) {
+  if (type->kind == ClassKind::kEnum && extends_scalar(*type, classes)) {
     return attribute(value, "value");
   }
   return std::nullopt;

@@ -76,7 +76,7 @@ struct Sink {
   // kSum: takes a group's keys and returns its sum at loop entry, or None, changing nothing. It
   // only steers the guesses of a float sum. Without it, sums are expected to start from zero.
   std::optional<FunctionIndex> peek;
-  bool subtracts = false;  // kSum: some addends are the negated operands of a subtraction.
+  bool subtracts = false;  // kSum: some addends are the negated ints of a subtraction.
 
   CW_FIELDS(name, fold, keys, operands, handler, limit, greatest, later_wins, keep_displaced, peek,
             subtracts)

@@ -42,6 +42,7 @@ MORE_FIELDS = [
     "def __post_init__(self):\n    C.made += 1",
 ]
 ENUM_BASES = ["Enum"] * 2 + ["IntEnum", "IntEnum", "int, Enum", "float, Enum"]
+ENUM_BASES += ["Described", "Labelled, Enum", "Labelled, IntEnum"]
 # A base, and what `a` and `b` are stored as.
 CONTAINERS = [
     ("dict", "{a: b}"),

@@ -22,6 +22,10 @@ from functools import cached_property, reduce, total_ordering
 from itertools import accumulate, groupby
 from operator import attrgetter
 from typing import ClassVar, NamedTuple
+class Labelled:
+    def label(self): return self.name
+class Described(Enum):
+    def label(self): return self.name
 """
 MEMBERS_OF_ENUM = 4
 

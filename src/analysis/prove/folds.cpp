@@ -172,7 +172,7 @@ bool Recogniser::is_sum(Update& update) {
                                      : Instruction{.op = Op::kUnary, .name = "-"};
     operands.push_back(negated ? terms_.make(Form::kOperation, negation, {term}) : term);
     operands.back()->type.merge(term->type);
-    update.subtracts |= negated;
+    update.subtracts |= negated && (term->type.kinds & kWhole) != 0;
   }
   update.action = Action::kSum;
   update.fold = Fold::kSum;

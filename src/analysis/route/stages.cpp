@@ -40,11 +40,12 @@ Loop next_loop(const Loop& earlier, const Schema& schema) {
 void add_one(const Sink& sink, const Instruction& add_all, bool may_be_whole, Builder& out) {
   if (add_all.arguments.size() == 1) return out.move(add_all.result, add_all.arguments[0]);
   const Register sum = add_all.arguments[0];
-  // -0.0 - 0 is -0.0, but -0.0 + -0 is 0.0.
+  // -0.0 - 0 is -0.0, but -0.0 + -0 is 0.0, and likewise for a Decimal.
   if (sink.subtracts && sink.peek && may_be_whole) {
     out.branch(out.compare(sum, "==", out.constant(Value::integer(0))), [&] {
-      const Register text = out.call("builtins.repr", {sum});
-      out.branch(out.compare(text, "==", out.constant(Value::str("-0.0"))), [&] { out.stop(); });
+      const Register text = out.call("builtins.str", {sum});
+      out.branch(out.call_method("startswith", {text, out.constant(Value::str("-"))}),
+                 [&] { out.stop(); });
     });
   }
   out.move(add_all.result, out.binary(sum, "+", add_all.arguments[1]));

@@ -10,6 +10,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "driver/pass/pass.h"
+#include "program/compare.h"
 #include "program/decimal.h"
 #include "runtime/float_sum.h"
 #include "runtime/totals.h"
@@ -49,6 +50,11 @@ bool total_is_exact(const Value& start, const Value& total, double magnitude) {
          total.kind() != Kind::kTimedelta && decimals_add_exactly(start, total, magnitude);
 }
 
+bool is_negative_zero(const Value& number) {
+  if (number.kind() != Kind::kDecimal) return number == Value::real(-0.0);
+  return number.text().starts_with('-') && compare(number, Value::integer(0)) == 0;
+}
+
 }  // namespace
 
 Addends::Addends(const Sink& sink, const CallTable& table, Definitions& definitions)
@@ -71,9 +77,9 @@ Addends::Addends(const Sink& sink, const CallTable& table, Definitions& definiti
 }
 
 py::object Addends::add(py::handle start, size_t row) const {
-  // -0.0 - 0 is -0.0, but -0.0 + -0 is 0.0.
+  // -0.0 - 0 is -0.0, but -0.0 + -0 is 0.0, and likewise for a Decimal.
   if (sink_.subtracts && table_.addends.floats() == nullptr && start &&
-      scalar_to_value(start) == Value::real(-0.0)) {
+      is_negative_zero(scalar_to_value(start))) {
     throw PassFailed{.reason = fmt::format("`{}` subtracts ints from -0.0", sink_.name)};
   }
   py::object sum = positions_.empty() ? add_total(start, row) : add_listed(start, row);

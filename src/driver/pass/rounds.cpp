@@ -32,6 +32,11 @@ void add_to(RoundStatistics& total, const RoundStatistics& round, bool is_cover)
   }
 }
 
+bool rounds_to_floor() {
+  return library_object("decimal.getcontext")().attr("rounding").cast<std::string>() ==
+         "ROUND_FLOOR";
+}
+
 }  // namespace
 
 Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution caution,
@@ -47,6 +52,12 @@ Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution
       arguments_{.min_summarised = caution >= Caution::kListAddends ? UINT64_MAX : kMinSummarised,
                  .decimal_context = current_decimal_context(),
                  .client = followed_client()} {
+  for (const Sink& sink : program.sinks) {
+    // There a Decimal's 0 - 0 is -0, but its 0 + -0 is 0.
+    if (sink.subtracts && sink.peek && rounds_to_floor()) {
+      throw PassFailed{.reason = fmt::format("`{}` subtracts ints under ROUND_FLOOR", sink.name)};
+    }
+  }
   for (VariableIndex i = 0; i < program.variables.size(); ++i) {
     const bool needed = program.variables[i].role != Role::kDriver && i < values.size();
     arguments_.inputs.values.push_back(needed ? values[i] : Value());
