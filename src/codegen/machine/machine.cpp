@@ -135,11 +135,23 @@ Cell Machine::evaluate(const Call& call) {
 
 Cell Machine::run(const Operation& operation, std::span<const Cell> arguments) {
   const Call call{*this, *operation.instruction, arguments};
-  const Cell result =
-      heap_.with_scratch(true, [&] { return try_builtins(operation.builtins, call); });
-  if (result.bound()) return result;
-  if (!library_can_evaluate(call.operation)) give_up();
-  return evaluate(call);
+  // The machine drains an iterator first, so a handler would not find what CPython leaves in it.
+  const auto before_failure = [&] {
+    if (call.operation.name != "builtins.next" &&
+        std::ranges::count(arguments, Tag::kIterator, &Cell::tag) > 0) {
+      give_up();
+    }
+  };
+  try {
+    Cell result = heap_.with_scratch(true, [&] { return try_builtins(operation.builtins, call); });
+    if (!result.bound() && !library_can_evaluate(call.operation)) give_up();
+    if (!result.bound()) result = evaluate(call);
+    if (result.tag == Tag::kFailed) before_failure();
+    return result;
+  } catch (const Raised&) {
+    before_failure();
+    throw;
+  }
 }
 
 Cell Machine::apply(uint32_t operation_index, std::span<const Cell> arguments) {

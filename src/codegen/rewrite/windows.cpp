@@ -342,6 +342,8 @@ void make_lazy(Function& body, Block& block, const SlidingWindow& window) {
   WindowWriter::when(lazy, writer.is_old(lazy, window.time, window.time), {{.op = Op::kStop}});
   writer.catch_up(lazy, window.deque, window.time);
   lazy.push_back(block[window.append]);
+  // Likewise if its `maxlen` is 0.
+  lazy.push_back({.op = Op::kIf, .arguments = {window.deque}, .blocks = {{}, {{.op = Op::kStop}}}});
   writer.trim(lazy, window.deque, window.time, true);
   // The two instructions between them start the count of turns, and others may share the constant.
   block.erase(block.begin() + static_cast<ptrdiff_t>(window.loop));

@@ -96,6 +96,7 @@ Cell best_few(const Call& call) {
   if (call.size() != 2 || call[0].tag != Tag::kInt || !call.only_keywords({kKeysKeyword})) {
     return kDeclined;
   }
+  if (call[0].word <= 0 && call[1].tag == Tag::kIterator) give_up();  // CPython leaves it unread.
   const Cell list =
       call.machine.heap().sequence(Tag::kList, items_of(call.machine, call[1], SetOrder::kIgnored));
   Sequence& sequence = sequence_of(list);

@@ -101,6 +101,11 @@ char symbol_of(std::string_view name) {
   return name.starts_with("symmetric") ? '^' : name[0];
 }
 
+// For an operation that CPython ends as soon as it knows the result, leaving the rest unread.
+void require_whole(Cell iterable) {
+  if (iterable.tag == Tag::kIterator) give_up();
+}
+
 Cell combine(const Call& call) {
   const bool method = call.operation.op == Op::kCallMethod;
   if (!call.takes(2) || !is(call[0], kSets) || !(method || is(call[1], kSets))) return kDeclined;
@@ -109,6 +114,7 @@ Cell combine(const Call& call) {
   if (in_place && call[0].tag != Tag::kSet) return kDeclined;
   Machine& machine = call.machine;
   const char symbol = symbol_of(call.operation.name);
+  if (symbol == '&') require_whole(call[1]);
   Cell result = call[0];
   if (symbol == '|') {
     if (!in_place) result = set_from(machine, call[0].tag, call[0], shows_order(call));
@@ -133,6 +139,7 @@ Cell combine(const Call& call) {
 
 Cell relate(const Call& call) {
   if (!call.takes(2) || !is(call[0], kSets)) return kDeclined;
+  require_whole(call[1]);
   const Cell other = as_set(call.machine, call[1]);
   const bool superset = call.operation.name == "issuperset";
   const Cell part = superset ? other : call[0];
