@@ -13,6 +13,8 @@ namespace {
 
 // A wider record is boxed, which keeps a scratch table's columns few.
 constexpr size_t kMostRecordColumns = 32;
+// Past this many, a tuple is boxed. The rest are for the row's other values.
+constexpr size_t kMostColumnsForTuples = kMaxColumns / 4;
 
 // By ColumnType.
 constexpr std::array kColumnKinds = {
@@ -106,7 +108,8 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
   Packing packing;
   const Shape* const shape = type.shapes.size() == 1 ? type.shapes.data() : nullptr;
   const Kind kind = shape != nullptr ? shape->kind : Kind::kUnbound;
-  if (kind == Kind::kRecord && maker != nullptr &&
+  const bool has_room = schema.columns.size() < kMostColumnsForTuples;
+  if (has_room && kind == Kind::kRecord && maker != nullptr &&
       maker->record_columns.size() <= kMostRecordColumns) {
     packing.whole = Whole::record_of(*maker);
     for (const ColumnIndex column : packing.whole.columns) {
@@ -116,8 +119,8 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
     return packing;
   }
   const bool is_named = kind == Kind::kObject && maker != nullptr && is_named_tuple(*shape, *maker);
-  if (is_named) packing.whole = Whole::named_tuple(*maker, shape->number);
-  if (is_named || (kind == Kind::kTuple && shape->number != kAnyLength)) {
+  if (has_room && (is_named || (kind == Kind::kTuple && shape->number != kAnyLength))) {
+    if (is_named) packing.whole = Whole::named_tuple(*maker, shape->number);
     for (const Type& part : shape->parts) {
       packing.items.push_back(add_packing(schema, part, spare, maker));
     }
