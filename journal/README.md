@@ -156,6 +156,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
 - wrong-43: [A job that started again kept its changes to the library](wrong-43-a-restart-kept-changes-to-the-library.md)
 - wrong-44: [Assumed types of URLs, and equal keys of a cache](wrong-44-types-of-urls-and-keys-of-caches.md)
+- wrong-45: [An enum with a base of the job's own was taken for its value](wrong-45-enums-with-a-base-of-the-jobs-own.md)
+- wrong-46: [Subtracting an int zero lost the sign of a Decimal zero](wrong-46-the-sign-of-a-decimal-zero.md)
+- wrong-47: [Native code drained iterators that CPython leaves half read](wrong-47-native-code-drained-iterators.md)
 
 ## Bugs: files in and out
 
@@ -228,6 +231,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
 - test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
 - test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
+- test-5: [Four tests that had been loosened](test-5-four-tests-that-had-been-loosened.md)
 - test-7: [A stall of 96 ms that did not repeat](test-7-a-stall-that-did-not-repeat.md)
 
 ## Bugs: found while those were fixed
@@ -271,6 +275,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
+- [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
 
 ## Bugs: methods and decisions
 

@@ -136,6 +136,18 @@ TEST(NativeVectorLoops, RandomLoops) {
   EXPECT_GT(probe_counts()["codegen.tallied_block"] - tallied_before, loops / 2);
 }
 
+// The grammar caps a price, as native code gives up on an int beyond 64 bits.
+TEST(NativeVectorLoops, HugePricesAsFloats) {
+  for (const char* statement :
+       {"math.erf(t.k, float(t.price))", "math.erfc(float(t.price) * t.x)",
+        "math.erf('all', float(t.price) - t.k % 50)", "math.erfc(math.sin(float(t.price)))"}) {
+    SCOPED_TRACE(statement);
+    EnginePair(loop_with_sinks(std::string("\n        ") + statement, false), table(),
+               host_cpu_level())
+        .compare_stretch();
+  }
+}
+
 TEST(NativeVectorLoops, EveryPickerTakesTheRowsThatAreSet) {
   using namespace codegen;  // NOLINT(google-build-using-namespace)
   std::mt19937_64 random(1);

@@ -59,6 +59,11 @@ def test_sets_that_are_only_measured_never_leave_the_pieces(member, counts):
     run = run_of("set", f"d[t.seq % 50].add({member})", later)
     assert ("the keys in d" in run.programs[0]) == counts
     assert not any("unbox" in program for program in run.programs)
+    # A sort opens boxes, but the sets have become their sizes by then.
+    run = run_of(
+        "set", f"d[t.seq % 50].add({member})", later.replace("d.items()", "sorted(d.items())")
+    )
+    assert ("the keys in d" in run.programs[0]) == counts
 
 
 def test_a_loop_that_is_left_early_has_real_sets():

@@ -109,6 +109,32 @@ TEST(Retries, AJobDoesNotWaitLongForARelayThatHasStopped) {
   }
 }
 
+// A receipt counts them only if they come while the read waits.
+TEST(Retries, IntakeChunksCompleteReplicasWhoseRelaysHaveStopped) {
+  size_t counted = 0;
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    const size_t driver = 1 + seed % 4;
+    JobCluster cluster({.seed = seed, .nodes = 12});
+    EXPECT_FALSE(cluster.scan(driver).statistics.chunks.contains("intake"));
+    // The two newest nodes are the relays. Each range must keep a majority.
+    const auto holds = [&](size_t i, const Range& range) {
+      return range.holder(cluster.node(i).store.view().self()) != nullptr;
+    };
+    KeySet keys = KeySet::all();
+    for (const Range* range : cluster.layout().ranges_in(cluster.table)) {
+      if (holds(10, *range) || holds(11, *range)) keys = keys.subtract(range->keys);
+    }
+    cluster.machine(10).kill();
+    cluster.machine(11).kill();
+    int64_t account = 0;
+    while (!keys.contains(cluster.key(account, 0)))
+      ++account;
+    cluster.write(account, account + 1, 1);
+    counted += cluster.scan(driver, keys).statistics.chunks.count("intake");
+  }
+  EXPECT_GT(counted, 0);
+}
+
 TEST(Retries, HoldersThatLaggedAreAskedAgainWhileTheThirdIsSilent) {
   JobCluster cluster({.nodes = 3});
   warm(cluster);
