@@ -8,7 +8,8 @@ Found by an independent tester (a model), who compared a job's scores with `pred
 | a scaler before trees, trained on `float32` | the library scales in 32 bits. XGBoost's splits lie on values of the data, so the last bit picks the branch | the scalers round as the library does |
 | `SGDClassifier("modified_huber")` | the trial rows all had margins at which both links give 0 | trial rows are made to have margins from -3 to 3, and go through the whole pipeline |
 | XGBoost regressors missed by 2e-4 | it adds its leaves in 32 bits, and the trial allowed 1e-5 of the largest score | each sum is rounded to 32 bits, and the trial allows 1e-6 |
-| a linear model with `float32` weights (found while fixing these) | BLAS adds in 32 bits, in an order of its own | refused where the trial shows it, and for a regressor without a scaler |
+| a linear model with `float32` weights (found while fixing these) | BLAS adds in 32 bits, in an order of its own | refused, except for a scaled classifier whose weights have a norm of at most 12 |
+| behind a scaler on `float32` or a mixed frame: scikit-learn's trees, a small XGBoost model, `HuberRegressor` (a second tester) | a pipeline that showed no sign of its type was taken for `float64` | more signs are read, and without any it is refused until `dtype` is given |
 
 Rounding is Veltkamp's splitting, three operations on doubles, so scoring stays native code.
 
@@ -19,12 +20,17 @@ Three scalers keep the type in an attribute. `StandardScaler` does not, and refu
 - LightGBM and histogram boosting split at the middle of two doubles, which is short if both were 32-bit floats.
 - For whole numbers and cents, a split is exactly that of two such values under one arithmetic, and often not under the other.
 - XGBoost's splits are outputs of the scaler. In 32 bits, many floats are no output at all.
+- scikit-learn's splits near a feature's mean lead back to a 32-bit value, but only by the mean that was subtracted, which was rounded in 32 bits.
+- A linear model's weights show the type if its solver keeps it. A copy is fitted on 40 rows to find that out.
+- A sum with lower bits than any likely 32-bit value has shows 64 bits. A short sum shows nothing: a frame of `float32` and `int64` columns has it too, and is scaled in 64 bits.
 
-**Still open.** scikit-learn's own trees round their inputs to 32 bits in either case, so with values that are not round their splits show nothing. The score is then the library's
-for `float64` rows, and differs from that for `float32` rows where a value is within a rounding of a split. The trailing zeros of the scaler's sums were considered
-as a sign. They are also there when a frame of `float32` and `int64` columns is scaled in 64 bits, so that would have broken models that are right today.
+These signs are statistical. A sweep of 14 models, five kinds of values and five kinds of frame had 82 of 1,050 pipelines score otherwise. With the signs above, none of its 700 behind a
+`StandardScaler` does. Checking each row under both arithmetics was considered: one row among millions would then end a job.
 
 ## Tests and cost
 
 `tests/system/test_models.py`: four scalers before five models, on whole, two-place and arbitrary values of both types, and the refusals.
 Each XGBoost tree costs three more dependent operations a record. On three cores of a busy machine, 200 trees on 500,000 records took 1.9 to 2.9 s, where they took 0.8 to 0.9.
+
+Some pipelines that were scored rightly now need `dtype`. Behind a plain `StandardScaler` on `float64`, the sweep had extra trees, `HuberRegressor` and liblinear on whole numbers, and scikit-learn's trees on skewed
+features. It is likelier with many training rows, whose sums show less, and usual behind a `RobustScaler` that does not centre.

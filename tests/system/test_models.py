@@ -137,7 +137,6 @@ def test_scalers_work_in_the_bits_of_the_training_data(name, dtype, kind):
         assert abs(library_scores(trained, rows) - ours).max() < 1e-6, scaler
 
 
-@pytest.mark.known_issue("wrong-10")
 def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
     rows, labels = payments("any")
     rows = rows.astype("float32")
@@ -145,8 +144,62 @@ def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
     trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
     rows = numpy.repeat(rows[2000:2010], 2000, axis=0)
     rows[:, 2] = numpy.tile(numpy.linspace(1999.9, 2000.1, 2000), 10)
+    with pytest.raises(chunkwise.Refused, match='dtype="float32"'):
+        chunkwise.model(trained)
+    for dtype in "float32", "float64":
+        ours = list(map(chunkwise.model(trained, dtype=dtype), rows.tolist()))
+        assert abs(library_scores(trained, rows.astype(dtype)) - ours).max() < 1e-6
+    with pytest.raises(chunkwise.InvalidInput, match="float16"):
+        chunkwise.model(trained, dtype="float16")
+
+
+SHOW_LITTLE = {
+    "small xgboost": lambda: xgboost.XGBClassifier(n_estimators=4, max_depth=2, n_jobs=1),
+    "extra trees": lambda: ensemble.ExtraTreesClassifier(3, random_state=0),
+    "liblinear": lambda: linear.LogisticRegression(solver="liblinear"),
+    "huber": linear.HuberRegressor,
+    "ridge": linear.Ridge,
+}
+
+
+@pytest.mark.parametrize("kind", ["cents", "any"])
+@pytest.mark.parametrize("extra", ["int8", "int64"])
+@pytest.mark.parametrize("name", SHOW_LITTLE)
+def test_a_frame_of_32_bit_floats_is_scored_alike_or_refused(name, extra, kind):
+    rows, labels = payments(kind)
+    frame = pandas.DataFrame(rows.astype("float32"), columns=list("abc"))
+    frame["hour"] = (numpy.arange(len(rows)) % 24).astype(extra)
+    target = rows @ [0.01, 0.03, 0.1] - 200 if name in ("huber", "ridge") else labels
+    for scaler in scaling.StandardScaler(), scaling.RobustScaler(with_centering=False):
+        trained = pipeline.make_pipeline(scaler, SHOW_LITTLE[name]()).fit(frame, target)
+        try:
+            score = chunkwise.model(trained)
+        except chunkwise.Refused as refusal:
+            if "fit it on float64" in str(refusal):
+                assert (name, extra) == ("ridge", "int8")
+                continue
+            score = chunkwise.model(trained, dtype=numpy.asarray(frame).dtype.name)
+        ours = list(map(score, frame.values.tolist()))
+        assert abs(library_scores(trained, frame) - ours).max() < 1e-6
+
+
+@pytest.mark.parametrize("name", SHOW_LITTLE)
+def test_a_scalers_sums_show_that_it_was_trained_on_64_bits(name):
+    rows = numpy.random.default_rng(0).normal(size=(2000, 6))
+    steps = scaling.StandardScaler(), SHOW_LITTLE[name]()
+    trained = pipeline.make_pipeline(*steps).fit(rows, rows.sum(axis=1) > 0)
     ours = list(map(chunkwise.model(trained), rows.tolist()))
     assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+
+
+@pytest.mark.parametrize("steps", [[], [scaling.StandardScaler()]])
+def test_large_terms_that_cancel_in_32_bits_are_refused(steps):
+    rng = numpy.random.default_rng(0)
+    rows = rng.normal(size=(20_000, 20)) + 8 * rng.normal(size=(20_000, 1))
+    labels = rows @ ([2, -2] * 10) + rng.normal(size=20_000) > 0
+    trained = pipeline.make_pipeline(*steps, linear.LogisticRegression())
+    with pytest.raises(chunkwise.Refused, match="fit it on float64"):
+        chunkwise.model(trained.fit((rows * 10).astype("float32"), labels))
 
 
 def test_rounding_is_that_of_32_bit_floats_even_at_ties():

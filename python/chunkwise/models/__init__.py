@@ -10,12 +10,12 @@
 import warnings
 from typing import Any
 
-from ..errors import Refused
+from ..errors import InvalidInput, Refused
 from . import from_lightgbm, from_sklearn, from_xgboost
 from .forest import Unsupported
 from .precision import Scaling, is_single
 from .scoring import Score, scorer
-from .trial import try_out
+from .trial import are_alike, has_small_sums, try_out
 
 _READERS = {
     "sklearn": from_sklearn.read,
@@ -24,9 +24,12 @@ _READERS = {
 }
 
 
-def model(trained: Any) -> Score:
+def model(trained: Any, dtype: str | None = None) -> Score:
     """`score([x1, x2, ...])` is the positive class's probability for a binary classifier, or a
-    regressor's prediction. None and NaN are missing values."""
+    regressor's prediction. None and NaN are missing values. `dtype` is that of the rows which a
+    pipeline's scalers get, for a pipeline that does not show it."""
+    if dtype not in (None, "float32", "float64"):
+        raise InvalidInput(f'dtype must be "float32" or "float64", not {dtype!r}')
     steps = [step for _, step in getattr(trained, "steps", [("", trained)])]
     *before, last = (step for step in steps if step not in (None, "passthrough"))
     try:
@@ -38,15 +41,19 @@ def model(trained: Any) -> Score:
             doubles = [from_sklearn.read_scaler(step) for step in before]
             singles = list(map(from_sklearn.in_32_bits, before, doubles))
             scalings = [Scaling(doubles, singles, feature) for feature in range(reading.width)]
-            single = is_single(before, reading, scalings)
-            if reading.has_single_weights and reading.link != "logistic" and not before:
+            single = dtype == "float32" if dtype else is_single(before, reading, scalings)
+            if single and reading.has_single_weights and not (before and has_small_sums(reading)):
                 raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
-            scalers = singles if single else doubles
-            score = scorer(
-                reading.width, scalers, single, reading.takes_missing, reading.margin, reading.link
-            )
+            rest = reading.takes_missing, reading.margin, reading.link
+            in_32 = scorer(reading.width, singles, True, *rest)
+            score = in_32 if single else scorer(reading.width, doubles, False, *rest)
             predict = reading.predict if trained is last else from_sklearn.scores_of(trained)
-            try_out(score, predict, reading, scalings, single)
+            try_out(score, predict, reading, scalings, bool(single))
+            if single is None and not are_alike(score, in_32, reading, scalings):
+                raise Unsupported(
+                    "its scores depend on the type of its training data, which it does not show; "
+                    'pass dtype="float64", or dtype="float32" if numpy.asarray(X) has that type'
+                )
     except Unsupported as reason:
         raise Refused(f"the model {type(last).__name__} cannot be used, because {reason}") from None
     return score

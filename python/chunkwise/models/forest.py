@@ -16,6 +16,7 @@ class Cuts(enum.Enum):
     ON_SINGLES = enum.auto()
     BETWEEN_SINGLES = enum.auto()
     BETWEEN_DOUBLES = enum.auto()
+    AT_RANDOM = enum.auto()  # Among 32-bit floats.
 
 
 @dataclass
@@ -32,6 +33,7 @@ class Reading:
     cut_at: Cuts = Cuts.BETWEEN_DOUBLES
     weights: Sequence[float] = ()  # Of a linear model.
     has_single_weights: bool = False
+    would_keep_single: Callable[[], bool] = bool  # Whether 32-bit rows give such weights.
 
 
 class Unsupported(Exception):

@@ -1,5 +1,6 @@
 """Reads scikit-learn's scalers, linear models, forests and boosted trees."""
 
+import importlib
 from collections.abc import Callable
 from typing import Any
 
@@ -70,7 +71,8 @@ def read(estimator: Any) -> Reading:
         return _read_linear(estimator, predict)
     if name == "HistGradientBoosting":
         return _read_histogram_trees(estimator, predict)
-    forest = Forest(estimator.n_features_in_, Cuts.BETWEEN_SINGLES)
+    is_random = name == "ExtraTrees" or getattr(estimator, "splitter", None) == "random"
+    forest = Forest(estimator.n_features_in_, Cuts.AT_RANDOM if is_random else Cuts.BETWEEN_SINGLES)
     takes_missing = _takes_missing(estimator, predict)
     if name == "GradientBoosting":
         if estimator.init not in (None, "zero"):
@@ -113,10 +115,30 @@ def _read_linear(estimator: Any, predict: Callable[[Any], Any]) -> Reading:
     if len(weights) != estimator.n_features_in_:
         raise Unsupported("it does not have one weight for each feature")
     margin = linear_margin(weights, float(numpy.ravel(estimator.intercept_)[0]))
-    link, single = _link_of(estimator), estimator.coef_.itemsize < 8
     return Reading(
-        len(weights), margin, link, False, predict, weights=weights, has_single_weights=single
+        len(weights),
+        margin,
+        _link_of(estimator),
+        False,
+        predict,
+        weights=weights,
+        has_single_weights=estimator.coef_.itemsize < 8,
+        would_keep_single=lambda: _would_keep_single(estimator),
     )
+
+
+def _would_keep_single(estimator: Any) -> bool:
+    """That depends on the solver and the release, so a copy is fitted on a few rows."""
+    import numpy
+
+    clone = importlib.import_module("sklearn.base").clone
+    rows = numpy.random.default_rng(0).random((40, estimator.n_features_in_), "float32")
+    targets = numpy.resize(getattr(estimator, "classes_", [1.0, 2.0]), len(rows))
+    quiet = {"verbose": 0} if hasattr(estimator, "verbose") else {}
+    try:
+        return bool(clone(estimator).set_params(**quiet).fit(rows, targets).coef_.itemsize < 8)
+    except Exception:  # Its options may fit only its own data.
+        return False
 
 
 def _add_tree(forest: Forest, tree: Any, values: Any) -> None:

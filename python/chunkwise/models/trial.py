@@ -12,6 +12,7 @@ from .scoring import Score
 
 _ROWS = 300
 _TOLERANCE = 1e-6
+_MOST_WEIGHT = 12  # Probabilities were seen to miss by up to 8e-8 for each unit of it.
 
 
 def try_out(
@@ -23,15 +24,33 @@ def try_out(
 ) -> None:
     import numpy
 
-    inputs = _linear_inputs(reading) if reading.weights else _forest_inputs(reading)
-    unscaled = [[scaling.back(value) for scaling, value in zip(scalings, row)] for row in inputs]
-    rows = numpy.array(unscaled, "float32" if single else "float64")
+    rows = numpy.array(_rows(reading, scalings), "float32" if single else "float64")
     theirs, ours = numpy.ravel(predict(rows.copy())), list(map(score, rows.tolist()))
     # Large numbers may differ in their last bit.
     if not numpy.allclose(ours, theirs, 0 if reading.has_single_weights else 2e-7, _TOLERANCE):
         if reading.has_single_weights:
             raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
         raise Unsupported("its scores are not those of its weights or trees alone")
+
+
+def are_alike(one: Score, other: Score, reading: Reading, scalings: list[Scaling]) -> bool:
+    """Never for trees, where the least difference may pick another branch, or for a regressor,
+    whose error grows with its features."""
+    is_bounded = bool(reading.weights) and reading.link == "logistic"
+    return is_bounded and all(
+        abs(one(row) - other(row)) < _TOLERANCE / 2 for row in _rows(reading, scalings)
+    )
+
+
+def has_small_sums(reading: Reading) -> bool:
+    """Whether a linear model of scaled features may add them in 32 bits in any order."""
+    intercept = reading.margin([0.0] * reading.width)
+    return reading.link == "logistic" and math.hypot(intercept, *reading.weights) <= _MOST_WEIGHT
+
+
+def _rows(reading: Reading, scalings: list[Scaling]) -> list[list[float]]:
+    inputs = _linear_inputs(reading) if reading.weights else _forest_inputs(reading)
+    return [[scaling.back(value) for scaling, value in zip(scalings, row)] for row in inputs]
 
 
 def _forest_inputs(reading: Reading) -> list[list[float]]:
