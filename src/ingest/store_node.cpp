@@ -181,6 +181,10 @@ Task<Epoch> StoreNode::Parts::on_two_logs(Task<Epoch> commit, Time deadline) {
               env.address());
 }
 
+Task<> StoreNode::wait_for_second_log(Epoch epoch, Time deadline) {
+  co_await parts_->on_two_logs(as_task([epoch]() -> Task<Epoch> { co_return epoch; }), deadline);
+}
+
 StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found)
     : parts_(std::make_unique<Parts>(env, seeds, std::move(settings))) {
   parts_->member.refer_to(parts_->log);

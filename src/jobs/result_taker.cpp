@@ -70,6 +70,7 @@ Task<std::optional<JobOutcome>> ResultTaker::earlier_outcome() {
   const auto outcome = co_await context_.store.client().recall(change_.attempt, deadline_);
   if (!outcome) co_return std::nullopt;
   CW_PROBE("jobs.saved_already");
+  co_await context_.store.wait_for_second_log(outcome->epoch, deadline_);
   is_settled_ = true;
   co_return JobOutcome{.value = count_as_value(outcome->note)};
 }
@@ -166,7 +167,10 @@ Task<> ResultTaker::settle(JobOutcome& outcome) {
   if (first && *first) {
     outcome.exception.reset();
     outcome.failure.reset();
-    outcome.value = count_as_value((*first)->note);
+    Result<> copied = co_await attempt(
+        context_.store.wait_for_second_log((*first)->epoch, context_.env.now() + kSettleTimeout));
+    if (copied) outcome.value = count_as_value((*first)->note);
+    if (!copied) outcome.failure = {copied.error().code(), copied.error().what()};
   } else if (!first && failed) {
     outcome.exception.reset();
     outcome.failure = {ErrorCode::kOutcomeUnknown, first.error().what()};

@@ -307,7 +307,9 @@ Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {
   const Stamp seen = parse_seen(std::string(request.header("chunkwise-seen")));
   // One leader writes one history, so under the same one the write's own round trip is the check.
   if (!log.shares_leader(seen)) co_await log.verify(seen, deadline());
-  Json json = {{"snapshot", (co_await write).value}};
+  const Epoch epoch = co_await write;
+  co_await context.store.wait_for_second_log(epoch, deadline());
+  Json json = {{"snapshot", epoch.value}};
   json.update(body);
   HttpResponse response = json_response(json);
   if (!log.shares_leader(seen) || log.seen().epoch < seen.epoch) {
