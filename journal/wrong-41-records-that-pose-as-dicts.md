@@ -7,10 +7,11 @@
 
 **Cause.** Code that finds a dict calls its type, which could make nothing. `|=` fell back to `|`. `fields_of` made each NaN anew.
 
-**Fix.** Calling the type makes a dict. `|=` is refused like any other change. Every read of a NaN gives the same object. `pprint` is given the fields, as
+**Fix.** Calling the type makes a dict whose entries are attributes too. `|=` is refused like any other change. Every read of a NaN gives the same object. `pprint` is given the fields, as
 json's encoder is.
 
-**Still open,** as part of wrong-17: `type(t) is dict` is false.
+**What failed.** The first fix made a plain dict, and its wrappers of `pprint` took no keywords and used up the recursion limit. A second tester (a model) found
+all three. What remains is [wrong-48](wrong-48-a-record-is-no-real-dict.md).
 
 **Tests.** `tests/client/test_records.py`.
 

@@ -11,6 +11,7 @@
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "cpython/objects.h"
+#include "cpython/recursion.h"
 #include "cpython/scalars.h"
 
 namespace chunkwise {
@@ -329,9 +330,34 @@ PyObject* reverse_columns(PyObject* object, PyObject* /*unused*/) {
   return guarded([&] { return as_dict(object).attr("__reversed__")(); });
 }
 
-// Code that has found a record to be a dict makes another with `type(record)(...)`.
+PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
+  PyObject* const own = PyObject_GenericGetAttr(object, name);
+  PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
+  if (entry == nullptr) return own;
+  PyErr_Clear();
+  return Py_NewRef(entry);
+}
+
+PyObject* reduce_to_dict(PyObject* object, PyObject* /*unused*/) {
+  return guarded([&] {
+    return py::make_tuple(library_object("builtins.dict"), py::tuple(), py::none(), py::none(),
+                          py::iter(py::handle(object).attr("items")()));
+  });
+}
+
+// Code that has found a record to be a dict makes another with `type(record)(...)`. Its entries are
+// attributes too, as a scanned record's are.
 PyObject* make_dict(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
-  return PyObject_Call(reinterpret_cast<PyObject*>(&PyDict_Type), arguments, keywords);
+  static PyMethodDef methods[] = {{"__reduce__", reduce_to_dict, METH_NOARGS}, {}};
+  static PyType_Slot slots[] = {{Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
+                                {Py_tp_methods, methods},
+                                {}};
+  static PyType_Spec spec{.name = "chunkwise.RebuiltRecord",
+                          .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_IMMUTABLETYPE,
+                          .slots = slots};
+  static PyObject* const type =
+      PyType_FromSpecWithBases(&spec, reinterpret_cast<PyObject*>(&PyDict_Type));
+  return PyObject_Call(type, arguments, keywords);
 }
 
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
@@ -451,10 +477,15 @@ void let_library_take_records() {
       });
   const py::object printer = library_object("pprint.PrettyPrinter");
   for (const char* name : {"_format", "_safe_repr"}) {
-    const py::cpp_function method([real = py::object(printer.attr(name))](
-                                      py::handle self, py::handle value, const py::args& rest) {
-      return real(self, checked(guarded([&] { return as_dict(value.ptr()); })), *rest);
-    });
+    const py::cpp_function method(
+        [real = py::object(printer.attr(name))](const py::args& given, const py::kwargs& keywords) {
+          const py::list arguments = given;
+          if (given.size() > 1)
+            arguments[1] = checked(guarded([&] { return as_dict(given[1].ptr()); }));
+          const py::tuple positional = arguments;
+          return checked(call_for_wrapper(
+              [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
+        });
     printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
   }
 }

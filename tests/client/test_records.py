@@ -1,5 +1,7 @@
 """A record in a job acts as one of `scan` does."""
 
+import pprint
+
 import pytest
 
 import chunkwise
@@ -40,6 +42,7 @@ USES = [
     "type(t)((k, v) for k, v in t.items())",
     "dataclasses.asdict(Alert(t))",
     "dataclasses.astuple(Alert([t]))",
+    "getattr(dataclasses.asdict(Alert(t))['about'], 'x', 0)",
     "pprint.pformat(t, width=10)",
     "pprint.pformat([t], width=500)",
 ]
@@ -132,3 +135,37 @@ def test_a_second_tables_record_acts_as_a_dict(txns):
         return sum(isinstance(other, dict) for other in others)
 
     assert txns.run(job, others=txns) == job([], list(txns.scan()))
+
+
+def deep_and_rounded(rows):
+    class Rounded(pprint.PrettyPrinter):
+        def _format(self, value, stream, indent, allowance, context, level):
+            super()._format(round(value, 1), stream, indent, allowance, context, level=level)
+
+    chain = {}
+    for _ in range(260):
+        chain = {"next": chain}
+    return len(pprint.pformat(chain)), Rounded().pformat(1.234)
+
+
+def test_pprint_is_otherwise_unchanged(txns):
+    assert txns.run(deep_and_rounded) == deep_and_rounded([])
+
+
+def rebuilt(rows):
+    kept = [type(t)(t) for t in rows if t.id < 3]
+    return sum(r.n + t.n for t in rows for r in kept)
+
+
+def test_a_loop_reads_the_attributes_of_rebuilt_records(txns):
+    assert txns.run(rebuilt) == rebuilt(list(txns.scan()))
+
+
+@pytest.mark.known_issue("wrong-48")
+@pytest.mark.parametrize(
+    "use", ["copy.copy(t).pop('n')", "dict.get(t, 'n')", "type(t).fromkeys('a')"]
+)
+def test_a_record_is_a_real_dict(txns, use):
+    text, names = HEAD + LOOPS["plainly"].format(use), {}
+    exec(text, names)
+    assert txns.run(chunkwise.Source(text, "job")) == names["job"](list(txns.scan()))

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/nans.h"
+#include "cpython/recursion.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/deferred.h"
@@ -336,12 +337,11 @@ py::object zip_neighbours(py::handle zip, Stack arguments) {
 // CPython's own calls of a built-in function do not count towards the recursion limit. Null with
 // the error set: the job's own exceptions are too common to unwind C++ for.
 py::object call_as_it_stands(PyObject* function, Stack arguments, PyObject* names) {
-  PyThreadState* const thread = PyThreadState_Get();
-  const int allowance = PyCFunction_Check(function) ? 1 : 0;
-  thread->recursion_remaining += allowance;
-  PyObject* const result = PyObject_Vectorcall(function, arguments.data(), arguments.size(), names);
-  thread->recursion_remaining -= allowance;
-  return py::reinterpret_steal<py::object>(result);
+  const auto call = [&] {
+    return PyObject_Vectorcall(function, arguments.data(), arguments.size(), names);
+  };
+  return py::reinterpret_steal<py::object>(PyCFunction_Check(function) ? call_for_wrapper(call)
+                                                                       : call());
 }
 
 PyObject* call_hooked(PyObject* held_as, PyObject* const* all, Py_ssize_t count, PyObject* names) {

@@ -59,7 +59,7 @@ std::optional<py::object> known_classes(const Operand& classes) {
 
 bool subclasses_str(const JobSource& source) {
   const auto is_base = [](const Node& node) {
-    return last_name(node) == "StrEnum" ||
+    return among(last_name(node), {"StrEnum", "UserString", "HTTPMethod"}) ||
            (node.is_name("str") && (node.role == "bases" || node.parent->word("arg") == "type"));
   };
   return std::ranges::any_of(source.units(), [&](const auto& unit) {
