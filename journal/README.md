@@ -241,6 +241,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
+- [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
 - [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)

@@ -57,6 +57,12 @@ class Gathering {
     bool overdue = false;  // Its keys are being asked for elsewhere too.
   };
 
+  // Where the tile begins in which the loop ends.
+  struct Stop {
+    Key key;
+    Time patient_until;
+  };
+
   // What a relay's result says of the keys after it, up to the next seed.
   struct Baton {
     KeyInterval keys;
@@ -231,6 +237,9 @@ class Gathering {
 
   // The loop ends in the tile at `stop`, so no answer for later keys is waited for.
   void leave_unread(const Key& stop) {
+    if (!stop_ || stop < stop_->key) {
+      stop_ = {stop, began_ + kSlowFactor * (env_.now() - began_) + kSlowMargin};
+    }
     for (const KeyInterval& gap :
          catalog::cut_along(ledger_.gaps(), order_.share.runs, order_.share.keys)) {
       if (gap.begin < stop) continue;
@@ -299,6 +308,12 @@ class Gathering {
     next_check_ = env_.now() + peers_.check_interval();
     for (Request& request : requests_) {
       if (!request.open || request.overdue) continue;
+      if (is_held_past_the_stop(request)) {
+        CW_PROBE("jobs.asked_up_to_a_stop");
+        request.overdue = true;
+        plan_now();
+        continue;
+      }
       if (!is_waiting_with_the_crowd()) peers_.check(request.node, request.sent);
       if (peers_.is_silent(request.node)) {
         CW_PROBE("jobs.hedged_silent");
@@ -312,6 +327,12 @@ class Gathering {
       unwanted_.failed.insert(request.node);
       plan_now();
     }
+  }
+
+  // A node answers for all its keys at once, and those after another's stop may never end.
+  bool is_held_past_the_stop(const Request& request) const {
+    return stop_ && env_.now() > stop_->patient_until && is_needed(request) &&
+           stop_->key < request.runs.back().begin;
   }
 
   bool is_slow(const Request& request) const {
@@ -353,6 +374,7 @@ class Gathering {
   Unwanted unwanted_;
   std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;
+  std::optional<Stop> stop_;
   Time began_ = env_.now();
   std::optional<Time> plan_at_ = Time{};
   std::optional<Time> late_at_;

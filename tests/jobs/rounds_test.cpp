@@ -370,6 +370,28 @@ TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {
   EXPECT_EQ(text.substr(0, read), all.substr(0, read));
 }
 
+// A holder with keys on both sides of another's stop cannot tell that it should answer.
+TEST(Scheduling, ARoundWaitsForNoHolderThatIsPastAStopElsewhere) {
+  WaitList never;
+  JobCluster cluster({.nodes = 6, .ranges = 100, .accounts = 1000});
+  cluster.set_time_per_record(100us);
+  const std::string all = FakeExecutor::text_of(scan_twice(cluster));
+  for (int64_t stop = 100; stop < 1000; stop += 50) {
+    for (size_t i = 0; i < cluster.size; ++i) {
+      cluster.node(i).executor.stop_line = fmt::format("{} ", stop);
+      cluster.node(i).executor.before_result = [&, stop](const Piece& piece) -> Task<> {
+        if (cluster.key(stop + 1) < piece.interval.begin) co_await never.wait();
+      };
+    }
+    const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+    ASSERT_FALSE(job.report.outcome.failure) << stop;
+    const std::string text = FakeExecutor::text_of(job.rounds.at(0));
+    const size_t read = text.find("unread");
+    EXPECT_GT(read, all.find(fmt::format("\n{} ", stop)));
+    EXPECT_EQ(text.substr(0, read), all.substr(0, read));
+  }
+}
+
 TEST(Scheduling, OneUsersManyJobsAtMostDoubleAnothersWait) {
   JobCluster cluster({.nodes = 3, .ranges = 100, .accounts = 1000});
   cluster.set_time_per_record(100us);
