@@ -10,4 +10,4 @@ Starting the job again on real dicts was considered. It needs the same hooks to 
 
 **Still open.** A second table's records are named tuples, as documented, and programs unpack them. They cannot also be dicts.
 
-Test: `tests/client/test_records.py`, with 30 uses in three kinds of loop. Jobs that use attributes and subscripts pay nothing.
+Test: `tests/client/test_record_uses.py`, with 30 uses in three kinds of loop. Jobs that use attributes and subscripts pay nothing.

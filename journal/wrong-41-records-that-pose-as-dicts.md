@@ -13,6 +13,6 @@ json's encoder is.
 **What failed.** The first fix made a plain dict, and its wrappers of `pprint` took no keywords and used up the recursion limit. A second tester (a model) found
 all three. What remains is [wrong-48](wrong-48-a-record-is-no-real-dict.md).
 
-**Tests.** `tests/client/test_records.py`.
+**Tests.** `tests/client/test_record_uses.py`.
 
 **Cost.** None for jobs that use attributes and subscripts.
