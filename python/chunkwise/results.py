@@ -144,11 +144,12 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
 class _Finder:
     definitions: Definitions
 
-    copies: dict[int, Any]  # Of objects that another client has sent.
+    copies: dict[int, Any]  # Of objects that another client has sent, or that have changed since.
 
     def original(self, name: str, kind: type) -> Any:
         """See `originals` in packing/support.py."""
-        if (found := self.definitions.get((ORIGINALS, name))) is None:
+        found, is_unchanged = self.definitions.get((ORIGINALS, name), (None, None))
+        if found is None or (is_unchanged and not is_unchanged()):
             found = object.__new__(kind)
             self.copies[id(found)] = found
         return found

@@ -1,10 +1,15 @@
 """What comes back is what the job returned or raised, or is refused by name."""
 
+import array
 import calendar
 import collections
 import dataclasses
+import datetime
+import fractions
 import ipaddress
 import itertools
+import random
+import re
 import zoneinfo
 
 import pytest
@@ -210,3 +215,44 @@ def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
 def test_a_set_comes_back_in_the_jobs_order(txns):
     ours, theirs = both(txns, lambda rows: {t.id % 20 * 1000 for t in rows})
     assert list(ours) == list(theirs)
+
+
+class Box:
+    def __init__(self, held):
+        self.held = held
+
+
+NOON = datetime.datetime(2026, 1, 1, 12, tzinfo=datetime.UTC)
+CHANGES = {
+    "array": (lambda: array.array("q", [0]), lambda box: box.held.append(1)),
+    "bytearray": (lambda: bytearray(1), lambda box: box.held.append(1)),
+    "nested": (lambda: {"a": [bytearray(1)]}, lambda box: box.held["a"][0].append(1)),
+    "time": (lambda: NOON, lambda box: setattr(box, "held", box.held.replace(day=2))),
+    "fraction": (lambda: fractions.Fraction(1, 3), lambda box: setattr(box, "held", box.held * 2)),
+    "class": (lambda: int, lambda box: setattr(box, "held", float)),
+    "factory": (
+        lambda: collections.defaultdict(int),
+        lambda box: setattr(box.held, "default_factory", list),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_to_a_library_object_inside_a_sent_one_comes_back(txns, name):
+    make, change = CHANGES[name]
+    sent, local = Box(make()), Box(make())
+    change(local)
+    back = txns.run(lambda rows, box, change: (change(box), box)[1], box=sent, change=change)
+    assert repr(back.held) == repr(local.held) != repr(sent.held)
+
+
+def test_an_unchanged_object_that_holds_the_librarys_is_the_one_that_was_sent(txns):
+    box = Box([re.compile("a"), random.Random(1), len, *(make() for make, _ in CHANGES.values())])
+    assert txns.run(lambda rows, box: box, box=box) is box
+
+
+def test_a_result_does_not_show_what_the_client_changed_after_submitting(txns):
+    box, jobs = Box(0), []
+    for box.held in 1, 2, 3:
+        jobs.append(txns.submit(lambda rows, box: box, {"box": box}))
+    assert [job.result().held for job in jobs] == [1, 2, 3]

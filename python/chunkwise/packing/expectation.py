@@ -75,6 +75,7 @@ def write(
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
     for name, (place, value) in zip(names, packer.definitions):
         found[place.module, place.name] = found[value.__module__, name] = value
+    is_unchanged = support.watch(description)
     for number, value in enumerate(description.individuals):
-        found[support.ORIGINALS, f"{number}_{digest}"] = value
+        found[support.ORIGINALS, f"{number}_{digest}"] = value, is_unchanged.get(id(value))
     return {"support": _support_text(), "expected": json.dumps(expected)}, found

@@ -7,6 +7,7 @@ A description must read the same in every supported Python.
 
 import abc
 import collections
+import contextlib
 import dataclasses
 import decimal
 import enum
@@ -15,12 +16,14 @@ import hashlib
 import json
 import sys
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 ORIGINALS = "<originals>"  # In place of a module, in the names of a job's definitions.
 _ATOMS = {type(None), bool, int, float, str, bytes}
 VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
+# Their descriptions leave nothing out.
+_DESCRIBED = (*_ATOMS, list, tuple, dict, set, frozenset, decimal.Decimal, enum.Enum)
 _LONGEST_FACT = 60
 _MOST_WATCHED = 1 << 22  # Characters of description, as many objects may share one large table.
 _HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
@@ -146,11 +149,6 @@ class Description:
         kinds: set[Any] = {type(each) for _, each in self._seen.values()}
         plain = {k for k in kinds if k.__hash__ is object.__hash__ and k.__new__ is object.__new__}
         return [each for _, each in self._seen.values() if type(each) in plain]
-
-    def afresh(self, value: Any) -> str:
-        """Its whole text, whatever has been described before."""
-        self._seen = {}
-        return self._text(value, True)
 
     def add_definition(self, value: Any) -> None:
         title = value.__qualname__
@@ -422,17 +420,66 @@ def fill_copy() -> None:
     pass
 
 
+class _Watch(Description):
+    """Shows changes within one process, so it also looks inside the library's objects."""
+
+    def __init__(self, sent: Description) -> None:
+        super().__init__([], sent._plain)
+        self._definitions = sent._definitions
+        self._opened: set[int] = set()
+        self._kept: dict[int, Any] = {}  # So that no other object gets such an id.
+
+    def afresh(self, value: Any) -> str:
+        self._seen, self._opened = {}, set()
+        return self._text(value, True)
+
+    def shows(self, value: Any, text: str) -> bool:
+        return self.afresh(value) == text
+
+    def _text(self, value: Any, numbered: bool) -> str:
+        text = super()._text(value, numbered)
+        if isinstance(value, _DESCRIBED) or self._plain(value) is not value:
+            return text
+        if id(value) in self._opened or id(value) in self._definitions:
+            return text
+        if all(id(base) in self._definitions for base in type(value).__mro__[:-1]):
+            return text
+        self._opened.add(id(value))
+        try:
+            return f"{text}{{{self._items(self._parts_of(value), False)}}}"
+        finally:
+            self._opened.remove(id(value))
+
+    def _parts_of(self, value: Any) -> list[Any]:
+        if not isinstance(value, type | types.FunctionType | types.ModuleType):
+            with contextlib.suppress(Exception):
+                parts = value.__reduce_ex__(4)[1:]
+                return [list(part) if isinstance(part, Iterator) else part for part in parts]
+        self._kept[id(value)] = value
+        return [id(value)]
+
+
+def watch(description: Description) -> dict[int, Callable[[], bool]]:
+    """By id, for as many of the individuals as there is room for: whether one is as it is now."""
+    watcher, room = _Watch(description), _MOST_WATCHED
+    checks: dict[int, Callable[[], bool]] = {}
+    for value in description.individuals:
+        if (room := room - len(text := watcher.afresh(value))) < 0:
+            break
+        checks[id(value)] = functools.partial(watcher.shows, value, text)
+    return checks
+
+
 def _watch_originals(description: Description, digest: str) -> None:
-    def recipe(value: Any, name: str, before: str) -> Any:
-        if description.afresh(value) != before:
+    def recipe(value: Any, name: str) -> Any:
+        if not is_unchanged[id(value)]():
             return None
         return original, (name, type(value)), _state_of(value), None, None, fill_copy
 
-    room = _MOST_WATCHED
+    is_unchanged = watch(description)
     for number, value in enumerate(description.individuals):
-        if (room := room - len(text := description.afresh(value))) < 0:
-            return
-        originals[id(value)] = functools.partial(recipe, value, f"{number}_{digest}", text)
+        if id(value) in is_unchanged:
+            originals[id(value)] = functools.partial(recipe, value, f"{number}_{digest}")
 
 
 # The driver calls these two, before and after it has run the sources.
