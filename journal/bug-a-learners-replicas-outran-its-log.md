@@ -14,4 +14,5 @@ The voter also acknowledges a write or a load only once a learner has it. Both n
 
 **Test.** `test_cluster_of_two_goes_on_from_a_copy_of_the_log_that_fell_behind`.
 
-**Cost.** Only with one voter and a learner: a write waits for both logs' syncs, and the second node reads the log once for each delivery. While the second node cannot write its log, it answers nothing, and writes get `OutcomeUnknown`.
+**Cost.** Only with one voter and a learner: a write waits for both logs' syncs, and the second node reads the log once for each delivery. The median of 300 one-record writes went from 2.9-3.3 ms to 3.7-3.8 ms, in three runs each by turns on a busy machine; reads were unchanged.
+While the second node cannot write its log, it answers nothing, and writes get `OutcomeUnknown`.
