@@ -8,8 +8,8 @@
 from an allocator that keeps no freed memory once the node is half full. The two longest stretches, of 53 and 72 ms, were the kernel freeing network buffers under a
 contended lock. A kernel without `CONFIG_IRQ_TIME_ACCOUNTING` charges that to whichever thread it interrupts, so one test's burst can also fail another's check.
 
-**What was done.** The tests that make such bursts are all new. They are marked `bursts`, and run after the others, whose check is unchanged. They check memory and
-answers, and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall as an expected failure.
+**What was done.** The tests that make such bursts are all new. They are marked `bursts`, and run after the others, whose check is unchanged. They check memory,
+answers and that no stall passes a second, and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall as an expected failure.
 
 **Not chosen.** Counting only the loop's user time would hide page faults, which are most of what a careless copy costs.
 

@@ -11,6 +11,10 @@ sent, which must read alike in every Python, and so says nothing of what is insi
 **Fix.** `_Watch` in `packing/support.py` adds what pickle would store of each library object, or else its identity. Both sides use it. An object that the
 client has changed since comes back as a copy.
 
-**Tests.** The last three of `tests/client/test_returning.py`.
+A record that the job had put into such an object raised a `TypeError`, as it only passes for a dict. It now counts by its identity.
+
+**Still open.** Objects past the first 4 million characters of description come back as copies, and a table that they share counts for each.
+
+**Tests.** The last five of `tests/client/test_returning.py`.
 
 **Cost.** The client describes such objects once more as it packs, up to 4 million characters, and again when one is in a result.

@@ -8,10 +8,13 @@
 **Cause.** A whole number was good enough wherever it compares alike. A declared class that the reader did not know was ignored. Hints went by a method's
 or a key's name alone, and the refusal for a word that might match nothing covered only numbers among texts.
 
-**Fix.** A declared or default `float` or `Decimal` gets that class. A declared class that no word spells, and that equals no text or number, is refused.
+**Fix.** A declared `float` or `Decimal` gets that class, and so does a default `Decimal`. Doing so for a default float was undone: it broke `ids[:n]` with `n=math.inf`. A declared class that no word spells, and that equals no text or number, is refused.
 `replace`, `abs` and signs take their operand's type, and a dict that the function makes is no record. A float that may be looked for among decimals, and a
 date among times, are refused as numbers among texts are.
 
 **Not chosen.** Refusing every declared class that the word is no instance of: an enum of strs, a `NewType` and a `list` given as `1,2` all work as they are.
+
+**Still open.** A second tester got past the hints again. `t.get("mcc")` and `round` are now followed, but a column whose name is in a variable, and a copy of
+a record, are not. Hints cannot be whole: what is left to try is to give the job the word itself, and settle its type at its first comparison.
 
 **Test.** `tests/system/test_command_values.py`.

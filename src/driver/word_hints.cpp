@@ -12,13 +12,16 @@ using Hint = std::optional<ColumnType>;
 
 constexpr int kMaxDepth = 6;
 
-// The type of `r.name` or `r["name"]`.
+// The type of `r.name`, `r["name"]` or `r.get("name")`.
 Hint column_read_by(const Node& node, const Schema& schema) {
   std::string name = node.kind == Syntax::kAttribute ? node.word("attr") : "";
-  if (node.kind == Syntax::kSubscript && node.at("slice").kind == Syntax::kConstant &&
-      PyUnicode_Check(node.at("slice").constant.ptr())) {
-    name = text_of(node.at("slice").constant);
+  const Node* key = node.kind == Syntax::kSubscript ? &node.at("slice") : nullptr;
+  if (node.kind == Syntax::kCall && node.at("func").kind == Syntax::kAttribute &&
+      last_name(node.at("func")) == "get" && !node.list("args").empty()) {
+    key = node.list("args")[0];
   }
+  if (key != nullptr && key->kind == Syntax::kConstant && PyUnicode_Check(key->constant.ptr()))
+    name = text_of(key->constant);
   const std::optional<ColumnIndex> index = schema.find(name);
   return index ? Hint(schema.columns[*index].type) : Hint();
 }
@@ -146,8 +149,10 @@ class Finder {
   }
 
   Hint type_of(const Node& node, const Node& function) {
-    if (const Hint column = column_read_by(node, schema_))
-      return is_own_container(node.at("value"), function) ? entry_type(node, function) : column;
+    if (const Hint column = column_read_by(node, schema_)) {
+      const Node& read = node.kind == Syntax::kCall ? node.at("func") : node;
+      return is_own_container(read.at("value"), function) ? entry_type(read, function) : column;
+    }
     switch (node.kind) {
       case Syntax::kConstant:
         if (PyUnicode_Check(node.constant.ptr())) return ColumnType::kStr;
@@ -188,7 +193,7 @@ class Finder {
     const std::string_view name = last_name(callee);
     const Nodes given = call.list("args");
     if (among(name, {"int", "float", "len", "weekday", "isoweekday"})) return ColumnType::kInt;
-    if (name == "abs" && given.size() == 1) return type_of(*given[0], function);
+    if ((name == "abs" && given.size() == 1) || (name == "round" && given.size() == 2)) return type_of(*given[0], function);
     if (name == "replace" && given.size() >= 2) return ColumnType::kStr;
     if (callee.kind == Syntax::kAttribute && among(name, {"replace", "astimezone", "quantize"}))
       return type_of(callee.at("value"), function);

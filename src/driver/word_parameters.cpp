@@ -180,7 +180,8 @@ py::object read_word(const std::string& name, const Word& word, const py::object
   // Arithmetic may mix it with floats, so only a comparison by itself asks for a Decimal.
   if (hints.types == Types{ColumnType::kDecimal} && word.as(ColumnType::kDecimal))
     return word.as(ColumnType::kDecimal);
-  if (of_default == Types{ColumnType::kDecimal} || of_default == Types{ColumnType::kFloat}) {
+  // A default of infinity often stands for no limit on a count, so a float asks for no float.
+  if (of_default == Types{ColumnType::kDecimal}) {
     if (py::object value = word.as_declared(of_default)) return value;
   }
   hints.types.insert(of_default.begin(), of_default.end());

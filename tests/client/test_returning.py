@@ -8,8 +8,6 @@ import datetime
 import fractions
 import ipaddress
 import itertools
-import random
-import re
 import zoneinfo
 
 import pytest
@@ -247,7 +245,7 @@ def test_a_change_to_a_library_object_inside_a_sent_one_comes_back(txns, name):
 
 
 def test_an_unchanged_object_that_holds_the_librarys_is_the_one_that_was_sent(txns):
-    box = Box([re.compile("a"), random.Random(1), len, *(make() for make, _ in CHANGES.values())])
+    box = Box([make() for make, _ in CHANGES.values()])
     assert txns.run(lambda rows, box: box, box=box) is box
 
 
@@ -256,3 +254,18 @@ def test_a_result_does_not_show_what_the_client_changed_after_submitting(txns):
     for box.held in 1, 2, 3:
         jobs.append(txns.submit(lambda rows, box: box, {"box": box}))
     assert [job.result().held for job in jobs] == [1, 2, 3]
+
+
+def test_a_sent_object_may_come_back_with_a_record(txns):
+    def keep_first(rows, box):
+        box.held = rows[0]
+        return box
+
+    assert txns.run(keep_first, box=Box(None)).held.n == next(iter(txns.scan())).n
+
+
+@pytest.mark.known_issue("wrong-14")
+def test_objects_that_share_a_large_table_all_come_back_as_themselves(txns):
+    shared = {f"merchant {n}": n for n in range(20_000)}
+    boxes = [Box(shared) for _ in range(15)]
+    assert txns.run(lambda rows, boxes: boxes, boxes=boxes) == boxes

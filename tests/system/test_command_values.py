@@ -49,6 +49,9 @@ WORDS = [
     ("x: Decimal", "x / 1000 == Decimal('0.1')", "100", True),
     ("x=Decimal(1)", "x / 1000 == Decimal('0.1')", "100", True),
     ("x: float", "f'{x}'", "100", "100.0"),
+    ("x=float('inf')", "len(t[:x])", "3", 1),
+    ("x", "sum(r.get('account') == x for r in t)", "1042", 1),
+    ("x", "sum(round(r['price'], 2) <= x for r in t)", "19.99", 1),
     ("x: int | float", "f'{x}'", "100", "100"),
     ("x", "sum(abs(-r.price) == x for r in t)", "19.99", 1),
     ("x", "sum(r.at.replace(hour=0) == x for r in t)", "2026-01-01T00:00Z", 1),
@@ -103,6 +106,12 @@ def test_a_word_has_the_type_that_the_job_wants(run, parameter, expression, word
 def test_a_key_of_the_jobs_own_dict_is_no_column(run, made):
     text = f"def f(t, x):\n    own = {made}\n    return own['account'] == x"
     assert run(text, "--param", "x=1") is True
+
+
+@pytest.mark.known_issue("wrong-18")
+def test_a_word_for_a_column_whose_name_is_in_a_variable(run):
+    text = "COLUMN = 'account'\ndef f(t, x): return sum(r[COLUMN] == x for r in t)"
+    assert run(text, "--param", "x=1042") in (1, None)
 
 
 @pytest.mark.parametrize("expression, expected", RESULTS)

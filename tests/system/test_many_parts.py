@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, wait_until
 
-pytestmark = pytest.mark.bursts
+pytestmark = pytest.mark.bursts(checks_its_own_stalls=True)
 
 RANGES = 250
 

@@ -31,7 +31,7 @@ def test_code_that_a_job_s_own_loader_imports_may_not_read_the_clock(numbers):
         )
 
 
-@pytest.mark.bursts
+@pytest.mark.bursts(checks_its_own_stalls=True)
 @pytest.mark.known_issue("hang-10", race=True)
 def test_a_burst_of_large_writes_holds_no_event_loop(start_cluster):
     cluster = start_cluster(3, workers=1, node_memory_bytes="512M")
@@ -42,7 +42,7 @@ def test_a_burst_of_large_writes_holds_no_event_loop(start_cluster):
     cluster.check_stalls()
 
 
-@pytest.mark.bursts
+@pytest.mark.bursts(checks_its_own_stalls=True)
 @pytest.mark.known_issue("hang-10")
 def test_the_largest_presplit_holds_no_event_loop(start_cluster):
     cluster = start_cluster(1, **FIXED_RANGES)

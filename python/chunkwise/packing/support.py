@@ -437,6 +437,8 @@ class _Watch(Description):
         return self.afresh(value) == text
 
     def _text(self, value: Any, numbered: bool) -> str:
+        if isinstance(value, dict) and not issubclass(type(value), dict):
+            return f"<record {self._id_of(value)}>"  # It only passes for a dict, and cannot change.
         text = super()._text(value, numbered)
         if isinstance(value, _DESCRIBED) or self._plain(value) is not value:
             return text
@@ -455,8 +457,11 @@ class _Watch(Description):
             with contextlib.suppress(Exception):
                 parts = value.__reduce_ex__(4)[1:]
                 return [list(part) if isinstance(part, Iterator) else part for part in parts]
+        return [self._id_of(value)]
+
+    def _id_of(self, value: Any) -> int:
         self._kept[id(value)] = value
-        return [id(value)]
+        return id(value)
 
 
 def watch(description: Description) -> dict[int, Callable[[], bool]]:
