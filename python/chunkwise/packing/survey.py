@@ -59,7 +59,7 @@ _OF_THE_PROCESS = """
     _frozen_importlib_external threading warnings _warnings _py_warnings
     logging.root logging.Logger.root logging.Logger.manager logging._handlers logging._handlerList
     logging._startTime logging._lock logging._at_fork_reinit_lock_weakset
-    logging._warnings_showwarning logging.shutdown weakref.finalize
+    logging._warnings_showwarning logging.shutdown logging.lastResort._closed weakref.finalize
 """
 _SENT = "_csv._dialects"  # By library.py.
 # Patterns that are joined from a set, in the order of the process's hash seed.
