@@ -118,7 +118,7 @@ int64_t Expirer::without_jumps(const TableInfo& table, int64_t clock) {
                static_cast<int64_t>(rule.keep_seconds);
   }
   Reckoning& known = reckonings_[table.id];
-  if (recorded == 0 || !table.first_write) {
+  if (recorded == 0) {
     known = {table.retention_set, clock, env_.now()};
   } else if (known.rule_set != table.retention_set) {
     known = {table.retention_set, recorded, env_.now()};

@@ -24,8 +24,10 @@ Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& st
   // A disk that hangs must not hold up writes that other nodes can store.
   auto space = co_await within(100ms, attempt(env.disk().space()));
   if (!space || !*space || (*space)->total_bytes == 0 || taken <= (*space)->free_bytes) co_return;
+  // Otherwise something else has filled this disk, and another node may take the write.
+  const bool is_their_doing = taken >= (*space)->total_bytes / 3;
   throw Error(
-      ErrorCode::kLimitExceeded,
+      is_their_doing ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
       "the tables that {} has made take {} MiB on {}, which is more than its disk has free; "
       "drop one, add nodes, or have an administrator make the table",
       creator, taken >> 20, env.address());

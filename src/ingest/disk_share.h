@@ -8,7 +8,7 @@
 namespace chunkwise {
 
 // Throws kLimitExceeded if such a user made `table`, and their tables take more of this disk than
-// is free. An administrator may always write.
+// is free, or kUnavailable if that is under a third of it. An administrator may always write.
 Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
                           std::string writer);
 

@@ -97,3 +97,15 @@ def test_a_user_without_rights_cannot_fill_every_disk_with_loads(cluster):
                 rows = [{"id": i, "s": os.urandom(5000)} for i in range(200)]
                 ann.load(f"own_{load}", rows, "id")
     write_megabytes(kept, 2, 10)
+
+
+def test_one_full_disk_is_not_seen_by_an_analyst(cluster):
+    with chunkwise.connect(cluster.folder, token=cluster.connect().users.add("ann")) as ann:
+        table = ann.create_table("own", {"id": "int", "s": "bytes"}, "id")
+        table.load([{"id": -i, "s": os.urandom(5000)} for i in range(400)])
+        with pytest.raises(OSError, match="No space"):
+            Path(cluster.nodes[2]["dir"], "foreign").write_bytes(bytes(24 << 20))
+        for number in range(1, 31):
+            table.write([{"id": number, "s": b""}], timeout=60)
+            time.sleep(0.1)
+        assert len(list(table.scan(["id"]))) == 430

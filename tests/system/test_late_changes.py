@@ -69,18 +69,35 @@ def test_a_write_that_waits_does_not_commit_after_its_right_has_gone(start_clust
     assert table.get(1) == was_there
 
 
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, monkeypatch, nodes):
-    cluster = start_cluster(nodes)
-    table = cluster.connect().create_table("t", {"at": "timestamp"}, "at")
-    table.write([{"at": datetime.now(UTC)}])
-    table.set_retention("at", timedelta(days=90))
+def restart_a_year_ahead(cluster, tmp_path, monkeypatch):
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
     subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
     cluster.command("down")
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
         cluster.up()
+
+
+def test_a_clock_that_jumps_before_the_first_write_expires_nothing(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(1)
+    table = cluster.connect().create_table("t", {"at": "timestamp"}, "at")
+    table.set_retention("at", timedelta(days=90))
+    restart_a_year_ahead(cluster, tmp_path, monkeypatch)
+    time.sleep(3)
+    table.write([{"at": (at := datetime.now(UTC))}])
+    time.sleep(5)
+    assert table.get(at) is not None
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, monkeypatch, nodes):
+    cluster = start_cluster(nodes)
+    table = cluster.connect().create_table("t", {"at": "timestamp"}, "at")
+    table.write([{"at": datetime.now(UTC)}])
+    table.set_retention("at", timedelta(days=90))
+    restart_a_year_ahead(cluster, tmp_path, monkeypatch)
     deadline = time.monotonic() + 10
     while time.monotonic() < deadline:
         assert len(list(table.scan())) == 1

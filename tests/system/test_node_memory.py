@@ -138,6 +138,15 @@ def test_bursts_of_reads_of_a_huge_record_wait_for_memory(start_cluster, nodes):
     assert table.get(1).data == data
 
 
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hang-8", race=True)
+def test_bursts_of_reads_of_a_huge_recent_write_wait_for_memory(cluster):
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    table.write([{"id": 1, "data": os.urandom(15 << 20)}])
+    with staying_within_budget(cluster):
+        in_a_burst(cluster, 64, "/v1/tables/t/get", {"key": [1]})
+
+
 @pytest.mark.bursts
 @pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
 def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
