@@ -193,7 +193,8 @@ class Finder {
     const std::string_view name = last_name(callee);
     const Nodes given = call.list("args");
     if (among(name, {"int", "float", "len", "weekday", "isoweekday"})) return ColumnType::kInt;
-    if ((name == "abs" && given.size() == 1) || (name == "round" && given.size() == 2)) return type_of(*given[0], function);
+    if ((name == "abs" && given.size() == 1) || (name == "round" && given.size() == 2))
+      return type_of(*given[0], function);
     if (name == "replace" && given.size() >= 2) return ColumnType::kStr;
     if (callee.kind == Syntax::kAttribute && among(name, {"replace", "astimezone", "quantize"}))
       return type_of(callee.at("value"), function);
