@@ -141,6 +141,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
 - wrong-12: [Types were assumed](wrong-12-assumed-types.md)
 - wrong-13: [The job did not get what the client had](wrong-13-the-job-gets-other-values.md)
+- wrong-14: [A changed object came back as the client's unchanged one](wrong-14-changed-objects-came-back-unchanged.md)
 - wrong-14: [Results came back changed](wrong-14-results-come-back-changed.md)
 - wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
 - wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
@@ -242,6 +243,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
+- [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
 - [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
@@ -262,6 +264,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
+- [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
 - [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)

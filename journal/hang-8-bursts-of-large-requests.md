@@ -13,3 +13,5 @@ undelivered is bounded by memory. [The memory budget](memory-budget.md#large-rec
 **Tests.** The tests of bursts in `tests/system/test_node_memory.py`.
 
 **Cost.** Those bursts take up to two or three times as long. A batch of over a fifteenth of `node_memory_bytes` is refused, which limits only nodes of under 2 GiB.
+
+**Still open.** Where the record has just been written, and not loaded, 64 reads at once take a node of 512 MiB to 1.6 GiB. That has an expected failure.

@@ -110,8 +110,8 @@ def test_a_key_of_the_jobs_own_dict_is_no_column(run, made):
 
 @pytest.mark.known_issue("wrong-18")
 def test_a_word_for_a_column_whose_name_is_in_a_variable(run):
-    text = "COLUMN = 'account'\ndef f(t, x): return sum(r[COLUMN] == x for r in t)"
-    assert run(text, "--param", "x=1042") in (1, None)
+    text = "COLUMN = 'price'\ndef f(t, x): return sum(r[COLUMN] <= x for r in t)"
+    assert run(text, "--param", "x=19.99") in (1, None)
 
 
 @pytest.mark.parametrize("expression, expected", RESULTS)
