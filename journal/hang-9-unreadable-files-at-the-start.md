@@ -9,3 +9,5 @@ Each read is now tried five times, and then the file counts as damaged. It is ke
 each start, and an intake file gives the chunks that can be read. If the folder cannot be opened at all, `/health` says that.
 
 `test_an_unreadable_manifest_is_tried_again_at_the_next_start` shows it. It costs nothing on a sound disk.
+
+The tester's script for the manifest now stops in its set-up, since a load no longer writes that file at once ([hang-6](hang-6-loads-of-many-parts.md)). The test keeps its trigger.

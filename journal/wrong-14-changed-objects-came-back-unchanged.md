@@ -14,6 +14,7 @@ client has changed since comes back as a copy.
 A record that the job had put into such an object raised a `TypeError`, as it only passes for a dict. It now counts by its identity.
 
 **Still open.** Objects past the first 4 million characters of description come back as copies, and a table that they share counts for each.
+And a list that such an object holds is copied if the result also names it by itself.
 
 **Tests.** The last five of `tests/client/test_returning.py`.
 
