@@ -54,7 +54,6 @@ _EXCEPTION_MODULES = {
 }
 _OWN_EQUALITY = "__eq__ __hash__ __reduce__ __reduce_ex__ __getstate__ __setstate__".split()
 _PLAIN_CONTAINERS = dict, set, collections.defaultdict, collections.OrderedDict
-_CUT_MARK = " [the rest of the message was dropped]"
 _BASES_MARK = b"\nbases:"  # After an exception's pickle, before the names of its classes.
 _FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
 _TRACEBACK_HEADING = "Traceback (most recent call last):"
@@ -255,7 +254,7 @@ def load_exception(
     """The exception with its type, its message and frames for the analyst's lines."""
     try:
         error = load_value(io.BytesIO(pickled), definitions)
-        faithful = isinstance(error, BaseException) and _says(error, described["message"])
+        faithful = isinstance(error, BaseException) and str(error) == described["message"]
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.
     _, mark, bases = pickled.rpartition(_BASES_MARK)
@@ -265,11 +264,6 @@ def load_exception(
     if earlier.strip():
         rebuilt.__cause__ = JobTraceback(f"\n{described['traceback']}")
     return rebuilt.with_traceback(_frames(last))
-
-
-def _says(error: BaseException, message: str) -> bool:
-    start = message.removesuffix(_CUT_MARK)
-    return str(error) == message or (start != message and str(error).startswith(start))
 
 
 def _full_name(definition: Any) -> str:

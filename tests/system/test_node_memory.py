@@ -147,6 +147,15 @@ def test_bursts_of_reads_of_a_huge_recent_write_wait_for_memory(cluster):
         in_a_burst(cluster, 64, "/v1/tables/t/get", {"key": [1]})
 
 
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hang-8", race=True)
+def test_a_burst_of_huge_exceptions_stays_within_the_budget(cluster):
+    numbers_in(cluster, 2)
+    job = {"source": "def f(t): raise ValueError(chr(1) * (20 << 20))", "function": "f"}
+    with staying_within_budget(cluster):
+        in_a_burst(cluster, 6, "/v1/tables/numbers/jobs", job)
+
+
 @pytest.mark.bursts
 @pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
 def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):

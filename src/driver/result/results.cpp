@@ -402,12 +402,6 @@ JobException describe_exception(const py::error_already_set& error, const JobReq
   const std::string module = text_of(error.type().attr("__module__"));
   const std::string name = text_of(error.type().attr("__qualname__"));
   JobException exception{module + "." + name, text_of(error.value())};
-  // The node holds it several times over, and as JSON. The pickle has all of it.
-  constexpr size_t kMostMessageBytes = 1 << 20;
-  if (std::string& message = exception.message; message.size() > kMostMessageBytes) {
-    message = text_of(checked(PyUnicode_DecodeUTF8(message.data(), kMostMessageBytes, "ignore"))) +
-              " [the rest of the message was dropped]";
-  }
   exception.traceback = traceback_of(error.trace(), request) + name +
                         (exception.message.empty() ? "" : ": ") + exception.message + "\n";
   if (const std::string hint = column_hint(error, schema); !hint.empty()) {
