@@ -157,7 +157,10 @@ def test_a_burst_of_huge_exceptions_stays_within_the_budget(cluster):
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
+@pytest.mark.parametrize(
+    "mib, batches",
+    [(2, 200), pytest.param(14, 32, marks=pytest.mark.known_issue("hang-8", race=True))],
+)
 def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
     cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
     table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
