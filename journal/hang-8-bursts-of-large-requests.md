@@ -15,5 +15,5 @@ undelivered is bounded by memory. [The memory budget](memory-budget.md#large-rec
 **Cost.** Those bursts take up to two or three times as long. A batch of over a fifteenth of `node_memory_bytes` is refused, which limits only nodes of under 2 GiB.
 
 **Still open.** Where the record has just been written, and not loaded, 64 reads at once take a node of 512 MiB to 1.6 GiB. That has an expected failure.
-And 32 writes of 14 MiB at once took such a node to 525 MiB in one CI run of five. The cause is not traced. That case keeps its workload and its limit, as an
+And 32 writes of 14 MiB at once took such a node to 525 MiB in one CI run of four. The cause is not traced. That case keeps its workload and its limit, as an
 expected failure that depends on a race.
