@@ -274,6 +274,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
+- [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)
 - [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
 - [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
 - [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)

@@ -1,10 +1,12 @@
 """The README's example, from each kind of package, outside the checkout and not as root."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -60,3 +62,19 @@ def test_every_package_runs_the_readmes_example(home):
         options = ["--no-index", "--no-build-isolation", "--target", target]
         run(sys.executable, "-m", "pip", "install", *options, source)
         check(target, moved / "bin")
+
+
+def test_the_version_is_the_same_everywhere_and_follows_the_changelog():
+    """Pip and apt take a package with the installed one's version for no upgrade."""
+    version = run(find_program(), "--version").split()[1]
+    for project in ("pyproject.toml", "python/pyproject.toml"):
+        assert tomllib.loads((ROOT / project).read_text())["project"]["version"] == version
+
+    def release(text):
+        return tuple(map(int, text.split(".")[:2]))
+
+    newest, before = re.findall(r"^## (.+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[:2]
+    if newest == "Unreleased":
+        assert release(version) > release(before)
+    else:
+        assert release(version) == release(newest)
