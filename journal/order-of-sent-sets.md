@@ -27,8 +27,8 @@ Pieces need nothing. They already leave to the driver any loop in which the orde
 
 ## What does not match
 
-Sets that the job builds from members, which includes `{*s}`, `copy.copy(s)` and `s.union(a_list)`, have seed 0's order. So has the result of
-an operator whose other operand was built by the job and is over eight times as large, since a twin for it would make `s & huge` linear.
+Sets that the job builds from members, which includes `{*s}` and `s.union(a_list)`, have seed 0's order. So has the result of
+an operator other than `-` whose other operand was built by the job and is over eight times as large, since a twin for it would make `s & huge` linear.
 `pickle.dumps(s)` reads the table directly, and lists the members in the cluster's order.
 
 ## Cost

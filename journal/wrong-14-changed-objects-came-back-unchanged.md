@@ -13,9 +13,12 @@ client has changed since comes back as a copy.
 
 A record that the job had put into such an object raised a `TypeError`, as it only passes for a dict. It now counts by its identity.
 
-**Still open.** Objects past the first 4 million characters of description come back as copies, and a table that they share counts for each.
-And a list that such an object holds is copied if the result also names it by itself.
+**Parts, and many objects.** Other independent testers (models) showed three more cases. After `return p, p.items` the list was a copy, though `p` was the client's own.
+Objects past 4 million characters of description came back as copies, as a table that they share counted for each. And so did objects that were sent in a set or a `partial`.
 
-**Tests.** The last five of `tests/client/test_returning.py`.
+Each object is now described by itself, with the objects that it holds as numbers, and is unchanged if it and they are. That is linear, so the limit is gone.
+What an individual holds has a name too. Pickle asks `reducer_override` about no plain list, so those names go as persistent ids, each with a copy for a client that lacks the part.
 
-**Cost.** The client describes such objects once more as it packs, up to 4 million characters, and again when one is in a result.
+**Tests.** `tests/client/test_returning.py`.
+
+**Cost.** The client describes such objects once more as it packs, and again when one is in a result. Sending and returning 5,000 took 2.3 and 2.6 s, for 2.0 and 2.2 s before.

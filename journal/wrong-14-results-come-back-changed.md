@@ -14,9 +14,28 @@ Found by independent testers (models).
 | JSON had a mapping's keys only, one name twice, an address for an object with slots, and a bare `NaN` | all that could be iterated was a list, and keys were compared before they became text | each is handled, and NaN is text, as in a scan |
 
 Counting needs pickle's unpickler that is written in Python, which is several times slower. Only jobs with a class that has its own equality or pickling use it.
-Watching the client's objects describes each once more in the driver, up to 4 million characters; the rest come back as copies.
 
-**Still open: a set's order.** The client adds the members in the job's order, and Python may then place them otherwise. The order depends on the table's history, and no public call
-sets it. The cluster lays out a table from C; the client would have to write into CPython's memory through `ctypes`, and pickle's own unpickler has no hook for sets.
+## A set's order
 
-Tests: `tests/client/test_returning.py` and `tests/system/test_command_values.py`.
+The client added the members in the job's order, and Python then placed them otherwise: the order depends on the table's history, and no public call sets it.
+The driver now sends the table with each set that adding would not give again, and the client writes it through `ctypes` (`packing/sets.py`). It keeps that table only if
+every member is then found. Pickle's unpickler has no hook for sets, so they travel as persistent ids. Placeholders with chosen hashes were only reasoned about: they cannot give a frozenset its table.
+
+A held set is streamed in the order that its members came, from which the client's Python makes the table itself. One that operators made is built in the driver first.
+
+A sent set lost its order through `difference` with a list or a far larger set, `intersection` with a list, `copy` and `deepcopy`. Its [twin](order-of-sent-sets.md) now follows these.
+
+One node on three cores of a busy machine, 500,000 records, best of three in ms, old and new in turn:
+
+| result | before | after |
+|---|---|---|
+| a held set of 500,000 ints | 186, 164 | 223, 183 |
+| that set inside a list | 467, 375 | 650, 814 |
+| the difference of two held sets | 280, 198 | 858, 851 |
+| 20,000 sets of 25 | 415, 392 | 411, 457 |
+| 100,000 Counters | 300, 313 | 308, 314 |
+
+**Still open.** If the operands of a returned set do not fit the driver, or a set for JSON does not, its members are right and their order may not be. Only the real operands
+know that order, and refusing would end jobs whose answer is equal to CPython's.
+
+Tests: `tests/client/test_returning.py`, `tests/system/test_returned_sets.py`, `test_sent_sets.py` and `tests/system/test_command_values.py`.

@@ -21,6 +21,7 @@ from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
 from .errors import Error, Refused
+from .packing.sets import arrange
 from .packing.support import ORIGINALS, is_generated
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
@@ -141,14 +142,21 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
 
 
 class _Finder:
-    definitions: Definitions
+    """See `originals` in packing/support.py."""
 
+    definitions: Definitions
     copies: dict[int, Any]  # Of objects that another client has sent, or that have changed since.
+    unchanged: dict[int, bool]
+
+    def _sent(self, name: str) -> Any:
+        """None unless it is here, and as it was sent."""
+        originals: Any = self.definitions.get(ORIGINALS)
+        found = originals and originals.objects.get(name)
+        is_usable = found is not None and originals.is_unchanged(id(found), self.unchanged)
+        return found if is_usable else None
 
     def original(self, name: str, kind: type) -> Any:
-        """See `originals` in packing/support.py."""
-        found, is_unchanged = self.definitions.get((ORIGINALS, name), (None, None))
-        if found is None or (is_unchanged and not is_unchanged()):
+        if (found := self._sent(name)) is None:
             found = object.__new__(kind)
             self.copies[id(found)] = found
         return found
@@ -157,8 +165,26 @@ class _Finder:
         for name, part in state if id(value) in self.copies else ():
             object.__setattr__(value, name, part)
 
+    def persistent_load(self, given: Any) -> Any:
+        """Gets the name and a copy of a part of an original, or else a finished set."""
+        if not isinstance(given, tuple):
+            return given
+        name, copied = given
+        return copied if (found := self._sent(name)) is None else found
+
+    def laid_out(self, kind: Any, members: list[Any], layout: Any) -> Any:
+        _require_all(made := kind(members), len(members))
+        arrange(made, members, *layout)
+        return made
+
+    def fill_set(self, made: set[Any], state: tuple[list[Any], Any]) -> None:
+        members, layout = state
+        made.update(members)
+        _require_all(made, len(members))
+        arrange(made, members, *layout)
+
     def find_class(self, module: str, name: str) -> Any:
-        if module == "_chunkwise" and name in ("original", "fill_copy"):
+        if module == "_chunkwise" and name in ("original", "fill_copy", "laid_out", "fill_set"):
             return getattr(self, name)
         if (found := _find(module, name, self.definitions)) is None:
             raise Refused(
@@ -235,7 +261,7 @@ class _SlowUnpickler(_Finder, pickle._Unpickler):
 def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
     needs_care = any(_has_own_arguments(d) or _has_own_equality(d) for d in definitions.values())
     unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
-    unpickler.definitions, unpickler.copies = definitions, {}
+    unpickler.definitions, unpickler.copies, unpickler.unchanged = definitions, {}, {}
     try:
         return unpickler.load()
     except (Error, OSError, http.client.HTTPException, MemoryError):

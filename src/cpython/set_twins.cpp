@@ -67,7 +67,8 @@ std::vector<Member> members_only_in(py::handle set, py::handle other) {
   return members;
 }
 
-binaryfunc plain_toggle = nullptr;  // CPython's own ^=.
+binaryfunc plain_toggle = nullptr;  // CPython's own ^=,
+binaryfunc plain_remove = nullptr;  // and -=.
 getiterfunc plain_iter = nullptr;
 
 // Adds or removes a member under a hash that is not its own.
@@ -150,6 +151,25 @@ class Twins {
       toggle(twin, member);
     }
     return std::move(twin);
+  }
+
+  // The twin of a new set that has been given these in turn. Null unless the client has them all.
+  py::object make_by_adding(py::handle members) const {
+    std::vector<Member> known;
+    for (const py::handle key : members) {
+      Member member{py::reinterpret_borrow<py::object>(key), py::hash(key)};
+      const std::optional<Py_hash_t> hash = client_hash(member);
+      if (!hash) return {};
+      known.push_back({std::move(member.key), *hash});
+    }
+    const py::set twin;
+    const py::set added;
+    for (const Member& member : known) {
+      if (added.contains(member.key)) continue;
+      checked(PySet_Add(added.ptr(), member.key.ptr()));
+      toggle(twin, member);
+    }
+    return twin;
   }
 
   bool empty() const { return pairs_.empty(); }
@@ -277,6 +297,10 @@ PyObject* fromkeys(PyObject* type, PyObject* const* arguments, Py_ssize_t count)
 
 using Operands = std::vector<py::object>;
 
+bool is_worth_a_twin(py::handle operand, Py_ssize_t largest_with_one) {
+  return raw(operand).used <= kLargerOperand * (largest_with_one + kLargerOperand);
+}
+
 // Empty if the operation is to go without twins.
 Operands twins_of(const Operands& operands) {
   Operands found;
@@ -288,7 +312,7 @@ Operands twins_of(const Operands& operands) {
   }
   for (size_t i = 0; i < operands.size(); ++i) {
     if (found[i]) continue;
-    const bool is_cheap = raw(operands[i]).used <= kLargerOperand * (largest + kLargerOperand);
+    const bool is_cheap = is_worth_a_twin(operands[i], largest);
     if (largest < 0 || !is_cheap || !PyAnySet_CheckExact(operands[i].ptr())) return {};
     found[i] = twins().make_for(operands[i]);
   }
@@ -318,6 +342,40 @@ PyObject* with_twins(const Operands& operands, bool in_place, Operation operatio
 
 py::object held(PyObject* object) {
   return py::reinterpret_borrow<py::object>(object);
+}
+
+bool is_sequence(py::handle object) {
+  return PyList_CheckExact(object.ptr()) || PyTuple_CheckExact(object.ptr());
+}
+
+// Whether taking `other` from `set` has to do without a twin for `other`.
+bool lacks_twin(py::handle set, py::handle other) {
+  if (!twins().find(set) || twins().find(other)) return false;
+  return !PyAnySet_CheckExact(other.ptr()) || !is_worth_a_twin(other, raw(set).used);
+}
+
+py::object part_of(py::handle twin, py::handle set, bool is_in_set) {
+  const py::set part;
+  for (const Member& member : members_of(twin)) {
+    if (set.contains(member.key) == is_in_set) toggle(part, member);
+  }
+  return part;
+}
+
+void follow_removals(py::handle twin, py::handle rest) {
+  checked(plain_remove(twin.ptr(), part_of(twin, rest, false).ptr()));
+}
+
+// CPython adds the members that stay to a new set, or else removes the others from a copy.
+py::object twin_of_difference(py::handle twin, py::handle other, py::handle rest) {
+  const bool is_set = PyAnySet_Check(other.ptr());
+  if ((is_set || PyDict_CheckExact(other.ptr())) &&
+      raw(twin).used / 4 <= (is_set ? raw(other).used : PyDict_GET_SIZE(other.ptr()))) {
+    return part_of(twin, rest, true);
+  }
+  py::object copy = checked(PySet_New(twin.ptr()));
+  follow_removals(copy, rest);
+  return copy;
 }
 
 // Each use has a lambda's type as its tag, and so its own place for the function that it replaces.
@@ -364,6 +422,66 @@ void hook_method(PyMethodDef& method, auto /*tag*/) {
   };
 }
 
+// What is left of a set tells which members its twin loses, whatever was taken from it.
+template <bool kInPlace>
+void hook_difference(binaryfunc& slot, PyMethodDef& method, auto /*tag*/) {
+  static const PyCFunction kMethod = method.ml_meth;
+  static constexpr auto kTake = [](py::handle set, const py::tuple& others) {
+    py::object twin = kInPlace ? twins().current_if_small(set) : twins().current(set);
+    py::object rest = held(set.ptr());
+    for (const py::handle other : others) {
+      const Py_ssize_t before = raw(rest).used;
+      const bool is_first = rest.is(set);
+      py::object made = checked(kMethod(rest.ptr(), py::make_tuple(other).ptr()));
+      if (!kInPlace) rest = std::move(made);
+      if (twin && !kInPlace && is_first) {
+        twin = twin_of_difference(twin, other, rest);
+      } else if (twin && (!kInPlace || before <= kAlwaysChecked ||
+                          before - raw(rest).used > before / kLargerOperand)) {
+        follow_removals(twin, rest);
+      }
+    }
+    if (twin && !kInPlace) twins().put(rest, std::move(twin));
+    return rest;
+  };
+  method.ml_meth = [](PyObject* self, PyObject* given) {
+    const auto others = py::reinterpret_borrow<py::tuple>(given);
+    const auto is_lacking = [&](py::handle other) { return lacks_twin(self, other); };
+    if (std::none_of(others.begin(), others.end(), is_lacking)) return kMethod(self, given);
+    return for_python([&] {
+      const py::object rest = kTake(self, others);
+      return kInPlace ? py::none() : rest;
+    });
+  };
+  static const binaryfunc kOperator = slot;
+  slot = [](PyObject* left, PyObject* right) {
+    if (!PyAnySet_Check(right) || !lacks_twin(left, right)) return kOperator(left, right);
+    return for_python([&] { return kTake(left, py::make_tuple(py::handle(right))); });
+  };
+}
+
+// With a list, CPython adds the common members in the list's order.
+void hook_intersection(PyMethodDef& method, auto /*tag*/) {
+  static const PyCFunction kHooked = method.ml_meth;
+  method.ml_meth = [](PyObject* self, PyObject* given) {
+    PyObject* const other = PyTuple_GET_SIZE(given) == 1 ? PyTuple_GET_ITEM(given, 0) : nullptr;
+    if (other == nullptr || !twins().find(self) || !is_sequence(other)) return kHooked(self, given);
+    return for_python([&] {
+      py::object common = checked(kHooked(self, given));
+      const py::set waiting = checked(PySet_New(common.ptr()));
+      py::list members;
+      for (const py::handle item : py::handle(other)) {
+        if (waiting.empty()) break;
+        const int removed = PySet_Discard(waiting.ptr(), item.ptr());
+        if (removed < 0) throw py::error_already_set();
+        if (removed > 0) members.append(item);
+      }
+      if (py::object twin = twins().make_by_adding(members)) twins().put(common, std::move(twin));
+      return common;
+    });
+  };
+}
+
 template <class Tag>
 void hook_type(PyTypeObject& type) {
   type.tp_iter = iterate;
@@ -373,9 +491,18 @@ void hook_type(PyTypeObject& type) {
 
   static const vectorcallfunc kMake = type.tp_vectorcall;
   type.tp_vectorcall = [](PyObject* self, PyObject* const* given, size_t count, PyObject* names) {
-    if (PyVectorcall_NARGS(count) != 1 || names != nullptr || !twins().find(given[0])) {
+    if (PyVectorcall_NARGS(count) != 1 || names != nullptr || twins().empty()) {
       return kMake(self, given, count, names);
     }
+    if (is_sequence(given[0])) {  // As from copy and pickle.
+      return for_python([&] {
+        py::object made = checked(kMake(self, given, count, names));
+        py::object twin = raw(made).used > 1 ? twins().make_by_adding(given[0]) : py::object();
+        if (twin) twins().put(made, std::move(twin));
+        return made;
+      });
+    }
+    if (!twins().find(given[0])) return kMake(self, given, count, names);
     return with_twins({held(given[0])}, false, [&](const Operands& sets) {
       PyObject* const source = sets[0].ptr();
       return kMake(self, &source, 1, nullptr);
@@ -390,6 +517,8 @@ void hook_type(PyTypeObject& type) {
   hook_method<false>(method_of(type, "intersection"), [] {});
   hook_method<false>(method_of(type, "difference"), [] {});
   hook_method<false>(method_of(type, "symmetric_difference"), [] {});
+  hook_difference<false>(type.tp_as_number->nb_subtract, method_of(type, "difference"), [] {});
+  hook_intersection(method_of(type, "intersection"), [] {});
 }
 
 }  // namespace
@@ -399,6 +528,7 @@ void install_set_twins() {
   PyNumberMethods& operators = *PySet_Type.tp_as_number;
   plain_iter = PySet_Type.tp_iter;
   plain_toggle = operators.nb_inplace_xor;
+  plain_remove = operators.nb_inplace_subtract;
   hook_type<py::set>(PySet_Type);
   hook_type<py::frozenset>(PyFrozenSet_Type);
   hook_operator<true>(operators.nb_inplace_or, [] {});
@@ -409,6 +539,8 @@ void install_set_twins() {
   hook_method<true>(method_of(PySet_Type, "intersection_update"), [] {});
   hook_method<true>(method_of(PySet_Type, "difference_update"), [] {});
   hook_method<true>(method_of(PySet_Type, "symmetric_difference_update"), [] {});
+  hook_difference<true>(operators.nb_inplace_subtract, method_of(PySet_Type, "difference_update"),
+                        [] {});
   plain_pop = std::exchange(method_of(PySet_Type, "pop").ml_meth, pop);
   plain_fromkeys = std::bit_cast<_PyCFunctionFast>(std::exchange(
       method_of(PyDict_Type, "fromkeys").ml_meth, std::bit_cast<PyCFunction>(&fromkeys)));
@@ -416,6 +548,11 @@ void install_set_twins() {
 
 bool has_twin(py::handle object) {
   return PyAnySet_Check(object.ptr()) && twins().find(object.ptr());
+}
+
+py::object in_own_order(py::handle set) {
+  py::object twin = twins().current(set);
+  return twin ? twin : held(set.ptr());
 }
 
 void give_twin(py::handle set, py::object twin) {

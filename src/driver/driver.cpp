@@ -173,7 +173,7 @@ class Job {
   // Returns the bytes that come after any parts.
   Bytes send_value(py::object value, const JobTable& table, const RecordClass& records) {
     const ResultFormat format = request_.result_format;
-    std::optional<ResultEntries> entries = ResultEntries::of(value);
+    std::optional<ResultEntries> entries = ResultEntries::of(value, !request_.save_as);
     const bool stays_held =
         entries && entries->held && (request_.save_as || can_stream(*entries, format));
     if (!stays_held) {

@@ -209,10 +209,53 @@ def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
         assert [each._asdict() for each in result] == [{"id": 1, "home": "US", "tier": None}]
 
 
-@pytest.mark.known_issue("wrong-14")
 def test_a_set_comes_back_in_the_jobs_order(txns):
     ours, theirs = both(txns, lambda rows: {t.id % 20 * 1000 for t in rows})
     assert list(ours) == list(theirs)
+
+
+class Ids(frozenset):
+    pass
+
+
+def sets_of_every_history(rows):
+    by_name, shrunk = collections.defaultdict(set), set(range(0, 9000, 7))
+    for t in rows:
+        by_name[t.name].add(t.id * 64)
+        shrunk.discard(t.id * 21)
+    shrunk.pop()
+    one, other, *_ = by_name.values()
+    pairs = {(t.n, t.x, t.amount) for t in rows}
+    labelled = Ids(shrunk)
+    labelled.label = "kept"
+    made = [one | other, shrunk - one, one ^ shrunk, frozenset(shrunk), {frozenset(one), 8, 0}]
+    return [*by_name.values(), *made, pairs, {t.name for t in rows}, labelled, shrunk, shrunk]
+
+
+def test_sets_come_back_with_their_layouts(txns):
+    ours, theirs = both(txns, sets_of_every_history)
+    assert repr(ours) == repr(theirs) and ours == theirs
+    assert ours[-1] is ours[-2] and ours[-3].label == "kept"
+    for each in ours[-1], theirs[-1]:
+        each.pop()
+        each.update(range(5000))
+    assert list(ours[-1]) == list(theirs[-1])
+
+
+def test_a_sent_set_comes_back_in_its_order(txns):
+    rules = {Rule(n) for n in range(50)}
+    assert list(txns.run(lambda rows, rules: rules, rules=rules)) == list(rules)
+
+
+def test_a_set_may_hold_what_refers_to_it(txns):
+    def job(rows):
+        members = set(range(0, 640, 64))
+        members.add(Box(members))
+        members.remove(0)
+        return members
+
+    members = txns.run(job)
+    assert [each.held is members for each in members if isinstance(each, Box)] == [True]
 
 
 class Box:
@@ -264,8 +307,36 @@ def test_a_sent_object_may_come_back_with_a_record(txns):
     assert txns.run(keep_first, box=Box(None)).held.n == next(iter(txns.scan())).n
 
 
-@pytest.mark.known_issue("wrong-14")
 def test_objects_that_share_a_large_table_all_come_back_as_themselves(txns):
     shared = {f"merchant {n}": n for n in range(20_000)}
     boxes = [Box(shared) for _ in range(15)]
     assert txns.run(lambda rows, boxes: boxes, boxes=boxes) == boxes
+
+
+PARTS = [[1], {"a": [2]}, {1, 2}, collections.deque([3]), bytearray(1), Blocked(1), []]
+
+
+@pytest.mark.parametrize("part", PARTS, ids=repr)
+@pytest.mark.parametrize("copies", [1, 300])
+def test_a_part_of_a_sent_object_comes_back_as_that_part(txns, part, copies):
+    def job(rows, box):
+        return [box.held[0]] * copies, box
+
+    box = Box((part,))
+    parts, back = txns.run(job, box=box)
+    assert back is box and parts[0] is parts[-1] is part
+
+
+def test_a_part_that_either_side_has_changed_is_one_copy(txns, cluster):
+    def job(rows, box, more):
+        assert isinstance(box, Box)
+        box.held["a"] += more
+        return box.held["a"], box
+
+    box = Box({"a": [1]})
+    part, back = txns.run(job, box=box, more=[2])
+    assert part is back.held["a"] and (part, box.held) == ([1, 2], {"a": [1]})
+    submitted = txns.submit(job, {"box": box, "more": []})
+    submitted.result()
+    part, back = cluster.job(submitted.id, job).result()
+    assert part is back.held["a"] and part == [1]

@@ -52,6 +52,14 @@ def derived(rows, s, t):
     made = [set(s), frozenset(s), s.copy(), s | t, s & t, t & s, s - t, s ^ t, (s | t) - (s & t)]
     made += [s.union(t), s.intersection(t), s.difference(t), s.symmetric_difference(t)]
     made.append(s - {next(iter(s))})
+    many = set(range(100, 30_000)) | {x for x in list(s)[::3]}
+    some, most = list(t)[::2], list(s)[2:]
+    made += [s.difference(some), s.difference(iter(most)), s.difference(dict.fromkeys(most))]
+    made += [s.difference(some[:1], t, most[::2]), s - many, s.intersection(some + some)]
+    made += [copy.copy(s), set(some), frozenset(tuple(most))]
+    for other in some, most, many:
+        made.append(set(s))
+        made[-1].difference_update(other)
     gathered = set()
     gathered |= s
     gathered.update(t)
@@ -64,6 +72,10 @@ def emptied(rows, s):
     s.discard(list(s)[1])
     after = shown(s)
     return after, shown([s.pop() for _ in range(len(s))]), shown(s)
+
+
+def copied_deeply(rows, s):
+    return shown(copy.deepcopy({"codes": s})["codes"])
 
 
 def changed_meanwhile(rows, s):
@@ -196,7 +208,7 @@ def cases(draw):
         yield derived, {"s": some(members), "t": some(members)}
         yield emptied, {"s": some(members)}
     yield gone_through, {"s": Codes(CODES)}
-    for job in changed_meanwhile, refilled, struck_off, inner_loop, a_pass_for_each:
+    for job in copied_deeply, changed_meanwhile, refilled, struck_off, inner_loop, a_pass_for_each:
         yield job, {"s": set(CODES[:12])}
     yield picked_by_record, {"groups": [set(CODES[:9]), frozenset(CODES[9:])]}
     for job in of_globals, of_a_default, closure_over(some(CODES)), seeded:

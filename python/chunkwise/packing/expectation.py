@@ -50,6 +50,7 @@ def write(
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
     description = support.describe(definitions, named, plain=plain_value)
     digest = _digest(description.facts)
+    originals = support.Originals(description, digest)
     names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
@@ -60,6 +61,7 @@ def write(
         "labels": list(map(support.labels_of, definitions)),
         "names": names,
         "digest": digest,
+        "hash_of_text": hash("text"),
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
         "caches": [
@@ -75,7 +77,5 @@ def write(
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
     for name, (place, value) in zip(names, packer.definitions):
         found[place.module, place.name] = found[value.__module__, name] = value
-    is_unchanged = support.watch(description)
-    for number, value in enumerate(description.individuals):
-        found[support.ORIGINALS, f"{number}_{digest}"] = value, is_unchanged.get(id(value))
+    found[support.ORIGINALS] = originals
     return {"support": _support_text(), "expected": json.dumps(expected)}, found

@@ -6,6 +6,7 @@ A description must read the same in every supported Python.
 """
 
 import abc
+import array
 import collections
 import contextlib
 import dataclasses
@@ -19,13 +20,13 @@ import types
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-ORIGINALS = "<originals>"  # In place of a module, in the names of a job's definitions.
+ORIGINALS = "<originals>", ""  # Their place among a job's definitions.
 _ATOMS = {type(None), bool, int, float, str, bytes}
 VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
 # Their descriptions leave nothing out.
 _DESCRIBED = (*_ATOMS, list, tuple, dict, set, frozenset, decimal.Decimal, enum.Enum)
 _LONGEST_FACT = 60
-_MOST_WATCHED = 1 << 22  # Characters of description, as many objects may share one large table.
+_LIBRARY_CONTAINERS = collections.deque, bytearray, array.array, types.SimpleNamespace
 _HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
 _HOLDING = (
     *(
@@ -129,6 +130,7 @@ class Description:
         self._plain = plain
         self._definitions = {id(each): number for number, each in enumerate(definitions)}
         self._seen: dict[int, tuple[int, Any]] = {}
+        self._unnumbered: list[Any] = []  # Such as the objects in sets.
 
     def add(self, name: str, value: Any) -> None:
         while name in self.facts:
@@ -142,13 +144,6 @@ class Description:
             return text
         digest = hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
         return f"{text[:_LONGEST_FACT]}... #{digest}"
-
-    @property
-    def individuals(self) -> list[Any]:
-        """The objects that only identity tells apart, so that a copy would be another key."""
-        kinds: set[Any] = {type(each) for _, each in self._seen.values()}
-        plain = {k for k in kinds if k.__hash__ is object.__hash__ and k.__new__ is object.__new__}
-        return [each for _, each in self._seen.values() if type(each) in plain]
 
     def add_definition(self, value: Any) -> None:
         title = value.__qualname__
@@ -229,6 +224,8 @@ class Description:
             if id(value) in self._seen:
                 return f"<object {self._seen[id(value)][0]} again>"
             self._seen[id(value)] = len(self._seen), value
+        elif (changes and not isinstance(value, tuple)) or kind in _LIBRARY_CONTAINERS:
+            self._unnumbered.append(value)
         text = f"{self._text(kind, False) if is_own else kind.__name__}"
         text += f"({self._contents(value, numbered)})"
         # The library's own objects are trusted to pickle whole, apart from added attributes.
@@ -406,10 +403,13 @@ def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
         type.__setattr__(*hook)
 
 
-# A result names the client's own object in place of one that the job has left as it was. The client
-# has its own `original` and `fill_copy` (results.py).
+# A result names the client's own object in place of one that the job has left as it was, and gives
+# the layout of its sets. The driver's pickler uses what follows. The client has its own `original`,
+# `fill_copy`, `laid_out` and `fill_set` (results.py).
 
 originals: dict[int, Callable[[], Any]] = {}  # By id. Each gives a recipe for pickle, or None.
+parts: dict[int, Callable[[], str | None]] = {}  # What those hold. Each gives its name, or None.
+hashes_texts_alike = False
 
 
 def original() -> None:
@@ -420,23 +420,49 @@ def fill_copy() -> None:
     pass
 
 
+def laid_out() -> None:
+    pass
+
+
+def fill_set() -> None:
+    pass
+
+
+class LaidOutSet:
+    def __init__(self, kind: type, members: list[Any], layout: Any) -> None:
+        self._kind, self._arguments = kind, (members, layout)
+
+    def __reduce__(self) -> Any:
+        if self._kind is set:  # Its members may refer to it.
+            return set, (), self._arguments, None, None, fill_set
+        return laid_out, (self._kind, *self._arguments)
+
+
+def is_individual(kind: Any) -> bool:
+    """Whether only identity tells its objects apart, so that a copy would be another key."""
+    return kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
+
+
 class _Watch(Description):
     """Shows changes within one process, so it also looks inside the library's objects."""
 
     def __init__(self, sent: Description) -> None:
         super().__init__([], sent._plain)
-        self._definitions = sent._definitions
+        self._definitions, self._numbers = sent._definitions, sent._seen
         self._opened: set[int] = set()
         self._kept: dict[int, Any] = {}  # So that no other object gets such an id.
 
-    def afresh(self, value: Any) -> str:
-        self._seen, self._opened = {}, set()
-        return self._text(value, True)
-
-    def shows(self, value: Any, text: str) -> bool:
-        return self.afresh(value) == text
+    def look_at(self, value: Any) -> tuple[str, set[int]]:
+        """Its state, in which the numbered objects that it holds are only named, and their ids."""
+        self._root, self._unnumbered = value, []
+        self._held: set[int] = set()
+        return self.summary(value), self._held
 
     def _text(self, value: Any, numbered: bool) -> str:
+        root, self._root = self._root, None
+        if value is not root and id(value) in self._numbers:
+            self._held.add(id(value))
+            return f"<object {self._numbers[id(value)][0]}>"
         if isinstance(value, dict) and not issubclass(type(value), dict):
             return f"<record {self._id_of(value)}>"  # It only passes for a dict, and cannot change.
         text = super()._text(value, numbered)
@@ -464,34 +490,70 @@ class _Watch(Description):
         return id(value)
 
 
-def watch(description: Description) -> dict[int, Callable[[], bool]]:
-    """By id, for as many of the individuals as there is room for: whether one is as it is now."""
-    watcher, room = _Watch(description), _MOST_WATCHED
-    checks: dict[int, Callable[[], bool]] = {}
-    for value in description.individuals:
-        if (room := room - len(text := watcher.afresh(value))) < 0:
-            break
-        checks[id(value)] = functools.partial(watcher.shows, value, text)
-    return checks
+class Originals:
+    """The individuals that are sent, and what they hold, under names that both sides agree on."""
+
+    def __init__(self, sent: Description, digest: str) -> None:
+        self.objects: dict[str, Any] = {}
+        self._watch = _Watch(sent)
+        self._states: dict[int, tuple[Any, str, set[int]]] = {}
+        met = [each for _, each in sent._seen.values()] + sent._unnumbered
+        kinds = set(filter(is_individual, set(map(type, met))))
+        if not kinds:
+            return
+        compared, rest = len(sent._seen), hashlib.blake2b(digest.encode(), digest_size=6)
+        for each in sent._unnumbered:  # It grows meanwhile.
+            if id(each) not in sent._seen:
+                rest.update(sent.summary(each, True).encode())
+                sent._seen.setdefault(id(each), (len(sent._seen), each))
+        waiting = [id(each) for each in met if type(each) in kinds]
+        for identity in waiting:
+            if identity not in self._states:
+                number, value = sent._seen[identity]
+                # The sides have not compared the order of the rest, so their names vouch for it.
+                self.objects[
+                    f"{number}_{digest if number < compared else rest.hexdigest()}"
+                ] = value
+                text, held = self._watch.look_at(value)
+                self._states[identity] = value, text, held
+                waiting += held
+
+    def is_unchanged(self, identity: int, known: dict[int, bool]) -> bool:
+        """Whether it is as it was, with all that it holds. `known` keeps the answers."""
+        if identity not in known:
+            value, text, held = self._states[identity]
+            known[identity] = False
+            known[identity] = self._watch.look_at(value)[0] == text and all(
+                [self.is_unchanged(each, known) for each in held]
+            )
+        return known[identity]
 
 
-def _watch_originals(description: Description, digest: str) -> None:
+def _watch_originals(sent: Originals) -> None:
+    known: dict[int, bool] = {}
+
+    def name_of(value: Any, name: str) -> str | None:
+        return name if sent.is_unchanged(id(value), known) else None
+
     def recipe(value: Any, name: str) -> Any:
-        if not is_unchanged[id(value)]():
+        if name_of(value, name) is None:
             return None
         return original, (name, type(value)), _state_of(value), None, None, fill_copy
 
-    is_unchanged = watch(description)
-    for number, value in enumerate(description.individuals):
-        if id(value) in is_unchanged:
-            originals[id(value)] = functools.partial(recipe, value, f"{number}_{digest}")
+    for name, value in sent.objects.items():
+        if is_individual(type(value)):
+            originals[id(value)] = functools.partial(recipe, value, name)
+        else:
+            parts[id(value)] = functools.partial(name_of, value, name)
 
 
 # The driver calls these two, before and after it has run the sources.
 
 
 def prepare(text: str) -> dict[str, Any]:
+    global hashes_texts_alike
     expected: dict[str, Any] = json.loads(text)
+    hashes_texts_alike = expected["hash_of_text"] == hash("text")
     context = expected["decimal"]
     for signals in "traps", "flags":
         context[signals] = [getattr(decimal, name) for name in context[signals]]
@@ -521,7 +583,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     description = describe(definitions, variables)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
-        _watch_originals(description, expected["digest"])
+        _watch_originals(Originals(description, expected["digest"]))
         return None
     name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))
     return (

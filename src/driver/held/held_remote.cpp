@@ -122,13 +122,22 @@ HeldRows HeldRemote::in_order() {
   return {ordered};
 }
 
+HeldRows HeldRemote::as_they_came() {
+  if (is_list() || rows_.held->format.value) return in_order();
+  return build_ ? rows_ : HeldRows{put_in_order(rows_.held)};
+}
+
 uint64_t HeldRemote::bytes() const {
   const ScratchTable& table = rows_.held->table->table();
   return size_ == table.rows ? table.bytes : table.bytes / table.rows * size_;
 }
 
+uint64_t HeldRemote::bytes_in_driver() const {
+  return size_ * kBytesPerEntry + bytes() * kGrowthOfBytes;
+}
+
 bool HeldRemote::fits_in_driver() const {
-  return size_ * kBytesPerEntry + bytes() * kGrowthOfBytes < driver_memory / 2;
+  return bytes_in_driver() < driver_memory / 2;
 }
 
 bool HeldRemote::rows_give_order() const {
@@ -167,6 +176,7 @@ Sending HeldRemote::sending(uint64_t source_weight) const {
 // Its rows do not give the order of a set that they were not added to one by one.
 void HeldRemote::succeed(const HeldRemote& before, const std::string& name) {
   if (!before.build_) return;
+  operands_bytes_ = before.bytes_with_operands();
   build_ = [name]() -> py::object {
     give_up_holding(name, "its order is needed after a pass has changed it");
   };
@@ -288,6 +298,7 @@ HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& 
   }
   const bool has_gaps = std::ranges::count(overlay.arrivals | std::views::values, false) > 0;
   if (!rows_.held->format.value && (build_ || has_gaps)) {
+    remote->operands_bytes_ = bytes_with_operands();
     remote->build_ =
         once([before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals}] {
           py::object set = before->fill(py::set());
@@ -320,6 +331,7 @@ HeldEntries::Ptr HeldRemote::copy(py::handle empty) {
   copy->size_ = size_;
   copy->first_rank_ = first_rank_;
   copy->build_ = build_;
+  copy->operands_bytes_ = operands_bytes_;
   if (*ordered_ && !PySet_Check(empty.ptr())) *copy->ordered_ = retyped(**ordered_, empty);
   return copy;
 }
@@ -331,9 +343,13 @@ HeldEntries::Ptr HeldRemote::copy_keys(py::handle empty) {
   return relative(keys);
 }
 
-HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build) {
+HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build,
+                                    std::vector<py::handle> operands) {
   const Ptr set = relative(retyped(*rows_.held, py::set()));
   set->build_ = once(std::move(build));
+  for (const py::handle operand : operands) {
+    if (const Ptr held = of(operand)) set->operands_bytes_ += held->bytes_with_operands();
+  }
   return set;
 }
 

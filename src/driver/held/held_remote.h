@@ -32,12 +32,16 @@ class HeldRemote final : public HeldEntries {
   HeldCollection::Ptr whole();
   // For a loop over it. A set that is in order is a list.
   HeldRows in_order();
+  // CPython makes the same collection from these, unless it is a set that `is_built`.
+  HeldRows as_they_came();
   HeldRows in_any_order() const { return rows_; }
 
   Kinship& kin() { return kin_; }
   Kinship::Outlet outlet() const { return outlet_; }
   bool fits_in_driver() const;
   bool order_fits_in_driver() const;  // Of a set.
+  bool is_built() const { return static_cast<bool>(build_); }
+  bool fits_with_operands() const { return bytes_with_operands() < driver_memory / 2; }
   // Whether it costs less to send it to every piece than to join it.
   bool is_tiny() const;
   // Roughly its entries, and the items inside them.
@@ -60,7 +64,8 @@ class HeldRemote final : public HeldEntries {
   Type value_type() const override;
   HeldEntries::Ptr copy(py::handle empty) override;
   HeldEntries::Ptr copy_keys(py::handle empty) override;
-  HeldEntries::Ptr as_set(std::function<py::object()> build) override;
+  HeldEntries::Ptr as_set(std::function<py::object()> build,
+                          std::vector<py::handle> operands) override;
   HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
   HeldEntries::Ptr reversed() override;
@@ -78,6 +83,8 @@ class HeldRemote final : public HeldEntries {
   Ptr relative(HeldCollection::Ptr held) const;
   bool is_list() const { return !rows_.held->format.key; }
   uint64_t bytes() const;
+  uint64_t bytes_in_driver() const;
+  uint64_t bytes_with_operands() const { return bytes_in_driver() + operands_bytes_; }
   bool rows_give_order() const;
   void rank();
   void rank_from_zero();
@@ -92,6 +99,7 @@ class HeldRemote final : public HeldEntries {
   std::optional<int64_t> first_rank_;
   std::shared_ptr<HeldCollection::Ptr> ordered_ = std::make_shared<HeldCollection::Ptr>();
   std::function<py::object()> build_;  // Of a set that no pass made.
+  uint64_t operands_bytes_ = 0;        // What that takes in the driver, besides the set.
 
   Kinship kin_;
   Kinship::Outlet outlet_ = Kinship::new_outlet();

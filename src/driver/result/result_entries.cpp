@@ -9,10 +9,11 @@ namespace {
 constexpr size_t kEntriesAtOnce = 16'384;
 constexpr uint64_t kPageRows = 65'536;
 
-void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& take) {
+void read_held(HeldRemote& remote, py::handle like, bool is_ordered,
+               const ResultEntries::Take& take) {
   const bool is_dict = PyDict_Check(like.ptr());
   const bool is_set = PyAnySet_Check(like.ptr());
-  const auto rows = is_set ? remote.in_any_order() : remote.in_order();
+  const auto rows = is_set && !is_ordered ? remote.in_any_order() : remote.as_they_came();
   EntryReader reader(rows.held, rows.keys, kPageRows);
   for (bool more = reader.advance(); more;) {
     const py::dict entries;
@@ -31,13 +32,13 @@ void read_held(HeldRemote& remote, py::handle like, const ResultEntries::Take& t
 
 }  // namespace
 
-std::optional<ResultEntries> ResultEntries::of(py::handle value) {
+std::optional<ResultEntries> ResultEntries::of(py::handle value, bool is_ordered) {
   const bool is_whole = StandIn::of(value) != nullptr;  // And no view of one.
   if (const HeldRemote::Ptr remote = is_whole ? HeldRemote::of(value) : nullptr) {
     remote->kin().require_no_repeats();
     const auto like = py::reinterpret_borrow<py::object>(StandIn::of(value)->original());
     return ResultEntries{like, remote, *remote->size(),
-                         [remote, like](const Take& take) { read_held(*remote, like, take); }};
+                         [=](const Take& take) { read_held(*remote, like, is_ordered, take); }};
   }
   PyObject* const raw = value.ptr();
   if (!PyDict_Check(raw) && !PyList_Check(raw) && !PyTuple_Check(raw) && !PyAnySet_Check(raw)) {

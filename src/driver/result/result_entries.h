@@ -23,8 +23,9 @@ struct ResultEntries {
   uint64_t size = 0;
   std::function<void(const Take&)> read;  // In order; it may be called again.
 
-  // None unless `value` is a dict, list, tuple or set, or stands for a held one.
-  static std::optional<ResultEntries> of(py::handle value);
+  // None unless `value` is a dict, list, tuple or set, or stands for a held one. Unless
+  // `is_ordered`, a set's members are read in any order.
+  static std::optional<ResultEntries> of(py::handle value, bool is_ordered = true);
 };
 
 }  // namespace chunkwise

@@ -10,7 +10,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
-#include "driver/support.h"
+#include "driver/result/identities.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
 #include "frontend/remote/stand_in.h"
@@ -182,6 +182,7 @@ py::object stand_in(py::handle object) {
   if (py::object faithful = faithful_recipe(object)) return faithful;
   if (py::object name = name_in_client(object)) return name;
   if (py::object original = recipe_of_original(object)) return original;
+  if (py::object laid_out = recipe_of_set_subclass(object)) return laid_out;
   // Almost always a defaultdict's factory.
   if (PyFunction_Check(object.ptr()) && is_local(object)) return factory_recipe(object);
   if (PyType_Check(object.ptr())) {
@@ -202,10 +203,12 @@ py::object stand_in(py::handle object) {
   return py::reinterpret_borrow<py::object>(Py_NotImplemented);
 }
 
-py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, int protocol) {
+py::object lenient_pickler(const py::cpp_function& reducer, const PersistentIds& ids,
+                           py::handle buffer, int protocol) {
+  const py::dict members("reducer_override"_a = reducer);
+  if (const py::object hook = ids.hook()) members["persistent_id"] = hook;
   return library_object("builtins.type")(
-      "Pickler", py::make_tuple(library_object("pickle.Pickler")),
-      py::dict("reducer_override"_a = reducer))(buffer, protocol);
+      "Pickler", py::make_tuple(library_object("pickle.Pickler")), members)(buffer, protocol);
 }
 
 // Call it while `error` is being handled.
@@ -219,7 +222,8 @@ py::object lenient_pickler(const py::cpp_function& reducer, py::handle buffer, i
 
 Bytes pickled(py::handle value) {
   const py::object buffer = library_object("io.BytesIO")();
-  lenient_pickler(py::cpp_function(stand_in), buffer, kPickleProtocol).attr("dump")(value);
+  const PersistentIds ids;
+  lenient_pickler(py::cpp_function(stand_in), ids, buffer, kPickleProtocol).attr("dump")(value);
   return buffer.attr("getvalue")().cast<Bytes>();
 }
 
@@ -353,16 +357,6 @@ std::vector<std::string> lines_of(const JobRequest& request, const std::string& 
   return lines;
 }
 
-py::object recipe_of_original(py::handle object) {
-  if (Py_TYPE(object.ptr())->tp_hash != PyBaseObject_Type.tp_hash) return {};
-  const py::handle support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
-  if (!support || !py::hasattr(support, "originals")) return {};
-  const py::object find =
-      support.attr("originals").attr("get")(checked(PyLong_FromVoidPtr(object.ptr())));
-  py::object found = find.is_none() ? find : find();
-  return found.is_none() ? py::object() : found;
-}
-
 Bytes encode_result(py::handle value, ResultFormat format) {
   try {
     if (format == ResultFormat::kPickle) return pickled(value);
@@ -379,10 +373,11 @@ PartPickler::PartPickler() : buffer_(library_object("io.BytesIO")()) {
     *made_class = *made_class || (PyType_Check(object.ptr()) && PyTuple_Check(recipe.ptr()));
     return recipe;
   });
-  pickler_ = lenient_pickler(reducer, buffer_, kLastProtocolWithNamedMemo);
+  pickler_ = lenient_pickler(reducer, ids_, buffer_, kLastProtocolWithNamedMemo);
 }
 
 Bytes PartPickler::dump(py::handle value) {
+  ids_.leave_unnamed(value);
   try {
     pickler_.attr("dump")(value);
   } catch (const py::error_already_set& error) {
@@ -390,6 +385,7 @@ Bytes PartPickler::dump(py::handle value) {
   }
   // The memo keeps every object alive, but without it the client would make a class twice.
   if (!*made_class_) pickler_.attr("clear_memo")();
+  ids_.forget();
   auto bytes = buffer_.attr("getvalue")().cast<Bytes>();
   buffer_.attr("seek")(0);
   buffer_.attr("truncate")();

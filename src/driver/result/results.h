@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/job.h"
+#include "driver/result/identities.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -16,9 +17,6 @@ namespace py = pybind11;
 
 // The analyst's lines of one file, from all the units that are part of it. Line 1 is first.
 std::vector<std::string> lines_of(const JobRequest& request, const std::string& filename);
-
-// For pickle, if the client has sent this very object and the job has left it as it was. Else null.
-py::object recipe_of_original(py::handle object);
 
 // Throws kInvalidInput for a value that the format cannot hold.
 Bytes encode_result(py::handle value, ResultFormat format);
@@ -29,11 +27,12 @@ class PartPickler {
  public:
   PartPickler();
 
-  // Leaves the value on the stack, and does not stop.
+  // Leaves a new object on the stack, even if the client has `value`, and does not stop.
   Bytes dump(py::handle value);
 
  private:
   std::shared_ptr<bool> made_class_ = std::make_shared<bool>();
+  PersistentIds ids_;
   py::object buffer_;
   py::object pickler_;
 };

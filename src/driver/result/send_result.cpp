@@ -113,7 +113,7 @@ bool holds_records(const HeldCollection& held) {
 std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& send) {
   const bool is_dict = PyDict_Check(entries.like.ptr());
   const bool is_set = PyAnySet_Check(entries.like.ptr());
-  const auto rows = is_set ? entries.held->in_any_order() : entries.held->in_order();
+  const auto rows = entries.held->as_they_came();
   const auto classes = classes_in(*rows.held);
   if (!classes || !CW_OPTIMISE("pickled_rows")) return std::nullopt;
 
@@ -147,12 +147,21 @@ std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& sen
   return stream.end();
 }
 
+// A client that adds a set's members as they came gets the same table. Text has no such help.
+bool is_built_for_its_order(const ResultEntries& entries, ResultFormat format) {
+  const HeldRemote& held = *entries.held;
+  if (!PyAnySet_Check(entries.like.ptr()) || !held.fits_with_operands()) return false;
+  const auto is_text = [](const Shape& shape) { return shape.kind == Kind::kStr; };
+  return format != ResultFormat::kPickle ||
+         (held.is_built() && (hashes_texts_alike() || !has_shape(held.key_type(), is_text)));
+}
+
 }  // namespace
 
 bool can_stream(const ResultEntries& entries, ResultFormat format) {
   PyObject* const like = entries.like.ptr();
-  return entries.held &&
-         (format != ResultFormat::kRepr || PyDict_CheckExact(like) || PyList_CheckExact(like));
+  if (!entries.held || is_built_for_its_order(entries, format)) return false;
+  return (format != ResultFormat::kRepr || PyDict_CheckExact(like) || PyList_CheckExact(like));
 }
 
 Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const SendPart& send) {

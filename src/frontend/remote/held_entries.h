@@ -29,8 +29,8 @@ class HeldEntries : public Remote {
   virtual Ptr copy(py::handle empty) = 0;
   // The same for a set, or for a dict whose values do not matter.
   virtual Ptr copy_keys(py::handle empty) = 0;
-  // The keys as a set. `build` makes the real one, which alone knows its order.
-  virtual Ptr as_set(std::function<py::object()> build) = 0;
+  // The keys as a set. `build` makes the real one, which alone knows its order, from `operands`.
+  virtual Ptr as_set(std::function<py::object()> build, std::vector<py::handle> operands) = 0;
 
   // These are for lists. With `paired` the items are (sort key, item). Null unless the sort keys
   // are totally ordered.

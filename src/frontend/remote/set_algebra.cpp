@@ -104,7 +104,7 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
   CW_PROBE("frontend.held_set_algebra");
   if (const HeldEntries::Ptr entries = HeldEntries::of(members);
       entries && is_plain_type(entries->key_type())) {
-    return StandIn::make(py::set(), entries->as_set(build), name);
+    return StandIn::make(py::set(), entries->as_set(build, {one->whole, other->whole}), name);
   }
   const bool is_new = py::len(members) == 0 && operation != "BitXor" && is_any_set(left);
   return is_new ? py::set() : build();
@@ -162,7 +162,7 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
   const auto members = Members::of(stand_in);
   if (!members) return {};
   const auto build = [members] { return checked(PySet_New(members->real().ptr())); };
-  return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build), name);
+  return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build, {members->whole}), name);
 }
 
 py::object update_set(const Operator& operation, py::handle left, py::handle right) {
@@ -183,9 +183,11 @@ py::object update_set(const Operator& operation, py::handle left, py::handle rig
   const HeldEntries::Ptr entries = HeldEntries::of(members);
   if (!entries || !is_plain_type(entries->key_type())) return {};
   CW_PROBE("frontend.held_set_updated");
-  const HeldEntries::Ptr updated = entries->as_set([one, other, apply = operation.apply] {
-    return checked(apply(one->real().ptr(), other->real().ptr()));
-  });
+  const HeldEntries::Ptr updated = entries->as_set(
+      [one, other, apply = operation.apply] {
+        return checked(apply(one->real().ptr(), other->real().ptr()));
+      },
+      {one->whole, other->whole});
   if (!one->is_held()) return StandIn::make(py::set(), updated, title);
   StandIn::of(left)->replace(updated);
   return py::reinterpret_borrow<py::object>(left);
