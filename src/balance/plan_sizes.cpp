@@ -92,6 +92,7 @@ void plan_splits_and_merges(Draft& draft) {
     for (DraftRange& range : table.ranges) {
       plan_split(draft, table, range, limit);
     }
+    if (table.info->draft) continue;  // A restore may have more loads for it.
     for (size_t index = 1; index < table.ranges.size(); ++index) {
       plan_merge(draft, table, table.ranges[index - 1], table.ranges[index], limit);
     }

@@ -23,6 +23,9 @@ namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
 constexpr size_t kTransfers = 8;
+constexpr int kMostBeginnings = 10;
+// A commit is one epoch, which has room for only so many parts.
+constexpr size_t kPagesInLoad = 2'000;
 constexpr const char* kListing = "backup.json";
 
 // Calls `work` with each number below `count`, on a few threads with a connection each.
@@ -100,6 +103,41 @@ uint64_t count_records(const Json& table) {
   return records;
 }
 
+std::set<Json> table_ids(const Json& listing) {
+  std::set<Json> ids;
+  for (const Json& table : listing.at("tables")) {
+    ids.insert(table.at("id"));
+  }
+  return ids;
+}
+
+// Gives each table of `backup` its parts, or returns the name of one that was dropped before that.
+// Those that are likeliest to go come first: the small, and those that are not among `known`.
+std::optional<std::string> save_tables(const Target& target, const fs::path& folder, Json& backup,
+                                       const std::set<Json>& known) {
+  std::multimap<std::pair<bool, size_t>, Json*> in_order;
+  for (Json& table : backup.at("tables")) {
+    in_order.emplace(std::pair(known.contains(table.at("id")), table.at("cuts").size()), &table);
+  }
+  const uint64_t snapshot = backup.at("snapshot");
+  for (const auto& entry : in_order) {
+    Json& table = *entry.second;
+    std::vector<Json> parts(table.at("cuts").size() + 1);
+    Result<> saved = capture([&] {
+      in_parallel(target, parts.size(), [&](ApiClient& client, size_t part) {
+        parts[part] = save_part(client, folder, table, snapshot, part);
+      });
+    });
+    if (!saved && !table_ids(target.connect()->get("/v1/tables")).contains(table.at("id")))
+      return table.at("name").get<std::string>();
+    saved.take();
+    table["parts"] = parts;
+    fmt::print("saved {} records of {}\n", count_records(table),
+               table.at("name").get<std::string>());
+  }
+  return std::nullopt;
+}
+
 Json read_listing(const fs::path& folder) {
   const std::optional<Bytes> text = posix::read_file(folder / kListing);
   if (!text) {
@@ -120,12 +158,10 @@ Json read_listing(const fs::path& folder) {
   throw Error(ErrorCode::kInvalidInput, "{} is damaged", (folder / kListing).string());
 }
 
-void load_table(const Target& target, ApiClient& client, const fs::path& folder, const Json& table,
-                const Json& made) {
-  client.post(path_of(made, "cut"), {{"cuts", thin_cuts(table.at("cuts"))}});
+void load_pages(const Target& target, ApiClient& client, const fs::path& folder,
+                std::span<const SavedPage> pages, const Json& made) {
   const uint64_t load = secure_random_number() | 1;
-  const std::vector<SavedPage> pages = pages_of(table);
-  const Schema schema = schema_from_json(table.at("columns"), table.at("key"));
+  const Schema schema = schema_from_json(made.at("columns"), made.at("key"));
   std::atomic<size_t> sent = 0;
   in_parallel(target, pages.size(), [&](ApiClient& own, size_t number) {
     Interruption::check();
@@ -141,6 +177,17 @@ void load_table(const Target& target, ApiClient& client, const fs::path& folder,
     });
   });
   client.change("POST", path_of(made, fmt::format("commit?load={}&pages={}", load, sent.load())));
+}
+
+// Nobody sees a draft, so it may take its records in several loads.
+void load_table(const Target& target, ApiClient& client, const fs::path& folder, const Json& table,
+                const Json& made) {
+  client.post(path_of(made, "cut"), {{"cuts", thin_cuts(table.at("cuts"))}});
+  const std::vector<SavedPage> pages = pages_of(table);
+  for (size_t first = 0; first < pages.size(); first += kPagesInLoad) {
+    const size_t count = std::min(kPagesInLoad, pages.size() - first);
+    load_pages(target, client, folder, std::span(pages).subspan(first, count), made);
+  }
 }
 
 std::vector<Json> choose_tables(const Json& backup, const std::vector<std::string>& names) {
@@ -179,20 +226,26 @@ void back_up(const Target& target, const fs::path& folder) {
   if (!fs::is_empty(folder)) {
     throw Error(ErrorCode::kInvalidInput, "{} is not empty; name a new folder", folder.string());
   }
-  const uint64_t snapshot = backup.at("snapshot");
-  for (Json& table : backup.at("tables")) {
-    std::vector<Json> parts(table.at("cuts").size() + 1);
-    in_parallel(target, parts.size(), [&](ApiClient& client, size_t part) {
-      parts[part] = save_part(client, folder, table, snapshot, part);
-    });
-    table["parts"] = parts;
-    fmt::print("saved {} records of {}\n", count_records(table),
-               table.at("name").get<std::string>());
+  // Leaving a dropped table out could lose records that were moved out of it after the snapshot.
+  std::set<Json> known;
+  for (int begun = 1; const auto dropped = save_tables(target, folder, backup, known); ++begun) {
+    for (const fs::directory_entry& file : fs::directory_iterator(folder)) {
+      if (file.path().extension() == ".zst") fs::remove(file);
+    }
+    if (begun == kMostBeginnings) {
+      throw Error(ErrorCode::kUnavailable,
+                  "the backup began {} times, and each time a table was dropped before it was "
+                  "saved, last '{}'; try again when fewer are",
+                  begun, *dropped);
+    }
+    fmt::print("{} was dropped meanwhile, so the backup begins again\n", *dropped);
+    known = table_ids(backup);
+    backup = target.connect()->post("/v1/backup", Json::object());
   }
   const Json listing = {
       {"format", kFormat}, {"checksum", checksum_text(to_text(backup))}, {"contents", backup}};
   posix::replace_file(folder / kListing, to_text(listing));
-  fmt::print("{} holds snapshot {}\n", folder.string(), snapshot);
+  fmt::print("{} holds snapshot {}\n", folder.string(), to_text(backup.at("snapshot")));
 }
 
 void restore(const Target& target, const fs::path& folder, const std::vector<std::string>& names) {

@@ -4,10 +4,12 @@ import contextlib
 import fcntl
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from ledgers import transport_to
+from faulty_link import FaultyLink
+from ledgers import FIXED_RANGES, probe, transport_to
 
 from chunkwise.transport import Request
 
@@ -98,3 +100,32 @@ def test_a_backup_does_not_share_its_folder(cluster, tmp_path):
         os.close(other_backup)
     assert refused.returncode != 0 and "another backup is writing" in refused.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_a_backup_begins_again_if_a_table_is_dropped_under_it(cluster, tmp_path):
+    db = cluster.connect()
+    archive, day = (db.create_table(name, {"n": "int"}, "n") for name in ("archive", "day"))
+    day.write([{"n": 1}])
+    link = FaultyLink(cluster, cluster.nodes[0]["address"])
+    with ThreadPoolExecutor(1) as pool, contextlib.closing(link):
+        link.catch(b"/day/export")
+        backing_up = pool.submit(link.command, "backup", tmp_path / "backup")
+        caught = link.caught()
+        archive.write([{"n": 1}])
+        db.drop_table("day")
+        caught.cut()
+        assert "day was dropped meanwhile" in backing_up.result()
+    db.drop_table("archive")
+    cluster.command("restore", tmp_path / "backup")
+    assert {t.name: [r.n for r in t.scan()] for t in db.tables()} == {"archive": [1]}
+    assert len(list((tmp_path / "backup").glob("*.zst"))) == 1
+
+
+def test_a_table_of_very_many_pages_is_restored_in_several_loads(start_cluster, tmp_path):
+    cluster = start_cluster(1, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    post(cluster, "/v1/tables/t/presplit", [[n] for n in range(2_001)], ranges=2_001)
+    numbers = list(range(0, 2_001, 100))
+    table.write([{"n": n} for n in numbers])
+    assert [record.n for record in restored(cluster, "t", tmp_path).scan()] == numbers
+    assert probe(cluster, "ingest.load_committed") == 2
