@@ -1,5 +1,6 @@
 #include "cluster/expirer.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -14,12 +15,37 @@ constexpr int64_t kLongestStepSeconds = 3600;
 constexpr int64_t kLongestRestartSeconds = 60;
 constexpr Duration kCallTimeout = 2s;
 
-}  // namespace
-
-struct Expirer::AskTime : Empty {
+struct AskTime : Empty {
   static constexpr std::string_view kMethod = "cluster.ask_time";
   using Reply = int64_t;
 };
+
+}  // namespace
+
+Task<int64_t> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters) {
+  // The log of a cluster of two has one member, whose clock must not decide alone.
+  for (const auto& [id, node] : layout.nodes()) {
+    if (voters.size() >= kCopies) break;
+    if (std::ranges::count(voters, node.address) == 0) voters.push_back(node.address);
+  }
+  Completions<int64_t> calls;
+  for (const Address& voter : voters) {
+    calls.add(env.rpc().call(voter, AskTime{}, kCallTimeout));
+  }
+  const size_t majority = majority_of(voters.size());
+  std::vector<int64_t> times;
+  while (calls.pending() > 0) {
+    if (auto call = co_await calls.next(); call.result) times.push_back(*call.result);
+    std::ranges::sort(times, std::greater());
+    // The others could move the answer no further than to the latest of these.
+    if (times.size() >= majority && times.front() - times[majority - 1] <= 1) break;
+  }
+  if (times.size() < majority) {
+    throw Error(ErrorCode::kUnavailable, "too few of the nodes {} told the time of day",
+                fmt::join(voters, ", "));
+  }
+  co_return times[majority - 1];
+}
 
 Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
                  const ClusterSettings& settings, Calendar calendar, Check check)
@@ -28,10 +54,9 @@ Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, Clu
       view_(view),
       client_(client),
       settings_(settings),
-      calendar_(std::move(calendar)),
       check_(std::move(check)),
       service_(env.rpc()) {
-  service_.serve<AskTime>([this](AskTime) { return calendar_(); });
+  service_.serve<AskTime>([calendar = std::move(calendar)](AskTime) { return calendar(); });
   tasks_.spawn(expire_forever());
 }
 
@@ -45,20 +70,16 @@ Task<> Expirer::expire_forever() {
 Task<> Expirer::expire() {
   std::vector<TableInfo> tables;
   const bool one_clock = has_one_clock();
-  const auto believed = [&](const TableInfo& table, int64_t clock) {
-    return one_clock ? without_jumps(table, clock) : clock;
-  };
   std::erase_if(reckonings_, [&](const auto& entry) {
     return !one_clock || view_.layout().table(entry.first) == nullptr;
   });
   for (const auto& [id, table] : view_.layout().tables()) {
-    if (table.retention && due(table, believed(table, calendar_())) && !busy_.contains(id))
-      tables.push_back(table);
+    if (table.retention && !busy_.contains(id)) tables.push_back(table);
   }
   if (tables.empty()) co_return;
-  const int64_t clock = co_await agreed_time();
+  const int64_t clock = co_await agreed_time(env_, view_.layout(), member_.voters());
   for (const TableInfo& table : tables) {
-    const int64_t now = believed(table, clock);
+    const int64_t now = one_clock ? without_jumps(table, clock) : clock;
     const std::optional<ExpireRecords> command = due(table, now);
     if (!command) continue;
     busy_.insert(table.id);
@@ -78,27 +99,6 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
     }
   }
   busy_.erase(table.id);
-}
-
-Task<int64_t> Expirer::agreed_time() {
-  std::vector<Address> voters = member_.voters();
-  // The log of a cluster of two has one member, whose clock must not decide alone.
-  for (const auto& [id, node] : view_.layout().nodes()) {
-    if (voters.size() >= kCopies) break;
-    if (std::ranges::count(voters, node.address) == 0) voters.push_back(node.address);
-  }
-  Completions<int64_t> calls;
-  for (const Address& voter : voters) {
-    calls.add(env_.rpc().call(voter, AskTime{}, kCallTimeout));
-  }
-  std::vector<int64_t> times;
-  while (calls.pending() > 0) {
-    if (auto call = co_await calls.next(); call.result) times.push_back(*call.result);
-  }
-  const size_t majority = majority_of(voters.size());
-  if (times.size() < majority) throw Error(ErrorCode::kUnavailable, "too few members answered");
-  std::ranges::sort(times, std::greater());
-  co_return times[majority - 1];
 }
 
 bool Expirer::has_one_clock() const {

@@ -10,6 +10,9 @@
 
 namespace chunkwise {
 
+// The time of day that most of the log's `voters` have reached. Throws kUnavailable.
+Task<int64_t> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters);
+
 class Expirer {
  public:
   using Calendar = std::function<int64_t()>;  // Seconds since 1970.
@@ -21,7 +24,6 @@ class Expirer {
           const ClusterSettings& settings, Calendar calendar, Check check);
 
  private:
-  struct AskTime;
   // A time of day that was believed for one rule, and when that was.
   struct Reckoning {
     Epoch rule_set;
@@ -33,7 +35,6 @@ class Expirer {
   Task<> expire_forever();
   Task<> expire();
   Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
-  Task<int64_t> agreed_time();
   bool has_one_clock() const;
   int64_t without_jumps(const TableInfo& table, int64_t clock);
   int64_t step_of(const RetentionRule& rule) const;
@@ -44,7 +45,6 @@ class Expirer {
   const ClusterView& view_;
   ClusterClient& client_;
   const ClusterSettings& settings_;
-  Calendar calendar_;
   Check check_;
   std::set<TableId> busy_;  // Being checked, or resting after a failed check.
   std::map<TableId, Reckoning> reckonings_;

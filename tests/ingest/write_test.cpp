@@ -412,6 +412,23 @@ TEST_F(Retention, OneWrongClockOfTwoExpiresNothing) {
   expect_everywhere(node(0).view().epoch(), {{4, 1950}});
 }
 
+TEST_F(Retention, ALeaderWhoseClockIsBehindDelaysNoExpiry) {
+  start(3);
+  create_table();
+  int64_t time = 1000;
+  const Duration check_takes = 0s;
+  const auto clock = [&](int i) { return time - (node(i).member().is_leader() ? 40 : 0); };
+  const auto expirers = start_expirers(3, clock, check_takes);
+  write(1, {{1, 100}, {2, 920}, {3, 990}});
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.client().set_retention(table, RetentionRule{1, 100}, deadline);
+  });
+  simulator.run_for(3s);
+  time = 1040;
+  simulator.run_for(3s);
+  expect_everywhere(node(0).view().epoch(), {{3, 990}});
+}
+
 TEST_F(Retention, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   start(3);
   create_table();

@@ -8,6 +8,7 @@ import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from ledgers import connect_through
 from local_cluster import wait_until
 
 CLOCK_A_YEAR_AHEAD = """
@@ -106,3 +107,20 @@ def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, m
     # It is the operator who says that the clock is right.
     table.set_retention("at", timedelta(days=90))
     wait_until(lambda: not list(table.scan()), what="an expiry")
+
+
+def test_a_rule_that_is_set_through_a_node_whose_clock_is_behind_expires_on_time(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(3)
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_A_YEAR_AHEAD.replace("+=", "-="), text=True, check=True)
+    cluster.kill(2)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "clock.so"))
+        cluster.up()
+    with connect_through(cluster, 2) as db:
+        table = db.create_table("t", {"at": "timestamp"}, "at")
+        table.write([{"at": datetime.now(UTC) - timedelta(days=days)} for days in (1, 100)])
+        table.set_retention("at", timedelta(days=90))
+        wait_until(lambda: len(list(table.scan())) == 1, 20, "an expiry")

@@ -1,7 +1,6 @@
 // Changes to a table's description: new columns, and retention.
 
-#include <ctime>
-
+#include "cluster/expirer.h"
 #include "server/routes/routes.h"
 #include "server/time_units.h"
 
@@ -21,6 +20,11 @@ uint64_t units_per_second(const Column& column, std::string name) {
               "an int column needs the 'unit' in which it counts from 1970 (s, ms, us or ns), and "
               "a timestamp takes none; '{}' has the type {}",
               column.name, column.type_name());
+}
+
+Task<int64_t> time_of_day(const ApiCall& call) {
+  StoreNode& store = call.context.store;
+  return agreed_time(call.context.env, store.view().layout(), store.log().members());
 }
 
 // Commits the command that `plan` makes for the table, and describes that table if it is still
@@ -82,14 +86,15 @@ Task<HttpResponse> set_retention(ApiCall& call) {
     const RetentionRule rule{column, keep,
                              units_per_second(table.schema.columns[column], body.text("unit", "")),
                              static_cast<uint32_t>(year)};
+    const int64_t now = co_await time_of_day(call);
     if (table.schema.columns[column].type == ColumnType::kInt) {
       check_rule_can_delete(rule);
       const ReadPoint point = co_await call.open_table();
       if (point.table.id != table.id) throw table_dropped_error();
-      co_await check_no_time_is_too_early(call.context.jobs, point, rule, std::time(nullptr));
+      co_await check_no_time_is_too_early(call.context.jobs, point, rule, now);
       co_await check_some_time_is_likely(call.context.jobs, point, rule);
     }
-    co_return SetRetention{table.id, rule, table.retention_set, std::time(nullptr)};
+    co_return SetRetention{table.id, rule, table.retention_set, now};
   });
 }
 
@@ -97,8 +102,10 @@ Task<HttpResponse> show_retention(ApiCall& call) {
   const ReadPoint point = co_await call.open_table();
   Json json = describe_retention(point.table);
   if (const std::optional<RetentionRule>& rule = point.table.retention) {
-    const Result<> checked = co_await attempt(
-        check_no_time_is_too_early(call.context.jobs, point, *rule, std::time(nullptr)));
+    const Result<> checked = co_await attempt([&]() -> Task<> {
+      const int64_t now = co_await time_of_day(call);
+      co_await check_no_time_is_too_early(call.context.jobs, point, *rule, now);
+    });
     if (!checked) json["paused"] = checked.error().what();
   }
   co_return json_response(json);
