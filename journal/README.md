@@ -250,6 +250,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
+- [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
@@ -257,10 +258,13 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
 - [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
+- [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
+- [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
 - [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
+- [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)

@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 When it went on from that copy, its own files named epochs that the log lacked. For the same reason an acknowledged write could be missing.
 
 **Fix.** A lone voter holds back its answer to a learner until that learner has synced the epoch in it, and such a node takes no delivery beyond what it has been answered. So all that it saves is covered by its own copy.
-The voter also acknowledges a write or a load only once a learner has it. Both nodes store those anyway. Other changes do not wait, so that a dead second node can still be replaced.
+The voter also acknowledges a write or a load only once a learner has it. Both nodes store those anyway. [Other changes](bug-changes-on-two-nodes-were-in-one-log.md) followed.
 
 **Not taken.** Holding back only the manifest leaves the landmark, and the running process, ahead of the log. Cutting replicas back at `trust-disks` cannot undo merges and drops.
 

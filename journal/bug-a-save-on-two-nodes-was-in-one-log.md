@@ -4,6 +4,6 @@ Found by an independent tester (a model). With the second node's log unwritable,
 the voter answered alone, and the failure became a success. The records went with the voter's disk.
 
 Whatever acknowledges a batch now waits for that copy: a save that is settled or repeated, a load's repeated commit, and a restore's last step. Otherwise it gets `OutcomeUnknown`.
-Changes to tables, users and nodes still do not wait, so that the voter can drain a dead partner.
+[Other changes](bug-changes-on-two-nodes-were-in-one-log.md) followed.
 
 Test: `tests/system/test_saves_on_two_nodes.py`, which covers the settled save. A healthy cluster pays nothing, except that a restore on two nodes waits for one more sync.

@@ -65,6 +65,11 @@ Task<std::optional<ChangeOutcome>> ClusterClient::recall(ChangeAttempt& attempt,
   co_return result.outcome;
 }
 
+Task<std::optional<Epoch>> ClusterClient::recall(BatchId batch, Time deadline) {
+  const LogReply reply = co_await log_.query(encode(Question(AskBatch{batch})), deadline);
+  co_return decode<AskBatch::Answer>(reply.bytes);
+}
+
 CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::string creator,
                                       DraftId draft) const {
   validate_table_name(name);
@@ -89,15 +94,16 @@ Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Tim
 }
 
 Task<> ClusterClient::drop_table(TableId table, Time deadline) {
-  return change(DropTable{table}, deadline);
+  co_await change(DropTable{table}, deadline);
 }
 
-Task<> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
-  co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), nodes_to_avoid()}, deadline);
+Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
+  co_return co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), nodes_to_avoid()},
+                            deadline);
 }
 
 Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {
-  return change(AddColumn{table, std::move(column)}, deadline);
+  co_await change(AddColumn{table, std::move(column)}, deadline);
 }
 
 Task<> ClusterClient::set_retention(TableId table, std::optional<RetentionRule> rule,
@@ -121,10 +127,11 @@ Task<TableInfo> ClusterClient::find_table(TableId id, Time deadline) {
   co_return *table;
 }
 
-Task<> ClusterClient::change(Command command, Time deadline) {
+Task<Epoch> ClusterClient::change(Command command, Time deadline) {
   const CommandResult result = co_await submit(std::move(command), deadline);
   // It has happened, so this node's lag is no reason to say that it failed.
   co_await until(deadline, view_.reach(result.epoch));
+  co_return result.epoch;
 }
 
 Task<> ClusterClient::reach(Epoch epoch, Time deadline) {

@@ -34,6 +34,8 @@ class ClusterClient {
   Task<std::optional<ChangeOutcome>> end_attempt(ChangeAttempt ended, Time deadline);
   // Also renews `attempt`, so that the log need not remember what came before now.
   Task<std::optional<ChangeOutcome>> recall(ChangeAttempt& attempt, Time deadline);
+  // The epoch of a batch, if the log remembers that it has committed.
+  Task<std::optional<Epoch>> recall(BatchId batch, Time deadline);
 
   // Bad names and schemas get kInvalidInput.
   CreateTable plan_table(std::string name, Schema schema, std::string creator, DraftId draft) const;
@@ -44,7 +46,7 @@ class ClusterClient {
                                DraftId draft = {});
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
-  Task<> presplit(TableId table, std::vector<Key> cuts, Time deadline);
+  Task<Epoch> presplit(TableId table, std::vector<Key> cuts, Time deadline);
   // The records that the table has read None in it.
   Task<> add_column(TableId table, Column column, Time deadline);
   // With no rule, records stop expiring. Those that have expired stay deleted.
@@ -54,7 +56,7 @@ class ClusterClient {
   Task<TableInfo> find_table(TableId id, Time deadline);
 
  private:
-  Task<> change(Command command, Time deadline);
+  Task<Epoch> change(Command command, Time deadline);
   std::vector<NodeId> nodes_to_avoid() const;
 
   Env& env_;

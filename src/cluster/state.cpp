@@ -331,6 +331,12 @@ CommandResult ClusterState::answer(const AskOutcome& ask) const {
   }
 }
 
+std::optional<Epoch> ClusterState::answer(const AskBatch& ask) const {
+  const std::optional<BatchOutcome> outcome = writes_.writers.recall(ask.id);
+  if (!outcome || outcome->fate != BatchFate::kCommitted) return std::nullopt;
+  return outcome->epoch;
+}
+
 Epoch ClusterState::answer(const AskNewestSchema& /*ask*/) const {
   Epoch newest = horizon().last_new_column;
   for (const auto& [id, table] : layout_.tables()) {

@@ -53,6 +53,13 @@ struct AskOutcome {
   CW_FIELDS(attempt)
 };
 
+// The epoch of a batch, if the log remembers that it has committed.
+struct AskBatch {
+  using Answer = std::optional<Epoch>;
+  BatchId id;
+  CW_FIELDS(id)
+};
+
 // The last epoch in which a table appeared or was given a column.
 struct AskNewestSchema {
   using Answer = Epoch;
@@ -60,8 +67,8 @@ struct AskNewestSchema {
   void serialize(Archive& /*archive*/) {}
 };
 
-using Question =
-    std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts, AskLoadParts>;
+using Question = std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
+                              AskLoadParts, AskBatch>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -154,6 +161,7 @@ class ClusterState final : public StateMachine {
   void check_fence(const TableInfo& table, const LoadFence& fence) const;
   void note_write(TableId table, bool is_load);
   CommandResult answer(const AskOutcome& ask) const;
+  std::optional<Epoch> answer(const AskBatch& ask) const;
   Epoch answer(const AskNewestSchema& ask) const;
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;

@@ -29,7 +29,7 @@ Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& st
   throw Error(
       is_their_doing ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
       "the tables that {} has made take {} MiB on {}, which is more than its disk has free; "
-      "drop one, add nodes, or have an administrator make the table",
+      "delete records, drop a table, add nodes, or have an administrator make the table",
       creator, taken >> 20, env.address());
 }
 

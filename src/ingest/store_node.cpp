@@ -169,14 +169,14 @@ Task<> StoreNode::Parts::wait_until_joined(Time deadline) {
               trouble());
 }
 
-// In a cluster of two, a batch would otherwise be lost with the voter's disk.
+// In a cluster of two, a change would otherwise be lost with the voter's disk.
 Task<Epoch> StoreNode::Parts::on_two_logs(Task<Epoch> commit, Time deadline) {
   const Epoch epoch = co_await commit;
   // A commit may end just after its deadline.
   deadline = std::max(deadline, env.now() + 500ms);
   if (co_await until(deadline, member.wait_for_copy(epoch))) co_return epoch;
   throw Error(ErrorCode::kOutcomeUnknown,
-              "the batch is in the commit log of {} alone, as no other node has saved its copy in "
+              "the change is in the commit log of {} alone, as no other node has saved its copy in "
               "time; see `chunkwise status`",
               env.address());
 }
@@ -212,8 +212,11 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
   }
   co_await parts_->wait_until_joined(deadline);
   if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
-  co_await require_disk_share(parts_->env, view().layout(), replicas(), request.table,
-                              request.user);
+  const auto rows = std::views::iota(size_t{0}, request.batch.size());
+  if (!std::ranges::all_of(rows, [&](size_t row) { return request.batch.is_delete(row); })) {
+    co_await require_disk_share(parts_->env, view().layout(), replicas(), request.table,
+                                request.user);
+  }
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
   co_return co_await parts_->on_two_logs(
       parts_->intake.write(request.id, {request.table, std::move(batch)}, std::move(request.user),
@@ -224,7 +227,7 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
                              Time deadline, bool deletes, std::string user) {
   co_await parts_->wait_until_joined(deadline);
-  co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user);
+  if (!deletes) co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes,
                                 std::move(user));
 }

@@ -63,8 +63,8 @@ class StoreNode {
   // for a draft that is to be published with it.
   Task<Epoch> commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change = {},
                           LoadFence fence = {}, std::optional<PublishDraft> publish = {});
-  // `write` and `commit_load` do this themselves. It is for a batch that is found to have committed
-  // in another way, before it is acknowledged. Throws kOutcomeUnknown.
+  // `write` and `commit_load` do this themselves. It is for any other change, before it is
+  // acknowledged. Throws kOutcomeUnknown.
   Task<> wait_for_second_log(Epoch epoch, Time deadline);
   Task<> abandon_load(LoadId load, TableId table, Time deadline);
 

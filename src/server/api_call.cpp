@@ -219,6 +219,12 @@ void ApiCall::note_setting(ClientChange& change, std::string_view setting) const
 }
 
 Task<ChangeOutcome> ApiCall::change_once(Act act) {
+  const ChangeOutcome outcome = co_await commit_once(std::move(act));
+  co_await context.store.wait_for_second_log(outcome.epoch, deadline());
+  co_return outcome;
+}
+
+Task<ChangeOutcome> ApiCall::commit_once(Act act) {
   ClusterClient& cluster = context.store.client();
   co_await cluster.refresh(deadline());
   const ClientChange change{change_attempt(), user};
@@ -308,7 +314,6 @@ Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {
   // One leader writes one history, so under the same one the write's own round trip is the check.
   if (!log.shares_leader(seen)) co_await log.verify(seen, deadline());
   const Epoch epoch = co_await write;
-  co_await context.store.wait_for_second_log(epoch, deadline());
   Json json = {{"snapshot", epoch.value}};
   json.update(body);
   HttpResponse response = json_response(json);

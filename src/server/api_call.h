@@ -87,6 +87,8 @@ class ApiCall {
   // other refusal is thrown only once no attempt so far can make the change.
   using Act = std::function<Task<ChangeOutcome>(ClientChange)>;
   Task<ChangeOutcome> change_once(Act act);
+  // The same, but in a cluster of two it returns while only the voter's log has the change.
+  Task<ChangeOutcome> commit_once(Act act);
   // Commits for `act`.
   Task<ChangeOutcome> make_change(ClientChange change, std::optional<Command> command) const {
     return context.store.client().make_change(std::move(change), std::move(command), deadline());

@@ -1,6 +1,8 @@
 """A cluster whose disks are all full can still drop a table, and then goes on."""
 
 import contextlib
+import http.client
+import json
 import os
 import shutil
 import subprocess
@@ -109,3 +111,24 @@ def test_one_full_disk_is_not_seen_by_an_analyst(cluster):
             table.write([{"id": number, "s": b""}], timeout=60)
             time.sleep(0.1)
         assert len(list(table.scan(["id"]))) == 430
+
+
+def test_a_user_over_the_share_may_delete_and_repeat_a_batch(cluster):
+    token = cluster.connect().users.add("ann")
+
+    def post(action, body, query=""):
+        with contextlib.closing(http.client.HTTPConnection(cluster.nodes[0]["address"])) as link:
+            headers = {"Authorization": f"Bearer {token}"}
+            link.request("POST", f"/v1/tables/own/{action}?{query}", json.dumps(body), headers)
+            return json.load(link.getresponse())
+
+    with chunkwise.connect(cluster.folder, token=token) as ann:
+        table = ann.create_table("own", {"id": "int", "s": "bytes?"}, "id")
+        first = post("write", [{"id": -1}], "writer=5&sequence=1")
+        table.load([{"id": i, "s": os.urandom(5000)} for i in range(400)])
+    node = cluster.nodes[0]["dir"]
+    with open(Path(node, "foreign"), "wb") as foreign:
+        os.posix_fallocate(foreign.fileno(), 0, shutil.disk_usage(node).free - (1 << 20))
+    assert "the tables that ann has made" in post("write", [{"id": -2}])["error"]["message"]
+    assert post("write", [{"id": -1}], "writer=5&sequence=1") == first
+    assert post("delete", [[-1]]).get("records") == 1

@@ -150,7 +150,9 @@ Task<HttpResponse> cut_table(ApiCall& call) {
   });
   ClusterClient& client = call.context.store.client();
   co_await client.refresh(call.deadline());
-  co_await client.presplit((co_await call.find_table()).id, std::move(cuts), call.deadline());
+  const Epoch epoch =
+      co_await client.presplit((co_await call.find_table()).id, std::move(cuts), call.deadline());
+  co_await call.context.store.wait_for_second_log(epoch, call.deadline());
   co_return json_response(Json::object());
 }
 

@@ -164,7 +164,8 @@ Task<HttpResponse> node_counters(ApiCall& call) {
 Task<HttpResponse> drain(ApiCall& call) {
   const JsonObject body = call.json_body({"address", "draining"});
   StoreNode& store = call.context.store;
-  co_await call.change_once([&](ClientChange change) {
+  const bool draining = body.flag("draining", true);
+  const ChangeOutcome outcome = co_await call.commit_once([&](ClientChange change) {
     const NodeInfo* node = store.view().layout().node_at(body.text("address"));
     if (node == nullptr) {
       throw Error(ErrorCode::kInvalidInput,
@@ -173,8 +174,12 @@ Task<HttpResponse> drain(ApiCall& call) {
     }
     change.right = Right::kAdmin;
     call.note_setting(change, "draining of " + node->address);
-    return call.make_change(change, DrainNode{node->id, body.flag("draining", true)});
+    return call.make_change(change, DrainNode{node->id, draining});
   });
+  // The node that is given up may be the one with the second log, and dead.
+  if (!draining || body.text("address") == call.context.env.address()) {
+    co_await store.wait_for_second_log(outcome.epoch, call.deadline());
+  }
   co_return json_response(Json::object());
 }
 

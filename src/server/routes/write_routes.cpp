@@ -122,6 +122,25 @@ void refuse_if_too_large(const WriteBatch& batch, const MemoryBudget& memory) {
               batch.byte_size() >> 20, memory.limit() >> 20, most >> 20);
 }
 
+// This node's own limits are no reason to refuse a retry of a batch that has committed.
+Task<Epoch> write_or_recall(const ApiCall& call, WriteRequest request, bool may_be_retry) {
+  StoreNode& store = call.context.store;
+  const BatchId id = request.id;
+  Result<Epoch> written = co_await attempt([&]() -> Task<Epoch> {
+    refuse_if_too_large(request.batch, call.context.env.memory());
+    co_return co_await doubt_failure(store.write(std::move(request), call.deadline()));
+  });
+  const bool met_limit = !written && (written.error().code() == ErrorCode::kLimitExceeded ||
+                                      written.error().code() == ErrorCode::kUnavailable);
+  if (!met_limit || !may_be_retry || call.context.env.now() >= call.deadline())
+    co_return written.take();
+  auto first = co_await attempt(store.client().recall(id, call.deadline()));
+  const std::optional<Epoch> epoch = first ? *first : std::nullopt;
+  if (!epoch) co_return written.take();
+  co_await store.wait_for_second_log(*epoch, call.deadline());
+  co_return *epoch;
+}
+
 template <Content kContent>
 Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const TableInfo& table) {
   const std::optional<BatchId> clients_id = clients_batch_id(call);
@@ -133,12 +152,10 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
         return std::pair(count, make_batch(schema, std::move(operations)));
       },
       Haste::kWrite);
-  refuse_if_too_large(batch, call.context.env.memory());
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
-  HttpResponse response =
-      co_await call.acknowledge(doubt_failure(call.context.store.write(
-                                    {table.id, id, std::move(batch), call.user}, call.deadline())),
-                                {{"records", records}});
+  HttpResponse response = co_await call.acknowledge(
+      write_or_recall(call, {table.id, id, std::move(batch), call.user}, clients_id.has_value()),
+      {{"records", records}});
   call.context.metrics.count_written(records);
   if (!clients_id) call.context.idle_writers.push_back(id);
   co_return response;
@@ -182,7 +199,8 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
         return even_cuts(schema, as_deletes(schema, std::move(keys)), ranges);
       });
   StoreNode& store = call.context.store;
-  co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
+  const Epoch epoch = co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
+  co_await store.wait_for_second_log(epoch, call.deadline());
   co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
 }
 
