@@ -14,7 +14,6 @@ date among times, are refused as numbers among texts are.
 
 **Not chosen.** Refusing every declared class that the word is no instance of: an enum of strs, a `NewType` and a `list` given as `1,2` all work as they are.
 
-**Still open.** A second tester got past the hints again. `t.get("mcc")` and `round` are now followed, but a column whose name is in a variable, and a copy of
-a record, are not. Hints cannot be whole: what is left to try is to give the job the word itself, and settle its type at its first comparison.
+A second tester got past the hints again, so [they were replaced](wrong-18-words-that-reach-a-column-indirectly.md).
 
 **Test.** `tests/system/test_command_values.py`.

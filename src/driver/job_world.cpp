@@ -12,7 +12,7 @@
 #include "driver/guard/traces.h"
 #include "driver/result/results.h"
 #include "driver/support.h"
-#include "driver/word_parameters.h"
+#include "driver/words/parameters.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/versioned_sum.h"
@@ -164,7 +164,7 @@ py::dict JobWorld::parameters(const py::dict& globals) const {
     throw Error(ErrorCode::kInvalidInput, "the job's parameters must map names to values");
   }
   if (request_.parameter_format == ParameterFormat::kWords) {
-    read_words(given, function(globals), current_run().source, current_run().schema);
+    read_words(given, function(globals), request_, current_run().source, current_run().schema);
   }
   return given;
 }

@@ -310,7 +310,8 @@ def test_run_and_explain(shared_cluster, table, file):
         ("source", "r.account == str(source) and source > 0", 1),
         ("account", "int(r.account) == account", 1),
         ("account: int", "r.n + 1041 in {account}", 1),
-        ("account", "r.account in {account}", None),
+        ("account", "r.account in {account}", 1),
+        ("account", "account in (r.account, r.n)", None),
     ],
 )
 def test_digits_stay_text_where_the_job_wants_text(

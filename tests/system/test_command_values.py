@@ -58,14 +58,21 @@ WORDS = [
     ("x", "sum(r.at.isocalendar()[1] == x for r in t if r.account)", "1", 1),
     ("x", "sum(r.at.strftime('%F') == x for r in t)", "2026-01-01", 1),
     ("x: date", "sum(r.at.date() == x for r in t)", "2026-01-01", None),
+    ("x=-1", "sum(r.account == x for r in t)", "1042", 1),
+    ("x", "sum(x == 0 or x in ('all', r.account) for r in t)", "1042", 1),
+    ("x", "x >= 0 and sum(r.price <= x for r in t)", "19.99", 1),
+    ("x: bool", "x is True", "1", True),
+    ("x: bool", "x", "2", None),
+    ("x: Right | None", "x is Right.READ", "READ", None),
+    ("x=Right.WRITE", "x is Right.READ", "READ", None),
     ("x: Right", "x == Right.READ", "1", None),
     ("x", "sum(r.at.date() == x for r in t)", "2026-01-01", None),
-    ("x", "sum(max(r.price, 0) == x for r in t)", "19.99", None),
+    ("x", "sum(max(r.price, 0) == x for r in t)", "19.99", 1),
     ("x: float", "sum(r.month == x for r in t)", "1,000", None),
     ("x", "sum(r.month == x for r in t)", "May", None),
     ("x", "0 if x else 1", "false", None),
     ("x", "sum(r.account in x for r in t)", "1042,7", None),
-    ("x", "dict((r.account, 1) for r in t).get(x, 0)", "1042", None),
+    ("x", "dict((r.account, 1) for r in t).get(x, 0)", "1042", 1),
 ]
 RESULTS = [
     ("collections.ChainMap({'a': 5}, {'b': 0})", {"a": 5, "b": 0}),
@@ -108,10 +115,9 @@ def test_a_key_of_the_jobs_own_dict_is_no_column(run, made):
     assert run(text, "--param", "x=1") is True
 
 
-@pytest.mark.known_issue("wrong-18")
 def test_a_word_for_a_column_whose_name_is_in_a_variable(run):
     text = "COLUMN = 'price'\ndef f(t, x): return sum(r[COLUMN] <= x for r in t)"
-    assert run(text, "--param", "x=19.99") in (1, None)
+    assert run(text, "--param", "x=19.99") == 1
 
 
 @pytest.mark.parametrize("expression, expected", RESULTS)

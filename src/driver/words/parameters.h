@@ -8,7 +8,7 @@ namespace chunkwise {
 
 // Replaces each word by a value of the type that `function` shows that it wants, or else by the
 // Python literal that it spells, if any. Throws kInvalidInput where that guess might match nothing.
-void read_words(const py::dict& parameters, py::handle function, const JobSource& source,
-                const Schema& schema);
+void read_words(const py::dict& parameters, py::handle function, const JobRequest& request,
+                const JobSource& source, const Schema& schema);
 
 }  // namespace chunkwise
