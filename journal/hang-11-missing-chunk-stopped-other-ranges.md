@@ -14,5 +14,8 @@ seem untouched, and would skip a write. A replica that stays stopped for five he
 
 **Cost.** `CommitChunk`, `StagePage`, `Trim` and the saved state have a second version. A chunk's description grows by 20 bytes, and 2 for each listed range.
 
-**Left.** Every relay reads every description, so the list is bounded: 256 ranges, and one more for every 512 bytes of the chunk. A chunk with tiny records
-in more ranges than that falls back on its hull. Lists of keys would survive splits, but are many times larger.
+**The list was bounded at first,** at 256 ranges and one more for every 512 bytes, since every relay reads every description. A batch of tiny records fell back on its hull, and ids were cut to 16 bits.
+It now has every range, as steps from one id to the next. That is at most 2 bytes for each record, and only a large batch of tiny, scattered records pays more than before.
+`test_a_missing_write_stops_no_range_between_its_keys` shows it with 600 ranges.
+
+**Left.** A range that splits or merges after the write, and then needs that chunk again after a restart, goes by the hull. Lists of keys would survive splits, but are many times larger.

@@ -9,5 +9,4 @@
 | a case of `carried.txt` became `sequential` | Its plan changed in 787ddaf, and the recorded plan and answer are still compared exactly | Unchanged |
 | no receipt counted `intake` chunks | The check went when cells got two relays | `IntakeChunksCompleteReplicasWhoseRelaysHaveStopped` |
 
-The last is weaker than the test that it replaces. A receipt counts such a chunk only if it comes while the read waits, which happened for 2 of 4 seeds. So the test
-wants the right records for each of 16 seeds, and the count for at least one.
+A receipt counts such a chunk only if it comes while the read waits. So the last test pauses the range's holders during the write, and wants the count for each of 16 seeds.

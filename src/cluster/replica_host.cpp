@@ -326,6 +326,12 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
       }
     }
   }
+  std::map<const Replica*, Epoch> stops;
+  for (const Gap& gap : gaps) {
+    for (const ReplicaPtr& replica : replicas_in(gap.table, gap.keys)) {
+      if (gap.epoch > replica->complete()) stops.try_emplace(replica.get(), gap.epoch.previous());
+    }
+  }
   for (const auto& [start, held] : in_use_) {
     const TableId table = start.first;
     Replica& replica = *held.replica;
@@ -333,11 +339,8 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
         !keys.contains(table, replica.keys())) {
       continue;
     }
-    const auto gap = std::ranges::find_if(gaps, [&](const Gap& each) {
-      return each.epoch > replica.complete() && each.table == table &&
-             each.keys.overlaps(replica.keys());
-    });
-    const Epoch reached = gap == gaps.end() ? through : gap->epoch.previous();
+    const auto stop = stops.find(&replica);
+    const Epoch reached = stop == stops.end() ? through : stop->second;
     std::span<const Change> own;
     if (auto found = changes.find(table); found != changes.end()) {
       const std::vector<Change>& all = loaded.contains(table) ? dealt[&replica] : found->second;

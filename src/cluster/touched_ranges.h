@@ -10,25 +10,25 @@ class TouchedRanges {
  public:
   // It knows of no range that is untouched.
   TouchedRanges() = default;
-  // `ranges` are all those of `layout` that have a record.
-  TouchedRanges(const Layout& layout, std::vector<const Range*> ranges);
+  // `ids` has every range of `layout` that has a record, but for those newer than `newest`.
+  TouchedRanges(const Layout& layout, const std::set<RangeId>& ids, RangeId newest);
 
   // The parts of `bounds` that may have records. Any layout will do, but a newer one than the
   // writer's cannot tell for the ranges made since, and an older one cannot tell at all.
   std::vector<KeyInterval> within(const Layout& layout, TableId table,
                                   const KeyInterval& bounds) const;
 
-  size_t described_bytes() const { return ids_.size() * sizeof(ShortId); }
+  size_t described_bytes() const { return steps_.size() * sizeof(Step); }
 
-  CW_FIELDS(layout_version_, newest_, ids_)
+  CW_FIELDS(layout_version_, newest_, steps_)
 
  private:
-  // Two ranges that share one only seem touched together.
-  using ShortId = uint16_t;
+  using Step = uint16_t;
+  static constexpr Step kLongStep = UINT16_MAX;  // It ends at no range.
 
   Epoch layout_version_;
   RangeId newest_;  // A range's id names the same keys for ever, and later ranges have higher ones.
-  std::vector<ShortId> ids_;  // Rising.
+  std::vector<Step> steps_;  // From each id to the next.
 };
 
 }  // namespace chunkwise

@@ -15,27 +15,24 @@ constexpr uint64_t kBytesChargedPerWrite = 1024;
 // A write that is about to time out must not cut short the others in its chunk.
 constexpr Duration kLeastTimeForChunk = 500ms;
 constexpr Duration kLongestUsualWait = 333ms;
-// Every relay reads every chunk's description, so only a large chunk may list more ranges.
-constexpr uint64_t kRangesListed = 256;
-constexpr uint64_t kBytesForEachFurther = 512;
-constexpr size_t kMostLookUps = 8192;
+constexpr size_t kLookUpsInOneTurn = 8192;
 
-TouchedRanges find_touched(const Layout& layout, const ChunkBatches& batches, uint64_t bytes) {
-  std::set<const Range*> ranges;
+Task<TouchedRanges> find_touched(Env& env, const Layout& layout, const ChunkBatches& batches) {
+  if (layout.ranges().empty()) co_return TouchedRanges();
+  // Ranges that are made meanwhile may miss some of the keys.
+  const RangeId newest = layout.ranges().rbegin()->first;
+  std::set<RangeId> ids;
   size_t look_ups = 0;
   for (const auto& [table, batch] : batches) {
-    if (layout.table(table) == nullptr) return {};
     for (size_t row = 0; row < batch->size();) {
+      if (layout.table(table) == nullptr) co_return TouchedRanges();
       const Range& range = layout.range_at(table, Key{Bytes(batch->key(row))});
-      ranges.insert(&range);
-      if (++look_ups > kMostLookUps ||
-          ranges.size() > kRangesListed + bytes / kBytesForEachFurther) {
-        return {};
-      }
+      ids.insert(range.id);
       row = range.keys.end ? batch->lower_bound(*range.keys.end) : batch->size();
+      if (++look_ups % kLookUpsInOneTurn == 0) co_await env.yield();
     }
   }
-  return {layout, {ranges.begin(), ranges.end()}};
+  co_return TouchedRanges(layout, ids, newest);
 }
 
 Error forgotten_error(const BatchId& id) {
@@ -239,8 +236,8 @@ Task<StoreChunk> Intake::pack(ChunkBatches batches) {
   for (const TableBatch& each : batches) {
     bytes += each.batch->byte_size();
   }
-  info.touched = find_touched(view_.layout(), batches, bytes);
-  return offload_if_large(
+  info.touched = co_await find_touched(env_, view_.layout(), batches);
+  co_return co_await offload_if_large(
       env_, bytes, [info, batches = std::move(batches)] { return pack_chunk(info, batches); });
 }
 

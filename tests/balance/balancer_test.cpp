@@ -132,6 +132,29 @@ TEST_F(BalancerTest, ALeaderThatIsElectedAgainGoesOnRepairingAnIdleCluster) {
   EXPECT_TRUE(simulator.run_until([&] { return layout().count_on(lost) == 0; }, 30s));
 }
 
+TEST_F(BalancerTest, ALeaderThatIsCutOffFromTwoFollowersOnlyStopsNoWriteForLong) {
+  fill();
+  const Address leader = store().log().leader();
+  std::vector<Address> followers = store().log().members();
+  std::erase(followers, leader);
+  std::erase(followers, observer().address());
+  for (const Address& follower : std::span(followers).first(2)) {
+    simulator.cut(leader, follower);
+    simulator.cut(follower, leader);
+  }
+  for (int second = 0; second < 20; ++second) {
+    RecordBatch records = RecordBatch::with_all_columns(schema);
+    for (int64_t key = 1; key < last_key; key += 100, ++records.size) {
+      records.columns[0].append(key);
+    }
+    WriteRequest request{table, {WriterId{1}, ++batches}, WriteBatch::make(schema, records)};
+    // A range that is on both waits until they count as lost.
+    simulator.run_on(observer(), store().write(std::move(request), soon() + 5s));
+    simulator.run_for(1s);
+  }
+  EXPECT_TRUE(store().view().ranges_without_majority().empty());
+}
+
 TEST_F(BalancerTest, ARollingRestartCopiesNothing) {
   fill();
   const uint64_t swaps = probe_counter("balance.swap");

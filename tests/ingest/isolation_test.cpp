@@ -166,13 +166,30 @@ TEST_F(ChunkOnDeadNodes, OtherLayoutsThanTheWritersMissNoneOfItsRanges) {
   const Layout writers = split(50);
   const Layout newer = split(350);
   const TouchedRanges touched(
-      writers, {&writers.range_at(table, key(2)), &writers.range_at(table, key(360))});
+      writers, {writers.range_at(table, key(2)).id, writers.range_at(table, key(360)).id},
+      writers.ranges().rbegin()->first);
   const KeyInterval bounds{key(2), key(361)};
   for (const Layout* each : {&older, &writers, &newer}) {
     const KeySet keys(touched.within(*each, table, bounds));
     EXPECT_TRUE(keys.contains(key(2)) && keys.contains(key(360)));
     EXPECT_EQ(keys.contains(key(101)), each == &older);
   }
+}
+
+TEST(TouchedRanges, TellsRangesApartWhateverTheirIds) {
+  const TableId table{1};
+  const std::array<uint64_t, 6> ids{1, 65'535, 65'536, 65'537, 131'071, 1'000'000};
+  const auto cut = [](size_t index) { return Key{Bytes(index, 'k')}; };
+  LayoutChange whole{.epoch = {1}, .nodes = {{.id = {1}}}, .tables = {{.id = table}}};
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto end = index + 1 < ids.size() ? std::optional(cut(index + 1)) : std::nullopt;
+    whole.ranges.push_back({{ids[index]}, table, {cut(index), end}, {1}, {{NodeId{1}}}});
+  }
+  Layout layout;
+  layout.apply(whole);
+  const TouchedRanges touched(layout, {{ids[0]}, {ids[2]}, {ids[5]}}, {ids[5]});
+  EXPECT_EQ(touched.within(layout, table, {}),
+            (std::vector{whole.ranges[0].keys, whole.ranges[2].keys, whole.ranges[5].keys}));
 }
 
 using OversizedChunk = TestCluster;

@@ -109,9 +109,7 @@ TEST(Retries, AJobDoesNotWaitLongForARelayThatHasStopped) {
   }
 }
 
-// A receipt counts them only if they come while the read waits.
 TEST(Retries, IntakeChunksCompleteReplicasWhoseRelaysHaveStopped) {
-  size_t counted = 0;
   for (uint64_t seed = 1; seed <= 16; ++seed) {
     const size_t driver = 1 + seed % 4;
     JobCluster cluster({.seed = seed, .nodes = 12});
@@ -120,19 +118,30 @@ TEST(Retries, IntakeChunksCompleteReplicasWhoseRelaysHaveStopped) {
     const auto holds = [&](size_t i, const Range& range) {
       return range.holder(cluster.node(i).store.view().self()) != nullptr;
     };
-    KeySet keys = KeySet::all();
-    for (const Range* range : cluster.layout().ranges_in(cluster.table)) {
-      if (holds(10, *range) || holds(11, *range)) keys = keys.subtract(range->keys);
-    }
+    const std::vector<const Range*> ranges = cluster.layout().ranges_in(cluster.table);
+    const Range range = **std::ranges::find_if(ranges, [&](const Range* each) {
+      return !holds(0, *each) && !holds(driver, *each) && !holds(10, *each) && !holds(11, *each);
+    });
     cluster.machine(10).kill();
     cluster.machine(11).kill();
+    // They sleep through the write, so that the read finds each of them behind.
+    for (const NodeId holder : range.nodes()) {
+      cluster.machine(cluster.index_of(holder)).pause();
+    }
     int64_t account = 0;
-    while (!keys.contains(cluster.key(account, 0)))
+    while (!range.keys.contains(cluster.key(account, 0)))
       ++account;
     cluster.write(account, account + 1, 1);
-    counted += cluster.scan(driver, keys).statistics.chunks.count("intake");
+    const KeySet keys(range.keys);
+    const auto job = cluster.start(driver, {JobCluster::round(keys)});
+    cluster.simulator.run_for(3 *
+                              PeerHealth::kTick);  // The driver first waits a tick for its relays.
+    for (const NodeId holder : range.nodes()) {
+      cluster.machine(cluster.index_of(holder)).resume();
+    }
+    EXPECT_TRUE(cluster.check(cluster.wait(job), keys).statistics.chunks.contains("intake"))
+        << seed;
   }
-  EXPECT_GT(counted, 0);
 }
 
 TEST(Retries, HoldersThatLaggedAreAskedAgainWhileTheThirdIsSilent) {

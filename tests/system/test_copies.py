@@ -69,9 +69,7 @@ def test_the_largest_of_three_racks_can_be_lost(start_cluster):
     assert table.submit(COUNT, timeout=30).result() == 1
 
 
-@pytest.mark.parametrize(
-    "ranges", [6, pytest.param(600, marks=pytest.mark.known_issue("hang-11", race=True))]
-)
+@pytest.mark.parametrize("ranges", [6, 600])
 def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
     cluster = start_cluster(3, flush_interval="1h", merge_after="1h", **SMALL)
     cluster.stall_limit = 1  # This is about what can be read.
