@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kReadPeriod = 30s;
 
+constexpr uint64_t kMuchBytes = 1 << 20;
+
 // Encoding this much takes about as long as a trip to another thread.
 bool is_small(const Extent& extent) {
   return extent.records <= 512 && extent.bytes <= (512 << 10);
@@ -44,6 +46,27 @@ void RecentWrites::drop_first(size_t count) {
   }
   extent_ = extent_ - dropped;
   start_over(read_[0] | read_[1]);
+}
+
+bool RecentWrites::has_much_in(const KeyInterval& keys, const ColumnSet& columns) const {
+  uint64_t bytes = 0;
+  for (const Change& change : batches_) {
+    const WriteBatch& batch = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
+    const size_t begin = batch.lower_bound(keys.begin);
+    const size_t end = keys.end ? batch.lower_bound(*keys.end) : batch.size();
+    if (begin >= end) continue;
+    for (const ColumnData& column : batch.records().columns) {
+      if (!columns[column.index]) continue;
+      bytes += (end - begin) * sizeof(int64_t);
+      if (bytes > kMuchBytes) return true;
+      if (column.text.empty()) continue;
+      const ColumnView view = column.view();
+      for (size_t row = begin; row < end; ++row) {
+        bytes += view.entry(static_cast<const uint32_t*>(view.values)[row]).size();
+      }
+    }
+  }
+  return bytes > kMuchBytes;
 }
 
 bool RecentWrites::provide(const ColumnsRead& read, Time now) {

@@ -2,7 +2,7 @@
 //
 // The batches stay as they came until a flush encodes them, once. Reads get a few small layers that
 // are made from them on demand, and hold only the columns that are being read: so a wide column
-// that no job reads is never copied, and a replica that nobody reads encodes nothing. The layers
+// that nobody reads is never copied, and a replica that nobody reads encodes nothing. The layers
 // are a cache, and may be dropped at any time. Not thread-safe, but a Step can run on any thread.
 #pragma once
 
@@ -15,7 +15,7 @@ namespace chunkwise {
 // What a reader will scan, besides the key.
 struct ColumnsRead {
   ColumnSet columns = ColumnSet().set();
-  bool recurring = false;  // As a job's are, and a get's are not: they are worth keeping ready.
+  bool recurring = false;  // As a job's are, and a small get's are not: worth keeping ready.
 };
 
 class RecentWrites {
@@ -40,6 +40,8 @@ class RecentWrites {
   bool push(const Change& change, const KeyInterval& keys);
   void drop_first(size_t count);
 
+  // Whether a layer of just these records and columns would be large.
+  bool has_much_in(const KeyInterval& keys, const ColumnSet& columns) const;
   // Sees to it that layers from now on have these columns. False if that would cost too much for a
   // read that does not recur; it must then make a layer of its own.
   bool provide(const ColumnsRead& read, Time now);

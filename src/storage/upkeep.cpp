@@ -34,6 +34,22 @@ std::vector<Layer> with_own_mappings(std::vector<Layer> layers) {
   return layers;
 }
 
+// Its input as records, its output by column, and that joined.
+constexpr uint64_t kCopiesInMerge = 3;
+
+uint64_t memory_to_merge(std::span<const HeldLayer> layers, uint64_t piece_bytes) {
+  uint64_t all = 0;
+  uint64_t open = 0;
+  uint64_t largest = 0;
+  for (const HeldLayer& held : layers) {
+    const uint64_t block = held.layer.segment->most_block_bytes();
+    all += held.extent.bytes;
+    open += block;
+    largest = std::max(largest, block);
+  }
+  return open + kCopiesInMerge * std::min(all, piece_bytes + largest);
+}
+
 }  // namespace
 
 void Upkeep::start() {
@@ -173,7 +189,13 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
                 replica->label_.range);
   }
   RecentWrites& recent = replica->recent_;
-  while (recent.provide(columns, store_.env_.now())) {
+  const auto shares_layers = [&] {
+    if (recent.provide(columns, store_.env_.now())) return true;
+    // Each read of a burst would hold a large copy of its own.
+    columns.recurring = recent.has_much_in(keys, columns.columns);
+    return columns.recurring && recent.provide(columns, store_.env_.now());
+  };
+  while (shares_layers()) {
     if (recent.covers(snapshot) || !encodes_aside(*replica)) {
       co_return replica->view(keys, snapshot, columns);
     }
@@ -228,6 +250,8 @@ Task<> Upkeep::flush(ReplicaPtr replica) {
 }
 
 Task<> Upkeep::seal(ReplicaPtr replica) {
+  const auto room =
+      co_await merge_memory_.acquire(kCopiesInMerge * replica->recent_.extent().bytes);
   if (!is_active(*replica) || replica->recent_.empty()) co_return;
   const uint64_t seals = replica->seals_;
   const size_t count = replica->recent_.batches().size();
@@ -248,15 +272,20 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   };
   MergeRules rules = replica.merge_rules(range.begin);
   rules.options.compress = true;
+  const uint64_t piece_bytes = store_.settings_.memory_bytes / 2 + 1;
+  const auto room = co_await merge_memory_.acquire(
+      inputs.empty()
+          ? kCopiesInMerge * replica.recent_.extent().bytes
+          : memory_to_merge(std::span(replica.layers_).subspan(range.begin, range.size()),
+                            piece_bytes));
   auto merge = std::make_shared<std::optional<Merge>>();
   uint64_t bytes = 0;
   const auto next_piece = [&]() -> Task<Bytes> {
     if (*merge && (*merge)->done()) co_return Bytes();
     Result<Bytes> piece = co_await attempt(store_.env_.offload(
-        [merge, rules, inputs, batches = std::exchange(batches, {}),
-         size = store_.settings_.memory_bytes / 2 + 1]() mutable {
+        [merge, rules, inputs, batches = std::exchange(batches, {}), piece_bytes]() mutable {
           if (!*merge) merge->emplace(rules, with_own_mappings(inputs), std::move(batches));
-          return (*merge)->next_piece(size);
+          return (*merge)->next_piece(piece_bytes);
         },
         Haste::kUpkeep));
     if (!piece && piece.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(piece.error());

@@ -9,7 +9,8 @@ namespace chunkwise {
 
 class Upkeep {
  public:
-  explicit Upkeep(ReplicaStore& store) : store_(store) {}
+  explicit Upkeep(ReplicaStore& store)
+      : store_(store), merge_memory_(store.env_.memory().limit() / 4) {}
 
   void start();
 
@@ -47,6 +48,7 @@ class Upkeep {
   Signal compaction_wanted_;
   Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
+  Semaphore merge_memory_;  // In bytes. Reads never wait for it, as its holders wait for the disk.
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;

@@ -279,12 +279,12 @@ class Merge::Impl {
       }
     }
     done_ = true;
-    Bytes rest = writer_.finish();
+    writer_.release();
     // They are large, and this is the thread to free them on.
     inputs_.clear();
     batches_.clear();
     layers_.clear();
-    return rest;
+    return writer_.finish();
   }
 
  private:
