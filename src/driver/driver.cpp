@@ -73,6 +73,13 @@ void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIn
   }
 }
 
+// Such a loop might have raised, and the job would then have come to another end.
+void require_no_skipped_loop() {
+  if (const auto& skipped = current_run().put_off_loops; !skipped.empty()) {
+    give_up_model(*skipped.begin());
+  }
+}
+
 // What the runs that were given up have taught.
 struct Lessons {
   Setbacks setbacks;
@@ -164,9 +171,7 @@ class Job {
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
-    if (const auto& skipped = current_run().put_off_loops; !skipped.empty()) {
-      give_up_model(*skipped.begin());
-    }
+    require_no_skipped_loop();
     outcome_.collections = std::move(current_run().notes);
   }
 
@@ -184,6 +189,7 @@ class Job {
       }
       entries = ResultEntries::of(value);
     }
+    require_no_skipped_loop();
     if (request_.explain) return {};
     const MemoryUse use("its result is being sent");
     if (!request_.save_as) {

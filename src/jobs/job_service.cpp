@@ -139,6 +139,8 @@ struct JobService::Parts {
       } else if (!outcome.ok() && failure->code == ErrorCode::kCrowdedOut) {
         spdlog::info("putting job {} off: {}", point.progress->job, failure->message);
         reader.begin_attempt();
+        // Other jobs may be waiting for the memory of its parts, and it for theirs.
+        co_await result.take({.first = true});
         if (!entry.is_displaced()) ++crowdings;
         co_await put_off(entry, point, crowdings);
         co_await wait_for_place(entry, point, report);

@@ -36,20 +36,24 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
   renewing_.spawn(renew_forever());
 }
 
-// None of these can undo a commit. Even after one there may be something to drop, if it was another
+// None of this can undo a commit. Even after one there may be something to drop, if it was another
 // attempt's.
 ResultTaker::~ResultTaker() {
-  std::vector<Command> commands;
-  if (save_as_ && !is_settled_ && change_.attempt.number > 0) {
-    commands.emplace_back(EndAttempt{change_.attempt});
-  }
-  if (load_) commands.emplace_back(AbandonLoad{load_, table_});
-  if (draft_) commands.emplace_back(DiscardDraft{draft_});
-  for (Command& command : commands) {
-    janitor_.spawn([&context = context_, command = std::move(command)]() -> Task<> {
-      co_await attempt(context.store.client().submit(command, context.env.now() + kCleanUpTimeout));
-    });
-  }
+  if (save_as_ && !is_settled_ && change_.attempt.number > 0) clean_up(EndAttempt{change_.attempt});
+  drop_staged();
+}
+
+void ResultTaker::clean_up(Command command) {
+  janitor_.spawn([&context = context_, command = std::move(command)]() -> Task<> {
+    co_await attempt(context.store.client().submit(command, context.env.now() + kCleanUpTimeout));
+  });
+}
+
+void ResultTaker::drop_staged() {
+  if (load_) clean_up(AbandonLoad{std::exchange(load_, {}), table_});
+  if (!draft_) return;
+  clean_up(DiscardDraft{std::exchange(draft_, {})});
+  table_ = {};
 }
 
 // A job may take longer than the log remembers changes.
@@ -100,12 +104,19 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
 }
 
 Task<> ResultTaker::take(ResultPart part) {
-  if (save_as_) co_return co_await stage(std::move(part));
+  if (part.first && has_entries_) CW_PROBE("jobs.result_begun_again");
+  has_entries_ = part.entries > 0 || (has_entries_ && !part.first);
+  if (part.entries > 0) CW_PROBE("jobs.result_part");
+  if (save_as_ && !part.schema.columns.empty()) co_return co_await stage(std::move(part));
   if (pass_on_) co_await pass_on_(std::move(part));
 }
 
 Task<> ResultTaker::stage(ResultPart part) {
-  if (part.schema.columns.empty()) co_return;
+  // A run that was given up has no say in the columns.
+  if (part.first) {
+    co_await await_stages(0);
+    drop_staged();
+  }
   if (!table_) {
     draft_ = DraftId{context_.env.random().nonzero()};
     const TableInfo table = co_await context_.store.client().create_table(
@@ -113,14 +124,12 @@ Task<> ResultTaker::stage(ResultPart part) {
     table_ = table.id;
     CW_PROBE("jobs.draft_made");
   }
-  if (part.first || !load_) co_await begin_load();
+  if (!load_) co_await begin_load();
   change_.note = part.total_entries;
   co_await stage_page(std::move(part.records), /*deletes=*/false);
 }
 
 Task<> ResultTaker::begin_load() {
-  co_await await_stages(0);
-  if (load_) co_await context_.store.abandon_load(load_, table_, deadline_);
   load_ = LoadId{context_.env.random().nonzero()};
   pages_ = 0;
   if (!existing_ || save_as_->mode != SaveMode::kReplace) co_return;

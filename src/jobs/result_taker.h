@@ -32,6 +32,8 @@ class ResultTaker {
   Task<> settle(JobOutcome& outcome);
 
  private:
+  void clean_up(Command command);
+  void drop_staged();
   Task<> renew_forever();
   Bytes count_as_value(uint64_t count) const;
   Task<> begin_load();
@@ -55,6 +57,7 @@ class ResultTaker {
   TableId table_;  // That the load is for.
   LoadId load_;
   uint64_t pages_ = 0;
+  bool has_entries_ = false;
   bool is_settled_ = false;
   Completions<> stages_;
   TaskGroup renewing_;
