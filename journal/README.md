@@ -258,6 +258,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
 - [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
+- [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)

@@ -9,7 +9,10 @@ from an allocator that keeps no freed memory once the node is half full. The two
 contended lock. A kernel without `CONFIG_IRQ_TIME_ACCOUNTING` charges that to whichever thread it interrupts, so one test's burst can also fail another's check.
 
 **What was done.** The tests that make such bursts are all new. They are marked `bursts`, and run after the others, whose check is unchanged. They check memory,
-answers and that no stall passes a second, and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall as an expected failure.
+answers and that no stall passes 250 ms (a second for one that presplits), and `test_a_burst_of_large_writes_holds_no_event_loop` shows the stall as an expected failure.
+
+Since [merges wait for memory](hang-8-bursts-of-large-requests.md#three-more), the longest turn in 13 such bursts was 31 ms, on a machine with a load of up to 70, and the other tests of bursts stayed under 25 ms.
+The long turns were rare before too, so that does not show that they have gone.
 
 **Not chosen.** Counting only the loop's user time would hide page faults, which are most of what a careless copy costs.
 

@@ -14,6 +14,18 @@ undelivered is bounded by memory. [The memory budget](memory-budget.md#large-rec
 
 **Cost.** Those bursts take up to two or three times as long. A batch of over a fifteenth of `node_memory_bytes` is refused, which limits only nodes of under 2 GiB.
 
-**Still open.** Where the record has just been written, and not loaded, 64 reads at once take a node of 512 MiB to 1.6 GiB. That has an expected failure.
-And 32 writes of 14 MiB at once took such a node to 525 MiB in one CI run of four. The cause is not traced. That case keeps its workload and its limit, as an
-expected failure that depends on a race.
+## Three more
+
+Each had an expected failure in that file, which now passes. The nodes have 512 MiB. Figures are from four cores of a busy machine.
+
+**32 writes of 14 MiB** took a node to 525 MiB in one CI run of four. A build that noted where each block of over 1 MiB was allocated showed the cause: flushes, compactions and the
+sealing of a replica for a copy reserved nothing, and ran side by side. Each holds about three times its input, and together they had over half of the peak. They now share a quarter
+of the budget, and a merge frees its inputs before it joins its output. The peak of any node went from 404 to 451 MiB (two runs) to 339 to 404 (13 runs). With batches of the largest size it is 361 to 457.
+The burst takes 9 to 11 s, against 8 to 10. Nodes of several GiB seldom fill that quarter.
+
+**64 reads of a record of 15 MiB that was still in the write buffer** took 0.9 to 1.6 GiB. Each read encoded a copy of its own, before it asked for a page's memory. A read that would copy over 1 MiB
+now shares the layers that jobs use: 225 MiB, and 11 s against 20. Its columns are then kept encoded for up to a minute, as a job's are. Reserving for each copy was rejected: a read of many ranges
+would hold some while it waited for more.
+
+**Six exceptions of 20 MiB of control characters** took a node of 1 GiB to 1.9. Each reached the node unannounced, and its JSON, of 240 MiB, was built in one string that doubled as it grew. A driver now
+announces a long outcome, and waits its turn as a large result does. Texts are escaped in pieces, a `repr` result's too, and the traceback shares the message's. The peak is 409 MiB, and 444 at the largest message that such a node takes.

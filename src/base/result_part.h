@@ -37,8 +37,10 @@ struct ResultPart {
   // In place of bytes, for a result that is being saved.
   Schema schema;
   RecordBatch records;
+  // In place of all else: the size of a long outcome, which is sent once this has been taken.
+  uint64_t outcome_bytes = 0;
 
-  CW_FIELDS(first, entries, total_entries, bytes, schema, records)
+  CW_FIELDS(first, entries, total_entries, bytes, schema, records, outcome_bytes)
 };
 
 using SendPart = std::function<void(const ResultPart&)>;

@@ -19,6 +19,8 @@ constexpr Duration kRightsTimeout = 5s;
 constexpr std::string_view kForbidden = "its user may no longer read the table";
 constexpr Duration kReplyWait = 250ms;
 constexpr Duration kCollectInterval = 20ms;
+// As a message, as texts, and in JSON, which takes six bytes for a control character.
+constexpr uint64_t kCopiesOfOutcome = 8;
 constexpr size_t kMostCauseBytes = 500;
 constexpr size_t kMostParameterBytesShown = 10'000;
 constexpr int64_t kRankOfRunning = int64_t{1} << 60;
@@ -134,11 +136,19 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   ValueParts parts;
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
-  const Age age{job.started, job.summary.id};
+  Age age{job.started, job.summary.id};
   const absl::Cleanup collected = [&] { collecting_.erase(age); };
   point.take_part = [&](ResultPart part) -> Task<> {
+    if (part.first) collecting_.erase(age);
+    if (part.outcome_bytes > 0) {
+      // It comes all at once, so it may not pass one that is on its way.
+      if (!collecting_.contains(age)) age.first = env_.now();
+      co_return co_await wait_to_collect(age,
+                                         parts.kept.size() + kCopiesOfOutcome * part.outcome_bytes);
+    }
     if (!send) {
       keep_part(parts.kept, std::move(part), most_result_bytes_);
+      if (parts.kept.empty()) co_return;
       co_return co_await wait_to_collect(age, parts.kept.size());
     }
     co_await check_rights(job, job.deadline);

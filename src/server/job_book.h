@@ -77,7 +77,7 @@ class JobBook {
 
   using Age = std::pair<Time, JobId>;
 
-  // For a job whose result has `bytes` so far, and is not sent as it comes.
+  // For a job whose result or exception takes `bytes` so far, and is not sent as it comes.
   Task<> wait_to_collect(Age age, uint64_t bytes);
   void stop(JobEntry& job, JobFailure failure);
   Task<> drive(JobEntry& job, ReadPoint point);

@@ -3,6 +3,8 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cstring>
+
 namespace chunkwise {
 namespace {
 
@@ -42,6 +44,40 @@ Json describe_pass(const PassReceipt& pass) {
           {"node_ids", pass.statistics.nodes},
           {"dropped", pass.statistics.dropped},
           {"chunks", pass.statistics.chunks}};
+}
+
+// The inside of a JSON string. It goes piece by piece, so that a long text is never held twice.
+Rope escape(Rope text) {
+  constexpr uint64_t kPieceBytes = 256 << 10;
+  constexpr uint64_t kMostTrailingBytes = 3;  // Of a character.
+  const auto is_trailing = [](char byte) { return (byte & 0xC0) == 0x80; };
+  Rope escaped;
+  while (!text.empty()) {
+    const Bytes next = text.read(kPieceBytes, kMostTrailingBytes);
+    const auto trailing = std::ranges::find_if_not(next, is_trailing) - next.begin();
+    const Bytes quoted = to_text(Json(text.take_front(kPieceBytes + trailing)));
+    escaped.append(quoted.substr(1, quoted.size() - 2));
+  }
+  return escaped;
+}
+
+// The traceback repeats the message, which may be huge, so the two share its blocks.
+Rope format_exception(JobException exception) {
+  Bytes& traceback = exception.traceback;
+  const auto* const repeat = static_cast<const char*>(memmem(
+      traceback.data(), traceback.size(), exception.message.data(), exception.message.size()));
+  const size_t start = repeat != nullptr ? repeat - traceback.data() : traceback.size();
+  Bytes after = repeat != nullptr ? traceback.substr(start + exception.message.size()) : "";
+  Bytes before = std::exchange(traceback, {}).substr(0, start);
+  const Rope message = escape(Rope(std::move(exception.message)));
+  Rope text(fmt::format("{{\"type\":{},\"message\":\"", to_text(Json(exception.type))));
+  text.append(message);
+  text.append("\",\"traceback\":\"");
+  text.append(escape(Rope(std::move(before))));
+  if (repeat != nullptr) text.append(message);
+  text.append(escape(Rope(std::move(after))));
+  text.append("\"}");
+  return text;
 }
 
 }  // namespace
@@ -136,33 +172,32 @@ Rope format_report(const JobRequest& request, JobReport& report, Epoch snapshot,
   JobOutcome& outcome = report.outcome;
   Rope& value = parts.kept;
   value.append(std::move(outcome.value));
-  Json line = {{"printed", outcome.printed},
-               {"python_version", outcome.python_version},
-               {"receipt", describe_receipt(report, snapshot)}};
+  Bytes members = to_text({{"printed", outcome.printed},
+                           {"python_version", outcome.python_version},
+                           {"receipt", describe_receipt(report, snapshot)}});
+  members.pop_back();
+  Rope text(std::move(members));
   Rope pickle;
-  if (outcome.failure) {
-    line["error"] = to_json(Error(outcome.failure->code, "{}", outcome.failure->message));
+  if (const auto& failure = outcome.failure) {
+    text.append(",\"error\":" + to_text(to_json(Error(failure->code, "{}", failure->message))));
   } else if (auto& exception = outcome.exception) {
-    line["exception"] = {{"type", exception->type},
-                         {"message", exception->message},
-                         {"traceback", exception->traceback}};
     pickle.append(std::move(exception->pickle));
+    text.append(",\"exception\":");
+    text.append(format_exception(std::move(*exception)));
   } else if (parts.streamed) {
-    line["streamed"] = true;
+    text.append(",\"streamed\":true");
   } else if (request.explain || request.result_format == ResultFormat::kRepr) {
-    line["value"] = value.read(0, value.size());
+    text.append(",\"value\":\"");
+    text.append(escape(std::move(value)));
+    text.append("\"");
   } else if (request.result_format == ResultFormat::kPickle) {
     pickle = std::move(value);
   } else {
-    // Python's own JSON goes in unread, as the last member.
-    Bytes members = to_text(line);
-    members.pop_back();
-    Rope text(std::move(members) + ",\"value\":");
+    // Python's own JSON goes in unread.
+    text.append(",\"value\":");
     text.append(value);
-    text.append("}\n");
-    return text;
   }
-  Rope text(to_text(line) + '\n');
+  text.append("}\n");
   text.append(pickle);
   return text;
 }

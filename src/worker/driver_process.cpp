@@ -3,6 +3,7 @@
 
 #include "driver/driver.h"
 #include "driver/guard/traces.h"
+#include "io/aside.h"
 #include "worker/children.h"
 #include "worker/messages.h"
 #include "worker/rehearsal.h"
@@ -77,6 +78,7 @@ void serve_one_job(Pipe& node, size_t untouched) {
   const Restarts restarts{std::move(start.lessons),
                           [&] { return digest_shared_state() != untouched; }};
   const Bytes outcome = encode(FromDriver(run_job(start.request, link, send, restarts)));
+  if (outcome.size() > kLongMessageBytes) link.send({.outcome_bytes = outcome.size()});
   try {
     node.send_now(outcome);
   } catch (const Error& error) {

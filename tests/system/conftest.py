@@ -3,7 +3,7 @@
 `table` and `db` share one three-node cluster for the whole run: use them unless the test injects
 faults or needs settings. `start_cluster(nodes, **settings)` gives the test a cluster of its own.
 When a cluster is given up, no node of it may have held its event loop for over 50 ms. Tests that
-are marked `bursts` are allowed a second, as bursts do hold it; test_open_limits.py shows that.
+are marked `bursts` are allowed 250 ms, or their own `stall_limit`; test_open_limits.py shows why.
 """
 
 import contextlib
@@ -36,7 +36,7 @@ def start_cluster(tmp_path_factory, request):
             if not bursts:
                 cluster.check_stalls()
             elif not bursts.kwargs.get("checks_its_own_stalls"):
-                cluster.stall_limit = 1
+                cluster.stall_limit = bursts.kwargs.get("stall_limit", 0.25)
                 cluster.check_stalls()
 
 

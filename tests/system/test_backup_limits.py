@@ -81,6 +81,7 @@ def test_the_largest_record_is_restored_after_others_and_with_an_added_column(cl
     assert all(record[name] == largest[name] for name in names) and record.later is None
 
 
+@pytest.mark.bursts(stall_limit=1)
 def test_a_table_with_more_cuts_than_a_request_takes_is_restored(cluster, tmp_path):
     table = cluster.connect().create_table("t", {"k": "str"}, "k")
     keys = [{"k": f"{n:06}".ljust(4000, "x")} for n in range(3300)]

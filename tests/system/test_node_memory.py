@@ -138,29 +138,24 @@ def test_bursts_of_reads_of_a_huge_record_wait_for_memory(start_cluster, nodes):
     assert table.get(1).data == data
 
 
-@pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.known_issue("hang-8", race=True)
+@pytest.mark.bursts
 def test_bursts_of_reads_of_a_huge_recent_write_wait_for_memory(cluster):
     table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
     table.write([{"id": 1, "data": os.urandom(15 << 20)}])
     with staying_within_budget(cluster):
-        in_a_burst(cluster, 64, "/v1/tables/t/get", {"key": [1]})
+        assert min(in_a_burst(cluster, 64, "/v1/tables/t/get", {"key": [1]})) > 15 << 20
 
 
-@pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.known_issue("hang-8", race=True)
+@pytest.mark.bursts
 def test_a_burst_of_huge_exceptions_stays_within_the_budget(cluster):
     numbers_in(cluster, 2)
     job = {"source": "def f(t): raise ValueError(chr(1) * (20 << 20))", "function": "f"}
     with staying_within_budget(cluster):
-        in_a_burst(cluster, 6, "/v1/tables/numbers/jobs", job)
+        assert min(in_a_burst(cluster, 6, "/v1/tables/numbers/jobs", job)) > 240 << 20
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize(
-    "mib, batches",
-    [(2, 200), pytest.param(14, 32, marks=pytest.mark.known_issue("hang-8", race=True))],
-)
+@pytest.mark.parametrize("mib, batches", [(2, 200), (14, 32)])
 def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
     cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
     table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
