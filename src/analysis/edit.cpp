@@ -1,6 +1,8 @@
 #include "analysis/edit.h"
 
 #include <algorithm>
+#include <map>
+#include <optional>
 
 namespace chunkwise::analysis {
 
@@ -179,16 +181,84 @@ std::vector<const Instruction*> exits_of(const Instruction& statement) {
   return exits;
 }
 
+namespace {
+
+// Finds the registers that an inner loop assigns, and that some path reads without having passed
+// that assignment. On another path they hold what an earlier turn left.
+class LeftoverFinder {
+ public:
+  explicit LeftoverFinder(const Block& body) {
+    Assigned assigned = IndexSet();
+    visit(body, assigned, false);
+  }
+
+  IndexSet leftovers() const { return in_loops_ & read_unassigned_; }
+
+ private:
+  // On every path to a place. None if no path leads there.
+  using Assigned = std::optional<IndexSet>;
+
+  static void meet(Assigned& assigned, const Assigned& other) {
+    if (other) assigned = assigned ? *assigned & *other : *other;
+  }
+
+  void assign(const Instruction& step, Assigned& assigned, bool in_loop) {
+    // These give the same in every turn.
+    const bool varies = step.op != Op::kConstant && step.op != Op::kField && step.op != Op::kRecord;
+    if (step.result == kNoRegister || !in_loop || !varies) return;
+    in_loops_.insert(step.result);
+    assigned->insert(step.result);
+  }
+
+  void visit(const Block& block, Assigned& assigned, bool in_loop) {
+    for (const Instruction& step : block) {
+      if (!assigned) return;
+      for (const Register source : step.arguments) {
+        if (!assigned->contains(source)) read_unassigned_.insert(source);
+      }
+      if (step.op == Op::kLeave) meet(after_[step.index], assigned);
+      if (is_jump(step)) {
+        assigned.reset();
+      } else if (has_label(step)) {
+        after_[step.index] = step.op == Op::kForEach ? assigned : std::nullopt;
+        assign(step, assigned, true);
+        visit(step.blocks[0], assigned, in_loop || is_loop(step));
+        if (is_loop(step)) assigned.reset();
+        meet(assigned, after_[step.index]);
+      } else if (!step.blocks.empty()) {
+        Assigned otherwise = assigned;
+        assign(step, otherwise, in_loop);
+        visit(step.blocks[0], assigned, in_loop);
+        visit(step.blocks[1], otherwise, in_loop);
+        meet(assigned, otherwise);
+      } else {
+        assign(step, assigned, in_loop);
+      }
+    }
+  }
+
+  std::map<uint32_t, Assigned> after_;  // By label.
+  IndexSet in_loops_;
+  IndexSet read_unassigned_;
+};
+
+}  // namespace
+
 std::vector<const Instruction*> sole_definitions(const Function& function) {
   std::vector<const Instruction*> definitions(function.registers);
   IndexSet assigned;
   for (Register r = 0; r < function.captures + function.parameters; ++r) {
     assigned.insert(r);
   }
+  bool has_loop = false;
   for_each_instruction(function.body, [&](const Instruction& instruction) {
+    has_loop = has_loop || is_loop(instruction);
     if (instruction.result == kNoRegister) return;
     definitions[instruction.result] = assigned.insert(instruction.result) ? &instruction : nullptr;
   });
+  for (const Register each : has_loop ? LeftoverFinder(function.body).leftovers() : IndexSet()) {
+    definitions[each] = nullptr;
+  }
   return definitions;
 }
 

@@ -90,7 +90,9 @@ IndexSet read_in(const Instruction& statement);
 // The kLeave, kContinue and kReturn instructions in a statement that go to somewhere outside it.
 std::vector<const Instruction*> exits_of(const Instruction& statement);
 
-// By register: the instruction that assigns it, or null unless there is exactly one.
+// By register: the instruction that assigns it, or null unless there is exactly one. Null too if
+// the register may keep its value from an earlier turn of an inner loop. So wherever it is read,
+// those of the instruction's arguments that have such a definition still hold what it was given.
 std::vector<const Instruction*> sole_definitions(const Function& function);
 
 // The same instructions, wherever in the source they are.
