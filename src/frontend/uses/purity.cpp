@@ -68,6 +68,14 @@ bool is_fixed_in_library(const Node& use, const py::object& value) {
   return name && part && is_fixed_in_library(user, part);
 }
 
+// Whether it runs at most once in the life of the variable, whose `owner` is null if it is global.
+bool runs_once(const Node& binding, const Node* owner) {
+  for (const Node* around = binding.parent; around != owner; around = around->parent) {
+    if (around->is_loop() || (around->scope && around->kind != Syntax::kModule)) return false;
+  }
+  return true;
+}
+
 // Null if it is unbound.
 py::object value_of_free_name(py::handle function, const std::string& name, bool is_global) {
   if (is_global) {
@@ -98,7 +106,8 @@ class Purity {
     const auto is_constant = [](const Node* value) {
       return value == nullptr || value->kind == Syntax::kConstant;
     };
-    return pure && std::ranges::all_of(function.at("args").list("defaults"), is_constant) &&
+    return pure && !(catches_ && is_bound_late_) &&
+           std::ranges::all_of(function.at("args").list("defaults"), is_constant) &&
            std::ranges::all_of(function.at("args").list("kw_defaults"), is_constant);
   }
 
@@ -121,6 +130,8 @@ class Purity {
         return (owner != nullptr && owner->is_inside(function)) ||
                is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr));
       }
+      case Syntax::kTry:
+        return catches_ = true;
       case Syntax::kImport:
       case Syntax::kImportFrom:
         return false;
@@ -148,9 +159,14 @@ class Purity {
     if (is_parameter)
       return is_immutable(value) ||
              (looked_at && is_flat_container(value) && arguments_.has(*owner, name, value));
-    if (bindings.empty() || bindings.front()->type == "alias")
-      return is_fixed_in_library(use, value);
+    if (bindings.empty()) return is_fixed_in_library(use, value);
     const Node& binding = *bindings.front();
+    const bool is_ready =
+        binding.line < use.line ||
+        (binding.enclosing_scope().kind == Syntax::kModule && !source_.has_word("NameError"));
+    is_bound_late_ = is_bound_late_ || !is_ready;
+    if (binding.type == "alias") return is_fixed_in_library(use, value);
+    if (!runs_once(binding, owner)) return false;
     if (binding.kind == Syntax::kFunctionDef) {
       const bool is_cached =
           library_name(py::type::handle_of(value)) == "functools._lru_cache_wrapper";
@@ -167,6 +183,9 @@ class Purity {
   const JobSource& source_;
   const SoleArguments& arguments_;
   std::set<PyObject*> visited_;
+  // With both, the cache may hold what a handler gave while a name was unbound.
+  bool catches_ = false;
+  bool is_bound_late_ = false;
 };
 
 }  // namespace
