@@ -149,6 +149,12 @@ def answer_of(run):
     return canonical(pickle.loads(run.value)), run.printed
 
 
+def first_difference(got, want):
+    got, want = str(got), str(want)
+    start = max(0, len(os.path.commonprefix([got, want])) - 100)
+    return f"got  {got[start : start + 250]}\nwant {want[start : start + 250]}"
+
+
 def check(
     source,
     table=None,
@@ -177,5 +183,5 @@ def check(
                 run = split(source, table, function, parameters, **options)
                 context = "\n".join([source, str(options), str(run.passes[:5]), *run.programs[:3]])
                 answer = answer_of(run)
-                assert answer == expected, f"{context}\ngot  {answer}\nwant {expected}"
+                assert answer == expected, f"{context}\n{first_difference(answer, expected)}"
     return run

@@ -44,6 +44,18 @@ Value regroup(const Value& container, size_t position, std::span<const Class> cl
 
 }  // namespace
 
+bool can_regroup(const Value& container, size_t position, std::span<const Class> classes) {
+  const auto entries = entries_of(container);
+  for (size_t i = 0; i < entries.size(); i += is_set(container) ? 1 : 2) {
+    const Value& key = entries[i];
+    const bool has_part = key.kind() == Kind::kTuple && position < key.items().size();
+    if (key.kind() == Kind::kObject || (has_part && !hash_key(key.items()[position], classes))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 bool is_set(const Value& container) {
   return container.kind() == Kind::kSet;
 }

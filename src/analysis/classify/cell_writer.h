@@ -5,6 +5,8 @@
 
 namespace chunkwise::analysis {
 
+// Whether the entries can be parted by the item at `position` in those keys that are tuples.
+bool can_regroup(const Value& container, size_t position, std::span<const Class> classes);
 bool is_set(const Value& container);
 // Without a defaultdict's factory.
 std::span<const Value> entries_of(const Value& container);

@@ -54,9 +54,8 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
     cell.position = position;
   }
   const bool starts_empty = entries_of(facts.value).empty();
-  const bool has_named_keys = std::ranges::any_of(
-      facts.value.items(), [](const Value& item) { return item.kind() == Kind::kObject; });
-  if ((cell.position && !starts_empty && (cell.deletes || has_named_keys)) ||
+  if ((cell.position && !starts_empty &&
+       (cell.deletes || !can_regroup(facts.value, *cell.position, loop.program.classes))) ||
       (is_set(facts.value) && facts.layout_seen && (cell.deletes || cell.position)) ||
       (facts.elements_escape && holds_mutable(facts.value))) {
     return std::nullopt;

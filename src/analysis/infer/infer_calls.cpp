@@ -195,6 +195,17 @@ Abstract Inferrer::apply_key(const Abstract& function, const Abstract& item) {
   return key;
 }
 
+bool Inferrer::can_see(const Abstract& callable, uint32_t object) const {
+  Abstract visible = callable;
+  for (const uint32_t id : heap_.reach(callable)) {
+    if (heap_[id].kind != Kind::kFunction) continue;
+    for (const VariableIndex variable : frames_[heap_[id].index].summary.loads) {
+      visible.merge(result_.variables[variable]);
+    }
+  }
+  return heap_.reach(visible).contains(object);
+}
+
 bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reached) {
   const Behaviour& summary = frames_[function].summary;
   return !summary.stores.empty() || std::ranges::any_of(summary.mutated, [&](uint32_t id) {
@@ -580,6 +591,11 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     const Abstract function = sorts ? key : call.at(2, "key");
     const Abstract items = unordered(sorts ? first : call.at(1, "iterable"), function.empty());
     apply_key(function, items);
+    // Whether CPython copies the items before it takes their keys depends on their number.
+    for (const uint32_t id : sorts ? IndexSet() : heap_.reach(call.at(1, "iterable"))) {
+      if (heap_[id].kind == Kind::kList && now_->mutated.contains(id))
+        refuse(fmt::format("the key of `{}` may change the list that it is given", name));
+    }
     return holding(Kind::kList, items);
   }
   if (is_among(name, "statistics.mode statistics.multimode")) run_special_methods(in_order(first));

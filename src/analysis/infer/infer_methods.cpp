@@ -122,7 +122,11 @@ std::optional<Abstract> Inferrer::sequence_method(uint32_t id, const std::string
   }
   if (name == "pop" || name == "popleft") return mutate(id, true, true), items;
   if (name == "remove") compare("in", call.at(0), {0, {id}});
-  if (name == "sort") apply_key(call.at(SIZE_MAX, "key"), items);
+  if (name == "sort") {
+    apply_key(call.at(SIZE_MAX, "key"), items);
+    if (can_see(call.at(SIZE_MAX, "key"), id))
+      refuse("its sort key may look at the list, which seems empty while it is sorted");
+  }
   if (!is_among(name, "remove clear sort reverse rotate")) return std::nullopt;
   mutate(id, true, name == "remove" || name == "clear");
   return cannot_raise(false), Abstract{kNone};

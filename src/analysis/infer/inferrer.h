@@ -93,6 +93,8 @@ class Inferrer {
   Abstract passed_through(const Call& call, bool picks);
   Abstract apply_key(const Abstract& function, const Abstract& item);
   Abstract run_special_methods(const Abstract& operands);
+  // Whether it can get at the object other than through its arguments.
+  bool can_see(const Abstract& callable, uint32_t object) const;
   bool has_lasting_effect(FunctionIndex function, const Abstract& reached);
   void render(const Abstract& value);
 

@@ -14,6 +14,8 @@ namespace {
 Kinds families_of(const Term* term) {
   Kinds kinds = term->type.kinds;
   if ((kinds & (kNumbers | kDecimal | kBuilt)) != 0) kinds |= kNumbers | kDecimal | kBuilt;
+  // A datetime in a zone, or in the second half of a fold, is a kBuilt.
+  if ((kinds & kBuilt) != 0) kinds |= kMoments;
   const bool compound = !term->type.objects.empty() || term->type.kinds == 0;
   return compound ? ~Kinds{0} : kinds;
 }

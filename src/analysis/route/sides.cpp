@@ -71,10 +71,19 @@ bool skip_insertions(Loop& loop, const Inference& inference, VariableIndex varia
   const Value& factory = empty.items().back();
   const VariableIndex holder =
       loop.add_variable("the default of " + loop.name_of(variable), factory);
+  // Without a handler, a factory that raises needlessly only leaves the record to the driver.
+  bool catches = false;
+  for_each_instruction(loop.body().body,
+                       [&](const Instruction& step) { catches |= step.op == Op::kTry; });
   replace_uses(loop, uses, [&](const Use& use, Builder& out) {
     const Register dict = use.instruction->arguments[0];
-    out.move(use.instruction->result,
-             out.call_method("get", {dict, use.key(), make_default(factory, holder, out)}));
+    const Register result = use.instruction->result;
+    const auto make = [&] { return make_default(factory, holder, out); };
+    if (!catches) return out.move(result, out.call_method("get", {dict, use.key(), make()}));
+    out.branch(
+        out.compare(use.key(), "in", dict),
+        [&] { out.move(result, out.call_method("get", {dict, use.key()})); },
+        [&] { out.move(result, make()); });
   });
   return true;
 }

@@ -1,4 +1,6 @@
 // Calls of the standard library: the built-in functions that are done inline, and `key` functions.
+#include <llvm/ADT/ScopeExit.h>
+
 #include <algorithm>
 
 #include "codegen/emit/built.h"
@@ -115,20 +117,33 @@ Ref make_getter(Flow& f, const Instruction& call, const Refs& arguments) {
   return f.literal(Value::of_text(Kind::kBuilt, call.name, std::move(items)));
 }
 
-// [key(item) for item in items]
-Ref keys_of(Flow& f, Ref items, Ref key) {
+// [key(item) for item in items]. The list `seen`, if there is one, gets the items.
+Ref keys_of(Flow& f, Ref items, Ref key, Ref seen = nullptr) {
   const Site site = std::exchange(f.site, subsite(f.site, 2));
   const Ref keys = emit_list(f, {});
+  const Instruction append = operation(Op::kCallMethod, "append");
   Join done(f);
   emit_for_each(f, items, {}, done, [&](Ref item, Join& again) {
+    f.site = subsite(site, 5);
+    if (seen != nullptr) emit_container_method(f, append, {seen, item});
     f.site = subsite(site, 3);
-    emit_container_method(f, operation(Op::kCallMethod, "append"),
-                          {keys, emit_call(f, key, {item})});
+    emit_container_method(f, append, {keys, emit_call(f, key, {item})});
     again.arrive();
   });
   done.finish();
   f.site = site;
   return keys;
+}
+
+// For a call that compares each key before it takes the next item, as max() does. `items` becomes a
+// list. A key that raises gives the record up, since a comparison might have raised first.
+Ref keys_in_turn(Flow& f, Ref& items, Ref key) {
+  auto handlers = std::exchange(f.handlers, {});
+  const auto restore = llvm::make_scope_exit([&] { f.handlers = std::move(handlers); });
+  const Site site = std::exchange(f.site, subsite(f.site, 6));
+  const Ref source = std::exchange(items, emit_list(f, {}));
+  f.site = site;
+  return keys_of(f, source, key, items);
 }
 
 }  // namespace
@@ -158,9 +173,12 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
   Refs all = arguments;
   Ref& items = all[picks ? 1 : 0];
   if (!picks && positional > 1) {
-    all[place] =
-        keys_of(f, emit_list(f, {all.begin(), all.begin() + static_cast<ptrdiff_t>(positional)}),
-                all[place]);
+    Ref given = emit_list(f, {all.begin(), all.begin() + static_cast<ptrdiff_t>(positional)});
+    all[place] = keys_in_turn(f, given, all[place]);
+    return apply(f, keyed, all);
+  }
+  if (!among(call.name, {"sort", "builtins.sorted"}) && !all[place]->is(Tag::kNone)) {
+    all[place] = keys_in_turn(f, items, all[place]);
     return apply(f, keyed, all);
   }
   if (call.name != "sort") {

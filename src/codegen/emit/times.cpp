@@ -172,7 +172,8 @@ Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right) {
     return delta(f, difference);
   if (name == "*" && left->is(Tag::kInt)) std::swap(left, right);
   if (left->is(Tag::kTimedelta) && right->is(Tag::kInt) && (name == "*" || name == "//")) {
-    return delta(f, emit_binary(f, name, as_int(f, left), right)->payload);
+    // A product with a large literal may be wider than a word.
+    return delta(f, f.expect(emit_binary(f, name, as_int(f, left), right), Tag::kInt)->payload);
   }
   return nullptr;
 }

@@ -1,0 +1,18 @@
+"""Native code's stand-ins for CPython, on edge values, and inner loops that leave values behind."""
+
+import random_leftovers
+import random_operations
+import random_values
+from seeds import outcomes_of
+
+
+def test_operations_on_numbers_text_decimals_and_times():
+    assert outcomes_of(random_operations, 600).count("parallel native") >= 500
+
+
+def test_edge_values_as_keys_addends_ranks_and_held_items():
+    assert outcomes_of(random_values, 100).count("held") >= 50
+
+
+def test_variables_that_keep_what_an_earlier_turn_gave_them():
+    assert outcomes_of(random_leftovers, 200).count("parallel") >= 120
