@@ -240,6 +240,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 ## Bugs: found while those were fixed
 
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
+- [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
@@ -262,6 +263,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
+- [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
+- [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
@@ -270,11 +273,13 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
+- [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
 - [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
 - [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
+- [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)

@@ -1,5 +1,5 @@
-// The abstract interpreter behind an Inference. Its instructions are in inference.cpp, its
-// operators in infer_operators.cpp and its calls in infer_calls.cpp and infer_methods.cpp.
+// The abstract interpreter behind an Inference. Its instructions are in inference.cpp, and its
+// operators and calls in the files infer_*.cpp.
 #pragma once
 
 #include <map>
@@ -18,6 +18,8 @@ inline constexpr const char* kUnknownSetOrder =
 
 // What a pure operation on scalars gives. None for any other.
 std::optional<Yield> yield_of(Op op, std::string_view name);
+// The kinds that adding up or averaging these numbers may give.
+Kinds numeric_result(Kinds operands);
 
 class Inferrer {
  public:
@@ -84,19 +86,23 @@ class Inferrer {
   Abstract call_value(const Abstract& callee, const Call& call);
   Abstract instantiate(uint32_t class_index, const Call& call);
   Abstract call_function(FunctionIndex index, std::span<const Abstract> arguments);
-  Abstract call_library(const std::string& name, const Call& call);
-  std::optional<Abstract> construct(const std::string& name, const Call& call);
-  std::optional<Abstract> reduce(const std::string& name, const Call& call);
-  std::optional<Abstract> transform(const std::string& name, const Call& call);
-  std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
-  Abstract library_result(Yield yields, const Call& call);
-  Abstract passed_through(const Call& call, bool picks);
   Abstract apply_key(const Abstract& function, const Abstract& item);
   Abstract run_special_methods(const Abstract& operands);
   // Whether it can get at the object other than through its arguments.
   bool can_see(const Abstract& callable, uint32_t object) const;
   bool has_lasting_effect(FunctionIndex function, const Abstract& reached);
   void render(const Abstract& value);
+
+  // infer_library.cpp
+  Abstract call_library(const std::string& name, const Call& call);
+  Abstract library_result(Yield yields, const Call& call);
+  Abstract passed_through(const Call& call, bool picks);
+
+  // infer_containers.cpp
+  std::optional<Abstract> construct(const std::string& name, const Call& call);
+  std::optional<Abstract> reduce(const std::string& name, const Call& call);
+  std::optional<Abstract> transform(const std::string& name, const Call& call);
+  std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
 
   // infer_methods.cpp
   Abstract call_method(const std::string& name, const Call& call);

@@ -1,0 +1,267 @@
+// The types and effects of the library's functions that make, reduce or go through containers.
+#include <fmt/format.h>
+
+#include "analysis/infer/inferrer.h"
+
+namespace chunkwise::analysis {
+
+std::optional<Abstract> Inferrer::construct(const std::string& name, const Call& call) {
+  static const std::map<std::string, Kind> kKinds = {
+      {"builtins.list", Kind::kList},
+      {"builtins.tuple", Kind::kTuple},
+      {"builtins.set", Kind::kSet},
+      {"builtins.frozenset", Kind::kFrozenSet},
+      {"builtins.dict", Kind::kDict},
+      {"builtins.dict.fromkeys", Kind::kDict},
+      {"builtins.slice", Kind::kBuilt},
+      {"collections.deque", Kind::kDeque},
+      {"collections.OrderedDict.fromkeys", Kind::kOrderedDict},
+      {"collections.Counter", Kind::kCounter},
+      {"collections.OrderedDict", Kind::kOrderedDict},
+      {"collections.defaultdict", Kind::kDefaultDict}};
+  if (name == "copy.copy" || name == "copy.deepcopy") {
+    // A deep copy shares nothing, but holds the same kinds of things along the same paths.
+    Abstract result{call.at(0).kinds};
+    const auto clone = [&](const Abstract& value) {
+      Abstract copy{value.kinds};
+      for (const uint32_t id : value.objects) {
+        const Object& object = heap_[id];
+        const bool shared = !object.is(kSequences | kSets | kDicts | kinds_of(Kind::kObject));
+        copy.objects.insert(shared || !object.at_entry ? id
+                                                       : fresh(object.kind, id + 8, object.index));
+      }
+      return copy;
+    };
+    if (name == "copy.copy") {
+      for (const uint32_t id : call.at(0).objects) {
+        result.merge(copy_of(id));
+      }
+      return result;
+    }
+    for (const uint32_t id : heap_.reach(call.at(0))) {
+      const uint32_t copy = *clone({0, {id}}).objects.begin();
+      heap_.mark(heap_[copy].scrambled);
+      heap_.mark(heap_[copy].layout_lost);
+      if (copy == id) continue;
+      const Object original = heap_[id];
+      for (const Object::Part& part : original.parts) {
+        heap_.put(copy, original.shifts ? nullptr : &part.key, clone(part.value), part.from_birth);
+      }
+      heap_.put(copy, nullptr, clone(original.rest));
+      heap_.add_key(copy, original.keys);
+      heap_.grow(heap_[copy].factory, original.factory);
+      heap_[copy].length = original.length;
+    }
+    return clone(call.at(0));
+  }
+  const auto found = kKinds.find(name);
+  if (found == kKinds.end()) return std::nullopt;
+  const Kind kind = found->second;
+  const Abstract result = holding(kind, {});
+  const uint32_t id = *result.objects.begin();
+  cannot_raise(call.positional.empty() && call.keywords.empty());
+  if (!now_->may_raise) heap_[id].length = 0;
+  heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
+
+  if (name.ends_with(".fromkeys")) {
+    run_special_methods(in_order(call.at(0)));
+    heap_.add_key(id, in_order(call.at(0)));
+    heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
+    if (!heap_.mutable_reach(call.at(1)).empty()) refuse("its keys share one list or dict");
+  } else if (kind == Kind::kDefaultDict) {
+    heap_.grow(heap_[id].factory, call.at(0));
+    update_dict(id, call.without_first());
+  } else if (heap_[id].is(kDicts)) {
+    update_dict(id, call);
+  } else if (heap_[id].is(kSets)) {
+    run_special_methods(heap_.iterated(call.at(0)));
+    heap_.put(id, nullptr, heap_.iterated(call.at(0)));
+    heap_[id].derived = true;
+    take_layout(id, call.at(0));
+    for (const uint32_t source : call.at(0).objects) {
+      if (!heap_[source].is(kSets)) in_order({0, {source}});
+    }
+  } else if (kind != Kind::kBuilt) {
+    heap_.put(id, nullptr, in_order(call.at(0, "iterable")));
+    heap_[id].bounded = kind == Kind::kDeque && !call.at(1, "maxlen").empty();
+  }
+  return result;
+}
+
+// Functions whose result is one value, or one sorted list.
+std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& call) {
+  const Abstract first = call.at(0);
+  const Abstract key = call.at(SIZE_MAX, "key");
+  // The items of an iterable whose order cannot show if they are totally ordered.
+  const auto unordered = [&](const Abstract& iterable, bool blind) {
+    Abstract items = heap_.iterated(iterable);
+    blind &= (heap_.object_kinds(heap_.reach(items)) & ~kinds_of(Kind::kTuple)) == 0;
+    for (const uint32_t id : iterable.objects) {
+      if (!blind || !heap_[id].is(kSets)) in_order({0, {id}});
+    }
+    return items;
+  };
+
+  if (name == "builtins.len") {
+    for (const uint32_t id : first.objects) {
+      if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
+    }
+    cannot_raise(call.positional.size() == 1 && (first.kinds & ~(kStr | kBytes)) == 0 &&
+                 (heap_.object_kinds(first.objects) & ~(kSequences | kSets | kDicts)) == 0);
+    return Abstract{kInt};
+  }
+  if (name == "builtins.bool") return unary("bool", first);
+  if (name == "builtins.type" && call.positional.size() == 1) {
+    const Abstract type = holding(Kind::kBuilt, {});
+    heap_[*type.objects.begin()].name = "class";
+
+    return type;
+  }
+  if (name == "builtins.hash") {
+    // Other hashes depend on an address.
+    const Abstract hashed = heap_.everything_in(first);
+    const bool is_stable = (hashed.kinds & ~(kWhole | kStr | kBytes)) == 0 &&
+                           (heap_.object_kinds(hashed.objects) & ~kinds_of(Kind::kTuple)) == 0;
+    return is_stable ? std::optional(Abstract{kInt}) : std::nullopt;
+  }
+  if (name == "builtins.isinstance") return Abstract{kBool};
+  if (name == "builtins.any" || name == "builtins.all") {
+    return unary("bool", unordered(first, true)), cannot_raise(false), Abstract{kBool};
+  }
+  if (name == "builtins.min" || name == "builtins.max") {
+    Abstract items;
+    if (call.positional.size() == 1) items = unordered(first, key.empty());
+    for (size_t i = 0; call.positional.size() > 1 && i < call.positional.size(); ++i) {
+      items.merge(call.positional[i]);
+    }
+    apply_key(key, items);
+    cannot_raise(call.positional.size() > 1 && call.keywords.empty() && items.only(kNumbers));
+    items.merge(call.at(SIZE_MAX, "default"));
+    return items;
+  }
+  if (name == "builtins.sum") {
+    Abstract items = unordered(first, heap_.iterated(first).only(kWhole));
+    items.merge(call.at(1, "start"));
+    if (!items.objects.empty()) refuse("it adds up lists or objects with sum()");
+    return Abstract{numeric_result(items.kinds) | call.at(1, "start").kinds};
+  }
+  if (name == "builtins.sorted" || name == "heapq.nlargest" || name == "heapq.nsmallest") {
+    const bool sorts = name == "builtins.sorted";
+    const Abstract function = sorts ? key : call.at(2, "key");
+    const Abstract items = unordered(sorts ? first : call.at(1, "iterable"), function.empty());
+    apply_key(function, items);
+    // Whether CPython copies the items before it takes their keys depends on their number.
+    for (const uint32_t id : sorts ? IndexSet() : heap_.reach(call.at(1, "iterable"))) {
+      if (heap_[id].kind == Kind::kList && now_->mutated.contains(id))
+        refuse(fmt::format("the key of `{}` may change the list that it is given", name));
+    }
+    return holding(Kind::kList, items);
+  }
+  if (is_among(name, "statistics.mode statistics.multimode")) run_special_methods(in_order(first));
+  if (is_among(name, "statistics.median_low statistics.median_high statistics.mode")) {
+    return in_order(first);
+  }
+  if (name == "statistics.multimode") return holding(Kind::kList, in_order(first));
+  if (name == "statistics.quantiles") {
+    return holding(Kind::kList, {numeric_result(in_order(first).kinds) | kFloat});
+  }
+  if (name == "builtins.next") {
+    Abstract item = in_order(first);
+    item.merge(call.at(1));
+    return item;
+  }
+  if (name == "builtins.getattr" && first.only(kRecord) &&
+      loop_.program.record_columns.size() == loop_.program.record_schema().columns.size()) {
+    result_.reads_whole_records = true;
+    Abstract value = call.at(2);
+    for (const Column& column : loop_.program.record_schema().columns) {
+      value.kinds |= kinds_of_column(column);
+    }
+    return value;
+  }
+  return std::nullopt;
+}
+
+// Functions that make iterators, and the operators as functions.
+std::optional<Abstract> Inferrer::transform(const std::string& name, const Call& call) {
+  static const std::map<std::string, std::string> kOperators = {
+      {"add", "+"}, {"sub", "-"}, {"mul", "*"}, {"truediv", "/"}, {"floordiv", "//"}, {"mod", "%"},
+      {"lt", "<"},  {"le", "<="}, {"gt", ">"},  {"ge", ">="},     {"eq", "=="},       {"ne", "!="}};
+  if (name.starts_with("operator.") && call.positional.size() == 2) {
+    if (const auto found = kOperators.find(name.substr(9)); found != kOperators.end()) {
+      const std::string& symbol = found->second;
+      return is_among(symbol, "+ - * / // %") ? binary(symbol, call, false)
+                                              : compare(symbol, call.at(0), call.at(1));
+    }
+  }
+  if (name == "operator.itemgetter") {
+    const Abstract getter = holding(Kind::kBuilt, {});
+    heap_[*getter.objects.begin()].name = name;
+    return getter;
+  }
+  const auto iterator = [&](const Abstract& items) { return holding(kIterator, items); };
+  const auto columns = [&](size_t from) {
+    std::vector<Abstract> items;
+    for (size_t i = from; i < call.positional.size(); ++i) {
+      items.push_back(in_order(call.positional[i]));
+    }
+    return items;
+  };
+  if (name == "builtins.range") {
+    const Abstract range = holding(kRange, {kInt | (call.all().kinds & kHuge)});
+    cannot_raise(call.keywords.empty() && !call.positional.empty() && call.positional.size() < 3 &&
+                 call.all().only(kWhole));
+    return range;
+  }
+  if (is_among(name, "builtins.iter builtins.reversed itertools.islice") &&
+      (name != "builtins.iter" || call.positional.size() == 1)) {
+    return iterator(in_order(call.at(0)));
+  }
+  if (name == "builtins.enumerate") return iterator(tuple_of({{{kInt}, in_order(call.at(0))}}));
+  if (name == "builtins.zip") return iterator(tuple_of(columns(0)));
+  if (name == "builtins.map") return iterator(call_value(call.at(0), {.positional = columns(1)}));
+  if (is_among(name, "builtins.filter itertools.takewhile itertools.dropwhile")) {
+    return apply_key(call.at(0), in_order(call.at(1))), iterator(in_order(call.at(1)));
+  }
+  if (name == "re.finditer" && call.all().objects.empty()) return iterator({kForeign});
+  if (name == "heapq.merge") {
+    const Abstract items = in_order(Call{.positional = call.positional}.all());
+    return apply_key(call.at(SIZE_MAX, "key"), items), iterator(items);
+  }
+  if (name == "itertools.zip_longest") {
+    std::vector<Abstract> items = columns(0);
+    for (Abstract& item : items) {
+      item.merge(call.keywords.empty() ? Abstract{kNone} : call.at(SIZE_MAX, "fillvalue"));
+    }
+    return iterator(tuple_of(items));
+  }
+  if (name == "itertools.chain") return iterator(in_order(call.all()));
+  if (is_among(name,
+               "itertools.pairwise itertools.combinations itertools.permutations "
+               "itertools.combinations_with_replacement")) {
+    return iterator(holding(Kind::kTuple, in_order(call.at(0))));
+  }
+  if (name == "itertools.product") return iterator(holding(Kind::kTuple, in_order(call.all())));
+  return std::nullopt;
+}
+
+std::optional<Abstract> Inferrer::use_sorted_list(const std::string& name, const Call& call) {
+  const bool adds = is_among(name,
+                             "heapq.heappush heapq.heappushpop heapq.heapreplace bisect.insort "
+                             "bisect.insort_left bisect.insort_right");
+  const bool takes = is_among(name, "heapq.heappop heapq.heappushpop heapq.heapreplace");
+  const bool searches = is_among(name, "bisect.bisect bisect.bisect_left bisect.bisect_right");
+  if (!adds && !takes && !searches && name != "heapq.heapify") return std::nullopt;
+  for (const uint32_t id : call.at(0).objects) {
+    if (!searches) mutate(id, true, takes);
+    if (adds) heap_.put(id, nullptr, call.at(1));
+  }
+  const Abstract items = heap_.item(call.at(0), nullptr);
+  apply_key(call.at(SIZE_MAX, "key"), items);
+  if (call.positional.empty() || (adds && call.positional.size() < 2)) {
+    refuse(fmt::format("it passes a list to `{}` by keyword", name));
+  }
+  return takes ? items : Abstract{searches ? kInt : kNone};
+}
+
+}  // namespace chunkwise::analysis
