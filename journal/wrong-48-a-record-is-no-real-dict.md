@@ -1,13 +1,17 @@
-# A record is no real dict
+# A record was no real dict
 
-**Found by** an independent tester (a model). **Still open.**
+**Found by** independent testers (models). All of these worked on scanned records.
 
-**How it shows.** A change to `copy.copy(t)` or `copy.deepcopy(t)` is refused. `dict.get(t, ...)`, `fromkeys` and a subscript of a record that was pickled and
-loaded raise, as the job's own exceptions. All work on scanned records.
+| how it showed | cause | fix |
+|---|---|---|
+| a change to `copy.copy(t)` or `deepcopy(t)` was refused | a record served as its own copy | the first such change starts the job again as plain Python, where copies are real dicts |
+| `dict.get(t, ...)` and `fromkeys` raised | a record only poses as a dict | `dict`'s own methods are given its fields (`cpython/record_dicts.cpp`) |
+| a subscript raised after `pickle.loads(pickle.dumps(t))` | every pickle had a `SimpleNamespace` | only a result's has |
+| a record could be a key in a job, and raised `TypeError` in a local run | only a job's records hashed | scanned records hash by their key too |
 
-**Cause.** A record only poses as a dict, its copy is the record itself, and it is pickled as a `SimpleNamespace`.
+Real copies in every job were only reasoned about: the analysis takes a record's copy for the record, and the splitter's own code deep-copies values that hold records.
+A `TypeError` in the job would have ended programs of the release that keep records in sets, which its guide allows by calling two records equal if their keys are.
 
-**Test.** `test_a_record_is_a_real_dict`, an expected failure.
+**Tests.** `tests/client/test_record_uses.py`.
 
-**Not tried yet.** A copy could be the dict that `type(t)(...)` makes. But the analysis takes a record's copy for the record, the splitter's own code deep-copies
-values that hold records, and programs expect a returned copy to be a `SimpleNamespace`. Each needs a change first.
+**Cost.** A job that changes a copy runs in no pass; with `dict(t)` it does. A job that names `copy` and changes a record itself is refused only on its second run.

@@ -20,9 +20,17 @@ MICROSECOND = timedelta(microseconds=1)
 
 
 class Record(dict[str, Any]):
-    """A dict whose columns can also be read as attributes, as in a job."""
+    """A dict whose columns can also be read as attributes, and that hashes by its table's key, as
+    in a job."""
 
-    __slots__ = ()
+    __slots__ = ("_key",)
+    _key: tuple[str, ...]
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        try:
+            return hash(tuple([self[name] for name in self._key]))
+        except (AttributeError, KeyError):
+            raise TypeError("unhashable type: 'Record' without its table's key") from None
 
     def __getattr__(self, name: str) -> Any:
         try:
@@ -118,12 +126,21 @@ def unpack(body: bytes) -> list[Record]:
     return list(unpack_lazily(body))
 
 
-def unpack_lazily(body: bytes) -> Iterator[Record]:
+def unpack_lazily(body: bytes, key: tuple[str, ...] = ()) -> Iterator[Record]:
     """Records that are dropped as they come cost the garbage collector nothing."""
     count, columns = unpack_columns(body)
     names = [column.name for column in columns]
     rows = zip(*(column.to_list() for column in columns)) if columns else [()] * count
-    return (Record(zip(names, row)) for row in rows)
+    if not key:
+        return (Record(zip(names, row)) for row in rows)
+
+    def with_key() -> Iterator[Record]:
+        for row in rows:
+            record = Record(zip(names, row))
+            record._key = key
+            yield record
+
+    return with_key()
 
 
 def _blobs(body: bytes, position: int) -> Iterator[bytes]:

@@ -23,6 +23,7 @@ from typing import IO, Any
 from .errors import Error, Refused
 from .packing.sets import arrange
 from .packing.support import ORIGINALS, is_generated
+from .records import Record
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
 
@@ -118,6 +119,7 @@ _STAND_INS = {
     ("dataclasses", "make_dataclass"): _dataclass,
     ("functools", "partial"): _factory,
     ("copy", "deepcopy"): copy.deepcopy,
+    ("_chunkwise", "Record"): Record,  # For a dict that was made from a record.
     ("_operator", "or_"): operator.or_,  # For a Flag.
 }
 

@@ -119,7 +119,7 @@ class Table(TableParameter):
     ) -> Record | None:
         request = self._read_request("get", {"key": self._json_key(key)}, snapshot)
         reply = self._send(request, lambda: self._transport.call(request, timeout))
-        return next(unpack_lazily(reply[0]), None)
+        return next(unpack_lazily(reply[0], self.key), None)
 
     def scan(
         self,
@@ -135,7 +135,7 @@ class Table(TableParameter):
         the first key columns. `timeout` is for each page."""
         options = {"prefix": prefix, "start": start, "before": before, "snapshot": snapshot}
         pages = self._pages({}, columns, timeout=timeout, **options)
-        return itertools.chain.from_iterable(map(unpack_lazily, pages))
+        return itertools.chain.from_iterable(unpack_lazily(page, self.key) for page in pages)
 
     def to_pandas(self, columns: Sequence[str] | None = None, **options: Any) -> Any:
         """What `scan` gives for the same arguments, as a DataFrame."""

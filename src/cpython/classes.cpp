@@ -1,6 +1,7 @@
 #include "cpython/classes.h"
 
 #include "cpython/objects.h"
+#include "cpython/second_records.h"
 
 namespace chunkwise {
 namespace {
@@ -16,6 +17,9 @@ class ClassBuilder {
     if (!definitions_.classes.at(index)) {
       definitions_.classes[index] = create(program_.classes[index]);
       definitions_.classes[index].attr("__qualname__") = program_.classes[index].qualified_name;
+      if (program_.classes[index].is_of_second_table()) {
+        make_second_record_class(definitions_.classes[index], false);
+      }
     }
     return definitions_.classes[index];
   }

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "cpython/nans.h"
-#include "cpython/records.h"
+#include "cpython/record_dicts.h"
 #include "cpython/set_twins.h"
 
 namespace chunkwise {

@@ -11,7 +11,8 @@
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "cpython/objects.h"
-#include "cpython/recursion.h"
+#include "cpython/record_dicts.h"
+#include "cpython/record_slots.h"
 #include "cpython/scalars.h"
 
 namespace chunkwise {
@@ -24,9 +25,6 @@ class ValueOrigin;
 constexpr size_t kFirstFetch = 64;
 constexpr size_t kGrowthOfFetch = 16;
 constexpr size_t kLargestFetch = 1 << 16;
-
-constexpr std::array kReadingMethods = {"copy", "get", "items", "keys", "values"};
-constexpr std::array kChangingMethods = {"clear", "pop", "popitem", "setdefault", "update"};
 
 }  // namespace
 
@@ -211,20 +209,6 @@ py::dict fields_of(PyObject* object) {
   return fields;
 }
 
-// Runs the body of a slot of the type, which must not throw.
-template <class Body>
-PyObject* guarded(Body body) {
-  try {
-    return py::object(body()).release().ptr();
-  } catch (py::error_already_set& error) {
-    error.restore();
-  } catch (const std::exception& error) {
-    // Not an Exception, so that `except Exception` in a job does not go on without the field.
-    PyErr_SetString(PyExc_BaseException, error.what());
-  }
-  return nullptr;
-}
-
 void deallocate(PyObject* object) {
   RecordObject& record = as_record(object);
   for (size_t i = 0; i < record.state->eager.size(); ++i) {
@@ -284,13 +268,10 @@ PyObject* get_method(PyObject* object, void* name) {
   return guarded([&] { return py::getattr(as_dict(object), static_cast<const char*>(name)); });
 }
 
-// A scanned record would allow it, so an exception that the job could catch will not do.
 PyObject* refuse_change(PyObject* object, void* /*unused*/) {
   return guarded([&]() -> py::object {
     require_driver(object);
-    PySys_Audit(kRecordChangeEvent, nullptr);
-    if (PyErr_Occurred() == nullptr) PyErr_SetString(PyExc_TypeError, "a record is read-only");
-    throw py::error_already_set();
+    refuse_record_change();
   });
 }
 
@@ -330,34 +311,13 @@ PyObject* reverse_columns(PyObject* object, PyObject* /*unused*/) {
   return guarded([&] { return as_dict(object).attr("__reversed__")(); });
 }
 
-PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
-  PyObject* const own = PyObject_GenericGetAttr(object, name);
-  PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
-  if (entry == nullptr) return own;
-  PyErr_Clear();
-  return Py_NewRef(entry);
-}
-
-PyObject* reduce_to_dict(PyObject* object, PyObject* /*unused*/) {
-  return guarded([&] {
-    return py::make_tuple(library_object("builtins.dict"), py::tuple(), py::none(), py::none(),
-                          py::iter(py::handle(object).attr("items")()));
-  });
-}
-
-// Code that has found a record to be a dict makes another with `type(record)(...)`. Its entries are
-// attributes too, as a scanned record's are.
+// Code that has found a record to be a dict makes another with `type(record)(...)`.
 PyObject* make_dict(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
-  static PyMethodDef methods[] = {{"__reduce__", reduce_to_dict, METH_NOARGS}, {}};
-  static PyType_Slot slots[] = {{Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
-                                {Py_tp_methods, methods},
-                                {}};
-  static PyType_Spec spec{.name = "chunkwise.RebuiltRecord",
-                          .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_IMMUTABLETYPE,
-                          .slots = slots};
-  static PyObject* const type =
-      PyType_FromSpecWithBases(&spec, reinterpret_cast<PyObject*>(&PyDict_Type));
-  return PyObject_Call(type, arguments, keywords);
+  return PyObject_Call(record_dict_type().ptr(), arguments, keywords);
+}
+
+PyObject* make_from_keys(PyObject* /*type*/, PyObject* arguments) {
+  return guarded([&] { return record_dict_type().attr("fromkeys")(*py::handle(arguments)); });
 }
 
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
@@ -378,19 +338,20 @@ PyObject* describe_record(PyObject* object) {
   return guarded([&] { return py::repr(fields_of(object)); });
 }
 
-// A record leaves the cluster as a plain namespace, which every client has.
 PyObject* reduce_record(PyObject* object, PyObject* /*unused*/) {
-  return guarded([&] {
-    return py::make_tuple(library_object("types.SimpleNamespace"), py::tuple(), fields_of(object));
-  });
+  return guarded(
+      [&] { return py::make_tuple(record_dict_type(), py::make_tuple(as_dict(object))); });
 }
 
 PyObject* copy_record(PyObject* object, PyObject* /*memo*/) {
-  return Py_NewRef(object);
+  was_copied = true;
+  if (!copies_are_real) return Py_NewRef(object);
+  return guarded([&] { return record_dict_type()(as_dict(object)); });
 }
 
 py::object make_type(State& state) {
-  static PyMethodDef methods[] = {{"__reduce__", reduce_record, METH_NOARGS},
+  static PyMethodDef methods[] = {{"fromkeys", make_from_keys, METH_VARARGS | METH_CLASS},
+                                  {"__reduce__", reduce_record, METH_NOARGS},
                                   {"__reversed__", reverse_columns, METH_NOARGS},
                                   {"__copy__", copy_record, METH_NOARGS},
                                   {"__deepcopy__", copy_record, METH_O},
@@ -436,7 +397,7 @@ py::object make_type(State& state) {
                          {Py_nb_or, reinterpret_cast<void*>(merge_records)},
                          {Py_nb_inplace_or, reinterpret_cast<void*>(merge_into_record)},
                          {Py_tp_new, reinterpret_cast<void*>(make_dict)},
-                         {Py_tp_methods, methods},
+                         {Py_tp_methods, state.schema.find("fromkeys") ? methods + 1 : methods},
                          {Py_tp_members, state.members.data()},
                          {Py_tp_getset, state.getters.data()},
                          {}};
@@ -464,30 +425,22 @@ bool is_record_method(std::string_view name) {
   return std::ranges::count(kReadingMethods, name) + std::ranges::count(kChangingMethods, name) > 0;
 }
 
-void let_library_take_records() {
-  const py::module_ encoder = py::module_::import("json.encoder");
-  encoder.attr("c_make_encoder") =
-      py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
-        const py::list options = given;
-        options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
-          if (!is_record(value.ptr())) return otherwise(value);
-          return checked(guarded([&] { return as_dict(value.ptr()); }));
-        });
-        return real(*options);
-      });
-  const py::object printer = library_object("pprint.PrettyPrinter");
-  for (const char* name : {"_format", "_safe_repr"}) {
-    const py::cpp_function method(
-        [real = py::object(printer.attr(name))](const py::args& given, const py::kwargs& keywords) {
-          const py::list arguments = given;
-          if (given.size() > 1)
-            arguments[1] = checked(guarded([&] { return as_dict(given[1].ptr()); }));
-          const py::tuple positional = arguments;
-          return checked(call_for_wrapper(
-              [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
-        });
-    printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
-  }
+bool is_table_record(py::handle object) {
+  return is_record(object.ptr());
+}
+
+py::dict fields_of_record(py::handle record) {
+  return py::reinterpret_borrow<py::dict>(
+      checked(guarded([&] { return fields_of(record.ptr()); })));
+}
+
+void make_real_copies_of_records(bool are_real) {
+  copies_are_real = are_real;
+  was_copied = false;
+}
+
+bool has_copied_record() {
+  return was_copied;
 }
 
 std::string attribute_name(const Column& column) {

@@ -23,8 +23,12 @@ inline constexpr const char* kRecordChangeEvent = "chunkwise.record_change";  //
 // Whether a dict has a public method of that name. So has a record, unless it is a column's.
 bool is_record_method(std::string_view name);
 
-// Lets json's encoder and pprint, which ask for a real dict, take a record. Call it once.
-void let_library_take_records();
+bool is_table_record(py::handle object);
+py::dict fields_of_record(py::handle record);
+
+// A record cannot change, so it serves as its own copy until a job changes one of those.
+void make_real_copies_of_records(bool are_real);
+bool has_copied_record();  // Since then, in this process.
 
 // Python normalises the names in source text, so `t.Nº` asks for `No`.
 std::string attribute_name(const Column& column);

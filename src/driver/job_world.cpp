@@ -67,6 +67,7 @@ JobWorld::JobWorld(const JobRequest& request)
 JobWorld::~JobWorld() {
   on_new_character = OnNewCharacter::kGoOn;
   forget_twins();
+  make_real_copies_of_records(false);
   PyObject* loaded = PyImport_GetModuleDict();
   for (auto [name, module] : modules_) {
     PyObject* hidden = PyDict_GetItem(hidden_modules_.ptr(), name.ptr());
@@ -96,6 +97,8 @@ py::object JobWorld::module_named(const std::string& name) {
 }
 
 JobWorld::Call JobWorld::rebuild(const JobSource& source) {
+  const std::optional<RareFeature>& feature = current_run().rare_feature;
+  make_real_copies_of_records(feature && feature->copies_records);
   const bool is_packed = !request_.support.empty();
   // What fails in a client's own statements is no exception of the job's.
   const auto for_client = [&](auto step) {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "cpython/convert.h"
+#include "cpython/second_records.h"
 #include "frontend/hooks/table_object.h"
 
 namespace chunkwise {
@@ -88,8 +89,12 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
                               const StreamContext& home) {
   const std::shared_ptr<Opened> opened =
       opened_.emplace_back(std::make_shared<Opened>(table, home));
-  const py::object generator =
-      py::module_::import(module.c_str()).attr(generator_name(table).c_str());
+  const py::module_ names = py::module_::import(module.c_str());
+  const py::object type = names.attr(class_name(table).c_str());
+  make_second_record_class(type, true);
+  // So that the job's own pickles find the class by its qualified name.
+  py::handle(PyModule_GetDict(names.ptr()))[kSecondTablesFile] = names;
+  const py::object generator = names.attr(generator_name(table).c_str());
   const auto iterate = [generator, opened = std::weak_ptr(opened)] {
     if (opened.expired())
       throw Error(ErrorCode::kRefused, "the table was used after its job ended");

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/job.h"
 #include "base/schema.h"
 #include "program/ir.h"
 #include "program/type.h"
@@ -97,6 +98,9 @@ struct Class {
   std::map<std::string, FunctionIndex> methods;     // Those that calls were not inlined for.
   std::map<std::string, FunctionIndex> properties;  // Likewise.
   std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
+
+  // A named tuple that also acts as a dict (cpython/second_records.h).
+  bool is_of_second_table() const { return qualified_name.starts_with(kSecondTablesFile); }
 
   CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, methods, properties,
             constants)

@@ -1,5 +1,7 @@
 """A record in a job acts as one of `scan` does."""
 
+import copy
+import pickle
 import pprint
 import sys
 
@@ -47,6 +49,11 @@ USES = [
     "dataclasses.asdict(Alert(t))",
     "dataclasses.astuple(Alert([t]))",
     "getattr(dataclasses.asdict(Alert(t))['about'], 'x', 0)",
+    "copy.copy(t).pop('n')",
+    "copy.deepcopy([t])[0].setdefault('fee', 1)",
+    "dict.get(t, 'n')",
+    "(dict.__getitem__(t, 'n'), dict.__len__(t), list(dict.keys(t)))",
+    "type(t).fromkeys('a')",
     pytest.param("pprint.pformat(t, width=10)", marks=NEEDS_PPRINT),
     pytest.param("pprint.pformat([t], width=500)", marks=NEEDS_PPRINT),
 ]
@@ -133,14 +140,6 @@ def test_a_nan_in_a_column_that_the_job_does_not_name_is_one_object(cluster):
     assert table.run(job) == job(list(table.scan())) == (50, 50)
 
 
-@pytest.mark.known_issue("wrong-17")
-def test_a_second_tables_record_acts_as_a_dict(txns):
-    def job(rows, others):
-        return sum(isinstance(other, dict) for other in others)
-
-    assert txns.run(job, others=txns) == job([], list(txns.scan()))
-
-
 def deep_and_rounded(rows):
     class Rounded(pprint.PrettyPrinter):
         def _format(self, value, stream, indent, allowance, context, level):
@@ -166,11 +165,49 @@ def test_a_loop_reads_the_attributes_of_rebuilt_records(txns):
     assert txns.run(rebuilt) == rebuilt(list(txns.scan()))
 
 
-@pytest.mark.known_issue("wrong-48")
-@pytest.mark.parametrize(
-    "use", ["copy.copy(t).pop('n')", "dict.get(t, 'n')", "type(t).fromkeys('a')"]
-)
-def test_a_record_is_a_real_dict(txns, use):
-    text, names = HEAD + LOOPS["plainly"].format(use), {}
-    exec(text, names)
-    assert txns.run(chunkwise.Source(text, "job")) == names["job"](list(txns.scan()))
+def changed_copies(rows, how):
+    found = []
+    for t in rows:
+        priced = how(t)
+        priced["fee"] = priced.pop("n") / 100
+        found.append((priced, t.n, priced.fee))
+    return found
+
+
+@pytest.mark.parametrize("how", [copy.copy, copy.deepcopy])
+def test_a_copy_of_a_record_can_be_changed(txns, how):
+    ours = txns.run(changed_copies, how=how)
+    assert ours == changed_copies(list(txns.scan()), how) and ours[3][0].fee == ours[3][2]
+
+
+def test_a_record_is_not_changed_along_with_its_copy(txns):
+    def job(rows):
+        for t in rows:
+            copy.copy(t)["n"] = 0
+            dict.__setitem__(t, "n", 0)
+
+    with pytest.raises(chunkwise.Refused, match="change a record"):
+        txns.run(job)
+
+
+def as_keys(rows):
+    places = {t: place for place, t in enumerate(rows)}
+    return [t.id for t in set(rows)], sum(places[t] for t in rows), {1: 2}.get(rows[0])
+
+
+def test_a_record_is_a_key_here_as_in_a_job(txns):
+    assert txns.run(as_keys) == as_keys(list(txns.scan()))
+    assert txns.get(3) in set(txns.scan())
+    with pytest.raises(TypeError, match="unhashable"):
+        hash(next(txns.scan(["n"])))
+
+
+def pickled(rows):
+    return [(r["n"], r.name, r == t) for t in rows for r in [pickle.loads(pickle.dumps(t))]]
+
+
+def test_a_record_is_itself_after_pickling(txns, monkeypatch):
+    monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+    expected = pickled(list(txns.scan()))
+    assert txns.run(pickled) == expected
+    assert txns.run(lambda rows, others: pickled(others), others=txns) == expected

@@ -405,7 +405,7 @@ def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
 
 # A result names the client's own object in place of one that the job has left as it was, and gives
 # the layout of its sets. The driver's pickler uses what follows. The client has its own `original`,
-# `fill_copy`, `laid_out` and `fill_set` (results.py).
+# `fill_copy`, `laid_out`, `fill_set` and `Record` (results.py).
 
 originals: dict[int, Callable[[], Any]] = {}  # By id. Each gives a recipe for pickle, or None.
 parts: dict[int, Callable[[], str | None]] = {}  # What those hold. Each gives its name, or None.
@@ -425,6 +425,10 @@ def laid_out() -> None:
 
 
 def fill_set() -> None:
+    pass
+
+
+class Record:
     pass
 
 

@@ -135,6 +135,7 @@ Ref identical(Flow& f, Ref left, Ref right) {
 }
 
 Ref contains(Flow& f, Ref container, Ref item) {
+  if (may_be_second_record(f, container)) return f.boolean(by_machine(f, "in", item, container));
   if (container->is_spread(kTuples) && item->is(kImmediates | Tag::kStr | Tag::kTuple)) {
     Wire found = f.getFalse();
     for (const Ref other : container->items)
@@ -156,6 +157,11 @@ Ref contains(Flow& f, Ref container, Ref item) {
 }
 
 }  // namespace
+
+bool may_be_second_record(const Flow& f, Ref value) {
+  return value->tags().has(Tag::kNamedTuple) &&
+         std::ranges::any_of(f.program.classes, &Class::is_of_second_table);
+}
 
 Ref emit_tag_test(Flow& f, Ref value, Tags tags) {
   Operand test = *f.boolean(f.has_tag(value, tags));

@@ -96,7 +96,9 @@ Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs&
     return emit_exception_test(f, arguments[0], arguments[1]);
   }
   if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
-    if (const auto tags = tags_of_class(arguments[1])) return emit_tag_test(f, arguments[0], *tags);
+    const auto tags = tags_of_class(arguments[1]);
+    if (tags && !(tags->has(kDicts) && may_be_second_record(f, arguments[0])))
+      return emit_tag_test(f, arguments[0], *tags);
   }
   if (name == "getattr" && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
     return emit_get_attribute(f, operation(Op::kGetAttribute, arguments[1]->constant.text()),

@@ -140,6 +140,10 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
     return table_of(left).size == table_of(right).size && is_subset(machine, left, right);
   }
   if (is(left, kDicts) && is(right, kDicts)) return equal_dicts(machine, left, right, depth);
+  if (is(left, kDicts) ? machine.is_second_record(right)
+                       : is(right, kDicts) && machine.is_second_record(left)) {
+    give_up();
+  }
   if (same_dataclass(machine, left, right) && machine.class_of(left).equality) {
     return same_items(machine, compared_fields(machine, left), compared_fields(machine, right),
                       depth);

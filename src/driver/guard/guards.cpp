@@ -13,6 +13,7 @@
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "frontend/interrupt.h"
+#include "frontend/source/rare_features.h"
 
 namespace chunkwise {
 namespace {
@@ -89,6 +90,7 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
       if (caller.errand == Errand::kSourceLine && !caller.line.empty())
         refuse_at(caller.line, kFiles);
     }
+    if (name == kRecordChangeEvent) note_change_to_record();
     if (opens_local_zone(name, arguments)) refuse_for_job(kMachine);
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();

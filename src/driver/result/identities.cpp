@@ -73,6 +73,11 @@ bool hashes_texts_alike() {
   return from_support("hashes_texts_alike").ptr() == Py_True;
 }
 
+py::object scanned_record_class() {
+  const py::object own = from_support("Record");
+  return own ? own : library_object("builtins.dict");
+}
+
 py::object recipe_of_original(py::handle object) {
   if (Py_TYPE(object.ptr())->tp_hash != PyBaseObject_Type.tp_hash) return {};
   return ask(from_support("originals"), object);

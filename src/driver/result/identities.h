@@ -15,6 +15,9 @@ py::object recipe_of_original(py::handle object);
 // Likewise, the name of a container or the like that such an object holds.
 py::object name_of_part(py::handle object);
 
+// What stands for the class of the client's scanned records, or else dict.
+py::object scanned_record_class();
+
 // Whether the client is known to hash a text as the cluster does.
 bool hashes_texts_alike();
 

@@ -143,7 +143,7 @@ class Writer {
     if (const Value scalar = scalar_to_value(object); scalar.bound()) return values_.write(scalar);
     if (is_record(object)) {
       values_.recall(ValuePickler::kNamespace);
-      return write_attributes(object.attr("__reduce__")()[py::int_(2)]);
+      return write_attributes(fields_of_record(object));
     }
     const auto is_own = [&](const py::object& type) {
       return type.is(py::type::handle_of(object));

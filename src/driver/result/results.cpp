@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/record_dicts.h"
 #include "driver/result/identities.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
@@ -92,6 +93,15 @@ py::object faithful_recipe(py::handle object) {
   const std::string_view type = Py_TYPE(raw)->tp_name;
   if (PyDictKeys_Check(raw) || PyDictValues_Check(raw) || PyDictItems_Check(raw)) {
     return view_recipe(object);
+  }
+  // Every client has these classes.
+  if (is_table_record(object)) {
+    return py::make_tuple(library_object("types.SimpleNamespace"), py::tuple(),
+                          fields_of_record(object));
+  }
+  if (py::type::handle_of(object).is(record_dict_type())) {
+    return py::make_tuple(scanned_record_class(), py::tuple(), py::none(), py::none(),
+                          py::iter(checked(PyDict_Items(raw))));
   }
   if (type == "datetime.IsoCalendarDate") {
     const py::object date = library_object("datetime.date");
@@ -255,9 +265,7 @@ py::object for_json(py::handle value, int depth) {
     throw Error(ErrorCode::kInvalidInput,
                 "the job's result holds itself, or nests too deeply for JSON");
   }
-  if (std::string_view(Py_TYPE(value.ptr())->tp_name) == "chunkwise.Record") {
-    return for_json(value.attr("__reduce__")()[py::int_(2)], depth + 1);
-  }
+  if (is_table_record(value)) return for_json(fields_of_record(value), depth + 1);
   const bool is_sequence = PyList_Check(value.ptr()) || PyTuple_Check(value.ptr());
   if (PyDict_Check(value.ptr()) ||
       (!is_sequence && py::isinstance(value, library_object("collections.abc.Mapping")))) {
@@ -331,7 +339,7 @@ std::string traceback_of(py::object entry, const JobRequest& request) {
 std::string column_hint(const py::error_already_set& error, const Schema& schema) {
   if (!error.matches(PyExc_AttributeError)) return "";
   const py::object owner = py::getattr(error.value(), "obj", py::none());
-  if (std::string_view(Py_TYPE(owner.ptr())->tp_name) != "chunkwise.Record") return "";
+  if (!is_table_record(owner)) return "";
   std::vector<std::string_view> names;
   for (const Column& column : schema.columns) {
     names.push_back(column.name);

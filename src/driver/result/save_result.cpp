@@ -49,9 +49,7 @@ Fields fields_of(py::handle object) {
   }
   if (PyTuple_CheckExact(raw) || PyList_CheckExact(raw)) return {listed(object)};
   if (PyDict_Check(raw)) return {listed(object.attr("values")()), py::tuple(py::iter(object))};
-  if (std::string_view(Py_TYPE(raw)->tp_name) == kRecordClassName) {
-    return fields_of(object.attr("__reduce__")()[py::int_(2)]);
-  }
+  if (is_table_record(object)) return fields_of(fields_of_record(object));
   if (py::hasattr(object, "_fields")) return {listed(object), object.attr("_fields")};
   if (!py::hasattr(object, "__dataclass_fields__")) {
     return {{py::reinterpret_borrow<py::object>(object)}};

@@ -18,6 +18,7 @@ namespace {
 // A banned name that begins with one of these goes on with the reason.
 constexpr std::string_view kPlain = "<plain>";
 constexpr std::string_view kPlainWithIdentity = "<plain with identity>";
+constexpr const char* kRecordCopies = "<copies of records>";
 
 std::string reason_for(std::string_view name, uint32_t line) {
   return fmt::format("line {} uses {}, which could tell a split run from a plain one", line, name);
@@ -157,7 +158,9 @@ bool library_is_patched() {
   return digest_of(tables) != unpatched;
 }
 
-std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
+namespace {
+
+std::optional<RareFeature> first_rare_feature(const JobSource& source, const Names& banned) {
   std::optional<RareFeature> found;
   for (const std::string& name : banned) {
     if (name.starts_with(kPlain)) found = {name.substr(kPlain.size())};
@@ -177,6 +180,32 @@ std::optional<RareFeature> find_rare_feature(const JobSource& source, const Name
     }
   }
   return found;
+}
+
+}  // namespace
+
+std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
+  std::optional<RareFeature> found = first_rare_feature(source, banned);
+  if (!banned.contains(kRecordCopies)) return found;
+  if (!found) found = {"it changes a copy of a record, for which dict(t) would be faster"};
+  found->copies_records = true;
+  return found;
+}
+
+void note_change_to_record() {
+  const auto copies = [](const auto& unit) {
+    return std::ranges::any_of(unit->tree->nodes, [](const Node& node) {
+      return std::ranges::any_of(std::array{"id", "attr", "name"}, [&](const char* field) {
+        return among(node.word(field), {"copy", "deepcopy"});
+      });
+    });
+  };
+  const TableRun& run = current_run();
+  // A piece may have made the copy.
+  const bool may_be_copy = has_copied_record() || std::ranges::any_of(run.source.units(), copies);
+  if (may_be_copy && !run.banned.contains(kRecordCopies)) {
+    give_up_model(kRecordCopies);
+  }
 }
 
 void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity) {

@@ -14,6 +14,7 @@ struct RareFeature {
   std::string reason;
   // Each record must then be one object, however often it is read, and the source has no hooks.
   bool sees_identity = false;
+  bool copies_records = false;  // A record may not serve as its own copy.
 };
 
 // `banned` is what earlier runs of the job gave up.
@@ -22,6 +23,9 @@ std::optional<RareFeature> find_rare_feature(const JobSource& source, const Name
 // The running job has used `name` at `line`. Unless this run allows for that, throws
 // ModelUnfaithful.
 void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity);
+
+// The running job changes a record. Throws ModelUnfaithful if that may be meant for a copy.
+void note_change_to_record();
 
 // Workers have a standard library of their own, so a job that has patched one of the classes that
 // they use may run no pass. The first call, before any job, notes what those hold.

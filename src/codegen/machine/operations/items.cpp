@@ -260,6 +260,10 @@ bool contains(Machine& machine, Cell container, Cell item) {
     return find_part(text_of(container), text_of(item)) != kNowhere;
   }
   if (container.tag == Tag::kIterator) give_up();
+  if (machine.is_second_record(container) && item.tag == Tag::kStr &&
+      std::ranges::count(machine.class_of(container).fields, text_of(item)) > 0) {
+    return true;
+  }
   return std::ranges::any_of(items_of(machine, container),
                              [&](Cell other) { return same_item(machine, other, item); });
 }

@@ -1,0 +1,149 @@
+#include "cpython/record_dicts.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "cpython/convert.h"
+#include "cpython/objects.h"
+#include "cpython/record_slots.h"
+#include "cpython/recursion.h"
+#include "cpython/second_records.h"
+
+namespace chunkwise {
+namespace {
+
+PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
+  PyObject* const own = PyObject_GenericGetAttr(object, name);
+  PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
+  if (entry == nullptr) return own;
+  PyErr_Clear();
+  return Py_NewRef(entry);
+}
+
+bool is_any_record(py::handle object) {
+  return is_table_record(object) || is_second_record_class(py::type::handle_of(object));
+}
+
+// Anything but a record is left as it is.
+py::object as_dict(py::handle object) {
+  if (!is_any_record(object)) return py::reinterpret_borrow<py::object>(object);
+  return py::dict() | object;
+}
+
+py::object wrap_encoder(const py::object& encode) {
+  if (!has_second_record_classes()) return encode;
+  return py::cpp_function([encode](py::handle value, py::handle level) {
+    return encode(with_second_records_as_dicts(value), level);
+  });
+}
+
+void let_json_take_records() {
+  const py::module_ encoder = py::module_::import("json.encoder");
+  encoder.attr("c_make_encoder") =
+      py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
+        const py::list options = given;
+        options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
+          if (!is_table_record(value)) return with_second_records_as_dicts(otherwise(value));
+          return checked(guarded([&] { return as_dict(value); }));
+        });
+        return wrap_encoder(real(*options));
+      });
+  encoder.attr("_make_iterencode") =
+      py::cpp_function([real = py::object(encoder.attr("_make_iterencode"))](
+                           const py::args& given) { return wrap_encoder(real(*given)); });
+}
+
+void let_pprint_take_records() {
+  const py::object printer = library_object("pprint.PrettyPrinter");
+  for (const char* name : {"_format", "_safe_repr"}) {
+    const py::cpp_function method(
+        [real = py::object(printer.attr(name))](const py::args& given, const py::kwargs& keywords) {
+          const py::list arguments = given;
+          if (given.size() > 1) arguments[1] = checked(guarded([&] { return as_dict(given[1]); }));
+          const py::tuple positional = arguments;
+          return checked(call_for_wrapper(
+              [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
+        });
+    printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
+  }
+}
+
+// Whether one of dict's methods is given a record in place of a dict.
+bool meets_record(PyObject* method, PyObject* self) {
+  return PyDescr_TYPE(method) == &PyDict_Type && !PyDict_Check(self) && is_any_record(self);
+}
+
+py::object dict_for(PyObject* method, py::handle record) {
+  py::object fields = as_dict(record);
+  const auto is = [&](const char* name) {
+    return PyUnicode_CompareWithASCIIString(PyDescr_NAME(method), name) == 0;
+  };
+  if (std::ranges::any_of(kChangingMethods, is) ||
+      std::ranges::any_of(std::array{"__setitem__", "__delitem__", "__ior__", "__init__"}, is)) {
+    refuse_record_change();
+  }
+  return fields;
+}
+
+// Each way of calling has its own function, and so its own instance of this.
+template <int kFlags>
+void hook_descriptor(PyMethodDescrObject& descriptor) {
+  if ((descriptor.d_method->ml_flags & ~METH_COEXIST) != kFlags) return;
+  static const vectorcallfunc kPlain = descriptor.vectorcall;
+  descriptor.vectorcall = [](PyObject* method, PyObject* const* all, size_t count,
+                             PyObject* names) {
+    const Py_ssize_t positional = PyVectorcall_NARGS(count);
+    if (positional == 0 || !meets_record(method, all[0])) return kPlain(method, all, count, names);
+    return guarded([&] {
+      const py::object fields = dict_for(method, all[0]);
+      std::vector<PyObject*> given(all, all + positional + (names ? Py_SIZE(names) : 0));
+      given[0] = fields.ptr();
+      return checked(kPlain(method, given.data(), positional, names));
+    });
+  };
+}
+
+void let_dict_take_records() {
+  for (const auto [name, member] : py::reinterpret_borrow<py::dict>(PyDict_Type.tp_dict)) {
+    if (!Py_IS_TYPE(member.ptr(), &PyMethodDescr_Type)) continue;
+    auto& descriptor = *reinterpret_cast<PyMethodDescrObject*>(member.ptr());
+    hook_descriptor<METH_NOARGS>(descriptor);
+    hook_descriptor<METH_O>(descriptor);
+    hook_descriptor<METH_FASTCALL>(descriptor);
+    hook_descriptor<METH_VARARGS | METH_KEYWORDS>(descriptor);
+  }
+  static const ternaryfunc kCallSlot = PyWrapperDescr_Type.tp_call;
+  PyWrapperDescr_Type.tp_call = [](PyObject* method, PyObject* given, PyObject* keywords) {
+    if (Py_SIZE(given) == 0 || !meets_record(method, PyTuple_GET_ITEM(given, 0))) {
+      return kCallSlot(method, given, keywords);
+    }
+    return guarded([&] {
+      const py::list arguments = py::reinterpret_borrow<py::tuple>(given);
+      arguments[0] = dict_for(method, PyTuple_GET_ITEM(given, 0));
+      return checked(kCallSlot(method, py::tuple(arguments).ptr(), keywords));
+    });
+  };
+}
+
+}  // namespace
+
+py::handle record_dict_type() {
+  static PyType_Slot slots[] = {{Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
+                                {}};
+  // Pickle needs a module in which to find it.
+  static PyType_Spec spec{.name = "copyreg.Record",
+                          .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_IMMUTABLETYPE,
+                          .slots = slots};
+  static const py::handle type =
+      PyType_FromSpecWithBases(&spec, reinterpret_cast<PyObject*>(&PyDict_Type));
+  return type;
+}
+
+void let_library_take_records() {
+  py::module_::import("copyreg").attr("Record") = record_dict_type();
+  let_json_take_records();
+  let_pprint_take_records();
+  let_dict_take_records();
+}
+
+}  // namespace chunkwise

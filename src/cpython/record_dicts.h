@@ -1,0 +1,18 @@
+// A record only poses as a dict. This makes real ones of it, and lets the library code that asks
+// for a real one take a record.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+namespace chunkwise {
+
+namespace py = pybind11;
+
+// A dict whose entries are attributes too, as a scanned record's are. It is the class of a record
+// that is rebuilt, unpickled or really copied.
+py::handle record_dict_type();
+
+// For json's encoder, pprint, and dict's own methods, as in `dict.get(t, name)`. Call it once.
+void let_library_take_records();
+
+}  // namespace chunkwise

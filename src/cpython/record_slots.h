@@ -1,0 +1,40 @@
+// What the classes of the job's table's records and of a second table's have in common.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <array>
+
+#include "cpython/records.h"
+
+namespace chunkwise {
+
+inline constexpr std::array kReadingMethods = {"copy", "get", "items", "keys", "values"};
+inline constexpr std::array kChangingMethods = {"clear", "pop", "popitem", "setdefault", "update"};
+
+// See make_real_copies_of_records.
+inline bool copies_are_real = false;
+inline bool was_copied = false;
+
+// Runs the body of a slot of the type, which must not throw.
+template <class Body>
+PyObject* guarded(Body body) {
+  try {
+    return py::object(body()).release().ptr();
+  } catch (py::error_already_set& error) {
+    error.restore();
+  } catch (const std::exception& error) {
+    // Not an Exception, so that `except Exception` in a job does not go on without the field.
+    PyErr_SetString(PyExc_BaseException, error.what());
+  }
+  return nullptr;
+}
+
+// A scanned record would allow it, so an exception that the job could catch will not do.
+[[noreturn]] inline void refuse_record_change() {
+  PySys_Audit(kRecordChangeEvent, nullptr);
+  if (PyErr_Occurred() == nullptr) PyErr_SetString(PyExc_TypeError, "a record is read-only");
+  throw py::error_already_set();
+}
+
+}  // namespace chunkwise
