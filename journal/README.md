@@ -161,7 +161,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-45: [An enum with a base of the job's own was taken for its value](wrong-45-enums-with-a-base-of-the-jobs-own.md)
 - wrong-46: [Subtracting an int zero lost the sign of a Decimal zero](wrong-46-the-sign-of-a-decimal-zero.md)
 - wrong-47: [Native code drained iterators that CPython leaves half read](wrong-47-native-code-drained-iterators.md)
-- wrong-48: [A record is no real dict](wrong-48-a-record-is-no-real-dict.md)
+- wrong-48: [A record was no real dict](wrong-48-a-record-is-no-real-dict.md)
 
 ## Bugs: files in and out
 

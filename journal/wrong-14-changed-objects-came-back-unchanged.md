@@ -19,6 +19,10 @@ Objects past 4 million characters of description came back as copies, as a table
 Each object is now described by itself, with the objects that it holds as numbers, and is unchanged if it and they are. That is linear, so the limit is gone.
 What an individual holds has a name too. Pickle asks `reducer_override` about no plain list, so those names go as persistent ids, each with a copy for a client that lacks the part.
 
+An attribute that the job pointed at another object that looked the same, such as a sentinel, passed for unchanged. The numbers tell those apart.
+An unchanged object that held a pattern or `len` was refused, as the client could not rebuild the copy that came with its name. Such an object now comes by its name alone.
+Reading a `cached_property` counted as a change, so a returned Counter did not find the client's rule. It no longer does, if the value is immutable and no code of the job's can assign it.
+
 **Tests.** `tests/client/test_returning.py`.
 
 **Cost.** The client describes such objects once more as it packs, and again when one is in a result. Sending and returning 5,000 took 2.3 and 2.6 s, for 2.0 and 2.2 s before.

@@ -21,29 +21,13 @@ from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
 from .errors import Error, Refused
+from .packing.returnable import RETURNABLE
 from .packing.sets import arrange
 from .packing.support import ORIGINALS, is_generated
 from .records import Record
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
 
-_ALLOWED = {
-    "array": "array _array_reconstructor",
-    "builtins": "bool bytearray bytes complex dict float frozenset int list object range set slice "
-    "str tuple Ellipsis NotImplemented",
-    "collections": "ChainMap Counter OrderedDict UserDict UserList UserString defaultdict deque",
-    "copyreg": "_reconstructor __newobj__ __newobj_ex__",
-    "datetime": "date datetime time timedelta timezone",
-    "decimal": "Decimal DecimalTuple",
-    "fractions": "Fraction",
-    "ipaddress": "IPv4Address IPv4Interface IPv4Network IPv6Address IPv6Interface IPv6Network",
-    "statistics": "LinearRegression NormalDist",
-    "time": "struct_time",
-    "types": "SimpleNamespace",
-    "urllib.parse": "ParseResult SplitResult",
-    "uuid": "SafeUUID UUID",
-    "zoneinfo": "ZoneInfo",
-}
 _METHODS = {
     "builtins.dict": "keys values items",
     "collections.OrderedDict": "keys values items",
@@ -51,7 +35,7 @@ _METHODS = {
     "zoneinfo.ZoneInfo": "_unpickle",
 }
 _EXCEPTION_MODULES = {
-    *_ALLOWED,
+    *RETURNABLE,
     *"binascii dataclasses graphlib json.decoder pickle queue re struct zlib".split(),
 }
 _OWN_EQUALITY = "__eq__ __hash__ __reduce__ __reduce_ex__ __getstate__ __setstate__".split()
@@ -140,7 +124,7 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
         return None
     found = getattr(importlib.import_module(module), name, None)
     is_exception = isinstance(found, type) and issubclass(found, BaseException)
-    return found if is_exception or name in _ALLOWED.get(module, "").split() else None
+    return found if is_exception or name in RETURNABLE.get(module, "").split() else None
 
 
 class _Finder:
@@ -150,15 +134,22 @@ class _Finder:
     copies: dict[int, Any]  # Of objects that another client has sent, or that have changed since.
     unchanged: dict[int, bool]
 
-    def _sent(self, name: str) -> Any:
+    def _sent(self, name: str, has_copy: bool) -> Any:
         """None unless it is here, and as it was sent."""
         originals: Any = self.definitions.get(ORIGINALS)
         found = originals and originals.objects.get(name)
-        is_usable = found is not None and originals.is_unchanged(id(found), self.unchanged)
-        return found if is_usable else None
+        if found is not None and originals.is_unchanged(id(found), self.unchanged):
+            return found
+        if not has_copy:
+            raise Refused(
+                "the job's result holds an object that was sent, which has changed here or is "
+                "another client's, and which holds a pattern, a function or the like that cannot "
+                "come back; return plain data"
+            )
+        return None
 
-    def original(self, name: str, kind: type) -> Any:
-        if (found := self._sent(name)) is None:
+    def original(self, name: str, kind: Any = None) -> Any:
+        if (found := self._sent(name, kind is not None)) is None:
             found = object.__new__(kind)
             self.copies[id(found)] = found
         return found
@@ -168,11 +159,11 @@ class _Finder:
             object.__setattr__(value, name, part)
 
     def persistent_load(self, given: Any) -> Any:
-        """Gets the name and a copy of a part of an original, or else a finished set."""
+        """Gets the name, and perhaps a copy, of a part of an original, or else a finished set."""
         if not isinstance(given, tuple):
             return given
-        name, copied = given
-        return copied if (found := self._sent(name)) is None else found
+        name, *copies = given
+        return copies[0] if (found := self._sent(name, bool(copies))) is None else found
 
     def laid_out(self, kind: Any, members: list[Any], layout: Any) -> Any:
         _require_all(made := kind(members), len(members))

@@ -211,3 +211,11 @@ def test_a_record_is_itself_after_pickling(txns, monkeypatch):
     expected = pickled(list(txns.scan()))
     assert txns.run(pickled) == expected
     assert txns.run(lambda rows, others: pickled(others), others=txns) == expected
+
+
+def test_scanned_records_can_be_sent(txns):
+    def job(rows, some):
+        return [(t.n, t["id"]) for t in some], len(set(some)), some
+
+    some = list(txns.scan())[:3]
+    assert txns.run(job, some=some) == job([], some)

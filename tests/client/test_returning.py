@@ -1,13 +1,17 @@
 """What comes back is what the job returned or raised, or is refused by name."""
 
+import abc
 import array
 import calendar
 import collections
 import dataclasses
 import datetime
 import fractions
+import functools
 import ipaddress
 import itertools
+import random
+import re
 import zoneinfo
 
 import pytest
@@ -292,11 +296,72 @@ def test_an_unchanged_object_that_holds_the_librarys_is_the_one_that_was_sent(tx
     assert txns.run(lambda rows, box: box, box=box) is box
 
 
+@pytest.mark.parametrize(
+    "held", [re.compile("a"), random.Random(1), len, "".join], ids=lambda x: type(x).__name__
+)
+def test_an_unchanged_object_may_hold_what_cannot_come_back(txns, cluster, held):
+    def job(rows, boxes):
+        return [box for box in boxes if isinstance(box, Box)]
+
+    boxes = [Box(held), Box([held]), Box(Box((held,)))]
+    submitted = txns.submit(job, {"boxes": boxes})
+    assert submitted.result() == boxes
+    with pytest.raises(chunkwise.Refused, match="another client's"):
+        cluster.job(submitted.id, job).result()
+
+
+def test_an_attribute_may_be_pointed_at_an_object_that_looks_the_same(txns):
+    def job(rows, box, others):
+        box.held = others[1]
+        return box
+
+    for others in [object(), object()], [Box([]), Box([])]:
+        assert txns.run(job, box=Box(others[0]), others=others).held is others[1]
+
+
+class Lazy:
+    @functools.cached_property
+    def limit(self):
+        return 5
+
+    @functools.cached_property
+    def hits(self):
+        return []
+
+
+def test_reading_a_cached_property_is_no_change(txns):
+    def counted(rows, rule):
+        return collections.Counter(rule for t in rows if t.n > rule.limit)
+
+    def assigned(rows, rule):
+        rule.limit = 6
+        return rule
+
+    rule = Lazy()
+    source = chunkwise.Source("def job(rows, rule): rule.limit = 6; return rule", "job")
+    assert txns.run(assigned, rule=rule).limit == txns.run(source, rule=rule).limit == 6
+    assert txns.run(lambda rows, rule: (rule.hits.append(1), rule)[1], rule=rule).hits == [1]
+    assert txns.run(counted, rule=rule) == counted(list(txns.scan()), rule)
+
+
 def test_a_result_does_not_show_what_the_client_changed_after_submitting(txns):
     box, jobs = Box(0), []
     for box.held in 1, 2, 3:
         jobs.append(txns.submit(lambda rows, box: box, {"box": box}))
     assert [job.result().held for job in jobs] == [1, 2, 3]
+
+
+class Abstract(abc.ABC):
+    limit = 0
+
+
+def test_an_object_with_a_base_of_the_librarys_can_be_picked_up(txns, cluster):
+    def job(rows, rule):
+        return isinstance(rule, Abstract) and rule
+
+    rule = Abstract()
+    rule.limit = 3
+    assert cluster.job(txns.submit(job, {"rule": rule}).id, job).result().limit == 3
 
 
 def test_a_sent_object_may_come_back_with_a_record(txns):

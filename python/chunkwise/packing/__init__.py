@@ -23,6 +23,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   computed.py      finds the names, code and formats that a job puts together
   releases.py      compares the answers that differ between patch releases
   expectation.py   what the cluster must find after rebuilding
+  returnable.py    what a result may name of the library
   support.py       describes objects, on both sides
 """
 
@@ -125,6 +126,6 @@ def _pack(
     written = "".join([*values, parameters])
     versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
     library.refuse_other_settings(packer, written)
-    check, definitions = expectation.write(packer, params, caches)
+    check, definitions = expectation.write(packer, params, caches, text is not None)
     members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
     return PackedJob(members | check, definitions)

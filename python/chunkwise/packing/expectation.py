@@ -12,6 +12,7 @@ from . import library, patches, support
 from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order
 from .packer import Packer
+from .returnable import RETURNABLE
 from .scopes import UNDEFINED
 from .values import Verbatim
 
@@ -37,7 +38,7 @@ def _names_in_results(definitions: list[Any], digest: str) -> list[str]:
 
 
 def write(
-    packer: Packer, params: Mapping[str, Any], caches: list[Cache]
+    packer: Packer, params: Mapping[str, Any], caches: list[Cache], is_source: bool
 ) -> tuple[dict[str, str], dict[tuple[str, str], Any]]:
     """Members of the request, and the definitions by the names that a result may give them."""
     patches.refuse_changes(packer)
@@ -50,7 +51,7 @@ def write(
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
     description = support.describe(definitions, named, plain=plain_value)
     digest = _digest(description.facts)
-    originals = support.Originals(description, digest)
+    originals = support.Originals(description, digest, is_source)
     names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
@@ -61,6 +62,8 @@ def write(
         "labels": list(map(support.labels_of, definitions)),
         "names": names,
         "digest": digest,
+        "is_source": is_source,
+        "returnable": list(RETURNABLE),
         "hash_of_text": hash("text"),
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],

@@ -11,6 +11,7 @@ import collections
 import contextlib
 import dataclasses
 import decimal
+import dis
 import enum
 import functools
 import hashlib
@@ -129,6 +130,7 @@ class Description:
         self.facts: dict[str, str] = {}
         self._plain = plain
         self._definitions = {id(each): number for number, each in enumerate(definitions)}
+        self.functions = [each for each in definitions if isinstance(each, types.FunctionType)]
         self._seen: dict[int, tuple[int, Any]] = {}
         self._unnumbered: list[Any] = []  # Such as the objects in sets.
 
@@ -230,8 +232,11 @@ class Description:
         text += f"({self._contents(value, numbered)})"
         # The library's own objects are trusted to pickle whole, apart from added attributes.
         if is_own or isinstance(value, types.SimpleNamespace | dict):
-            text += self._items(_state_of(value), numbered)
+            text += self._items(self._state(value), numbered)
         return text
+
+    def _state(self, value: Any) -> list[Any]:
+        return _state_of(value)
 
     def _contents(self, value: Any, numbered: bool) -> str:
         if isinstance(value, dict):
@@ -408,7 +413,7 @@ def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
 # `fill_copy`, `laid_out`, `fill_set` and `Record` (results.py).
 
 originals: dict[int, Callable[[], Any]] = {}  # By id. Each gives a recipe for pickle, or None.
-parts: dict[int, Callable[[], str | None]] = {}  # What those hold. Each gives its name, or None.
+parts: dict[int, Callable[[], Any]] = {}  # What those hold. Each gives a persistent id, or None.
 hashes_texts_alike = False
 
 
@@ -447,18 +452,60 @@ def is_individual(kind: Any) -> bool:
     return kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
 
 
+def _is_fixed(value: Any) -> bool:
+    if isinstance(value, tuple | frozenset):
+        return all(map(_is_fixed, value))
+    return type(value) in _ATOMS or type(value).__module__ in ("datetime", "decimal", "re")
+
+
+def _home_of(value: Any) -> str:
+    """The module of the library that a copy would need. Empty for a function."""
+    if callable(value) and not isinstance(value, type):
+        return ""
+    bases = (value if isinstance(value, type) else type(value)).__mro__
+    modules = [base.__module__ for base in bases]
+    return next(name for name in modules if name.partition(".")[0] in sys.stdlib_module_names)
+
+
 class _Watch(Description):
     """Shows changes within one process, so it also looks inside the library's objects."""
 
-    def __init__(self, sent: Description) -> None:
+    def __init__(self, sent: Description, is_source: bool) -> None:
         super().__init__([], sent._plain)
         self._definitions, self._numbers = sent._definitions, sent._seen
+        self._functions = None if is_source else sent.functions  # All the job's code.
         self._opened: set[int] = set()
         self._kept: dict[int, Any] = {}  # So that no other object gets such an id.
+        self._uncached: dict[int, set[str]] = {}  # By id, the cached properties that it lacked.
+        self._cached_in: Any = functools.cache(self._find_cached)
+        self.modules: set[str] = set()  # Of the library's objects in the last that was looked at.
+
+    def _find_cached(self, kind: type) -> set[str]:
+        """The cached properties that only reading can set."""
+        if self._functions is None:
+            return set()
+        members = {n: m for base in kind.__mro__[::-1] for n, m in vars(base).items()}
+        names = {n for n, m in members.items() if isinstance(m, functools.cached_property)}
+        codes = [function.__code__ for function in self._functions] if names else []
+        for code in codes:
+            codes += [each for each in code.co_consts if isinstance(each, types.CodeType)]
+            if not {"setattr", "__setattr__", "vars", "__dict__", "exec"}.isdisjoint(code.co_names):
+                return set()
+            if not names.isdisjoint(code.co_names):
+                names -= {s.argval for s in dis.get_instructions(code) if s.opname == "STORE_ATTR"}
+        return names
+
+    def _state(self, value: Any) -> list[Any]:
+        """Without what reading has cached since the first look, if that cannot have changed."""
+        state = _state_of(value)
+        if not (cached := self._cached_in(type(value))):
+            return state
+        new = self._uncached.setdefault(id(value), cached - {name for name, _ in state})
+        return [(name, part) for name, part in state if name not in new or not _is_fixed(part)]
 
     def look_at(self, value: Any) -> tuple[str, set[int]]:
         """Its state, in which the numbered objects that it holds are only named, and their ids."""
-        self._root, self._unnumbered = value, []
+        self._root, self._unnumbered, self.modules = value, [], set()
         self._held: set[int] = set()
         return self.summary(value), self._held
 
@@ -476,6 +523,8 @@ class _Watch(Description):
             return text
         if all(id(base) in self._definitions for base in type(value).__mro__[:-1]):
             return text
+        if id(type(value)) not in self._definitions:
+            self.modules.add(_home_of(value))
         self._opened.add(id(value))
         try:
             return f"{text}{{{self._items(self._parts_of(value), False)}}}"
@@ -497,9 +546,10 @@ class _Watch(Description):
 class Originals:
     """The individuals that are sent, and what they hold, under names that both sides agree on."""
 
-    def __init__(self, sent: Description, digest: str) -> None:
+    def __init__(self, sent: Description, digest: str, is_source: bool) -> None:
         self.objects: dict[str, Any] = {}
-        self._watch = _Watch(sent)
+        self.modules: dict[str, set[str]] = {}  # By name, those that a copy of it would need.
+        self._watch = _Watch(sent, is_source)
         self._states: dict[int, tuple[Any, str, set[int]]] = {}
         met = [each for _, each in sent._seen.values()] + sent._unnumbered
         kinds = set(filter(is_individual, set(map(type, met))))
@@ -515,10 +565,9 @@ class Originals:
             if identity not in self._states:
                 number, value = sent._seen[identity]
                 # The sides have not compared the order of the rest, so their names vouch for it.
-                self.objects[
-                    f"{number}_{digest if number < compared else rest.hexdigest()}"
-                ] = value
+                name = f"{number}_{digest if number < compared else rest.hexdigest()}"
                 text, held = self._watch.look_at(value)
+                self.objects[name], self.modules[name] = value, self._watch.modules
                 self._states[identity] = value, text, held
                 waiting += held
 
@@ -533,22 +582,27 @@ class Originals:
         return known[identity]
 
 
-def _watch_originals(sent: Originals) -> None:
+def _watch_originals(sent: Originals, returnable: set[str]) -> None:
+    """Each comes with a copy for a client that lacks it, if that client could rebuild one."""
     known: dict[int, bool] = {}
 
-    def name_of(value: Any, name: str) -> str | None:
-        return name if sent.is_unchanged(id(value), known) else None
+    def id_of(value: Any, name: str) -> Any:
+        if not sent.is_unchanged(id(value), known):
+            return None
+        return (name, value) if sent.modules[name] <= returnable else (name,)
 
     def recipe(value: Any, name: str) -> Any:
-        if name_of(value, name) is None:
+        if not (found := id_of(value, name)):
             return None
+        if len(found) == 1:
+            return original, (name,)
         return original, (name, type(value)), _state_of(value), None, None, fill_copy
 
     for name, value in sent.objects.items():
         if is_individual(type(value)):
             originals[id(value)] = functools.partial(recipe, value, name)
         else:
-            parts[id(value)] = functools.partial(name_of, value, name)
+            parts[id(value)] = functools.partial(id_of, value, name)
 
 
 # The driver calls these two, before and after it has run the sources.
@@ -587,7 +641,8 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     description = describe(definitions, variables)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
-        _watch_originals(Originals(description, expected["digest"]))
+        sent = Originals(description, expected["digest"], expected["is_source"])
+        _watch_originals(sent, set(expected["returnable"]))
         return None
     name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))
     return (

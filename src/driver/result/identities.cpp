@@ -83,7 +83,7 @@ py::object recipe_of_original(py::handle object) {
   return ask(from_support("originals"), object);
 }
 
-py::object name_of_part(py::handle object) {
+py::object id_of_part(py::handle object) {
   return ask(from_support("parts"), object);
 }
 
@@ -104,11 +104,11 @@ py::object recipe_of_set_subclass(py::handle object) {
 
 struct PersistentIds::State {
   py::object id_of(py::handle object) {
-    // The name comes with a copy, for which pickle asks again.
+    // The name may come with a copy, for which pickle asks again.
     if (!std::exchange(unnamed, {}).is(object)) {
-      if (const py::object name = ask(parts, object)) {
-        unnamed = object;
-        return py::make_tuple(name, object);
+      if (py::object id = ask(parts, object)) {
+        if (py::len(id) > 1) unnamed = object;
+        return id;
       }
     }
     if (!PyAnySet_CheckExact(object.ptr())) return py::none();

@@ -12,8 +12,8 @@ namespace py = pybind11;
 
 // For pickle, if the client has sent this very object and the job has left it as it was. Else null.
 py::object recipe_of_original(py::handle object);
-// Likewise, the name of a container or the like that such an object holds.
-py::object name_of_part(py::handle object);
+// Likewise, the persistent id of a container or the like that such an object holds.
+py::object id_of_part(py::handle object);
 
 // What stands for the class of the client's scanned records, or else dict.
 py::object scanned_record_class();

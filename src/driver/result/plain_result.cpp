@@ -60,7 +60,7 @@ class Survey {
     if (depth > kMaxDepth) return false;
     if (!is_shared(object)) return holds_plain(object, depth);
     if (const auto [known, is_new] = shared_.try_emplace(raw, false); !is_new) return known->second;
-    const bool is_all_plain = !name_of_part(object) && holds_plain(object, depth);
+    const bool is_all_plain = !id_of_part(object) && holds_plain(object, depth);
     return shared_[raw] = is_all_plain;
   }
 
