@@ -78,7 +78,8 @@ class ClassBuilder {
             "order"_a = description.order, "frozen"_a = description.frozen);
       case ClassKind::kNamedTuple:
         if (!bases.empty()) break;  // One of them has the fields.
-        return library_object("collections.namedtuple")(description.name, fields);
+        return library_object("collections.namedtuple")(description.name, fields,
+                                                        "rename"_a = true);
       case ClassKind::kEnum:
         return create_enum(description, bases);
       case ClassKind::kPlain:
@@ -90,14 +91,14 @@ class ClassBuilder {
 
   py::object create_enum(const Class& description, py::list bases) {
     if (bases.empty()) bases.append(library_object("enum.Enum"));
-    py::list members;
+    const py::object maker = library_object("enum.EnumType");
+    const py::object body = maker.attr("__prepare__")(description.name, py::tuple(bases));
+    body["__module__"] = "job";
     for (const auto& [name, member] : description.constants) {
       const Value& value = member.kind() == Kind::kObject ? member.items().back() : member;
-      members.append(py::make_tuple(name, to_python(value, definitions_)));
+      body[name.c_str()] = to_python(value, definitions_);
     }
-    const py::object mixed_in = bases.size() > 1 ? py::object(bases[0]) : py::none();
-    return bases[bases.size() - 1](description.name, members, "type"_a = mixed_in,
-                                   "module"_a = "job");
+    return maker(description.name, py::tuple(bases), body);
   }
 
   const Program& program_;

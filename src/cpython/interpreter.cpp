@@ -257,11 +257,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   // Returns a new reference, or null if it raised. Never throws.
   PyObject* invoke(FunctionIndex index, std::span<PyObject* const> arguments) {
     const Function& function = program_.functions[index];
-    if (arguments.size() != function.captures + function.parameters) {
-      return PyErr_Format(PyExc_TypeError, "%s() takes %u arguments", function.name.c_str(),
-                          function.parameters);
-    }
-    if (is_spent()) return stop();
+    // The job's own function may have defaults, so only the driver can tell whether this raises.
+    if (arguments.size() != function.captures + function.parameters || is_spent()) return stop();
     Slot result;
     const bool finished = enter([&] {
       Routine& routine = routine_of(index);

@@ -52,7 +52,6 @@ PythonEngine::PythonEngine(const Program& program)
 
 template <class Body>
 bool PythonEngine::attempt(Body body) {
-  last_raised_.clear();
   const PieceAtWork at_work;
   try {
     if (definitions_.classes.size() != program_.classes.size()) {
@@ -62,11 +61,6 @@ bool PythonEngine::attempt(Body body) {
     return true;
   } catch (const py::error_already_set& error) {
     if (error.matches(PyExc_MemoryError)) throw std::bad_alloc();
-    const auto* type = reinterpret_cast<PyTypeObject*>(error.type().ptr());
-    if (std::string_view(type->tp_name).find('.') == std::string_view::npos &&
-        (type->tp_flags & Py_TPFLAGS_HEAPTYPE) == 0) {
-      last_raised_ = type->tp_name;
-    }
     return false;
   } catch (const StopRequested&) {
     return false;
@@ -233,6 +227,7 @@ py::object PythonEngine::argument_for(const Value& value) {
 std::optional<Value> PythonEngine::evaluate(const Instruction& call,
                                             std::span<const Value> arguments) {
   std::optional<Value> result;
+  last_raised_.clear();
   attempt([&] {
     if (!crossings_) crossings_ = std::make_shared<Crossings>();
     boost::container::small_vector<py::object, 4> objects;
@@ -240,8 +235,19 @@ std::optional<Value> PythonEngine::evaluate(const Instruction& call,
       objects.push_back(argument_for(argument));
       if (!objects.back()) throw StopRequested{};
     }
-    const py::object made =
-        interpreter_.evaluate(step_for(call, objects.size()), {objects.data(), objects.size()});
+    const Step& step = step_for(call, objects.size());
+    py::object made;
+    // What the work around the call raises is not for the job's handlers.
+    try {
+      made = interpreter_.evaluate(step, {objects.data(), objects.size()});
+    } catch (const py::error_already_set& error) {
+      const auto* type = reinterpret_cast<PyTypeObject*>(error.type().ptr());
+      if (std::string_view(type->tp_name).find('.') == std::string_view::npos &&
+          (type->tp_flags & Py_TPFLAGS_HEAPTYPE) == 0) {
+        last_raised_ = type->tp_name;
+      }
+      throw;
+    }
     result = to_value(made, definitions_);
     // It is likely to be the next call's argument.
     if (result->kind() == Kind::kBuilt) crossings_->place_of(*result) = {*result, made};

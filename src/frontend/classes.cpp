@@ -309,7 +309,9 @@ std::optional<Member> find_member(py::handle type, const std::string& name, py::
     const py::object members = base.attr("__dict__");
     if (searching && members.contains(name)) {
       const py::dict fields = py::getattr(type, "__dataclass_fields__", py::dict());
-      const bool is_field = fields.contains(name) && role_of(fields[name.c_str()]) == "_FIELD";
+      // The constructor leaves the default of a field with `init=False` in the class.
+      const bool is_field = fields.contains(name) && role_of(fields[name.c_str()]) == "_FIELD" &&
+                            fields[name.c_str()].attr("init").cast<bool>();
       return Member{py::reinterpret_borrow<py::object>(base), members[name.c_str()], is_field};
     }
     searching = searching || base.is(after);

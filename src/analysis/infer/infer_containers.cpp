@@ -124,7 +124,14 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
                            (heap_.object_kinds(hashed.objects) & ~kinds_of(Kind::kTuple)) == 0;
     return is_stable ? std::optional(Abstract{kInt}) : std::nullopt;
   }
-  if (name == "builtins.isinstance") return Abstract{kBool};
+  if (name == "builtins.isinstance") {
+    for (const uint32_t id : heap_.reach(call.at(1))) {
+      if (is_among(heap_[id].name, "abc.ABC typing.Generic"))
+        refuse(
+            fmt::format("it tests for `{}`, a base that classes lack in pieces", heap_[id].name));
+    }
+    return Abstract{kBool};
+  }
   if (name == "builtins.any" || name == "builtins.all") {
     return unary("bool", unordered(first, true)), cannot_raise(false), Abstract{kBool};
   }

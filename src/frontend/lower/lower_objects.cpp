@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
@@ -11,6 +12,11 @@
 
 namespace chunkwise {
 namespace {
+
+bool has_defaults(const Node& function) {
+  const Node& parameters = function.at("args");
+  return !parameters.list("defaults").empty() || !parameters.list("kw_defaults").empty();
+}
 
 // It is decided when `dataclass` writes __init__, whatever the class gains or loses later.
 bool calls_post_init(py::handle type) {
@@ -465,7 +471,11 @@ void Lowerer::add_members(uint32_t index) {
     } else if (definition(Operand::live(member->value)) != nullptr && name != "__init__" &&
                name != "__post_init__") {
       try {
-        const bool yields = definition(Operand::live(member->value))->scope->generator;
+        const Node& method = *definition(Operand::live(member->value));
+        // The inference takes a special method's parameters for the operands.
+        if (has_defaults(method) && !among(name, {"__call__", "__format__", "__round__"}))
+          throw Unsupported{"a parameter with a default"};
+        const bool yields = method.scope->generator;
         const FunctionIndex function = yields && name == "__iter__"
                                            ? stopping_function(name)
                                            : function_of(member->value, type);
