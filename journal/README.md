@@ -270,11 +270,13 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
 - [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
 - [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
+- [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
 - [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
 - [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
+- [Folds hid the exceptions of the Decimal context](bug-folds-hid-the-decimal-contexts-traps.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
 - [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
@@ -293,6 +295,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
+- [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
 
 ## Bugs: methods and decisions

@@ -122,6 +122,31 @@ FORMS = {
         ["t.z", "b'a'"],
         ["<s>.encode()", "(<y> + <y>)", "<y>[<k>:]", "<y>.upper()", "<y>.strip()", "(<y> * <k>)"],
     ),
+    # A dict of some class, a sequence, and what comes out of them.
+    "m": (
+        ["{t.k: t.x, 1: t.m}", "Counter({t.k: t.i % 5 - 1, 2: 0})", "OrderedDict({2: t.b, t.k: 1})"]
+        + ["defaultdict(str, {t.k: None})", "Counter([t.k, 1, 1])", "dict.fromkeys([t.k, 0])"],
+        each("(<m> @ <m>)", "| | & + -")
+        + each("@(<m>)", "dict Counter OrderedDict + -")
+        + ["<m>.copy()", "{**<m>, <k>: <f>}", "dict(zip(<q>, <q>))", "Counter(<q>)"],
+    ),
+    "q": (
+        ["[t.k, t.m, 1]", "(t.k, t.b, 2.0)", "deque([1, t.k, 2], 3)", "range(t.k)"],
+        each("@(<q>)", "list tuple deque sorted")
+        + each("list(<m>.@())", "keys values")
+        + each("sorted((<q> @ <m>.keys()) - {None})", "| & - ^")
+        + each("sorted((set(<q>) @ set(<m>)) - {None})", "| & - ^")
+        + ["(<q> + <q>)", "(<q> * <k>)", "<q>[<k>:<k>]", "<q>[::<k>]", "list(reversed(<q>))"],
+    ),
+    "o": (
+        ["t.m"],
+        ["<m>[<k>]", "<m>[<k>]", "<m>.get(<k>)", "<m>.pop(<k>, <s>)", "<m>.setdefault(<k>)"]
+        + ["<q>[<k>]", "<q>.index(<k>)", "<q>.count(<f>)", "sum(<q>)", "next(iter(<q>), <s>)"]
+        + each("@(<q>, default=None)", "min max")
+        + each("(<m> @ <m>)", "== <= !=")
+        + each("(<q> @ <q>)", "== < >=")
+        + ["(<k> in <m>)", "(<f> in <q>)", "list(<m>.items())", "repr(<q>)", "max(<m>, key=abs)"],
+    ),
     # A datetime, a date, a time and a timedelta.
     "t": (
         ["t.at", "t.at", "t.on", "start"],

@@ -1,7 +1,7 @@
 """Random operations on numbers, text, Decimals and times, with the edge values of each.
 
 An expression is kept, filtered by, grouped by, summed or ranked, since native code has other forms
-of it in its vector loops.
+of it in its vector loops. Or its type is tested, which the analysis may settle by inference.
 
 random_operations.py FIRST_SEED COUNT [PROCESSES]    checks each against plain CPython
 random_operations.py SEED                            prints and checks one
@@ -68,7 +68,7 @@ COLUMNS |= dict(at="timestamp", on="timestamp")
 
 PRELUDE = """\
 import hashlib, math, statistics, unicodedata, zlib
-from collections import Counter
+from collections import Counter, OrderedDict, defaultdict, deque
 from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from zoneinfo import ZoneInfo
@@ -79,11 +79,13 @@ def job(txns):
     out, counts, firsts, best = [], Counter(), {}, None
 """
 ERRORS = ["ZeroDivisionError", "OverflowError", "ArithmeticError", "ValueError", "TypeError"]
-ERRORS += ["IndexError", "AttributeError", "OSError"]
+ERRORS += ["LookupError", "AttributeError", "OSError"]
 # A NaN that is kept would make the loop sequential.
 USES = [
     "v = <*>; out.append(v if v == v else 'nan')",
     "v = <*>; out.append(v if v == v else 'nan')",
+    "v = <*>; counts[v is None, isinstance(v, bool), isinstance(v, int), isinstance(v, str)] += 1",
+    "v = <*>; counts[isinstance(v, float), isinstance(v, Decimal), isinstance(v, bytes)] += 1",
     "if <b>: out.append(t.id)",
     "if <b> and <b>: counts[t.g] += 1",
     "v = <#>; counts[v if v == v else 'nan'] += 1",
@@ -92,7 +94,7 @@ USES = [
     "v = <#>; firsts.setdefault(v if v == v else 'nan', t.id)",
     "v = <#>\n@if v == v and (best is None or v > best): best = v",
 ]
-CHOICES = {"*": "iiffddssssbtttaelyh", "#": "ifdsstaeb", "+": "ifdb"}
+CHOICES = {"*": "iiffddssssbtttaelyhooo", "#": "ifdsstaeb", "+": "ifdb"}
 
 
 @functools.cache

@@ -24,8 +24,7 @@ bool is_nameless_callable(const Object& object, const Program& program) {
 // for one inside a container.
 bool may_go_by_identity(const Instruction& instruction, const Class& type, bool is_operand) {
   const std::string& name = instruction.name;
-  const bool orders = name.starts_with("heapq.") || name.starts_with("bisect.") ||
-                      is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
+  const bool orders = orders_operands(instruction);
   if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__")))
     return false;
   if (!type.methods.contains("__eq__") &&
@@ -53,6 +52,12 @@ bool is_among(std::string_view word, std::string_view words) {
       return true;
   }
   return false;
+}
+
+bool orders_operands(const Instruction& instruction) {
+  const std::string& name = instruction.name;
+  return name.starts_with("heapq.") || name.starts_with("bisect.") ||
+         is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
 }
 
 Abstract Inferrer::Call::at(size_t position, const std::string& keyword) const {

@@ -66,6 +66,8 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     result = library_result(yields.value_or(Yield::kScalar), call);
     if (yields == Yield::kStrings && receiver.only(kStr | kNone))
       result = holding(Kind::kList, {kStr}, 1);
+    if (is_among(name, "encode decode")) result.kinds |= receiver.kinds & kForeign;  // Of a URL.
+    if (name == "zscore") result.kinds |= rest.all().kinds & kBuilt;
     if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;
   }
   bool safe = receiver.kinds == 0 ||

@@ -1,6 +1,8 @@
 // The types and effects of Python's operators, subscripts and attributes.
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "analysis/infer/inferrer.h"
 
 namespace chunkwise::analysis {
@@ -48,6 +50,38 @@ bool are_ordered(const Abstract& left, const Abstract& right) {
   return false;
 }
 
+// False if an int, a float, a str and bytes all lack the attribute.
+bool scalars_may_have(const std::string& name) {
+  return name.starts_with('_') || is_among(name, "from_bytes fromhex maketrans") ||
+         yield_of(Op::kGetAttribute, name) || yield_of(Op::kCallMethod, name);
+}
+
+// Whether an instance may have the attribute from a base that is none of the job's classes.
+bool may_inherit_from_library(const Class& type, const std::string& name) {
+  switch (type.kind) {
+    case ClassKind::kNamedTuple:
+      return std::ranges::count(type.fields, name) == 0 &&
+             (name.starts_with('_') || is_among(name, "count index"));
+    case ClassKind::kEnum:
+      return scalars_may_have(name);
+    case ClassKind::kException:
+      return true;
+    default:
+      return name.starts_with("__");
+  }
+}
+
+// Whether the right operand has a say in the class of what `left | right` and the like give.
+bool is_reflected(const std::string& symbol, Kinds left, Kinds right, bool in_place) {
+  if (!is_among(symbol, "- & | ^") || (in_place && (left & ~kDicts) == 0)) return false;
+  const Kinds own_classes = kinds_of(Kind::kDefaultDict, Kind::kOrderedDict);
+  return ((right & kinds_of(kIterator)) != 0 &&
+          (left & ~(kNone | kinds_of(Kind::kSet, kIterator))) != 0) ||
+         ((left & kinds_of(Kind::kDict)) != 0 && (right & own_classes) != 0) ||
+         ((left & kinds_of(Kind::kCounter)) != 0 &&
+          (right & kDicts & ~kinds_of(Kind::kCounter)) != 0);
+}
+
 }  // namespace
 
 bool Inferrer::is_hashable(const Abstract& key) const {
@@ -92,6 +126,10 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
     render(right);
     result.kinds |= left_kinds & (kStr | kBytes);
   }
+  if (is_reflected(symbol, left.kinds | heap_.object_kinds(left.objects),
+                   heap_.object_kinds(right.objects), in_place)) {
+    refuse(fmt::format("it applies `{}` to containers of different classes", symbol));
+  }
   for (const uint32_t id : left.objects) {
     result.merge(combine(symbol, call, id, in_place));
   }
@@ -123,7 +161,8 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
                                                : object.kind;
   const bool changes = in_place && object.is_mutable;
   const uint32_t target = changes ? id : *holding(kind, {}).objects.begin();
-  if (changes) mutate(id, true, symbol != "+" && symbol != "|");
+  // A Counter drops the counts that are not positive.
+  if (changes) mutate(id, true, !is_among(symbol, "+ |") || object.kind == Kind::kCounter);
   if (!changes) heap_.put(target, nullptr, heap_.item(object, nullptr));
 
   const Abstract& other = call.positional[1];
@@ -288,8 +327,8 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
   if ((owner.kinds & ~(kRecord | kNone)) != 0) {
     const auto yields = yield_of(Op::kGetAttribute, name);
     if (yields) result.merge(library_result(*yields, {}));
-    if (!yields && (yield_of(Op::kCallMethod, name) || name.starts_with("_") ||
-                    (owner.kinds & kForeign) != 0 || (owner.kinds & (kBuilt | kMoments)) != 0)) {
+    if (!yields && (scalars_may_have(name) ||
+                    (owner.kinds & ~(kNumbers | kStr | kBytes | kNone | kRecord)) != 0)) {
       unknown();
     }
   }
@@ -310,9 +349,13 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
       unknown();
     } else if (const Class& type = program.classes[object.index]; type.properties.contains(name)) {
       result.merge(call_function(type.properties.at(name), {{Abstract{0, {id}}}}));
+    } else if (type.kind == ClassKind::kNamedTuple && name == "_fields") {
+      result.merge(holding(Kind::kTuple, {kStr}));
+    } else if (type.kind == ClassKind::kEnum && is_among(name, "_name_ _value_")) {
+      result.merge(heap_.attribute(object, name.substr(1, name.size() - 2)));
     } else {
       if (type.methods.contains(name) || type.methods.contains("__getattr__") ||
-          name.starts_with("__")) {
+          may_inherit_from_library(type, name)) {
         unknown();
       }
       result.merge(heap_.attribute(object, name));

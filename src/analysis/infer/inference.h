@@ -30,6 +30,9 @@ struct Behaviour {
   bool has_effect() const { return !mutated.empty() || !filled.empty() || !stores.empty(); }
 };
 
+// Whether it asks which of two operands, or of their items, is the lesser.
+bool orders_operands(const Instruction& instruction);
+
 // What becomes of a path at a step that pieces cannot run.
 enum class AtRefusal : uint8_t { kPathEnds, kPathGoesOn };
 

@@ -233,13 +233,14 @@ class Propagator {
       accepted |= kInstances.at(type->text());
     }
     const Abstract& tested = behaviour.arguments[0];
-    if (tested.only(accepted) || tested.only(~accepted))
+    if (tested.only(accepted) != tested.only(~accepted))
       become_constant(test, tested.only(accepted));
   }
 
   void fold_none_test(Instruction& test, const Behaviour& behaviour) {
     const Abstract& tested = behaviour.arguments[0];
-    if (!behaviour.arguments[1].only(kNone) || behaviour.runs_job_code) return;
+    const Abstract& other = behaviour.arguments[1];
+    if (tested.empty() || other.empty() || !other.only(kNone) || behaviour.runs_job_code) return;
     if (test.name == "==" || test.name == "!=") test.name = test.name == "==" ? "is" : "is not";
     if (test.name != "is" && test.name != "is not") return;
     if ((tested.kinds & kNone) == 0 || tested.only(kNone)) {

@@ -34,7 +34,10 @@ bool decimals_add_exactly(const Value& start, const Value& total, double magnitu
     if (value->kind() != Kind::kDecimal) continue;
     exponent = std::min(exponent, split_decimal(value->text()).value().exponent);
   }
-  return std::log10(*size + magnitude + 1) - exponent < context.attr("prec").cast<double>() - 0.1;
+  const auto setting = [&](const char* name) { return context.attr(name).cast<double>(); };
+  const double digits = std::log10(*size + magnitude + 1) + 0.1;
+  return digits - exponent < setting("prec") && digits < setting("Emax") &&
+         exponent >= setting("Emin") && setting("clamp") == 0;
 }
 
 // Whether `start` plus the total is what adding one by one gives.

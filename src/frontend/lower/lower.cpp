@@ -19,6 +19,30 @@
 namespace chunkwise {
 namespace {
 
+// Folds order a Decimal and a float outside CPython, and so would miss the exception.
+void refuse_trapped_orders(const LoweredLoop& lowered) {
+  const py::object traps = library_object("decimal.getcontext")().attr("traps");
+  if (!py::bool_(traps[library_object("decimal.FloatOperation")])) return;
+  const analysis::Survey survey(lowered);
+  const analysis::Inference& inference = survey.inference;
+  const auto refuse_both = [&](const analysis::Abstract& compared) {
+    constexpr analysis::Kinds kBoth = analysis::kDecimal | analysis::kFloat;
+    if ((inference.heap.everything_in(compared).kinds & kBoth) == kBoth)
+      throw Unsupported{"a comparison of Decimals with floats, which the context traps"};
+  };
+  for (const auto& [instruction, behaviour] : inference.behaviours) {
+    if (!analysis::orders_operands(*instruction)) continue;
+    analysis::Abstract operands;
+    for (const analysis::Abstract& argument : behaviour.arguments) {
+      operands.merge(argument);
+    }
+    refuse_both(operands);
+  }
+  for (VariableIndex index = 0; index < lowered.facts.size(); ++index) {
+    if (lowered.facts[index].best_only) refuse_both(inference.variables[index]);
+  }
+}
+
 constexpr int kMaxAttempts = 16;
 
 bool yields_in(const Node& loop) {
@@ -183,6 +207,7 @@ std::optional<LiveLoop> Lowerer::run() {
   if (outdated_) return std::nullopt;
   if (!unusable_.empty()) throw Unsupported{unusable_};
   refuse_finalisers(nest_, result_);
+  refuse_trapped_orders(result_.lowered);
   check_outputs();
 
   if (rest_ == nullptr) read_settings_directly();
