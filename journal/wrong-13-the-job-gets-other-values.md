@@ -16,3 +16,6 @@ Any figure from pandas is a NumPy number, so refusing them all would refuse ever
 and `sum` from Python 3.12 on, which compensates for Python's floats and not for NumPy's. Refusing these would refuse every job that multiplies, divides or sums.
 
 Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays for the check.
+
+Another independent tester (a model) found more uses that passed, which are now refused: `statistics.mean` of NumPy integers, a plain bool added to a NumPy one, the root of a difference,
+the text of a container that is written in place, `partial(round, ndigits=2)`, and attributes that only pandas' times have. A negative base or a container that comes through a variable still passes.

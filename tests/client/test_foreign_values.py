@@ -9,7 +9,7 @@ import chunkwise
 numpy, pandas = map(pytest.importorskip, ["numpy", "pandas"])
 
 VALUES = """
-import json, numpy, pandas
+import functools, json, numpy, pandas, statistics
 LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
@@ -21,6 +21,16 @@ OPTIONS = Options(LIMIT)
 def scaled(x, by): return x * by
 def cents(x): return round(x, 2)
 def above(t, least=LIMIT): return t.n > least
+def flags(rows):
+    found = {}
+    for t in rows:
+        found[t.name] = found.get(t.name, False) + (t.n > LIMIT)
+    return [int(each) for each in found.values()]
+def counts(rows):
+    by_name = {}
+    for t in rows:
+        by_name[t.name] = by_name.get(t.name, 0) + (t.n > LIMIT)
+    return [int(each) for each in by_name.values()]
 """
 
 
@@ -33,6 +43,9 @@ def above(t, least=LIMIT): return t.n > least
         "[round(t.x, 2) for t in rows if OPTIONS.passes(t)][:COUNT]",
         "[round(float(t.x * LIMIT), 2) for t in rows if t.id < SMALL and YES]",
         "f'{LIMIT:.2f} {COUNT} {WEEK.days} {(START + WEEK).date()}'",
+        "counts(rows)",
+        "[float(((t.n - LIMIT) ** 2) ** 0.5) for t in rows]",
+        "float(statistics.mean(t.n * LIMIT for t in rows))",
     ],
 )
 def test_ordinary_uses_are_sent(notebook, expression):
@@ -57,6 +70,15 @@ def test_ordinary_uses_are_sent(notebook, expression):
         "f'{LIMIT!r}'",
         "f'last {WEEK}'",
         "str(START - START)",
+        "flags(rows)",
+        "str((1 - LIMIT) ** 0.5)",
+        "float(statistics.mean([COUNT, COUNT + 1]))",
+        "f'{[LIMIT]}'",
+        "str({'limit': LIMIT})",
+        "functools.partial(round, ndigits=2)(LIMIT)",
+        "START.quarter",
+        "(START + WEEK).dayofweek",
+        "getattr(START, 'dayofweek', None)",
     ],
 )
 def test_uses_that_could_tell_are_refused(notebook, expression):

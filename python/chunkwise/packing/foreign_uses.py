@@ -5,10 +5,12 @@ assignments, calls and containers, without telling scopes, attributes and variab
 """
 
 import ast
+import datetime
 import enum
 import functools
 import gc
 import inspect
+import sys
 from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
@@ -24,6 +26,10 @@ _MAKE_PLAIN = frozenset(
 )
 _SEE_TYPES = frozenset("ascii dumps isinstance repr type".split())
 _MAKE_TEXT = frozenset("format print str".split())
+_KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
+# Attributes of pandas' times that records and the job's own objects often have too.
+_COMMON_NOUNS = frozenset("components quarter tz unit value week".split())
+_CONTAINERS = ast.List, ast.Tuple, ast.Set, ast.Dict, ast.ListComp, ast.SetComp, ast.DictComp
 _Function = ast.FunctionDef | ast.Lambda
 
 
@@ -72,6 +78,13 @@ def _inside(definition: Any) -> Iterable[tuple[str, Any]]:
         return vars(definition).items()
     parameters = inspect.signature(definition, follow_wrapped=False).parameters.values()
     return [(each.name, each.default) for each in parameters]
+
+
+def _only_of_pandas() -> set[str]:
+    pandas = sys.modules["pandas"]
+    theirs = {*dir(pandas.Timestamp), *dir(pandas.Timedelta)}
+    plain = {*dir(datetime.datetime), *dir(datetime.timedelta)}
+    return {name for name in theirs - plain if not name.startswith("_")}
 
 
 def _name_of(node: ast.AST) -> str:
@@ -123,14 +136,19 @@ def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
 class _Uses:
     """Of the values of one kind."""
 
-    def __init__(self, kind: Kind, names: set[str], nodes: list[ast.AST]) -> None:
-        self._kind, self._names = kind, names
+    def __init__(self, kind: Kind, names: set[str], bare: set[str], nodes: list[ast.AST]) -> None:
+        """`bare` are those of the `names` that are such a value, and do not just contain one."""
+        self._kind, self._names, self._bare = kind, names, bare
+        self._bools: set[str] = set()
         self._truths = set(names) if kind is Kind.BOOL else set()
         self._is_time = kind in (Kind.TIME, Kind.SPAN)
         flows, size = list(_flows(nodes)), None
         self._has_spans = kind is Kind.SPAN
-        while size != (size := len(self._names) + len(self._truths)):
+        self._lacking = _only_of_pandas() if self._is_time else set()
+        self._lacking -= {node.name for node in nodes if isinstance(node, ast.FunctionDef)}
+        while size != (size := len(self._names) + len(self._truths) + len(self._bools)):
             for value, targets in flows:
+                self._bools.update(targets if self._is_bool(value) else ())
                 self._names.update(targets if self._holds(value) else ())
                 self._truths.update(targets if self._is_truth(value) else ())
 
@@ -165,6 +183,26 @@ class _Uses:
             return self._holds(node)
         return _name_of(node.func if isinstance(node, ast.Call) else node) in self._truths
 
+    def _is_bool(self, node: ast.AST) -> bool:
+        """Whether it may be a bool of either kind, or a container of them."""
+        match node:
+            case ast.Compare() | ast.Constant(bool()) | ast.UnaryOp(ast.Not()):
+                return True
+            case ast.Call(function, [*_, last]) if _name_of(function) in ("get", "defaultdict"):
+                return _name_of(last) == "bool" or self._is_bool(last)
+            case ast.Subscript(container):
+                return self._is_bool(container)
+        return self._is_truth(node) or _name_of(node) in self._bools
+
+    def _shows_items(self, node: ast.AST) -> bool:
+        """Whether its text may hold such a value's `repr`."""
+        return isinstance(node, _CONTAINERS) and self._holds(node)
+
+    def _lacks(self, value: ast.AST, attribute: object) -> bool:
+        if attribute not in self._lacking:
+            return False
+        return _name_of(value) in self._bare if attribute in _COMMON_NOUNS else self._holds(value)
+
     def _is_span(self, node: ast.AST) -> bool:
         """Whether it may be a Timedelta, whose text and nanoseconds are not a timedelta's."""
         subtracts = any(isinstance(each, ast.Sub) for each in ast.walk(node))
@@ -181,9 +219,10 @@ class _Uses:
         if not self._holds(left) and not self._holds(right):
             return False
         if isinstance(op, ast.Add | ast.Sub | ast.Mult):
-            truths = [self._is_truth(each) for each in (left, right)]
-            compares = [isinstance(each, ast.Compare) for each in (left, right)]
-            if any(truths) and all(map(max, truths, compares)):
+            if any(map(self._is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
+                return True
+        if isinstance(op, ast.Pow) and isinstance(getattr(left, "op", None), ast.Sub | ast.USub):
+            if not isinstance(getattr(right, "value", None), int):  # NaN there, and complex here.
                 return True
         return self._kind is Kind.SHORT_INT or (
             self._kind is Kind.INT and isinstance(op, ast.Pow | ast.LShift)
@@ -201,7 +240,10 @@ class _Uses:
                 return self._is_truth(subject)
             case ast.FormattedValue(value, conversion):
                 is_repr = conversion in (ord("r"), ord("a"))
-                return self._is_span(value) or (is_repr and self._holds(value))
+                shown = self._holds(value) if is_repr else self._shows_items(value)
+                return shown or self._is_span(value)
+            case ast.Attribute(value, attribute):
+                return self._lacks(value, attribute)
             case ast.Try(body, [_, *_]) if not self._is_time:  # NumPy divides by zero.
                 inner = (each for statement in body for each in ast.walk(statement))
                 dividing = ast.Div, ast.FloorDiv, ast.Mod, ast.Pow
@@ -214,6 +256,14 @@ class _Uses:
                     return self._kind is not Kind.TEXT and not self._is_time and self._holds(first)
                 if name == "dumps" and self._kind is Kind.FLOAT:  # It is a float's subclass.
                     return any(map(self._is_truth, ast.walk(first)))
+                if name == "partial" and _name_of(first) == "round":
+                    return self._kind is Kind.FLOAT and bool(node.keywords)
+                if name in ("getattr", "hasattr") and rest and isinstance(rest[0], ast.Constant):
+                    return self._lacks(first, rest[0].value)
+                if name in _KEEP_THE_TYPE:
+                    return self._kind in (Kind.INT, Kind.SHORT_INT) and self._holds(first)
+                if name == "str" and self._shows_items(first):
+                    return True
                 if name in _MAKE_TEXT:
                     return any(map(self._is_span, given))
                 return name in _SEE_TYPES and self._holds(first)
@@ -230,7 +280,9 @@ def refuse_differences(
         for pair in _inside(each)
     )
     holders: dict[Kind, dict[str, None]] = {}
+    bare = set()
     for name, value in *variables, *inside:
+        bare.update([name] if _kind_of(value) else [])
         for kind, holder in _holders(name, value):
             holders.setdefault(kind, {})[holder] = None
     nodes = [node for tree in trees for node in ast.walk(tree)]
@@ -243,6 +295,6 @@ def refuse_differences(
         subject = f"'{next(iter(names))}' holds {kind.value}"
         if kind is Kind.SHORT_FLOAT:
             raise Refused(f"{subject}, which rounds whatever it meets, {advice}")
-        if use := next(filter(_Uses(kind, set(names), nodes).differs, nodes), None):
+        if use := next(filter(_Uses(kind, set(names), bare, nodes).differs, nodes), None):
             shown = ast.unparse(use).partition("\n")[0]
             raise Refused(f"{subject}, with which `{shown}` may act otherwise, {advice}")
