@@ -12,10 +12,18 @@ Found by independent testers (models), and for changes inside standard modules b
 
 Any figure from pandas is a NumPy number, so refusing them all would refuse everyday jobs. A class that imitates NumPy in the cluster was only reasoned about: it would keep those jobs out of native code.
 
-**Still open.** The check goes by names and by a list of uses. It lets pass a 64-bit product that overflows, a division by zero that nothing catches (the job raises, where NumPy gives infinity),
-and `sum` from Python 3.12 on, which compensates for Python's floats and not for NumPy's. Refusing these would refuse every job that multiplies, divides or sums.
+Another independent tester (a model) found more uses that passed, which are now refused: `statistics.mean` of NumPy integers, a plain bool added to a NumPy one,
+the text of a container, `partial(round, ndigits=2)`, and attributes that only pandas' times have.
 
-Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays for the check.
+## What only the data tells
 
-Another independent tester (a model) found more uses that passed, which are now refused: `statistics.mean` of NumPy integers, a plain bool added to a NumPy one, the root of a difference,
-the text of a container that is written in place, `partial(round, ndigits=2)`, and attributes that only pandas' times have. A negative base or a container that comes through a variable still passes.
+A 64-bit product that overflows, a division by zero, the root of a negative and, from Python 3.12, a `sum` gave another answer. Refusing them by their syntax would refuse every job that multiplies,
+divides or sums, and it did refuse every `round(x, 2)`, every power of an integer and every division inside `try`.
+
+`foreign_checks.py` now edits those operations to call small functions that are sent with the job. They refuse it, with the line, when it comes to a value on which NumPy and Python disagree.
+Where an operand is surely NumPy's, `round` and `sum` give NumPy's answer. Pieces inline the functions, so such loops stay parallel and native.
+
+**Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it misses an operation
+that only the library applies, such as `operator.mul`.
+
+Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float makes a list and adds it twice.

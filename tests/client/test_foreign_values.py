@@ -21,6 +21,16 @@ OPTIONS = Options(LIMIT)
 def scaled(x, by): return x * by
 def cents(x): return round(x, 2)
 def above(t, least=LIMIT): return t.n > least
+def root(x): return (x  # Not ** this one.
+    ) ** 0.5
+def ratio(above, below): return above / below
+def guarded(first, second):
+    try: return ratio(first, second)
+    except ZeroDivisionError: return 0
+def compounded(rows):
+    product = 1
+    for t in rows: product *= COUNT
+    return product
 def flags(rows):
     found = {}
     for t in rows:
@@ -44,6 +54,13 @@ def counts(rows):
         "[round(float(t.x * LIMIT), 2) for t in rows if t.id < SMALL and YES]",
         "f'{LIMIT:.2f} {COUNT} {WEEK.days} {(START + WEEK).date()}'",
         "counts(rows)",
+        "[float((t.x - COUNT) ** 2) for t in rows], int(2**COUNT), int(1 << COUNT)",
+        "[f'{key}' for key, _ in {('a', 1): LIMIT}.items()]",
+        "[float(round(t.x * RATES['n1'], 2)) for t in rows]",
+        "float(round(sum(t.x * LIMIT for t in rows) / 7, 3))",
+        "[float(t.x / LIMIT ** (t.n / 3)) + int(t.n * COUNT % (t.n + 1)) for t in rows]",
+        "f'{LIMIT / COUNT:.2f} {(LIMIT) ** (0.5)} {LIMIT / COUNT = :.1f}' + '%d' % (COUNT - 5)",
+        "[float(x) for x in divmod(LIMIT, 2)], float(pow(LIMIT, 0.5)), float(guarded(LIMIT, 2))",
         "[float(((t.n - LIMIT) ** 2) ** 0.5) for t in rows]",
         "float(statistics.mean(t.n * LIMIT for t in rows))",
     ],
@@ -60,7 +77,6 @@ def test_ordinary_uses_are_sent(notebook, expression):
         "sum(1 for t in rows if ~above(t))",
         "sum(1 for t in rows if OPTIONS.passes(t) is True)",
         "sum(1 for t in rows if (t.n > COUNT) + (t.id > 3) == 1)",
-        "[round(t.x * RATES['n1'], 2) for t in rows]",
         "[cents(scaled(t.x, LIMIT)) for t in rows]",
         "sum(1 for t in rows if t.x >= SINGLE)",
         "SMALL + SMALL",
@@ -77,6 +93,18 @@ def test_ordinary_uses_are_sent(notebook, expression):
         "str({'limit': LIMIT})",
         "functools.partial(round, ndigits=2)(LIMIT)",
         "START.quarter",
+        "round(1 > LIMIT)",
+        "[abs(each) for each in map(root, [-LIMIT])]",
+        "int(math.prod([COUNT] * 30))",
+        "[int(t.id * COUNT * 10**17 % 7) for t in rows]",
+        "int(sum(COUNT * 10**17 for t in rows))",
+        "int(compounded(rows))",
+        "[float(t.x / (LIMIT - t.n)) for t in rows]",
+        "[int(COUNT // t.n) for t in rows]",
+        "float(guarded(LIMIT, 0))",
+        "float(divmod(LIMIT, 0)[0])",
+        "[abs(root(t.n - LIMIT)) for t in rows]",
+        "float(LIMIT ** 1000.0)",
         "(START + WEEK).dayofweek",
         "getattr(START, 'dayofweek', None)",
     ],
@@ -92,8 +120,8 @@ def test_the_items_of_an_array_are_numpys_too(txns):
     def job(rows, rates):
         return [round(t.x * rates[t.n % 2], 2) for t in rows]
 
-    with pytest.raises(chunkwise.Refused, match="'rates' holds a NumPy float"):
-        txns.run(job, rates=numpy.array([1.5, 2.5]))
+    rates, rows = numpy.array([1.5, 2.5]), list(txns.scan())
+    assert txns.run(job, rates=rates) == job(rows, rates) != job(rows, rates.tolist())
 
 
 def test_a_division_by_zero_is_not_caught_in_numpys_place(txns):
@@ -107,8 +135,45 @@ def test_a_division_by_zero_is_not_caught_in_numpys_place(txns):
         txns.run(job, rate=numpy.float64(2))
 
 
-@pytest.mark.known_issue("wrong-13")
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="sum treats all floats alike")
 def test_a_sum_of_numpy_floats_has_no_compensation(notebook):
-    notebook.run(f"{VALUES}\ndef job(rows): return float(sum([LIMIT * 1e16, 1.0, -5e16]))")
+    notebook.run(
+        f"{VALUES}\ndef job(rows): return float(sum(x * LIMIT for x in (1e16, 0.2, -1e16)))"
+    )
+    notebook.compare()
+    notebook.run("def job(rows): return float(sum([LIMIT * 1e16, 1.0, -5e16]))")
+    with pytest.raises(chunkwise.Refused, match="last digits"):
+        notebook.compare()
+
+
+@pytest.mark.skipif(numpy.__version__ < "2", reason="its numbers read as Python's")
+def test_the_text_of_a_container_in_a_variable_is_refused(notebook):
+    notebook.run(f"{VALUES}\ndef job(rows):\n    limits = [LIMIT]\n    return f'{{limits}}'")
+    with pytest.raises(chunkwise.Refused, match="line 3.*text of a container"):
+        notebook.compare()
+
+
+CHECKED = """
+def job(rows, rate, count):
+    total, by_name = 0.0, {}
+    for t in rows:
+        total += round(t.x * rate, 2) + t.x / rate + (t.x * rate) ** 0.5
+        by_name[t.name] = by_name.get(t.name, 0) + t.n * count
+    return total, by_name, sum(t.x * rate for t in rows)
+"""
+
+
+def test_checked_arithmetic_stays_parallel_and_native(notebook):
+    notebook.run(CHECKED)
+    params = {"rate": numpy.float64(1.5), "count": numpy.int64(3)}
+    for job in notebook.module.job, chunkwise.Source(CHECKED, "job"):
+        submitted = notebook.table.submit(job, params)
+        assert submitted.result() == notebook.module.job(notebook.rows, **params)
+        ways = {(each["mode"], each["engine"]) for each in submitted.receipt["passes"]}
+        assert ways == {("parallel", "native")}
+
+
+@pytest.mark.known_issue("wrong-13")
+def test_a_running_total_of_numpy_integers_wraps(notebook):
+    notebook.run(f"{VALUES}\ndef job(rows): return int(COUNT * 10**18 + COUNT * 10**18)")
     notebook.compare()

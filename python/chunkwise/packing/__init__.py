@@ -12,7 +12,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   values.py        writes a value as an expression; sets.py keeps a set's order
   aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
-  foreign_uses.py  refuses a job that could tell those apart
+  foreign_uses.py  refuses a job that could tell those apart; foreign_checks.py as it runs
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources
@@ -36,7 +36,17 @@ from dataclasses import dataclass
 from typing import Any
 
 from ..errors import InvalidInput
-from . import expectation, foreign, foreign_uses, library, lookups, releases, versions
+from . import (
+    expectation,
+    foreign,
+    foreign_checks,
+    foreign_uses,
+    library,
+    lookups,
+    releases,
+    versions,
+)
+from .foreign_checks import Checks
 from .packer import Packer
 from .units import VALUES_FILENAME
 from .versions import Totals
@@ -69,13 +79,15 @@ class PackedJob:
     definitions: dict[tuple[str, str], Any]  # By module and name in the cluster.
 
 
-def _refuse_foreign_uses(packer: Packer, params: Mapping[str, Any], text: str | None) -> None:
+def _check_foreign_uses(
+    packer: Packer, params: Mapping[str, Any], text: str | None
+) -> Checks | None:
     trees = [snippet.tree for snippet, _, _ in packer.sent]
     with contextlib.suppress(SyntaxError):  # The cluster reports it.
         trees.append(ast.parse(text or ""))
     variables = [(place.name, variable.value) for place, variable in packer.bound.items()]
     definitions = [value for _, value in packer.definitions]
-    foreign_uses.refuse_differences([*params.items(), *variables], definitions, trees)
+    return foreign_uses.refuse_differences(params, variables, definitions, trees)
 
 
 def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:
@@ -97,16 +109,17 @@ def _pack(
     params: Mapping[str, Any],
     shared: set[int],
     totals: Totals,
+    checks: Checks | None = None,
 ) -> PackedJob:
     """`params` are those `given`, with lists for arrays.
-    `shared` are the objects that are reached twice, and must be built once. Like `totals`, they
-    are known only at the end, and then it starts again."""
+    `shared` are the objects that are reached twice, and must be built once. Like `totals` and
+    `checks`, they are known only at the end, and then it starts again."""
     if isinstance(function, Source):
-        packer, name = Packer("job", shared, totals), function.function
-        matched = versions.source_with_totals(function.text)
+        packer, name = Packer("job", shared, totals, checks), function.function
+        matched = versions.edited_source(function.text, function.filename, checks)
         last = {"module": "job", "filename": function.filename, "text": matched}
     else:
-        packer = Packer(Packer.home_of(function), shared, totals)
+        packer = Packer(Packer.home_of(function), shared, totals, checks)
         name = packer.entry_point(function)
         last = {"module": packer.home, "filename": VALUES_FILENAME, "text": ""}
     parameters = packer.parameters(params)
@@ -114,15 +127,20 @@ def _pack(
     if totals is Totals.AS_WRITTEN:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
     if totals is not packer.totals or not packer.values.repeated <= shared:
-        return _pack(function, given, params, shared | packer.values.repeated, totals)
+        return _pack(function, given, params, shared | packer.values.repeated, totals, checks)
+    text = function.text if isinstance(function, Source) else None
+    if not checks and (packer.values.has_foreign or params is not given):
+        if checks := _check_foreign_uses(packer, given, text):
+            return _pack(function, given, params, shared, totals, checks)
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))
     releases.compare(packer, lookups.words_of(packer))
     sources = packer.finish()
-    values = [unit["text"] for unit in sources if unit["filename"] == VALUES_FILENAME]
-    text = function.text if isinstance(function, Source) else None
-    if packer.values.has_foreign or params is not given:
-        _refuse_foreign_uses(packer, given, text)
+    values = [
+        unit["text"]
+        for unit in sources
+        if unit["filename"] == VALUES_FILENAME and unit["module"] != foreign_checks.MODULE
+    ]
     written = "".join([*values, parameters])
     versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
     library.refuse_other_settings(packer, written)

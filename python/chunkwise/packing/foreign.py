@@ -18,6 +18,10 @@ def is_foreign(value: Any, module: str, name: str) -> bool:
     return type(value) is getattr(sys.modules.get(module), name, None)
 
 
+def is_numpy_number(value: Any) -> bool:
+    return is_foreign(value, "numpy", "float64") or is_foreign(value, "numpy", "int64")
+
+
 def plain_value(value: Any) -> Any:
     """`value` itself, unless it is such a number or time."""
     if is_foreign(value, "pandas", "Timedelta") and not value.nanoseconds:

@@ -1,7 +1,8 @@
 """Refuses a job that could tell a NumPy number or a pandas time from the plain value that is sent.
 
 What is computed from such a value is of its library too. That is followed by name, through
-assignments, calls and containers, without telling scopes, attributes and variables apart.
+assignments, calls and containers, without telling scopes, attributes and variables apart. What only
+the data can tell is left to foreign_checks.py.
 """
 
 import ast
@@ -11,12 +12,13 @@ import functools
 import gc
 import inspect
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Refused
 from .foreign import is_foreign, plain_value
+from .foreign_checks import Checks
 
 # What these give is plain, whatever they are given.
 _MAKE_PLAIN = frozenset(
@@ -127,6 +129,11 @@ def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
             yield from ((each.value, [each.arg]) for each in node.keywords if each.arg)
             if _name_of(node.func) in ("add", "append", "extend", "setdefault", "update"):
                 yield from ((each, list(_changed_names(node))) for each in node.args)
+            for given in node.args + [each.value for each in node.keywords]:  # As for map().
+                called = functions.get(_name_of(given), [])
+                for function in called + ([given] if isinstance(given, ast.Lambda) else []):
+                    names = [each.arg for each in function.args.args]
+                    yield from ((each, names) for each in node.args if each is not given)
             for function in functions.get(_name_of(node.func), ()):
                 names = [each.arg for each in (*function.args.posonlyargs, *function.args.args)]
                 names = names[names[:1] in (["self"], ["cls"]) :]
@@ -149,10 +156,10 @@ class _Uses:
         while size != (size := len(self._names) + len(self._truths) + len(self._bools)):
             for value, targets in flows:
                 self._bools.update(targets if self._is_bool(value) else ())
-                self._names.update(targets if self._holds(value) else ())
+                self._names.update(targets if self.holds(value) else ())
                 self._truths.update(targets if self._is_truth(value) else ())
 
-    def _holds(self, node: ast.AST) -> bool:
+    def holds(self, node: ast.AST) -> bool:
         if _name_of(node) in self._names:
             return True
         if isinstance(node, ast.Call) and _name_of(node.func) in _MAKE_PLAIN:
@@ -171,7 +178,7 @@ class _Uses:
             if field not in ("test", "slice", "generators")
             for each in (part if isinstance(part, list) else [part])
         )
-        return any(self._holds(each) for each in parts if isinstance(each, ast.AST))
+        return any(self.holds(each) for each in parts if isinstance(each, ast.AST))
 
     def _is_truth(self, node: ast.AST) -> bool:
         """Whether it may be a NumPy bool."""
@@ -180,7 +187,7 @@ class _Uses:
         if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitAnd | ast.BitOr | ast.BitXor):
             return self._is_truth(node.left) or self._is_truth(node.right)
         if isinstance(node, ast.Compare):
-            return self._holds(node)
+            return self.holds(node)
         return _name_of(node.func if isinstance(node, ast.Call) else node) in self._truths
 
     def _is_bool(self, node: ast.AST) -> bool:
@@ -196,17 +203,17 @@ class _Uses:
 
     def _shows_items(self, node: ast.AST) -> bool:
         """Whether its text may hold such a value's `repr`."""
-        return isinstance(node, _CONTAINERS) and self._holds(node)
+        return isinstance(node, _CONTAINERS) and self.holds(node)
 
     def _lacks(self, value: ast.AST, attribute: object) -> bool:
         if attribute not in self._lacking:
             return False
-        return _name_of(value) in self._bare if attribute in _COMMON_NOUNS else self._holds(value)
+        return _name_of(value) in self._bare if attribute in _COMMON_NOUNS else self.holds(value)
 
     def _is_span(self, node: ast.AST) -> bool:
         """Whether it may be a Timedelta, whose text and nanoseconds are not a timedelta's."""
         subtracts = any(isinstance(each, ast.Sub) for each in ast.walk(node))
-        return self._is_time and self._holds(node) and (self._has_spans or subtracts)
+        return self._is_time and self.holds(node) and (self._has_spans or subtracts)
 
     def _operation_differs(self, op: ast.operator, left: ast.expr, right: ast.expr) -> bool:
         if self._is_time:
@@ -216,20 +223,17 @@ class _Uses:
             )
             divides = isinstance(op, ast.Div) and isinstance(right, ast.Constant)
             return (is_text or scales or divides) and any(map(self._is_span, (left, right)))
-        if not self._holds(left) and not self._holds(right):
+        if not self.holds(left) and not self.holds(right):
             return False
         if isinstance(op, ast.Add | ast.Sub | ast.Mult):
             if any(map(self._is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
                 return True
-        if isinstance(op, ast.Pow) and isinstance(getattr(left, "op", None), ast.Sub | ast.USub):
-            if not isinstance(getattr(right, "value", None), int):  # NaN there, and complex here.
-                return True
-        return self._kind is Kind.SHORT_INT or (
-            self._kind is Kind.INT and isinstance(op, ast.Pow | ast.LShift)
-        )
+        return self._kind is Kind.SHORT_INT
 
     def differs(self, node: ast.AST) -> bool:
         match node:
+            case ast.AugAssign(left, ast.Pow() | ast.LShift(), right) if not self._is_time:
+                return self.holds(left) or self.holds(right)
             case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
                 return self._operation_differs(op, left, right)
             case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
@@ -240,20 +244,14 @@ class _Uses:
                 return self._is_truth(subject)
             case ast.FormattedValue(value, conversion):
                 is_repr = conversion in (ord("r"), ord("a"))
-                shown = self._holds(value) if is_repr else self._shows_items(value)
+                shown = self.holds(value) if is_repr else self._shows_items(value)
                 return shown or self._is_span(value)
             case ast.Attribute(value, attribute):
                 return self._lacks(value, attribute)
-            case ast.Try(body, [_, *_]) if not self._is_time:  # NumPy divides by zero.
-                inner = (each for statement in body for each in ast.walk(statement))
-                dividing = ast.Div, ast.FloorDiv, ast.Mod, ast.Pow
-                return any(
-                    isinstance(getattr(n, "op", 0), dividing) and self._holds(n) for n in inner
-                )
             case ast.Call(function, [first, *rest] as given):
                 name = _name_of(function)
-                if name == "round" and (rest or node.keywords):
-                    return self._kind is not Kind.TEXT and not self._is_time and self._holds(first)
+                if name == "round":
+                    return self._is_truth(first)
                 if name == "dumps" and self._kind is Kind.FLOAT:  # It is a float's subclass.
                     return any(map(self._is_truth, ast.walk(first)))
                 if name == "partial" and _name_of(first) == "round":
@@ -261,18 +259,22 @@ class _Uses:
                 if name in ("getattr", "hasattr") and rest and isinstance(rest[0], ast.Constant):
                     return self._lacks(first, rest[0].value)
                 if name in _KEEP_THE_TYPE:
-                    return self._kind in (Kind.INT, Kind.SHORT_INT) and self._holds(first)
+                    return self._kind in (Kind.INT, Kind.SHORT_INT) and self.holds(first)
                 if name == "str" and self._shows_items(first):
                     return True
                 if name in _MAKE_TEXT:
                     return any(map(self._is_span, given))
-                return name in _SEE_TYPES and self._holds(first)
+                return name in _SEE_TYPES and self.holds(first)
         return False
 
 
 def refuse_differences(
-    variables: Iterable[tuple[str, Any]], definitions: Iterable[Any], trees: Iterable[ast.AST]
-) -> None:
+    params: Mapping[str, Any],
+    variables: list[tuple[str, Any]],
+    definitions: Iterable[Any],
+    trees: Iterable[ast.AST],
+) -> Checks | None:
+    """Returns what must be checked as the job runs."""
     inside = (
         pair
         for each in definitions
@@ -281,11 +283,12 @@ def refuse_differences(
     )
     holders: dict[Kind, dict[str, None]] = {}
     bare = set()
-    for name, value in *variables, *inside:
+    for name, value in *params.items(), *variables, *inside:
         bare.update([name] if _kind_of(value) else [])
         for kind, holder in _holders(name, value):
             holders.setdefault(kind, {})[holder] = None
     nodes = [node for tree in trees for node in ast.walk(tree)]
+    numbers: dict[Kind, tuple[str, _Uses]] = {}
     for kind, names in holders.items():
         is_time = kind in (Kind.TIME, Kind.SPAN)
         method = "to_pydatetime() or to_pytimedelta()" if is_time else "item() or tolist()"
@@ -295,6 +298,19 @@ def refuse_differences(
         subject = f"'{next(iter(names))}' holds {kind.value}"
         if kind is Kind.SHORT_FLOAT:
             raise Refused(f"{subject}, which rounds whatever it meets, {advice}")
-        if use := next(filter(_Uses(kind, set(names), bare, nodes).differs, nodes), None):
+        uses = _Uses(kind, set(names), bare, nodes)
+        if use := next(filter(uses.differs, nodes), None):
             shown = ast.unparse(use).partition("\n")[0]
             raise Refused(f"{subject}, with which `{shown}` may act otherwise, {advice}")
+        if not is_time and kind is not Kind.TEXT:
+            numbers[kind] = subject, uses
+    if not numbers:
+        return None
+    return Checks(
+        " and ".join(subject for subject, _ in numbers.values()),
+        lambda node: any(uses.holds(node) for _, uses in numbers.values()),
+        lambda node: Kind.INT in numbers and numbers[Kind.INT][1].holds(node),
+        params,
+        variables,
+        nodes,
+    )

@@ -21,7 +21,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, InvalidInput, Refused
-from . import classes, snippets, support
+from . import classes, foreign_checks, snippets, support
 from .scopes import UNDEFINED, Scope, Variable
 from .snippets import Edit, Snippet
 from .sources import Definition, find_function
@@ -49,11 +49,16 @@ class _Circular(Exception):
 
 
 class Packer:
-    def __init__(self, home: str, shared: set[int], totals: Totals) -> None:
+    def __init__(
+        self, home: str, shared: set[int], totals: Totals, checks: foreign_checks.Checks | None
+    ) -> None:
         self.home = home
         self.totals = totals
         self.values = ValueWriter(self, shared)
         self.units = Units()
+        self._checks = checks
+        if checks:
+            self.units.open(foreign_checks.MODULE)
         self.definitions: list[tuple[Global, Any]] = []  # Functions and classes.
         self.bound: dict[Global, Variable] = {}
         self.sent: list[tuple[Snippet, Scope, str]] = []  # Each with its module.
@@ -111,6 +116,11 @@ class Packer:
                     f"'{name}' is changed by one closure and used by another, which cannot be "
                     "sent together; pass it as a parameter"
                 )
+        if self._checks:
+            self.units.add_independent(foreign_checks.MODULE, self._checks.module_text())
+            statement = f"{foreign_checks.ALIAS} = {import_expression(foreign_checks.MODULE)}"
+            for module in dict.fromkeys([self.home, *(module for _, _, module in self.sent)]):
+                self.units.add_independent(module, statement)
         return self.units.to_json()
 
     def use_standard(self, place: Global) -> None:
@@ -327,6 +337,10 @@ class Packer:
                 with _blaming(f"a default of {function.__qualname__}"):
                     edits.append((node, self._early(value, scope, module, kind)))
         edits += snippets.absolute_imports(definition.node, function.__globals__.get("__package__"))
+        if self._checks:
+            body: Any = definition.node.body
+            parts = body if isinstance(body, list) else [body]
+            edits += self._checks.edits(parts, definition.file.lines, definition.file.name)
         return *edits, *edit_totals(definition, self.totals)
 
     def _send_state(self, function: FunctionType, definition: Definition) -> None:

@@ -25,6 +25,7 @@ from typing import Any
 from ..errors import Refused
 from .agreed import CLUSTER_MINOR, IS_NEWER, NEWEST_MINOR, SPECIAL, WHOLE, is_agreed
 from .changes import CHANGES
+from .foreign_checks import Checks
 from .reach import reach_of
 from .scopes import UNDEFINED, Scope
 from .snippets import Edit, Snippet, apply_edits, span
@@ -188,16 +189,18 @@ def edit_totals(definition: Definition, totals: Totals) -> tuple[Edit, ...]:
     return _edits_of_totals(definition.node, definition.file.lines, totals)
 
 
-def source_with_totals(source: str) -> str:
+def edited_source(source: str, filename: str, checks: Checks | None) -> str:
     """The text to send for a Source."""
-    if not (
-        IS_NEWER and ".total()" in source and "Counter" in source and (tree := _parsed(source))
-    ):
+    has_totals = IS_NEWER and ".total()" in source and "Counter" in source
+    if not ((has_totals or checks) and (tree := _parsed(source))):
         return source
     lines = re.split(r"\r\n?|\n", source)
     edited = {number: line.encode() for number, line in enumerate(lines, 1)}
-    totals = Totals.BY_TYPE if _OTHER_TOTAL.search(source) else Totals.AS_SUMS
-    apply_edits(edited, list(_edits_of_totals(tree, lines, totals)))
+    edits = checks.edits(tree.body, lines, filename) if checks else []
+    if has_totals:
+        totals = Totals.BY_TYPE if _OTHER_TOTAL.search(source) else Totals.AS_SUMS
+        edits += _edits_of_totals(tree, lines, totals)
+    apply_edits(edited, edits)
     return b"\n".join(edited.values()).decode()
 
 

@@ -14,6 +14,7 @@
 #include "driver/guard/tripwires.h"
 #include "frontend/interrupt.h"
 #include "frontend/source/rare_features.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -80,6 +81,10 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
       return py::none();
     }));
     return noted ? 0 : -1;
+  }
+  if (name == "chunkwise.refuse" && Py_SIZE(arguments) == 2) {  // From a check of the client's.
+    const auto text = [&](int i) { return text_of(PyTuple_GET_ITEM(arguments, i)); };
+    return for_python([&]() -> py::object { refuse_at(text(0), text(1)); }), -1;
   }
   const auto found = std::ranges::find_if(
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });
