@@ -1,6 +1,8 @@
 """A cluster of real processes that a test can kill, pause and restart."""
 
+import atexit
 import contextlib
+import functools
 import http.client
 import json
 import os
@@ -10,6 +12,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -56,6 +59,20 @@ def name_and_state(pid):
     return name.strip("()"), state
 
 
+@functools.cache
+def own_time_library():
+    folder = tempfile.mkdtemp(prefix="chunkwise-own-time-")
+    atexit.register(shutil.rmtree, folder)
+    source, library = Path(__file__).with_name("own_time.cpp"), f"{folder}/own_time.so"
+    subprocess.run(["clang++-19", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+    return library
+
+
+def node_environment():
+    preloaded = f"{own_time_library()} {os.environ.get('LD_PRELOAD', '')}"
+    return {**os.environ, "LD_PRELOAD": preloaded}
+
+
 class LocalCluster:
     """Nodes are numbered from 0, in the order of cluster.json."""
 
@@ -69,7 +86,9 @@ class LocalCluster:
     def command(self, *arguments, check=True):
         """Runs `chunkwise ARGUMENTS --dir FOLDER`, and returns the CompletedProcess."""
         line = [find_program(), *map(str, arguments), "--dir", str(self.folder)]
-        finished = subprocess.run(line, capture_output=True, text=True, timeout=300)
+        finished = subprocess.run(
+            line, capture_output=True, text=True, timeout=300, env=node_environment()
+        )
         assert not check or finished.returncode == 0, f"{line} failed: {finished.stderr}"
         return finished
 
@@ -142,7 +161,8 @@ class LocalCluster:
 
     def check_stalls(self):
         """No running node has held its event loop for long. The measure is the processor time of
-        the loop's own thread, so waiting for a core on a busy machine does not count."""
+        the loop's own thread, so waiting for a core on a busy machine does not count, and neither
+        does the kernel's work for other processes (own_time.cpp)."""
         for node in filter(self.is_running, range(len(self.nodes))):
             self.resume(node)
             with contextlib.suppress(ConnectionError):  # It may be about to stop.

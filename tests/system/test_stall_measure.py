@@ -1,0 +1,42 @@
+"""What the tests' limit on stalls counts, shown by making one of a node's calls slow."""
+
+import subprocess
+
+import pytest
+
+# Once MARK exists, the node's main thread spends 200 ms in its next call of NAME.
+SLOW_CALLS = """
+#include <dlfcn.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static double used(void) {
+  struct timespec time;
+  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+long NAME(long a, long b, long c, long d) {
+  if (gettid() == getpid() && unlink(MARK) == 0) {
+    for (double end = used() + 0.2; used() < end;) {}
+  }
+  return ((long (*)(long, long, long, long))dlsym(RTLD_NEXT, QUOTED))(a, b, c, d);
+}
+"""
+
+
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.parametrize("call, counts", [("recv", False), ("epoll_wait", True)])
+def test_only_a_socket_call_s_time_beyond_its_bytes_is_left_out(
+    start_cluster, tmp_path, monkeypatch, call, counts
+):
+    library, mark = tmp_path / "slow.so", tmp_path / "mark"
+    names = ["-D_GNU_SOURCE", f"-DNAME={call}", f'-DQUOTED="{call}"', f'-DMARK="{mark}"']
+    build = ["clang-19", "-shared", "-fPIC", *names, "-xc", "-", "-o", library]
+    subprocess.run(build, input=SLOW_CALLS, text=True, check=True)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        cluster = start_cluster(1)
+    mark.touch()
+    cluster.connect().create_table("t", {"n": "int"}, "n").write([{"n": 1}])
+    assert not mark.exists()
+    assert (cluster.metrics(0)["longest_stall_seconds"] > cluster.stall_limit) == counts
