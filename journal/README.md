@@ -235,7 +235,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
 - test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
 - test-5: [Four tests that had been loosened](test-5-four-tests-that-had-been-loosened.md)
-- test-7: [A stall of 96 ms that did not repeat](test-7-a-stall-that-did-not-repeat.md)
+- test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
 
 ## Bugs: found while those were fixed
 
