@@ -354,8 +354,9 @@ struct ClientChange {
   // `must_be_latest`, it gets kCancelled if one has since its first attempt.
   ChangeId setting;
   bool must_be_latest = false;
+  std::string token;  // If any, the digest of one that the user must still have.
 
-  CW_FIELDS(attempt, user, table, right, note, setting, must_be_latest)
+  CW_FIELDS(attempt, user, table, right, note, setting, must_be_latest, token)
 };
 
 // Runs `command`, unless some attempt has made this change or has been ended; see outcomes.h.

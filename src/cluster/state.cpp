@@ -93,6 +93,9 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
   if (result.outcome) return;
   layout_.users().require(change.user, change.table, change.right);
+  if (!change.token.empty() && layout_.users().with_token(change.token) == nullptr) {
+    throw Error(ErrorCode::kDenied, "the token was revoked while the request was under way");
+  }
   if (change.must_be_latest &&
       writes_.outcomes.last_set(change.setting) > change.attempt.first_tried_after) {
     CW_PROBE("cluster.change_overtaken");

@@ -82,6 +82,11 @@ std::string Access::digest_of(std::string_view token) const {
   return env_.credentials().sign("user token", token);
 }
 
+std::string Access::digest_in(std::string_view authorization) const {
+  const std::string_view token = authorization.substr(kScheme.size());
+  return secrets_match(token, root_token_) ? "" : digest_of(token);
+}
+
 Task<> Access::renew(Time deadline) {
   const Time asked = env_.now();
   co_await store_.client().refresh(deadline);

@@ -38,6 +38,8 @@ class Access {
 
   // What the log keeps in place of a token.
   std::string digest_of(std::string_view token) const;
+  // That of a request which has been authenticated. None for the cluster's own token.
+  std::string digest_in(std::string_view authorization) const;
 
  private:
   struct Allowance {

@@ -227,7 +227,9 @@ Task<ChangeOutcome> ApiCall::change_once(Act act) {
 Task<ChangeOutcome> ApiCall::commit_once(Act act) {
   ClusterClient& cluster = context.store.client();
   co_await cluster.refresh(deadline());
-  const ClientChange change{change_attempt(), user};
+  const ClientChange change{.attempt = change_attempt(),
+                            .user = user,
+                            .token = context.access.digest_in(request.header("authorization"))};
   Result<ChangeOutcome> made = co_await attempt(act(change));
   while (!made && made.error().code() == ErrorCode::kStale) {
     co_await cluster.refresh(deadline());

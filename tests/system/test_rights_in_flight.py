@@ -101,3 +101,20 @@ def test_one_user_cannot_take_every_load(start_cluster):
             query = {"load": load, "page": 0}
             ann._transport.call(Request("POST", "/v1/tables/own/stage", b'[{"n": 1}]', query))
     assert cluster.connect().table("own").load([{"n": 2}]).records == 1
+
+
+def test_a_token_that_is_being_revoked_makes_no_new_one(shared_cluster, db):
+    def post(token, path, body):
+        link = http.client.HTTPConnection(shared_cluster.nodes[0]["address"], timeout=60)
+        link.request("POST", path, json.dumps(body), {"Authorization": f"Bearer {token}"})
+        return link
+
+    names, links = [f"rotating{n}" for n in range(40)], []
+    for name in names:
+        token = db.users.add(name)
+        links.append(post(shared_cluster.token, f"/v1/users/{name}/revoke", {"id": "all"}))
+        links.append(post(token, f"/v1/users/{name}/tokens", {}))
+    for link in links:
+        with closing(link):
+            assert link.getresponse().status in (200, 401, 403)
+    assert not [user.name for user in db.users.list() if user.name in names and user.tokens]
