@@ -13,6 +13,7 @@
 #include "cli/interruption.h"
 #include "cli/restore_limits.h"
 #include "cli/table_draft.h"
+#include "cli/uplink.h"
 #include "io/posix.h"
 #include "server/api/backup_page.h"
 
@@ -163,6 +164,7 @@ void load_pages(const Target& target, ApiClient& client, const fs::path& folder,
   const uint64_t load = secure_random_number() | 1;
   const Schema schema = schema_from_json(made.at("columns"), made.at("key"));
   std::atomic<size_t> sent = 0;
+  Uplink uplink;
   in_parallel(target, pages.size(), [&](ApiClient& own, size_t number) {
     Interruption::check();
     const fs::path file = folder / pages[number].file;
@@ -171,9 +173,9 @@ void load_pages(const Target& target, ApiClient& client, const fs::path& folder,
       throw Error(ErrorCode::kInvalidInput, "{} is {}, so nothing was restored", file.string(),
                   bytes ? "damaged" : "missing");
     }
-    split_page(schema, std::move(*bytes), [&](Bytes page) {
-      own.send("POST", path_of(made, fmt::format("import?load={}&page={}", load, sent++)),
-               std::move(page), kBackupPageType);
+    split_page(schema, std::move(*bytes), [&](const Bytes& page) {
+      uplink.send(own, path_of(made, fmt::format("import?load={}&page={}", load, sent++)), page,
+                  kBackupPageType);
     });
   });
   client.change("POST", path_of(made, fmt::format("commit?load={}&pages={}", load, sent.load())));

@@ -45,6 +45,7 @@ class ApiCall {
   std::optional<uint64_t> number(const std::string& parameter) const;
   uint64_t required_number(const std::string& parameter, uint64_t least) const;
   Time deadline() const { return started_ + timeout_; }
+  void extend_timeout(Duration more) { started_ += more; }
   // For a route whose body is short enough to be read on the node's thread.
   JsonObject json_body(std::initializer_list<std::string_view> allowed) const;
   // Takes the body, and gives what `read` makes of it, on another thread if it is long.

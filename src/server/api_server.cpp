@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kLingerTimeout = 10s;
 // However short its timeout, a request has this long to arrive.
 constexpr Duration kLeastTimeForBody = 1s;
+constexpr Duration kLongestBody = 1h;
 // A body gets memory for this many times what has arrived, so a length that is only announced
 // keeps nobody waiting.
 constexpr uint64_t kBodyGrowth = 16;
@@ -28,11 +29,17 @@ Task<HttpResponse> unless_closed(HttpConnection& connection, Task<HttpResponse> 
 
 Task<Bytes> read_body(ApiCall& call) {
   HttpConnection& connection = call.connection;
-  const Time deadline = std::max(call.deadline(), call.context.env.now() + kLeastTimeForBody);
+  const Time least = call.context.env.now() + kLeastTimeForBody;
   const uint64_t size = connection.body_size();
   for (uint64_t room = kSmallMessageBytes;; room *= kBodyGrowth) {
+    const Time deadline = std::max(call.deadline(), least);
     co_await call.client.reserve(std::min(room, size), deadline);
-    auto read = co_await until(deadline, connection.read_body(std::min(room, size + 1)));
+    // A client that names no timeout may be on a slow link, and need only keep sending.
+    const bool is_patient = call.text("timeout").empty();
+    const Time began = call.context.env.now();
+    auto read = co_await until(is_patient ? began + kLongestBody : deadline,
+                               connection.read_body(std::min(room, size + 1)));
+    if (is_patient) call.extend_timeout(call.context.env.now() - began);
     if (!read) {
       throw Error(ErrorCode::kUnavailable,
                   "the request's body did not arrive within its timeout; send less at a time, or "

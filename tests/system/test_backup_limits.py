@@ -4,13 +4,17 @@ import contextlib
 import fcntl
 import json
 import os
+import socket
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from faulty_link import FaultyLink
+from faulty_link import FaultyLink, connect_to
 from ledgers import FIXED_RANGES, probe, transport_to
 
+from chunkwise.command import run_program
 from chunkwise.transport import Request
 
 pytestmark = pytest.mark.bursts
@@ -130,3 +134,32 @@ def test_a_table_of_very_many_pages_is_restored_in_several_loads(start_cluster, 
     table.write([{"n": n} for n in numbers])
     assert [record.n for record in restored(cluster, "t", tmp_path).scan()] == numbers
     assert probe(cluster, "ingest.load_committed") == 2
+
+
+def test_a_page_may_take_longer_to_arrive_than_the_default_timeout(start_cluster, tmp_path):
+    cluster = start_cluster(1, node_memory_bytes="3G", **FIXED_RANGES)
+    db = cluster.connect()
+    rows = [{"id": n, "data": os.urandom(MIB)} for n in range(20)]
+    db.create_table("t", {"id": "int", "data": "bytes"}, "id").write(rows)
+    cluster.command("backup", tmp_path / "backup")
+    db.drop_table("t")
+
+    def pump(source, sink, bytes_a_second):
+        with contextlib.suppress(OSError), source:
+            while data := source.recv(1 << 16):
+                time.sleep(len(data) / bytes_a_second)
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = server.accept()[0], connect_to(cluster.nodes[0]["address"])
+                for ends in (near, far, 20 * MIB / 32), (far, near, 1e9):
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        threading.Thread(target=serve, daemon=True).start()
+        address = f"--address=127.0.0.1:{server.getsockname()[1]}"
+        run_program("restore", tmp_path / "backup", address, f"--credentials={cluster.folder}")
+    assert list(db.table("t").scan()) == rows

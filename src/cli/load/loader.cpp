@@ -14,6 +14,7 @@
 #include "cli/load/repeats.h"
 #include "cli/printing.h"
 #include "cli/table_draft.h"
+#include "cli/uplink.h"
 #include "io/real/real_env.h"
 #include "server/api/packed.h"
 
@@ -356,8 +357,8 @@ class Loader {
   std::vector<uint64_t> stage(size_t file, const TextBlock& block, uint64_t number) const {
     RecordBuilder page(schema_, schema_.all_columns());
     files_[file].rows.read(block, adder(file, page));
-    target_.connect()->send("POST", load_path("stage", fmt::format("&page={}", number)),
-                            pack(schema_, page.records()), kPackedType);
+    uplink_.send(*target_.connect(), load_path("stage", fmt::format("&page={}", number)),
+                 pack(schema_, page.records()), kPackedType);
     return sorted_key_hashes(schema_, page.records());
   }
 
@@ -408,6 +409,7 @@ class Loader {
   const Target& target_;
   const LoadOptions& options_;
   std::unique_ptr<ApiClient> client_;
+  mutable Uplink uplink_;
   bool exists_ = false;
   Json table_;  // Its description.
   Schema schema_;

@@ -262,7 +262,12 @@ Task<HttpResponse> HttpConnection::exchange(const HttpRequest& request, Duration
                                             BodyWatcher watch) {
   const Bytes head = format_head(fmt::format("{} {} HTTP/1.1", request.method, request.target),
                                  request, length_header(request.body.size()));
-  co_await with_timeout(std::max(silence, kSilenceLimit), stream_.write(head + request.body));
+  // In steps, so that a slow link is not taken for a silent node.
+  const Bytes whole = head + request.body;
+  for (size_t sent = 0; sent < whole.size(); sent += kStepBytes) {
+    co_await with_timeout(std::max(silence, kSilenceLimit),
+                          stream_.write(whole.substr(sent, kStepBytes)));
+  }
   http::response_parser<http::string_body> parser;
   parser.body_limit(UINT64_MAX);
   co_await feed(parser, silence, [&] {

@@ -1,0 +1,29 @@
+#include "cli/uplink.h"
+
+#include <mutex>
+
+#include "cli/interruption.h"
+
+namespace chunkwise {
+
+void Uplink::send(ApiClient& client, const std::string& target, const Bytes& page,
+                  std::string_view type) {
+  const auto send_once = [&] { return capture([&] { client.send("POST", target, page, type); }); };
+  if (!is_narrow_) {
+    const std::shared_lock shared(turn_);
+    Result<> sent = send_once();
+    // It may have waited in vain for the memory that the others held while they crept in.
+    if (sent || sent.error().code() != ErrorCode::kUnavailable) return sent.take();
+    is_narrow_ = true;
+  }
+  const std::unique_lock alone(turn_);
+  Interruption::check();
+  if (!failure_) {
+    const Result<> sent = send_once();
+    if (sent) return;
+    failure_ = sent.error();
+  }
+  throw Error(*failure_);
+}
+
+}  // namespace chunkwise
