@@ -194,6 +194,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
 - hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
 - hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
+- hole-30: [A token that was being revoked made a new one](hole-30-a-revoked-token-made-a-new-one.md)
 
 ## Bugs: crashes and hangs
 
@@ -209,7 +210,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
 - hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
 - hang-10: [Bursts of large messages hold the event loop](hang-10-stalls-under-bursts.md)
-- hang-10: [The largest presplit slows every other table](hang-10-the-largest-presplit.md)
+- hang-10: [The largest presplit stopped every other table](hang-10-the-largest-presplit.md)
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
 - hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
@@ -257,6 +258,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
+- [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
 - [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)

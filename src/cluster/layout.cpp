@@ -94,17 +94,21 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
   return found;
 }
 
-size_t Layout::count_on(NodeId node) const {
-  const auto found = held_.find(node);
-  return found == held_.end() ? 0 : found->second.size();
+size_t Layout::count_in(TableId table) const {
+  const auto* starts = find_in(starts_, table);
+  return starts == nullptr ? 0 : starts->size();
+}
+
+const std::set<RangeId>& Layout::ids_on(NodeId node) const {
+  static const std::set<RangeId> none;
+  const auto* held = find_in(held_, node);
+  return held == nullptr ? none : *held;
 }
 
 std::vector<const Range*> Layout::ranges_on(NodeId node) const {
   std::vector<const Range*> found;
-  if (const auto* held = find_in(held_, node)) {
-    for (RangeId id : *held) {
-      found.push_back(&ranges_.at(id));
-    }
+  for (RangeId id : ids_on(node)) {
+    found.push_back(&ranges_.at(id));
   }
   return found;
 }
@@ -187,10 +191,15 @@ void Layout::remove_node(NodeId id) {
 }
 
 void Layout::add_range(const Range& range) {
-  CW_CHECK(ranges_.emplace(range.id, range).second);
-  CW_CHECK(starts_[range.table].emplace(range.keys.begin, range.id).second);
+  // Many at once come with rising ids and keys.
+  std::map<Key, RangeId>& starts = starts_[range.table];
+  const size_t before = ranges_.size() + starts.size();
+  ranges_.emplace_hint(ranges_.end(), range.id, range);
+  starts.emplace_hint(starts.end(), range.keys.begin, range.id);
+  CW_CHECK(ranges_.size() + starts.size() == before + 2);
   for (const Holder& holder : range.holders) {
-    held_[holder.node].insert(range.id);
+    std::set<RangeId>& held = held_[holder.node];
+    held.insert(held.end(), range.id);
   }
   if (range.parked_after) parked_.insert(range.id);
 }

@@ -155,8 +155,10 @@ class Layout {
   const Range& range_at(TableId table, const Key& key) const;
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
+  size_t count_in(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
-  size_t count_on(NodeId node) const;
+  const std::set<RangeId>& ids_on(NodeId node) const;
+  size_t count_on(NodeId node) const { return ids_on(node).size(); }
   const std::set<RangeId>& parked() const { return parked_; }
   // That of its first holder. Its holders are normally all in one cell.
   CellId cell_of(const Range& range) const;

@@ -1,12 +1,21 @@
 #include "cluster/replica_host.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 
 namespace chunkwise {
 namespace {
 
 // One takes about 10 µs.
-constexpr size_t kRangesInOneTurn = 256;
+constexpr size_t kRangesInOneTurn = 1024;
+// A request takes many turns, and must not wait for one of those in each.
+constexpr Duration kPauseInSettling = 30ms;
+
+void extend(std::vector<KeyInterval>& rising, const KeyInterval& next) {
+  if (rising.empty() || rising.back().end != next.begin) return rising.push_back(next);
+  rising.back().end = next.end;
+}
 
 }  // namespace
 
@@ -79,7 +88,8 @@ void ReplicaHost::follow_view() {
 void ReplicaHost::settle_some() {
   std::vector<const Range*> ranges;
   while (!unsettled_.empty() && ranges.size() < kRangesInOneTurn) {
-    const RangeId id = unsettled_.extract(unsettled_.begin()).value();
+    // The newest first, so that a new table does not wait for another's presplit.
+    const RangeId id = unsettled_.extract(std::prev(unsettled_.end())).value();
     if (const Range* range = view_.layout().range(id)) ranges.push_back(range);
   }
   reconcile(ranges);
@@ -89,7 +99,7 @@ void ReplicaHost::settle_some() {
 Task<> ReplicaHost::settle_forever() {
   while (true) {
     co_await more_to_settle_.wait();
-    co_await env_.yield();
+    co_await env_.sleep(kPauseInSettling);
     settle_some();
   }
 }
@@ -102,6 +112,8 @@ void ReplicaHost::reconcile(TableId table, const KeyInterval& keys) {
 
 void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
   const Layout& layout = view_.layout();
+  all_complete_ = {};
+  all_keys_.reset();
   if (std::exchange(tables_changed_, false)) follow_tables();
   Candidates candidates;
   TableKeys::Intervals intervals;
@@ -110,8 +122,13 @@ void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
     intervals[range->table].push_back(range->keys);
   }
   const TableKeys keys(std::move(intervals));
-  for (const ReplicaPtr& replica : std::vector(store_.replicas())) {
-    if (keys.of(replica->label().table).overlaps(replica->keys())) share_out(replica, candidates);
+  std::vector<ReplicaPtr> overlapping;
+  std::ranges::copy_if(store_.replicas(), std::back_inserter(overlapping),
+                       [&](const ReplicaPtr& replica) {
+                         return keys.of(replica->label().table).overlaps(replica->keys());
+                       });
+  for (const ReplicaPtr& replica : overlapping) {
+    share_out(replica, keys.of(replica->label().table), candidates);
   }
 
   std::erase_if(incomplete_,
@@ -126,8 +143,9 @@ void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
   changed_.wake_all();
 }
 
-// Cuts out its parts in the ranges of `candidates`, and lists or drops them. The rest serves on.
-void ReplicaHost::share_out(ReplicaPtr replica, Candidates& candidates) {
+// Cuts out its parts in the ranges of `candidates`, whose keys are `listed`, and lists or drops
+// them. The rest serves on.
+void ReplicaHost::share_out(ReplicaPtr replica, const KeySet& listed, Candidates& candidates) {
   const TableId table = replica->label().table;
   std::optional<bool> reserved;  // None unless it is in use.
   const auto used = in_use_.find({table, replica->keys().begin});
@@ -136,39 +154,55 @@ void ReplicaHost::share_out(ReplicaPtr replica, Candidates& candidates) {
     in_use_.erase(used);
   }
   const auto place = [&](ReplicaPtr part, const Range& range) {
-    const auto listed = candidates.find(range.id);
-    if (listed == candidates.end()) {
+    const auto parts = candidates.find(range.id);
+    if (parts == candidates.end()) {
       if (reserved) in_use_[{table, part->keys().begin}] = {part, *reserved};
     } else if (wants(range)) {
-      listed->second.push_back(std::move(part));
+      parts->second.push_back(std::move(part));
     } else {
       store_.drop(part);
     }
   };
 
-  const auto ranges = view_.layout().ranges_in(table, replica->keys());
-  const auto home = std::ranges::find_if(ranges, [&](const Range* range) { return wants(*range); });
-  if (home == ranges.end()) return store_.drop(replica);
+  const Range* home = first_wanted(table, replica->keys());
+  if (home == nullptr) return store_.drop(replica);
   if (replica->damaged()) {
     // It cannot be split, so it stays with one range until that has another copy.
     if (std::exchange(reserved, std::nullopt)) unsettle(*replica);
-    return place(std::move(replica), **home);
+    return place(std::move(replica), *home);
   }
-  for (size_t next = 1; next < ranges.size(); ++next) {
-    const Range& left = *ranges[next - 1];
-    const Range& right = *ranges[next];
-    if (!candidates.contains(left.id) && !candidates.contains(right.id)) continue;
+  const Layout& layout = view_.layout();
+  const Range* left = &layout.range_at(table, replica->keys().begin);
+  const auto cut_at = [&](const std::optional<Key>& cut) {
+    if (!cut || *cut == replica->keys().begin || !replica->keys().contains(*cut)) return;
     CW_PROBE("cluster.replica_split");
+    const Range& right = layout.range_at(table, *cut);
     ReplicaPtr first;
-    std::tie(first, replica) = store_.split(replica, right.keys.begin, left.id, right.id);
-    place(std::move(first), left);
+    std::tie(first, replica) = store_.split(replica, *cut, left->id, right.id);
+    place(std::move(first), *std::exchange(left, &right));
+  };
+  const KeySet inside = listed.intersect(replica->keys());
+  for (const KeyInterval& keys : inside.intervals()) {
+    for (const Range* range : layout.ranges_in(table, keys)) {
+      cut_at(range->keys.begin);
+      cut_at(range->keys.end);
+    }
   }
-  place(std::move(replica), *ranges.back());
+  place(std::move(replica), *left);
+}
+
+const Range* ReplicaHost::first_wanted(TableId table, const KeyInterval& keys) const {
+  for (std::optional<Key> at = keys.begin; at && keys.contains(*at);) {
+    const Range& range = view_.layout().range_at(table, *at);
+    if (wants(range)) return &range;
+    at = range.keys.end;
+  }
+  return nullptr;
 }
 
 void ReplicaHost::follow_tables() {
   const auto is_gone = [&](TableId table) { return view_.layout().table(table) == nullptr; };
-  std::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
+  absl::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
   store_.drop_if([&](const Replica& replica) { return is_gone(replica.label().table); });
   std::map<TableId, Expiries> expiries;
   for (const auto& [id, table] : view_.layout().tables()) {
@@ -257,7 +291,8 @@ void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
   replica->set_schema(
       view_.layout().table(range.table)->schema);  // A peer's copy may lack columns.
   Held& held = in_use_[{range.table, replica->keys().begin}];
-  held = {std::move(replica), range.holder(view_.self()) == nullptr};
+  const RangeId whole_of = replica->keys() == range.keys ? range.id : RangeId{};
+  held = {std::move(replica), range.holder(view_.self()) == nullptr, whole_of};
 }
 
 std::vector<ReplicaPtr> ReplicaHost::replicas_in(TableId table, const KeyInterval& keys) const {
@@ -273,26 +308,33 @@ std::vector<ReplicaPtr> ReplicaHost::replicas_in(TableId table, const KeyInterva
 }
 
 KeySet ReplicaHost::missing(TableId table, const KeyInterval& keys) const {
+  const std::vector<ReplicaPtr> replicas = replicas_in(table, keys);
+  if (replicas.size() == 1 && replicas.front()->keys().contains(keys)) return {};
   KeySet gaps(keys);
-  for (const ReplicaPtr& replica : replicas_in(table, keys)) {
+  for (const ReplicaPtr& replica : replicas) {
     gaps = gaps.subtract(replica->keys());
   }
   return gaps;
 }
 
 ReplicaHost::Position ReplicaHost::current() const {
+  const bool none_lags = all_complete_ >= view_.epoch();
+  if (none_lags && all_keys_) return {*all_keys_, view_.epoch()};
   TableKeys::Intervals keys;
   for (const auto& [start, held] : in_use_) {
     if (held.reserved || held.replica->complete() < view_.epoch()) continue;
-    keys[start.first].push_back(held.replica->keys());
+    extend(keys[start.first], held.replica->keys());
   }
-  return {TableKeys(std::move(keys)), view_.epoch()};
+  Position position{TableKeys(std::move(keys)), view_.epoch()};
+  if (none_lags) all_keys_ = position.keys;
+  return position;
 }
 
 ReplicaHost::Position ReplicaHost::lagging(
     const std::function<bool(const Replica&)>& include) const {
   TableKeys::Intervals keys;
   Epoch complete = view_.epoch();
+  if (all_complete_ >= complete) return {{}, complete};
   for (const auto& [start, held] : in_use_) {
     const Replica& replica = *held.replica;
     if (held.reserved || replica.complete() >= view_.epoch() || replica.damaged()) continue;
@@ -300,7 +342,7 @@ ReplicaHost::Position ReplicaHost::lagging(
     if (replica.complete() < view_.trim()) {
       return {TableKeys({{start.first, {replica.keys()}}}), replica.complete()};
     }
-    keys[start.first].push_back(replica.keys());
+    extend(keys[start.first], replica.keys());
     complete = std::min(complete, replica.complete());
   }
   return {TableKeys(std::move(keys)), complete};
@@ -332,9 +374,11 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
       if (gap.epoch > replica->complete()) stops.try_emplace(replica.get(), gap.epoch.previous());
     }
   }
+  Epoch all_complete = kLastEpoch;
   for (const auto& [start, held] : in_use_) {
     const TableId table = start.first;
     Replica& replica = *held.replica;
+    const absl::Cleanup note = [&] { all_complete = std::min(all_complete, replica.complete()); };
     if (replica.complete() < after || replica.complete() >= through || replica.damaged() ||
         !keys.contains(table, replica.keys())) {
       continue;
@@ -348,6 +392,7 @@ void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
     }
     replica.apply(after, reached, own);
   }
+  all_complete_ = all_complete;
   changed_.wake_all();
 }
 
@@ -412,31 +457,50 @@ bool ReplicaHost::cannot_sync() const {
   return disk_failing_ || env_.disk().longest_running() > settings_.disk_timeout;
 }
 
+void ReplicaHost::report_whole(RangeId range, std::span<const ReplicaPtr> replicas,
+                               NodeReport& report) const {
+  Epoch synced = kLastEpoch;
+  uint64_t bytes = 0;
+  bool blocked = false;
+  bool following = true;
+  for (const ReplicaPtr& replica : replicas) {
+    synced = std::min(synced, replica->synced());
+    bytes += replica->bytes();
+    blocked = blocked || unavailable_at(replica->complete().next()) != nullptr;
+    following = following && replica->complete() >= view_.epoch();
+  }
+  if (blocked || report.disk_failing || view_.layout().parked().contains(range)) {
+    report.behind[range] = synced;
+  } else {
+    report.synced = std::min(report.synced, synced);
+  }
+  const auto read = read_seconds_.find(range);
+  // One that waits for room on the disk can still be copied elsewhere.
+  if (following || (report.disk_failing && !blocked)) {
+    report.replicas.push_back({range, bytes, read == read_seconds_.end() ? 0 : read->second});
+  }
+}
+
 NodeReport ReplicaHost::report() const {
   NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), cannot_sync()};
-  const std::vector<const Range*> given = view_.layout().ranges_on(view_.self());
-  for (const Range* range : given) {
-    const bool whole = missing(range->table, range->keys).empty();
-    const std::vector<ReplicaPtr> replicas = replicas_in(range->table, range->keys);
-    const bool blocked = std::ranges::any_of(replicas, [&](const ReplicaPtr& replica) {
-      return unavailable_at(replica->complete().next()) != nullptr;
-    });
-    if (whole && !blocked && !range->parked_after && !report.disk_failing) {
-      report.synced = std::min(report.synced, synced(*range, {}));
+  // Nearly every range is one replica, and searching for each by its keys would take long.
+  std::vector<std::pair<RangeId, const ReplicaPtr*>> single;
+  single.reserve(in_use_.size());
+  for (const auto& [start, held] : in_use_) {
+    single.emplace_back(held.whole_of, &held.replica);
+  }
+  std::ranges::sort(single, {}, [](const auto& each) { return each.first; });
+  auto next = single.begin();
+  const std::set<RangeId>& given = view_.layout().ids_on(view_.self());
+  for (const RangeId id : given) {
+    next = std::find_if(next, single.end(), [&](const auto& each) { return each.first >= id; });
+    if (next != single.end() && next->first == id && !(*next->second)->damaged()) {
+      report_whole(id, {next->second, 1}, report);
+    } else if (const Range& range = *view_.layout().range(id);
+               missing(range.table, range.keys).empty()) {
+      report_whole(id, replicas_in(range.table, range.keys), report);
     } else {
-      report.behind[range->id] = synced(*range, {});
-    }
-    if (!whole) continue;
-    uint64_t bytes = 0;
-    bool following = true;
-    for (const ReplicaPtr& replica : replicas) {
-      bytes += replica->bytes();
-      following = following && replica->complete() >= view_.epoch();
-    }
-    const auto read = read_seconds_.find(range->id);
-    // One that waits for room on the disk can still be copied elsewhere.
-    if (following || (report.disk_failing && !blocked)) {
-      report.replicas.push_back({range->id, bytes, read == read_seconds_.end() ? 0 : read->second});
+      report.behind[id] = {};
     }
   }
   report.has_all = report.replicas.size() == given.size();

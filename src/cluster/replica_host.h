@@ -7,6 +7,8 @@
 // the node should hold is dropped only once others cover its range. For the node's thread only.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "cluster/census.h"
 #include "cluster/cluster_view.h"
 #include "cluster/settings.h"
@@ -97,6 +99,7 @@ class ReplicaHost {
   struct Held {
     ReplicaPtr replica;
     bool reserved = false;
+    RangeId whole_of;  // A range that has, or had, exactly its keys, if that is known.
   };
 
   using Candidates = std::map<RangeId, std::vector<ReplicaPtr>>;
@@ -105,7 +108,8 @@ class ReplicaHost {
   void unsettle(const Replica& replica);
   void settle_some();
   void reconcile(std::span<const Range* const> ranges);
-  void share_out(ReplicaPtr replica, Candidates& candidates);
+  void share_out(ReplicaPtr replica, const KeySet& listed, Candidates& candidates);
+  const Range* first_wanted(TableId table, const KeyInterval& keys) const;
   void expire_reservations();
   bool wants(const Range& range) const;
   void follow_tables();
@@ -113,6 +117,8 @@ class ReplicaHost {
   void merge_neighbours(const Range& range);
   void use(ReplicaPtr replica, const Range& range);
   Epoch synced(const Range& range, Epoch if_missing) const;
+  // `replicas` make up the range.
+  void report_whole(RangeId range, std::span<const ReplicaPtr> replicas, NodeReport& report) const;
 
   Task<> settle_forever();
   Task<> sync_forever();
@@ -125,7 +131,10 @@ class ReplicaHost {
   ReplicaStore& store_;
   const ClusterSettings& settings_;
 
-  std::map<std::pair<TableId, Key>, Held> in_use_;
+  absl::btree_map<std::pair<TableId, Key>, Held> in_use_;
+  // These two spare each delivery a search of all replicas. A reconcile forgets them.
+  Epoch all_complete_;                         // Every replica in use has reached it.
+  mutable std::optional<TableKeys> all_keys_;  // Of those that are not reserved.
   std::map<RangeId, Reservation> reservations_;
   std::set<RangeId> incomplete_;
   std::map<RangeId, double> read_seconds_;

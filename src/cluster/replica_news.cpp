@@ -24,7 +24,7 @@ void ReplicaNews::shorten(NodeReport& report) {
   take_in(report.replicas);
   const bool is_whole = report.replicas.size() <= kShortList || known_ == 0 || known_ < forgotten_;
   forgotten_ = std::max(forgotten_, known_);
-  std::erase_if(told_, [&](const auto& entry) {
+  absl::erase_if(told_, [&](const auto& entry) {
     return entry.second.gone && entry.second.version <= forgotten_;
   });
   if (is_whole) return;
@@ -37,17 +37,22 @@ void ReplicaNews::shorten(NodeReport& report) {
 }
 
 void ReplicaNews::take_in(const std::vector<ReplicaReport>& replicas) {
+  std::vector<std::pair<double, const ReplicaReport*>> changed;
+  auto next = replicas.begin();
   for (auto& [range, told] : told_) {
-    if (!told.gone && !std::ranges::binary_search(replicas, range, {}, &ReplicaReport::range)) {
+    for (; next != replicas.end() && next->range < range; ++next) {
+      changed.emplace_back(-kLargeChange, &*next);
+    }
+    if (next != replicas.end() && next->range == range) {
+      const double change = told.gone ? kLargeChange : change_between(told.replica, *next);
+      if (change > 0) changed.emplace_back(-change, &*next);
+      ++next;
+    } else if (!told.gone) {
       told = {{}, version_, /*gone=*/true};
     }
   }
-  std::vector<std::pair<double, const ReplicaReport*>> changed;
-  for (const ReplicaReport& replica : replicas) {
-    const auto told = told_.find(replica.range);
-    const bool is_new = told == told_.end() || told->second.gone;
-    const double change = is_new ? kLargeChange : change_between(told->second.replica, replica);
-    if (change > 0) changed.emplace_back(-change, &replica);
+  for (; next != replicas.end(); ++next) {
+    changed.emplace_back(-kLargeChange, &*next);
   }
   std::ranges::sort(changed);
   for (size_t rank = 0; rank < changed.size(); ++rank) {

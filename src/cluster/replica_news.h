@@ -2,6 +2,8 @@
 // is sent follows changes and not ranges. Not thread-safe.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "cluster/census.h"
 
 namespace chunkwise {
@@ -23,7 +25,7 @@ class ReplicaNews {
 
   void take_in(const std::vector<ReplicaReport>& replicas);
 
-  std::map<RangeId, Told> told_;
+  absl::btree_map<RangeId, Told> told_;
   uint64_t version_ = 0;
   uint64_t known_ = 0;
   uint64_t forgotten_ = 0;  // Those that had gone by this version are no longer listed.

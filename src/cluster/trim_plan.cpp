@@ -16,6 +16,16 @@ struct Planner {
   Time now;
   const Layout& layout = state.layout();
   const Horizon& horizon = state.horizon();
+  mutable std::map<NodeId, Epoch> gone_by_node;
+
+  Epoch least_of_gone(const NodeReport& report) const {
+    const auto [known, is_new] = gone_by_node.try_emplace(report.node, kLastEpoch);
+    if (!is_new) return known->second;
+    for (const auto& [id, epoch] : report.behind) {
+      if (layout.range(id) == nullptr) known->second = std::min(known->second, epoch);
+    }
+    return known->second;
+  }
 
   Epoch synced(const Range& range) const {
     Epoch least = kLastEpoch;
@@ -24,10 +34,10 @@ struct Planner {
       if (report == nullptr) return {};
       least = std::min(least, report->synced);
       if (holder.joined > report->epoch) least = std::min(least, holder.synced);
+      const auto behind = report->behind.find(range.id);
+      if (behind != report->behind.end()) least = std::min(least, behind->second);
       // A range that the layout no longer has may have become this one.
-      for (const auto& [id, epoch] : report->behind) {
-        if (id == range.id || layout.range(id) == nullptr) least = std::min(least, epoch);
-      }
+      least = std::min(least, least_of_gone(*report));
     }
     return least;
   }

@@ -30,8 +30,9 @@ std::vector<const Range*> ranges_in_cell(const ClusterView& view, TableId table)
   const auto nodes = layout.cells().find(view.cell());
   if (nodes == layout.cells().end()) return ranges;
   for (const NodeId node : nodes->second) {
-    std::ranges::copy_if(layout.ranges_on(node), std::back_inserter(ranges),
-                         [&](const Range* range) {
+    std::ranges::copy_if(layout.count_in(table) < layout.count_on(node) ? layout.ranges_in(table)
+                                                                        : layout.ranges_on(node),
+                         std::back_inserter(ranges), [&](const Range* range) {
                            return range->table == table && view.home_of(*range).id == node;
                          });
   }

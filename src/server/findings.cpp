@@ -132,7 +132,7 @@ Task<Json> read_vitals(ApiContext& context) {
                  {"nodes_down", down.size()},
                  {"disks_failing", view.failing_disks().size()},
                  {"disk_failing", view.failing_disks().count(view.self())},
-                 {"ranges", view.layout().ranges_on(view.self()).size()},
+                 {"ranges", view.layout().count_on(view.self())},
                  {"ranges_without_majority", view.ranges_without_majority(down).size()},
                  {"jobs_running", context.book.count(JobState::kRunning)},
                  {"jobs_queued", context.book.count(JobState::kQueued)},

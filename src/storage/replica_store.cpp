@@ -110,6 +110,7 @@ ReplicaPtr ReplicaStore::succeed(std::span<const ReplicaPtr> parents, RangeId ra
     heir->set_schema(parent->label_.schema);
     heir->synced_ = std::min(heir->synced_, parent->synced_);
     heir->oldest_snapshot_ = std::max(heir->oldest_snapshot_, parent->oldest_snapshot_);
+    if (parent->memory_bytes() > 0) unflushed_.insert(heir.get());
     heir->damaged_ |= parent->damaged_;
     depth = std::max(depth, parent->layers_.size());
   }
@@ -153,12 +154,16 @@ ReplicaPtr ReplicaStore::merge(ReplicaPtr left, ReplicaPtr right, RangeId range)
 
 void ReplicaStore::drop(const ReplicaPtr& replica) {
   replica->store_ = nullptr;
-  std::erase(replicas_, ReplicaPtr(replica));  // A copy, as `replica` may be an element.
+  unflushed_.erase(replica.get());
+  // From the end, where the rest of one that is being cut into many is.
+  const auto found = std::ranges::find(replicas_.rbegin(), replicas_.rend(), replica);
+  if (found != replicas_.rend()) replicas_.erase(std::prev(found.base()));
 }
 
 void ReplicaStore::drop_if(const std::function<bool(const Replica&)>& is_unwanted) {
   std::erase_if(replicas_, [&](const ReplicaPtr& replica) {
     if (is_unwanted(*replica)) replica->store_ = nullptr;
+    if (replica->retired()) unflushed_.erase(replica.get());
     return replica->retired();
   });
 }
@@ -315,9 +320,11 @@ Task<> ReplicaStore::check_files() {
 
 uint64_t ReplicaStore::memory_bytes() const {
   uint64_t sum = 0;
-  for (const ReplicaPtr& replica : replicas_) {
-    if (!replica->damaged_) sum += replica->memory_bytes();
-  }
+  absl::erase_if(unflushed_, [&](const Replica* replica) {
+    const uint64_t bytes = replica->damaged_ ? 0 : replica->memory_bytes();
+    sum += bytes;
+    return bytes == 0;
+  });
   return std::max(sum, counted_bytes_->load());
 }
 

@@ -7,6 +7,8 @@
 // manifest nor any replica or view uses it.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <map>
 
@@ -138,6 +140,8 @@ class ReplicaStore {
   std::vector<Stamp> histories_;
   std::function<Stamp()> newest_stamp_;
   std::vector<ReplicaPtr> replicas_;
+  // Those of them that may have writes in memory.
+  mutable absl::flat_hash_set<const Replica*> unflushed_;
   std::map<FileId, SegmentPtr> staged_;
   // Other threads may be the last to hold a batch.
   std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();

@@ -12,6 +12,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kManyReplicas = 64;
+constexpr size_t kPlansInOneTurn = 1024;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr uint64_t kLeastMergeBytes = uint64_t{32} << 20;
 
@@ -67,7 +68,10 @@ void Upkeep::notice_files() {
 }
 
 void Upkeep::notice_writes(Replica& replica) {
-  if (replica.memory_bytes() > 0) memory_wanted_.notify();
+  if (replica.memory_bytes() > 0) {
+    store_.unflushed_.insert(&replica);
+    memory_wanted_.notify();
+  }
   const RecentWrites& recent = replica.recent_;
   if (!replica.tidying_ && recent.is_being_read(store_.env_.now()) &&
       (recent.is_far_behind() || recent.plan_merge())) {
@@ -91,9 +95,13 @@ Task<> Upkeep::repeat(Signal& wanted, Task<> (Upkeep::*pass)()) {
 
 Task<> Upkeep::tend_memory() {
   if (store_.memory_bytes() >= store_.settings_.memory_bytes) co_await store_.sync();
+  const auto is_full = [&](const Replica* replica) {
+    return replica->memory_bytes() >= store_.settings_.flush_bytes;
+  };
+  if (std::ranges::none_of(store_.unflushed_, is_full)) co_return;
   std::vector<Task<>> work;
   for (const ReplicaPtr& replica : store_.replicas_) {
-    if (replica->memory_bytes() >= store_.settings_.flush_bytes) work.push_back(flush(replica));
+    if (is_full(replica.get())) work.push_back(flush(replica));
   }
   const uint64_t flushed_before = flushed_bytes_;
   co_await when_all(std::move(work));
@@ -101,9 +109,12 @@ Task<> Upkeep::tend_memory() {
 }
 
 Task<> Upkeep::tend_files() {
-  std::vector<ReplicaPtr> replicas = store_.replicas_;
+  std::vector<ReplicaPtr> replicas;
+  std::ranges::copy_if(store_.replicas_, std::back_inserter(replicas),
+                       [](const ReplicaPtr& replica) { return !replica->layers_.empty(); });
   store_.env_.random().shuffle(replicas);  // The budget may not reach them all.
-  for (const ReplicaPtr& replica : replicas) {
+  for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
+    if (++seen % kPlansInOneTurn == 0) co_await store_.env_.yield();
     if (!is_active(*replica) || replica->compacting_) continue;
     const std::optional<LayerRange> range = plan(*replica);
     if (!range) continue;

@@ -79,3 +79,14 @@ def test_no_turn_of_the_event_loop_is_long_when_many_parts_commit(cluster):
     post(cluster, f"commit?load=7&pages={pages}")
     table.run(total)
     assert cluster.metrics(0)["longest_stall_seconds"] <= cluster.stall_limit
+
+
+def test_the_largest_presplit_fails_no_other_tables_calls(cluster):
+    db = cluster.connect()
+    for name in "ab":
+        large = db.create_table(name, {"id": "int"}, "id")
+        large.presplit([{"id": n} for n in range(100_000)], total_bytes=1 << 60)
+    table = db.create_table("t", {"id": "int"}, "id")
+    table.write([{"id": 1}], timeout=20)
+    assert table.submit(total, timeout=20).result() == 1
+    assert cluster.status()["nodes"][0]["ranges"] == 200_001

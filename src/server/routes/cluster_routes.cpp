@@ -25,7 +25,7 @@ Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
                      {"disk_failing", view.failing_disks().contains(id)},
                      {"draining", node.draining},
                      {"log_only", node.dedicated},
-                     {"ranges", view.layout().ranges_on(id).size()}});
+                     {"ranges", view.layout().count_on(id)}});
   }
   return nodes;
 }

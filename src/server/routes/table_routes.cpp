@@ -38,7 +38,7 @@ Json describe_table(const Layout& layout, const TableInfo& table) {
   json.update(to_json(table.schema));
   json["id"] = fmt::format("{:016x}", table.id);
   json["retention"] = describe_retention(table);
-  json["ranges"] = layout.ranges_in(table.id).size();
+  json["ranges"] = layout.count_in(table.id);
   return json;
 }
 

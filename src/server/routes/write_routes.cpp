@@ -201,7 +201,7 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
   StoreNode& store = call.context.store;
   const Epoch epoch = co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
   co_await store.wait_for_second_log(epoch, call.deadline());
-  co_return json_response({{"ranges", store.view().layout().ranges_in(table.id).size()}});
+  co_return json_response({{"ranges", store.view().layout().count_in(table.id)}});
 }
 
 RecordBatch as_page(const Schema& /*schema*/, Operations operations) {
