@@ -10,6 +10,7 @@ Found by an independent tester (a model), who compared a job's scores with `pred
 | XGBoost regressors missed by 2e-4 | it adds its leaves in 32 bits, and the trial allowed 1e-5 of the largest score | each sum is rounded to 32 bits, and the trial allows 1e-6 |
 | a linear model with `float32` weights (found while fixing these) | BLAS adds in 32 bits, in an order of its own | refused, except for a scaled classifier whose weights have a norm of at most 12 |
 | behind a scaler on `float32` or a mixed frame: scikit-learn's trees, a small XGBoost model, `HuberRegressor` (a second tester) | a pipeline that showed no sign of its type was taken for `float64` | more signs are read, and without any it is refused until `dtype` is given |
+| XGBoost's `exact` method; linear classifiers on features that are not centred; rare seeds of default pipelines (a third tester) | `exact` splits between values. Trial rows lay near zero. A scaler's rounding and a few splits fitted by chance | `exact` is read as such, sums are bounded by the features' means, rounding is tried on a scaler with awkward numbers, and splits must all fit or lead beyond chance |
 
 Rounding is Veltkamp's splitting, three operations on doubles, so scoring stays native code.
 
@@ -22,6 +23,7 @@ Three scalers keep the type in an attribute. `StandardScaler` does not, and refu
 - XGBoost's splits are outputs of the scaler. In 32 bits, many floats are no output at all.
 - scikit-learn's splits near a feature's mean lead back to a 32-bit value, but only by the mean that was subtracted, which was rounded in 32 bits.
 - A linear model's weights show the type if its solver keeps it. A copy is fitted on 40 rows to find that out.
+- A sum that is a decimal fraction, as of cents, shows 64 bits.
 - A sum with lower bits than any likely 32-bit value has shows 64 bits. A short sum shows nothing: a frame of `float32` and `int64` columns has it too, and is scaled in 64 bits.
 
 These signs are statistical. A sweep of 14 models, five kinds of values and five kinds of frame had 82 of 1,050 pipelines score otherwise. With the signs above, none of its 700 behind a
@@ -34,3 +36,5 @@ Each XGBoost tree costs three more dependent operations a record. On three cores
 
 Some pipelines that were scored rightly now need `dtype`. Behind a plain `StandardScaler` on `float64`, the sweep had extra trees, `HuberRegressor` and liblinear on whole numbers, and scikit-learn's trees on skewed
 features. It is likelier with many training rows, whose sums show less, and usual behind a `RobustScaler` that does not centre.
+Of 453 small random pipelines on `float64` behind a plain `StandardScaler`, 36 need it (42 before the sums of cents were read), nearly all of them a few of scikit-learn's trees.
+Taking those for `float64` would be wrong for their `float32` twins, which show no sign either, so the refusal stays.

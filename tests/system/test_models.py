@@ -1,5 +1,6 @@
 """Trained models score as their libraries do, in the client and in a job."""
 
+import contextlib
 import math
 import os
 import sys
@@ -10,7 +11,8 @@ import pandas
 import pytest
 
 import chunkwise
-from chunkwise.models.scoring import rounded
+from chunkwise.models.from_sklearn import in_32_bits, read_scaler
+from chunkwise.models.scoring import rounded, scaled
 
 xgboost, lightgbm = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 ensemble, linear = map(pytest.importorskip, ["sklearn.ensemble", "sklearn.linear_model"])
@@ -200,6 +202,57 @@ def test_large_terms_that_cancel_in_32_bits_are_refused(steps):
     trained = pipeline.make_pipeline(*steps, linear.LogisticRegression())
     with pytest.raises(chunkwise.Refused, match="fit it on float64"):
         chunkwise.model(trained.fit((rows * 10).astype("float32"), labels))
+
+
+def hard_cases(rng):
+    """Rows and steps whose signs of 32 bits were misread."""
+    standard, xgb = scaling.StandardScaler, xgboost.XGBClassifier
+    latitudes = rng.normal(48.1, 0.05, (3000, 3))
+    yield rng.uniform(0, 1, (3000, 1)).round(3), standard(), xgb(tree_method="exact", **XGB)
+    yield latitudes, standard(with_mean=False), linear.LogisticRegression(solver="liblinear", C=100)
+    yield latitudes, scaling.RobustScaler(with_centering=False), linear.LogisticRegression(C=100)
+    yield rng.integers(0, 11, (3000, 1)) / 2, standard(), WITHOUT_MISSING["boosted"]()
+
+
+@pytest.mark.parametrize("dtype", ["float16", "float32"])
+@pytest.mark.parametrize("seed", range(4))
+def test_a_pipeline_of_short_floats_is_scored_alike_or_refused(seed, dtype):
+    rng = numpy.random.default_rng(seed)
+    for rows, *steps in list(hard_cases(rng))[: 1 if dtype == "float16" else None]:
+        labels = (rows[:, 0] - rows[:, 0].mean()) / rows[:, 0].std() + rng.normal(size=3000) > 0
+        rows = rows.astype(dtype)
+        trained = pipeline.make_pipeline(*steps).fit(rows[:1000], labels[:1000])
+        with contextlib.suppress(chunkwise.Refused):
+            ours = list(map(chunkwise.model(trained), rows.tolist()))
+            assert abs(library_scores(trained, rows) - ours).max() < 1e-6, steps
+
+
+def test_a_scaler_whose_numbers_are_nearly_32_bit_ones():
+    scaler = scaling.StandardScaler().fit(numpy.array([[0], [180]], "float32"))
+    scaler.mean_[:], scaler.scale_[:] = 90, float(numpy.float32(117.3)) * (1 + 1e-10)
+    rows = numpy.linspace(0, 900, 100_000, dtype="float32")[:, None]
+    (numbers,) = in_32_bits(scaler, read_scaler(scaler))
+    ours = [scaled(value, *numbers, True) for value in rows[:, 0].tolist()]
+    assert ours == scaler.transform(rows)[:, 0].tolist()
+
+
+@pytest.mark.parametrize("name", SHOW_LITTLE)
+def test_a_sum_of_cents_shows_64_bits(name):
+    rows, labels = payments("cents")
+    rows = rows[:, :1]
+    trained = pipeline.make_pipeline(scaling.StandardScaler(), SHOW_LITTLE[name]())
+    ours = list(map(chunkwise.model(trained.fit(rows, labels)), rows.tolist()))
+    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+
+
+@pytest.mark.known_issue("wrong-22")
+def test_a_model_that_was_trained_on_a_sparse_matrix():
+    rows, labels = sample(1, False)
+    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
+    trained = WITH_MISSING["xgboost"]().fit(matrix, labels)
+    with contextlib.suppress(chunkwise.Refused):
+        ours = list(map(chunkwise.model(trained), rows.tolist()))
+        assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
 
 
 def test_rounding_is_that_of_32_bit_floats_even_at_ties():

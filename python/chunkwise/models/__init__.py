@@ -42,14 +42,15 @@ def model(trained: Any, dtype: str | None = None) -> Score:
             singles = list(map(from_sklearn.in_32_bits, before, doubles))
             scalings = [Scaling(doubles, singles, feature) for feature in range(reading.width)]
             single = dtype == "float32" if dtype else is_single(before, reading, scalings)
-            if single and reading.has_single_weights and not (before and has_small_sums(reading)):
+            centres = from_sklearn.centres_of(before[-1]) if before else None
+            if single and reading.has_single_weights and not has_small_sums(reading, centres):
                 raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
             rest = reading.takes_missing, reading.margin, reading.link
             in_32 = scorer(reading.width, singles, True, *rest)
             score = in_32 if single else scorer(reading.width, doubles, False, *rest)
             predict = reading.predict if trained is last else from_sklearn.scores_of(trained)
             try_out(score, predict, reading, scalings, bool(single))
-            if single is None and not are_alike(score, in_32, reading, scalings):
+            if single is None and not are_alike(score, in_32, reading, scalings, centres):
                 raise Unsupported(
                     "its scores depend on the type of its training data, which it does not show; "
                     'pass dtype="float64", or dtype="float32" if numpy.asarray(X) has that type'

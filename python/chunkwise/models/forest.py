@@ -67,8 +67,10 @@ def limit_after_rounding(limit: float, strict: bool = False) -> float:
 
 
 class Forest:
-    def __init__(self, width: int, cut_at: Cuts) -> None:
+    def __init__(self, width: int, cut_at: Cuts, strict: bool = False) -> None:
+        """If `strict`, a value on a cut is above it."""
         self.width = width
+        self._strict = strict
         self._cut_at = cut_at
         self._cuts: list[tuple[int, float]] = []
         self.roots: list[int] = []
@@ -84,7 +86,7 @@ class Forest:
         feature, limit = int(feature), float(cut)
         self._cuts.append((feature, limit))
         if self._cut_at is not Cuts.BETWEEN_DOUBLES:
-            limit = limit_after_rounding(limit, strict=self._cut_at is Cuts.ON_SINGLES)
+            limit = limit_after_rounding(limit, self._strict)
         limit = min(limit, LARGEST)
         self.limits.append((feature, limit))
         self._nodes.append((feature + self.width * bool(missing_below), limit, below, above))

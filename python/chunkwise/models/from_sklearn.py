@@ -35,15 +35,27 @@ def in_32_bits(step: Any, scaler: Scaler) -> Scaler:
     """Some scalers, in some releases, round their own numbers before they work on 32-bit floats."""
     import numpy
 
-    noise = numpy.random.default_rng(0).normal(size=(50, len(scaler)))
-    a, b, c, d = numpy.array(scaler).T
-    rows = ((noise - d) / c * b + a).astype("float32")
-    ours = [[scaled(v, *each, True) for v, each in zip(row, scaler)] for row in rows.tolist()]
-    if not numpy.isfinite(rows).all() or numpy.array_equal(step.transform(rows), ours):
+    # Its own numbers may be so near to 32-bit ones that few rows would show it.
+    rows = numpy.random.default_rng(0).normal(1, 3, (50, 20)).astype("float32")
+    clone = importlib.import_module("sklearn.base").clone
+    copy = clone(step).fit(rows.astype(getattr(step.scale_, "dtype", "float64")))
+    numbers = read_scaler(copy)
+    ours = [[scaled(v, *each, True) for v, each in zip(row, numbers)] for row in rows.tolist()]
+    if numpy.array_equal(copy.transform(rows), ours):
         return scaler
     return tuple(
         (to_float32(a), to_float32(b), to_float32(c), to_float32(d)) for a, b, c, d in scaler
     )
+
+
+def centres_of(step: Any) -> list[float] | None:
+    """What a scaler's outputs lie within a few units of. None if it does not show."""
+    name, width = type(step).__name__, step.n_features_in_
+    if step.scale_ is None or (name == "RobustScaler" and not step.with_centering):
+        return None
+    if name == "StandardScaler" and not step.with_mean:
+        return list(map(float, step.mean_ / step.scale_))
+    return [max(map(abs, getattr(step, "feature_range", [1]))) - 1.0] * int(width)
 
 
 def scores_of(estimator: Any) -> Callable[[Any], Any]:

@@ -21,6 +21,7 @@ def read(model: Any) -> Reading:
         raise Unsupported(f"it takes {model.missing} for a missing value")
     booster = model.get_booster() if is_estimator else model
     predict = scores_of(model) if is_estimator else booster.inplace_predict
+    is_exact = "grow_colmaker" in booster.save_config()
     if is_estimator and booster.attr("best_iteration") is not None:
         booster = booster[: booster.best_iteration + 1]
     learner = json.loads(booster.save_raw("json"))["learner"]
@@ -29,7 +30,8 @@ def read(model: Any) -> Reading:
         raise Unsupported(f"its booster is {kind}, not gbtree")
     if int(settings["num_class"]) > 1 or int(settings.get("num_target", 1)) > 1:
         raise Unsupported("it has several classes or outputs")
-    forest = Forest(int(settings["num_feature"]), Cuts.ON_SINGLES)
+    cut_at = Cuts.BETWEEN_SINGLES if is_exact else Cuts.ON_SINGLES
+    forest = Forest(int(settings["num_feature"]), cut_at, strict=True)
     for tree in learner["gradient_booster"]["model"]["trees"]:
         _add_tree(forest, tree)
     link, start = _LINKS.get(objective, ""), to_float32(float(settings["base_score"].strip("[]")))

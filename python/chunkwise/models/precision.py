@@ -7,6 +7,7 @@ last bits of its own sums. Each sign gives True for 32 bits, False for 64, or No
 """
 
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -18,6 +19,7 @@ _MOST_CUTS = 200  # Of each feature.
 _LEAST_MISSES = 10  # By chance the cuts avoid as many about once in 20,000 times.
 _LEAST_VOTES = 2  # One cut may fit by chance.
 _LEAST_CENTRAL_CUTS = 30
+_CHANCE = 2e-7  # Twice this share of all sums are as near to a decimal fraction.
 
 
 class Scaling:
@@ -46,6 +48,10 @@ def is_single(steps: list[Any], reading: Reading, scalings: list[Scaling]) -> bo
                 return bool(kept.itemsize == 4)
     if not steps or reading.has_single_weights or not (reading.cuts or reading.weights):
         return reading.has_single_weights
+    if _has_decimal_sums(steps[0]):
+        return False
+    if _has_half_cuts(reading):
+        raise Unsupported("it was trained on float16")
     if reading.weights:
         found = False if reading.would_keep_single() else None
     else:
@@ -73,9 +79,14 @@ def _sign_of_cuts(reading: Reading, scalings: list[Scaling]) -> bool | None:
     return signs.pop() if len(signs) == 1 else None
 
 
-def _is_short(cut: float) -> bool:
-    """Whether it has as few bits as the middle of two 32-bit floats. LightGBM adds a last one."""
-    return any(math.frexp(c)[0] * 2**40 % 1 == 0 for c in (cut, math.nextafter(cut, -math.inf)))
+def _has_half_cuts(reading: Reading) -> bool:
+    cuts = {cut for _, cut in reading.cuts if 1e-30 < abs(cut) < 1e30}
+    return len(cuts) >= 10 and sum(_is_short(cut, 15) for cut in cuts) > 0.9 * len(cuts)
+
+
+def _is_short(cut: float, bits: int = 40) -> bool:
+    """Whether it has as few bits as the middle of two short floats. LightGBM adds a last one."""
+    return any(math.frexp(c)[0] * 2**bits % 1 == 0 for c in (cut, math.nextafter(cut, -math.inf)))
 
 
 def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
@@ -83,7 +94,7 @@ def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
 
     def pairs(cut: float, places: int) -> Iterator[tuple[float, float]]:
         twice = round(2 * scaling.back(cut) * 10**places)
-        for gap in range(twice % 2, 5, 2):
+        for gap in range(twice % 2, 6, 2):
             yield (twice - gap) // 2 / 10**places, (twice + gap) // 2 / 10**places
 
     def fits(cut: float, places: int, stored: Callable[[float], float], single: bool) -> bool:
@@ -96,13 +107,21 @@ def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
     ways: list[tuple[Callable[[float], float], bool]]
     ways = [(to_float32, True), (float, False), (to_float32, False)]
     spread = abs(scaling.back(1) - scaling.back(0))
-    for places in range(3):
-        if spread * 10**places > 1e5:  # So fine a grid has a value for any cut.
-            break
-        single, *doubles = (sum(fits(cut, places, *way) for cut in cuts) for way in ways)
-        if max(single, *doubles) > len(cuts) / 2:
-            lead = single - max(doubles)
-            return lead if abs(lead) > len(cuts) / 20 else 0
+    grids = [  # A finer one has a value for any cut.
+        [[fits(cut, places, *way) for cut in cuts] for way in ways]
+        for places in range(3)
+        if spread * 10**places <= 1e5
+    ]
+    for single, *doubles in grids:
+        double = max(doubles, key=sum)
+        if max(sum(single), sum(double)) <= len(cuts) / 2:
+            continue
+        lead, unlike = sum(single) - sum(double), sum(map(operator.ne, single, double))
+        # A cut between values far apart fits by chance. So one arithmetic alone must give every
+        # cut, or lead by more than chance does.
+        explaining = {way > 0 for grid in grids for way, fitting in enumerate(grid) if all(fitting)}
+        is_clear = explaining == {lead < 0} or abs(lead) > 3 * math.sqrt(unlike)
+        return lead if is_clear and abs(lead) > len(cuts) / 20 else 0
     return 0
 
 
@@ -147,6 +166,19 @@ def _sign_of_central_cuts(scaling: Scaling, cuts: list[float]) -> bool | None:
         return False
     lead = sum(1 if miss(cut, True) < miss(cut, False) else -1 for cut in central)
     return lead > 0 if abs(lead) > 4 * math.sqrt(len(central)) else None
+
+
+def _has_decimal_sums(step: Any) -> bool:
+    """Whether a feature adds up to a number such as 1234.57, as 32-bit floats cannot."""
+    if getattr(step, "mean_", None) is None:
+        return False
+    for total in (step.mean_ * step.n_samples_seen_).tolist():
+        for places in range(1, 5) if math.isfinite(total) else ():
+            units = total * 10**places
+            miss = max(abs(math.remainder(units, 1)), math.ulp(units))
+            if miss < _CHANCE and round(units) % 5**places != 0:
+                return True
+    return False
 
 
 def _has_long_sums(step: Any) -> bool:

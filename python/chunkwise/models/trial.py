@@ -33,23 +33,32 @@ def try_out(
         raise Unsupported("its scores are not those of its weights or trees alone")
 
 
-def are_alike(one: Score, other: Score, reading: Reading, scalings: list[Scaling]) -> bool:
+def are_alike(
+    one: Score, other: Score, reading: Reading, scalings: list[Scaling], centres: list[float] | None
+) -> bool:
     """Never for trees, where the least difference may pick another branch, or for a regressor,
     whose error grows with its features."""
-    is_bounded = bool(reading.weights) and reading.link == "logistic"
-    return is_bounded and all(
-        abs(one(row) - other(row)) < _TOLERANCE / 2 for row in _rows(reading, scalings)
-    )
+    if not reading.weights or reading.link != "logistic" or centres is None:
+        return False
+    rows = _unscaled(_linear_inputs(reading, centres), scalings)
+    return all(abs(one(row) - other(row)) < _TOLERANCE / 2 for row in rows)
 
 
-def has_small_sums(reading: Reading) -> bool:
+def has_small_sums(reading: Reading, centres: list[float] | None) -> bool:
     """Whether a linear model of scaled features may add them in 32 bits in any order."""
-    intercept = reading.margin([0.0] * reading.width)
-    return reading.link == "logistic" and math.hypot(intercept, *reading.weights) <= _MOST_WEIGHT
+    if centres is None or reading.link != "logistic":
+        return False
+    terms = [weight * math.hypot(1, centre) for weight, centre in zip(reading.weights, centres)]
+    return math.hypot(reading.margin([0.0] * reading.width), *terms) <= _MOST_WEIGHT
 
 
 def _rows(reading: Reading, scalings: list[Scaling]) -> list[list[float]]:
-    inputs = _linear_inputs(reading) if reading.weights else _forest_inputs(reading)
+    if reading.weights:
+        return _unscaled(_linear_inputs(reading, [0.0] * reading.width), scalings)
+    return _unscaled(_forest_inputs(reading), scalings)
+
+
+def _unscaled(inputs: list[list[float]], scalings: list[Scaling]) -> list[list[float]]:
     return [[scaling.back(value) for scaling, value in zip(scalings, row)] for row in inputs]
 
 
@@ -66,11 +75,14 @@ def _forest_inputs(reading: Reading) -> list[list[float]]:
     return [list(map(draw, choices)) for _ in range(_ROWS)]
 
 
-def _linear_inputs(reading: Reading) -> list[list[float]]:
+def _linear_inputs(reading: Reading, centres: list[float]) -> list[list[float]]:
     """Their margins lie round zero, where one link differs most from another."""
     rng, weights = random.Random(0), reading.weights
     heaviest = max(range(reading.width), key=lambda feature: abs(weights[feature]))
-    rows = [[rng.gauss(0, 1) / max(1, abs(weight)) for weight in weights] for _ in range(_ROWS)]
+    rows = [
+        [c + rng.gauss(0, 1) / max(1, abs(w)) for w, c in zip(weights, centres)]
+        for _ in range(_ROWS)
+    ]
     for row in rows if reading.link and abs(weights[heaviest]) > 1e-20 else ():
         row[heaviest] += (rng.uniform(-3, 3) - reading.margin(row)) / weights[heaviest]
     return rows
