@@ -153,6 +153,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
 - wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
+- wrong-22: [Models whose library changed the training rows](wrong-22-models-of-sparse-matrices.md)
 - wrong-40: [`is` and `id` on a second table's records](wrong-40-identity-of-a-second-tables-records.md)
 - wrong-41: [Records that pose as dicts could not be rebuilt](wrong-41-records-that-pose-as-dicts.md)
 - wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
@@ -184,6 +185,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - file-22: [JSON members that were merged, and folders that were not read](file-22-members-and-folders.md)
 - file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
 - file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
+- file-25: [Reports whose totals, remarks or second tables loaded](file-25-reports-whose-totals-loaded.md)
 
 ## Bugs: security
 

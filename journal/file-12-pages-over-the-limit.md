@@ -5,4 +5,4 @@ An independent tester (a model) found loads that failed with the advice to use `
 Python sized a page by the one before. It now cuts a page that comes out too large again, and stops taking dicts when their text looks like a page's worth. The command line sized pages by their text alone, and never cut an array.
 It now cuts both at a number of fields too. Both count the fields that records leave out.
 
-The tests of pages in `tests/system/test_load_accounts.py` show it. A page that is cut again is packed twice.
+The tests of pages in `tests/system/test_load_pages.py` show it. A page that is cut again is packed twice.

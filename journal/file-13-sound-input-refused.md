@@ -12,4 +12,4 @@ An independent tester (a model) found false or raw errors for sound input.
 
 The developers (models) added a title that begins with a quote, marks inside joined files and JSON Lines with CR ends. bzip2, xz, lz4, 7-Zip and tar are now refused by name.
 
-`tests/system/test_load_accounts.py`, `test_frames.py` and `test_exact_input.py` show it. It costs nothing.
+`tests/system/test_load_bytes.py`, `test_frames.py` and `test_exact_input.py` show it. It costs nothing.

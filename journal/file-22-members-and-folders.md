@@ -6,4 +6,4 @@ Members were kept apart only if counting proved that they met in a record. Two m
 
 Folders were read up to the first whose label was no column name. Any label now gives a column, named as a header would be, and so does a folder further up if the files differ in it. The check for text files had the same fault.
 
-`tests/system/test_load_accounts.py` and `test_frames.py` show it. It costs nothing.
+`tests/system/test_load_columns.py` and `test_frames.py` show it. It costs nothing.

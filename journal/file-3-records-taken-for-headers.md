@@ -11,7 +11,7 @@ A glossary may hold its own column's name, so `--second-header` settles it. `--h
 
 Nothing marks a second table of only text that has none of the first one's names in its place, and no blank line above it. That reads as an ordinary file. [A missing header](file-24-a-first-record-taken-for-the-header.md) and [repeated titles](file-23-repeated-titles.md) came later.
 
-`tests/system/test_load_accounts.py` shows it. So does `test_round_trips.py`, which saves random tables in random dialects. In 1,800 of them it found one more misread, a title with a delimiter and a space above two columns of text, which now stops the load.
+`tests/system/test_load_headers.py` shows it. So does `test_round_trips.py`, which saves random tables in random dialects. In 1,800 of them it found one more misread, a title with a delimiter and a space above two columns of text, which now stops the load.
 
 With the checks for totals, the first reading of 2 million rows took 0.9 to 1.2 s for 0.8 to 1.0 s, and with only text in them 0.8 s for 0.4 s (`--dry-run`, three cores of a busy machine, three runs each).
 Folding each field to compare it with the names took 1.6 s, so its first three letters are looked up first.

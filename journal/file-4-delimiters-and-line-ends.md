@@ -6,4 +6,4 @@ Ties between delimiters went to the comma. Now a tab wins, and so does another d
 
 The line end was guessed by counting CRs and LFs, also inside quotes. Only those outside count now. And a row that ended at the other kind went unnoticed if the next one stayed open, so the reader refuses any row that ends before its line does.
 
-`tests/system/test_load_accounts.py` and `test_round_trips.py` show it. The cost is part of [that of finding the header](file-3-records-taken-for-headers.md).
+`tests/system/test_load_headers.py` and `test_round_trips.py` show it. The cost is part of [that of finding the header](file-3-records-taken-for-headers.md).

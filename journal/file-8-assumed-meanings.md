@@ -8,4 +8,4 @@ if their years were short or one cell was no date, and that `--dates` rewrote so
 Each file decided alone whether to rewrite its dates. That is now decided once for a column, from all files and the table's first 10,000 records, which are read only if a file spells dates otherwise than 2026-01-31. If they disagree the load stops, and
 `--type COLUMN=date` or `=str` settles it. The schema does not say that a column of text holds dates, and saying so would have changed a stored format. A column that is empty in those first records is treated as in a new table.
 
-`tests/system/test_load.py` and `tests/system/test_load_accounts.py` show it. The price is that some files need an option which loaded without one.
+`tests/system/test_load.py` and `tests/system/test_load_columns.py` show it. The price is that some files need an option which loaded without one.

@@ -81,25 +81,53 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
 
 
 def _is_in_order(table: Any, index: Mapping[str, Any], numbers: range) -> bool:
-    """A range is kept in the metadata alone, which stays as it is when a table is sorted. So only
-    the frame that the table was made from can show that the two still go together."""
+    """A range is kept in the metadata alone, which stays as it is when a table is sorted. Sorting
+    copies every column, so one that is still the frame's own memory shows that the two go together.
+    Failing that, only the frame that the table was made from can."""
     pandas, pyarrow = sys.modules.get("pandas"), sys.modules["pyarrow"]
     if len(numbers) != len(table) or pandas is None:
         return False
-
     rows, wanted = pyarrow.table(table.columns, table.schema.names), pandas.Index(numbers)
+    own = _buffers_of_numbers(rows)
+    if len(numbers) < 2 or any(not each.is_mutable and each.parent is None for each in own):
+        return True
 
-    def is_its_frame(frame: Any) -> bool:
+    def has_its_rows(frame: Any) -> bool | None:
+        """None for a frame of other columns, or with another index."""
         try:
             if frame.index.name != index["name"] or not frame.index.equals(wanted):
+                return None
+            made, again = (
+                pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
+                for _ in range(2)
+            )
+            if not made.cast(rows.schema).equals(rows):
                 return False
-            made = pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
-            return bool(made.cast(rows.schema).equals(rows))
         except (AttributeError, KeyError, TypeError, ValueError, pyarrow.ArrowException):
-            return False
+            return None
+        # A frame that was made from the table has its rows too, but lends it no memory.
+        lent = _addresses(made) & _addresses(again)
+        return not lent or not lent.isdisjoint(_addresses(rows))
 
-    frames = (each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame))
-    return len(numbers) < 2 or any(map(is_its_frame, frames))
+    frames = [each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame)]
+    found = set(map(has_its_rows, frames))
+    return True in found and (bool(own) or False not in found)
+
+
+def _buffers_of_numbers(table: Any) -> list[Any]:
+    types = sys.modules["pyarrow"].types
+    return [
+        column.chunk(0).buffers()[1]
+        for column in table.columns
+        if column.num_chunks == 1 and column.chunk(0).offset == 0
+        if types.is_integer(column.type)
+        or types.is_floating(column.type)
+        or types.is_timestamp(column.type)
+    ]
+
+
+def _addresses(table: Any) -> set[int]:
+    return {each.address for each in _buffers_of_numbers(table)}
 
 
 def _numbers_rows(name: str, column: Any) -> bool:
@@ -145,7 +173,8 @@ def _column_for(label: str, known: Collection[str]) -> str:
 
 def partitions_of(files: Sequence[str], known: Collection[str] = ()) -> list[dict[str, str | None]]:
     """For each file, the columns that Spark and Hive keep in the names of its folders, as in
-    year=2026. Above a folder of another kind, only those count in which the files differ."""
+    year=2026. Above a folder of another kind, only those count that are known, or in which the
+    files differ."""
     common = Path(os.path.commonpath(files))
     partitions = []
     for file in files:
@@ -154,8 +183,10 @@ def partitions_of(files: Sequence[str], known: Collection[str] = ()) -> list[dic
         named = [
             match.groups()
             for folder in folders
-            if folder in adjacent or common in folder.parents
             if (match := re.fullmatch(r"([^=]+)=(.*)", folder.name))
+            if folder in adjacent
+            or common in folder.parents
+            or _column_for(match[1], known) in known
         ]
         stored = open_parquet(file).schema_arrow.names if named else []
         values: dict[str, str | None] = {}
@@ -196,8 +227,11 @@ def read_partitioned(
 def _repeated(name: str, declared: str, text: str | None, count: int) -> Any:
     pyarrow = sys.modules["pyarrow"]
     kinds = {"int": "int64", "float": "float64", "bool": "bool", "timestamp": "timestamp[us]"}
+    kind = kinds.get(declared.rstrip("?"), "string")
+    if declared.startswith("timestamp") and re.search(r":.*(Z|[+-][\d:]+)$", text or ""):
+        kind = pyarrow.timestamp("us", "UTC")
     try:
-        value = pyarrow.scalar(text, "string").cast(kinds.get(declared.rstrip("?"), "string"))
+        value = pyarrow.scalar(text, "string").cast(kind)
     except pyarrow.ArrowException as error:
         raise InvalidInput(f"column '{name}' in a folder's name: {error}") from error
     return pyarrow.repeat(value, count)

@@ -33,6 +33,7 @@ _NOT_TEXT = re.compile(
 )
 _LIKE_A_DATE = re.compile(_DATE, re.IGNORECASE | re.VERBOSE)
 _STORED_DATE = re.compile(r"[0-9]{4}-[0-9]{2}-[0-9]{2}")
+_BASE64_FOR_NONE = "NULL", "null", "None"
 _MARKED = re.compile(r'=".*"', re.DOTALL)
 _LIKE_THOUSANDS = re.compile(r"-?[1-9][0-9]{0,2}\.[0-9]{3}")
 
@@ -41,14 +42,16 @@ def _quoted(text: str) -> str:
     return '"' + text.replace('"', '""') + '"'
 
 
-def _text_writer(name: str, marks_blanks: bool, plain: bool, alone: bool) -> Callable[[str], str]:
+def _text_writer(
+    name: str, marks_blanks: bool, plain: bool, alone: bool, reserved: Sequence[str]
+) -> Callable[[str], str]:
     """To a spreadsheet and to `load`, the field ="007" is the text 007."""
 
     def needs_mark(text: str) -> bool:
         if _STORED_DATE.fullmatch(text):
             return False
         is_blank = not text.strip() and (marks_blanks or text != "")
-        is_name = alone and text.strip() == name
+        is_name = alone and (text.strip() == name or text in reserved)
         if not plain:
             return is_blank or is_name or bool(_NOT_TEXT.match(text))
         if alone and (is_name or (is_blank and not text) or _LIKE_A_DATE.match(text)):
@@ -77,7 +80,8 @@ def _time_text(time: datetime) -> str:
 
 def _field_writer(table: Table, name: str, plain: bool, alone: bool) -> Callable[[Any], str]:
     declared = table.columns[name]
-    text = _text_writer(name, declared.endswith("?") or name in table.key, plain, alone)
+    reserved = _BASE64_FOR_NONE if declared.startswith("bytes") else ()
+    text = _text_writer(name, declared.endswith("?") or name in table.key, plain, alone, reserved)
     writers: dict[str, Callable[[Any], str]] = {
         "str": text,
         "bytes": lambda value: text(base64.b64encode(value).decode()),
@@ -89,6 +93,14 @@ def _field_writer(table: Table, name: str, plain: bool, alone: bool) -> Callable
     return writers.get(declared.rstrip("?"), str)
 
 
+def _unquote_names(fields: list[list[str]], names: set[str]) -> None:
+    """A record of the columns' names gets a bare first field, which tells it from a header."""
+    first, *others = fields
+    for row, field in () if names.isdisjoint(first) else enumerate(first):
+        if field in names and any(column[row] in names for column in others):
+            first[row] = field.strip('"')
+
+
 def write_csv(
     table: Table, file: Path, columns: Sequence[str], snapshot: int | None, plain: bool
 ) -> int:
@@ -96,7 +108,7 @@ def write_csv(
     alone = len(set(columns)) == 1
     writers = {name: _field_writer(table, name, plain, alone) for name in columns}
     *others, last = writers
-    count = 0
+    count, names = 0, set(map(_quoted, writers))
     with file.open("w", newline="", encoding="utf-8") as out:
         # By the lack of quotes around the last name, `load` knows that all rows are records.
         out.write(",".join([*map(_quoted, others), _quoted(last) if alone else last]) + "\n")
@@ -105,6 +117,8 @@ def write_csv(
                 ["" if value is None else write(value) for value in map(itemgetter(name), batch)]
                 for name, write in writers.items()
             ]
+            if not alone:
+                _unquote_names(fields, names)
             # A blank line would be no record.
             out.writelines((line or '""') + "\n" for line in map(",".join, zip(*fields)))
             count += len(batch)

@@ -72,3 +72,24 @@ def table(db):
 @pytest.fixture
 def numbers(table):
     return table({"n": "int"}, "n", [{"n": 1}, {"n": 2}])
+
+
+@pytest.fixture
+def load(shared_cluster, db, tmp_path):
+    """`load(texts, "options")` gives the records without their lines, or else the complaint."""
+
+    def run(texts, options="", table=None, suffix=".csv"):
+        files = []
+        for text in texts if isinstance(texts, list) else [texts]:
+            files.append(tmp_path / f"{len(files)}{suffix}")
+            files[-1].write_bytes(text if isinstance(text, bytes) else text.encode())
+        name = table.name if table else f"accounted{next(_table_numbers)}"
+        words = options.split() if isinstance(options, str) else options
+        done = shared_cluster.command("load", name, *files, *words, check=False)
+        run.said, run.table = done.stderr, name
+        if done.returncode != 0:
+            assert table or name not in [each.name for each in db.tables()]
+            return done.stderr
+        return [tuple(v for k, v in r.items() if k != "line") for r in db.table(name).scan()]
+
+    return run

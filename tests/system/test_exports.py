@@ -125,6 +125,8 @@ MISTAKABLE = {
     "no number": ("k:int n:decimal", [(1, Decimal("-NaN")), (2, Decimal("-Infinity"))]),
     "blanks": ("k:str s:str?", [("", None), (" ", ""), ("a", "NULL")]),
     "rows in text": ("k:int s:str", [(1, "a\n2,b\n3,c"), (2, "k,s")]),
+    "base64 that spells NULL": ("k:int b:bytes?", [(1, b"5B\xcb"), (2, None)]),
+    "names in another order": ("a:str b:str", [("b", "a")]),
     "a lone float": ("n:float", [(1.085,)]),
     "a lone decimal": ("n:decimal", [(Decimal("-12.500"),)]),
 }

@@ -1,5 +1,6 @@
 """Frames, Arrow tables and Parquet files load every value, or get a message naming the column."""
 
+import gc
 import itertools
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -204,3 +205,36 @@ def test_string_views_load_like_strings(db):
     kinds = pyarrow.DictionaryArray.from_arrays(codes, pyarrow.array(["a", "b"], view))
     source = pyarrow.table({"k": keys, "kind": kinds})
     assert list(db.load(next(_names), source, "k").scan()) == source.to_pylist()
+
+
+def indexed(**columns):
+    return pandas.DataFrame(columns).rename_axis("id")
+
+
+@pytest.mark.skipif(int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner")
+def test_a_table_of_numbers_may_outlive_its_frame(db):
+    arrow = pyarrow.Table.from_pandas(indexed(n=[31, 11, 21], s=["a", "b", "c"]))
+    gc.collect()
+    made = db.load(next(_names), arrow, "id")
+    assert [(record.id, record.n) for record in made.scan()] == [(0, 31), (1, 11), (2, 21)]
+
+
+@pytest.mark.parametrize("values", [[30, 10, 20], ["z", "x", "y"]])
+def test_a_frame_that_was_made_from_a_sorted_table_does_not_vouch_for_it(db, values):
+    frame = indexed(v=values)
+    ranked = pyarrow.Table.from_pandas(frame).sort_by("v")
+    shown = ranked.to_pandas()
+    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+        db.load(next(_names), ranked, shown.index.name)
+    ranked = pyarrow.Table.from_pandas(frame, preserve_index=True).sort_by("v")
+    assert [record.v for record in db.load(next(_names), ranked, "id").scan()] == values
+
+
+def test_a_folder_further_up_gives_a_column_that_the_table_has(table, tmp_path):
+    made = table({"id": "int", "year": "int?", "at": "timestamp"}, "id")
+    (folder := tmp_path / "year=2026" / "batch" / "at=2026-01-01 12:00:00.000000Z").mkdir(
+        parents=True
+    )
+    parquet.write_table(pyarrow.table({"id": [1]}), folder / "0.parquet")
+    made.load(folder / "0.parquet")
+    assert list(made.scan()) == [{"id": 1, "year": 2026, "at": NOON}]

@@ -55,7 +55,8 @@ def centres_of(step: Any) -> list[float] | None:
         return None
     if name == "StandardScaler" and not step.with_mean:
         return list(map(float, step.mean_ / step.scale_))
-    return [max(map(abs, getattr(step, "feature_range", [1]))) - 1.0] * int(width)
+    low, high = getattr(step, "feature_range", (0, 1))
+    return [float(max(-low, high) - 1)] * int(width)
 
 
 def scores_of(estimator: Any) -> Callable[[Any], Any]:

@@ -70,9 +70,10 @@ def _sign_of_cuts(reading: Reading, scalings: list[Scaling]) -> bool | None:
         if abs(cut) < 1e30:
             by_feature[feature].append(cut)
     features = [(scalings[feature], cuts) for feature, cuts in by_feature.items()]
-    votes = sum(_votes_of_round_values(scaling, cuts[:_MOST_CUTS]) for scaling, cuts in features)
-    if abs(votes) >= _LEAST_VOTES:
-        return votes > 0
+    votes = [_votes_of_round_values(scaling, cuts[:_MOST_CUTS]) for scaling, cuts in features]
+    are_split = min(max(votes, default=0), -min(votes, default=0)) >= _LEAST_VOTES
+    if abs(sum(votes)) >= _LEAST_VOTES and not are_split:
+        return sum(votes) > 0
     if reading.cut_at is Cuts.ON_SINGLES:
         return _sign_of_outputs(features)
     signs = {_sign_of_central_cuts(*each) for each in features} - {None}

@@ -58,7 +58,7 @@ class CsvReader {
   bool in_row() const { return in_row_; }
 
   void read(std::string_view line, uint64_t number) {
-    if (dialect_.exported) find_quoted_fields(line);
+    if (!dialect_.exported.empty()) find_quoted_fields(line);
     if (!in_row_) {
       row_line_ = number;
       // Files that were joined each bring their mark.
@@ -117,10 +117,14 @@ class CsvReader {
 
   // A word without quotes shows a header, or a row that somebody has added.
   bool is_as_exported() const {
-    if (!dialect_.exported || fields_.size() < 2 || quoted_fields_.size() != fields_.size()) {
+    if (dialect_.exported.empty() || fields_.size() < 2 ||
+        quoted_fields_.size() != fields_.size()) {
       return false;
     }
-    for (size_t i = 0; i < fields_.size(); ++i) {
+    // A record of the columns' names has its first one bare, unlike any header.
+    const bool has_names = std::ranges::count(dialect_.exported, fields_[0]) > 0 &&
+                           std::ranges::count(quoted_fields_, 0) < std::ssize(fields_);
+    for (size_t i = has_names ? 1 : 0; i < fields_.size(); ++i) {
       const std::string_view field = fields_[i];
       if (quoted_fields_[i] != 0 || field.empty() || is_digit(field[0]) || field[0] == '-')
         continue;

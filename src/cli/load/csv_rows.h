@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,7 +18,8 @@ struct Dialect {
   bool padded = false;  // Spaces after a delimiter are not data.
   bool quoting = true;  // Otherwise quotes are data.
   bool one_column = false;
-  bool exported = false;  // By `export`, which quotes all text and nothing else.
+  // Its columns, if it is by `export`, which quotes all text and nothing else.
+  std::vector<std::string> exported;
   // If not 0, a quoted field may not span lines that each look like a row of this many fields.
   size_t width = 0;
 };

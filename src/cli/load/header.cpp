@@ -205,13 +205,48 @@ bool is_lower_case(std::string_view field) {
          std::ranges::none_of(field, absl::ascii_isupper);
 }
 
+bool is_capitalised(std::string_view field) {
+  field = trim(field);
+  return field.size() > 1 && absl::ascii_isupper(field[0]) && !absl::ascii_isupper(field[1]);
+}
+
+// pandas writes no name above the numbers of its rows.
+bool has_index_of_pandas(const Candidate& header) {
+  return is_blank(header.row->fields[0]) && !header.below.empty() &&
+         header.below[0].fields[0] == "0";
+}
+
+// Whether its words above numbers may stand for numbers, as in "Ann,absent" above "Bob,5". A name
+// comes once, and is written like the other names.
+bool has_words_for_values(const Candidate& header) {
+  const std::vector<std::string>& fields = header.row->fields;
+  bool has_proper_names = false;
+  bool has_other_case = false;
+  for (size_t place = 0; place < header.width; ++place) {
+    const std::string& field = fields[place];
+    if (!is_word(field)) continue;
+    if (!header.column_is(place, is_value)) {
+      const bool is_alike = is_capitalised(field) && header.column_is(place, is_capitalised);
+      (is_alike ? has_proper_names : has_other_case) = true;
+      continue;
+    }
+    const auto has_it_too = [&](const SampledRow& row) {
+      return place < row.fields.size() && row.fields[place] == field && row.fields[0] != fields[0];
+    };
+    if (std::ranges::any_of(header.below, has_it_too)) return true;
+    has_other_case |= !is_lower_case(field);
+  }
+  return has_proper_names && !has_other_case;
+}
+
 // Where no name shows the header, it must differ from the rows below, or it may be one of them.
 bool may_be_a_record(const Candidate& header) {
   if (has_a_records_value(header)) return true;
   const std::vector<std::string> fields = filled_fields(*header.row);
   const bool has_years = std::ranges::count_if(fields, is_value) > 1 && !header.below.empty() &&
                          std::ranges::count_if(header.below[0].fields, is_value) > 1;
-  if (has_years || header.stands_out(*header.row)) return false;
+  if (has_years || has_index_of_pandas(header)) return false;
+  if (header.stands_out(*header.row)) return has_words_for_values(header);
   const bool is_in_lower_case = std::ranges::all_of(fields, is_lower_case);
   for (size_t place = 0; place < header.width; ++place) {
     const std::string& field = header.row->fields[place];
@@ -268,7 +303,7 @@ std::string shown(char delimiter) {
 // writers have no reason to, so this tells its files from those that people have arranged.
 std::optional<Header> header_of_export(std::string_view start) {
   const std::string line(start.substr(0, start.find('\n')));
-  Header header{.dialect = {.exported = true}, .fields = absl::StrSplit(line, ','), .line = 1};
+  Header header{.fields = absl::StrSplit(line, ','), .line = 1};
   if (header.fields.size() < 2) return std::nullopt;
   for (std::string& name : std::span(header.fields).first(header.fields.size() - 1)) {
     if (name.size() < 3 || !name.starts_with('"') || !name.ends_with('"')) return std::nullopt;
@@ -276,6 +311,7 @@ std::optional<Header> header_of_export(std::string_view start) {
   }
   if (!std::ranges::all_of(header.fields, is_column_name)) return std::nullopt;
   header.is_named = true;
+  header.dialect.exported = header.fields;
   return header;
 }
 

@@ -154,7 +154,7 @@ void Spelling::apply(Cell& cell, Bytes& scratch) const {
   }
   if (cell.kind != Cell::Kind::kBare || (type == ColumnType::kStr && !is_date)) return;
   const std::string_view text = cell.text = trim(cell.text);
-  if (type != ColumnType::kBytes && type != ColumnType::kStr && is_missing_marker(text)) {
+  if (type != ColumnType::kStr && is_missing_marker(text)) {
     cell.kind = Cell::Kind::kNull;
   } else if (is_number(type)) {
     const auto number = read_number(text, decimal_mark, scratch);
@@ -385,13 +385,11 @@ DateOrder Inference::date_order(const SurveyedFile& file, const ColumnSurvey& co
 
 // Spark and Hive keep a column's value in a folder's name, such as year=2026, and not in the file.
 void Inference::check_folders(const SurveyedFile& file, const Schema& schema) const {
-  bool is_adjacent = true;  // Only such folders are between it and the file.
   for (auto folder = absolute(file.rows.path()).parent_path(); folder.has_relative_path();
        folder = folder.parent_path()) {
     const std::string part = folder.filename();
     const std::string name = part.substr(0, part.find('='));
     const bool names_column = name != part && !name.empty();
-    is_adjacent &= names_column;
     const auto is_elsewhere = [&](const SurveyedFile& other) {
       const std::filesystem::path path = absolute(other.rows.path());
       return std::ranges::count(path, folder.filename()) == 0;
@@ -401,7 +399,7 @@ void Inference::check_folders(const SurveyedFile& file, const Schema& schema) co
     };
     if (!names_column || std::ranges::any_of(file.rows.header().fields, is_it) ||
         std::ranges::any_of(options_.ignored, is_it) ||
-        (!(is_adjacent && std::ranges::any_of(schema.columns, is_it, &Column::name)) &&
+        (std::ranges::none_of(schema.columns, is_it, &Column::name) &&
          std::ranges::none_of(files_, is_elsewhere))) {
       continue;
     }

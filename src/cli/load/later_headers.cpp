@@ -1,5 +1,8 @@
 #include "cli/load/later_headers.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -10,6 +13,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMostTitles = 50;
+constexpr std::array<std::string_view, 7> kPageWords = {"page",   "seite", "blatt", "pagina",
+                                                        "página", "sida",  "strona"};
 
 bool is_marked_as_text(std::string_view field) {
   return field.starts_with("=\"");
@@ -26,6 +31,38 @@ Fields up_to_last_filled(Fields fields) {
 // A printed page may begin with a form feed.
 std::string_view bare(std::string_view field) {
   return trim(field.substr(field.starts_with('\f') ? 1 : 0));
+}
+
+[[noreturn]] void refuse_second_title(uint64_t line) {
+  throw LineError(line,
+                  "this looks like the title of a second table; save each table in a file of its "
+                  "own, and load them together, or say --second-header load if it is a record");
+}
+
+[[noreturn]] void refuse_second_header() {
+  throw Error(ErrorCode::kInvalidInput,
+              "this looks like a second header, unlike the first; save each table in a file of "
+              "its own, and load them together, or say --second-header load if it is a record");
+}
+
+// As "Printed:" is.
+bool is_label(std::string_view field) {
+  return trim(field).ends_with(':');
+}
+
+// Any other number, such as a year or an account's, tells one table from another.
+bool differ_in_page(Fields one, const std::vector<std::string>& other) {
+  if (!std::ranges::equal(one, other, is_same_but_for_numbers, bare, bare)) return false;
+  std::string before;  // The first difference.
+  for (size_t i = 0; i < one.size(); ++i) {
+    const std::string_view text = bare(one[i]);
+    const auto end = std::ranges::mismatch(text, bare(other[i])).in1;
+    before.append(text.begin(), end);
+    if (text != bare(other[i])) break;
+  }
+  absl::AsciiStrToLower(&before);
+  return std::ranges::any_of(kPageWords,
+                             [&](auto word) { return before.find(word) != before.npos; });
 }
 
 }  // namespace
@@ -45,6 +82,10 @@ LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, s
 
 bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
   if (row.is_exported()) {
+    if (option_ != "load" && row.quoted[0] != 0 && is_quoted_header(row.fields)) {
+      if (is_repeat(row.fields)) return true;
+      refuse_second_header();
+    }
     above = {};
     return false;
   }
@@ -53,9 +94,7 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
     if (last.shaped_line == 0 || last.rows_since >= std::max<size_t>(header_.titles.size(), 1)) {
       return true;
     }
-    throw LineError(last.shaped_line,
-                    "this looks like the title of a second table; save each table in a file of its "
-                    "own, and load them together, or say --second-header load if it is a record");
+    refuse_second_title(last.shaped_line);
   }
   const Fields filled = up_to_last_filled(row.fields);
   ++above.rows_since;
@@ -66,12 +105,18 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
     return true;
   }
   if (option_ == "load") return false;
+  note_remark(row, above);
   if (has_shape_of_title(filled)) {
+    const auto is_like_it = [&](const Title& title) {
+      return std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare);
+    };
+    if (!could_be_a_record(row.fields) && std::ranges::any_of(header_.titles, is_like_it))
+      refuse_second_title(row.line);
     above.shaped_line = row.line;
     above.rows_since = 0;
-    if (row.after_blank && filled.size() == 1) above.footer_line = row.line;
   } else {
-    refuse_lone_title(std::exchange(above, {}));
+    refuse_lone_title(above);
+    above.shaped_line = above.rows_since = 0;
   }
   const bool is_first = row.line == header_.first_row;
   if (is_first && (continues_header(row.fields) || begins_a_table(row))) {
@@ -82,19 +127,42 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
                 "it is a record",
                 row.line);
   }
-  if (!begins_a_table(row)) return false;
-  throw Error(ErrorCode::kInvalidInput,
-              "this looks like a second header, unlike the first; save each table in a file of "
-              "its own, and load them together, or say --second-header load if it is a record");
+  if (begins_a_table(row)) refuse_second_header();
+  return false;
 }
 
-void LaterHeaders::finish(const Above& above) {
+// A blank line sets nothing apart where every row has one.
+void LaterHeaders::note_remark(const CsvRow& row, Above& above) const {
+  const bool is_apart = !std::exchange(above.after_blank, row.after_blank) && row.after_blank;
+  if (!is_apart && above.remarks.empty()) return;
+  const Fields filled = up_to_last_filled(row.fields);
+  const bool is_lone = filled.size() == 1 && has_shape_of_title(filled);
+  if (is_lone || (filled.size() > 1 && is_label(filled[0]))) {
+    above.remarks.push_back(row.line);
+  } else {
+    above.remarks.clear();
+  }
+}
+
+// As below an export that another file was joined to.
+bool LaterHeaders::is_quoted_header(Fields fields) const {
+  const auto is_name = [&](std::string_view field) {
+    return std::ranges::count(header_.fields, field) > 0;
+  };
+  if (!is_name(fields[0])) return false;
+  std::set<std::string_view> names;
+  std::ranges::copy_if(fields, std::inserter(names, names.end()), is_name);
+  return 2 * names.size() > header_.fields.size();
+}
+
+void LaterHeaders::finish(const Above& above, std::set<uint64_t> named) {
   refuse_lone_title(above);
-  if (above.footer_line == 0) return;
-  throw LineError(above.footer_line,
+  if (above.remarks.empty()) return;
+  named.insert(above.remarks.begin(), above.remarks.end());
+  throw LineError(above.remarks[0],
                   fmt::format("this looks like a remark below the table; say --totals {} to leave "
                               "it out, or --second-header load if it is a record",
-                              above.footer_line));
+                              fmt::join(named, ",")));
 }
 
 void LaterHeaders::refuse_lone_title(const Above& above) {
@@ -112,8 +180,7 @@ bool LaterHeaders::is_a_title_again(Fields filled) const {
     if (title.is_like_a_record || header_.fields.size() < 2) return false;
     // As in "Sales (continued)".
     if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) return true;
-    return std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare) &&
-           std::ranges::any_of(title.fields, is_word);
+    return differ_in_page(filled, title.fields);
   });
 }
 
@@ -128,7 +195,8 @@ bool LaterHeaders::has_shape_of_title(Fields filled) const {
     return is_blank(one) == is_blank(other) && is_value(one) == is_value(other);
   };
   return std::ranges::any_of(header_.titles, [&](const Title& title) {
-    return std::ranges::equal(filled, title.fields, is_alike);
+    return std::ranges::equal(filled, title.fields, is_alike) &&
+           (is_label(filled[0]) || !is_label(title.fields[0]));
   });
 }
 

@@ -85,8 +85,8 @@ class Loader {
 
   void run() {
     validate_table_name(options_.table);
-    if (!options_.totals_lines.empty() && (options_.files.size() > 1 || !options_.totals.empty())) {
-      throw Error(ErrorCode::kInvalidInput, "--totals takes skip, load, or the lines of one file");
+    if (!options_.totals_lines.empty() && options_.files.size() > 1) {
+      throw Error(ErrorCode::kInvalidInput, "--totals takes lines only for a load of one file");
     }
     find_table();
     survey_files();

@@ -27,7 +27,7 @@ struct LoadOptions {
   std::string decimal_mark;         // "point" or "comma".
   std::string dates;                // "dmy" or "mdy".
   std::string totals;               // "skip" or "load".
-  std::set<uint64_t> totals_lines;  // In place of that, the rows to leave out.
+  std::set<uint64_t> totals_lines;  // Rows to leave out, whatever they hold.
   std::string second_header;        // "skip" or "load".
 };
 

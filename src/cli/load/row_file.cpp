@@ -97,8 +97,8 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
   }
   const auto add_row = cells_for(add);
   survey.headers = read_rows(block, [&](const CsvRow& row, bool is_last) {
-    const bool looks = options_.totals_lines.empty() && options_.totals != "load";
-    if (looks ? !may_be_totals(row, is_last) : !is_named_as_totals(row.line)) return add_row(row);
+    const bool is_suspect = options_.totals != "load" && may_be_totals(row, is_last);
+    if (!is_suspect && !is_named_as_totals(row.line)) return add_row(row);
     survey.lacks_rows = true;
   });
   return survey;
@@ -131,6 +131,18 @@ void RowFile::name_members(Survey& survey, ColumnNames& names) {
   survey.rename(columns_);
 }
 
+// Then the user has seen to the rows that may be either.
+bool RowFile::are_totals_named() const {
+  if (options_.totals_lines.empty()) return false;
+  bool any = false;
+  for_each_block(kAnyBlock, [&](const TextBlock& block) {
+    read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
+      any |= is_named_as_totals(row.line) && holds_sums(row);
+    });
+  });
+  return any;
+}
+
 // On one thread, since a total is known by the sum of the rows above it.
 void RowFile::find_totals(Survey& survey) {
   const LineSink add = [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); };
@@ -141,12 +153,15 @@ void RowFile::find_totals(Survey& survey) {
     if (first_totals_.size() == kMostNamed) return;
     first_totals_.push_back(fmt::format("line {} (\"{:.60}\")", row.line, label_of(row.fields)));
   };
-  TotalsFinder finder(columns_.size(), options_.totals == "skip", take);
+  const bool looks = !options_.totals.empty() || !are_totals_named();
+  TotalsFinder finder(columns_.size(), options_, take);
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     try {
       read_rows(block, [&](const CsvRow& row, bool is_last) {
-        if (options_.totals_lines.empty()) finder.add(row, is_last);
-        if (is_named_as_totals(row.line)) take(row, true);
+        if (is_named_as_totals(row.line)) return take(row, true);
+        if (options_.totals == "load") return;
+        if (looks) return finder.add(row, is_last);
+        if (may_be_totals(row, is_last)) take(row, false);
       });
       if (block.is_last) finder.finish();
     } catch (const Error& error) {
@@ -222,8 +237,13 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
   uint64_t last_line = 0;
   if (block.is_last) {
     const std::string blanks = fmt::format("\r\n\t \"{}", header_.dialect.delimiter);
-    last_line = block.first_line +
-                line_at(block.text, block.text.find_last_not_of(blanks), header_.dialect.newline);
+    const char newline = header_.dialect.newline;
+    std::string_view text = block.text;
+    do {
+      text = text.substr(0, text.find_last_not_of(blanks) + 1);
+      last_line = block.first_line + line_at(text, text.size(), newline);
+      text = text.substr(0, text.rfind(newline) + 1);
+    } while (is_named_as_totals(last_line) && !text.empty());
   }
   uint64_t headers = 0;
   LaterHeaders::Above above;
@@ -239,7 +259,7 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
     if (later_headers_.is_left_out(row, above)) return void(++headers);
     sink(row, row.line == last_line);
   });
-  if (block.is_last) LaterHeaders::finish(above);
+  if (block.is_last) LaterHeaders::finish(above, options_.totals_lines);
   return headers;
 }
 

@@ -42,6 +42,7 @@ class RowFile {
   std::function<void(const CsvRow&)> cells_for(const LineSink& sink) const;
   void read_json(const TextBlock& block, const LineSink& sink) const;
   void name_members(Survey& survey, ColumnNames& names);
+  bool are_totals_named() const;
   void find_totals(Survey& survey);
   bool is_named_as_totals(uint64_t line) const { return options_.totals_lines.contains(line); }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <ranges>
 
 #include "base/text.h"
 #include "cli/load/names.h"
@@ -87,7 +88,8 @@ std::pair<Label, size_t> find_label(Fields fields, bool is_last) {
       return {Label::kAlone, place};
     }
   }
-  return {Label::kNone, 0};
+  // That is what pandas calls its margins.
+  return {is_last && fields[0] == "All" ? Label::kAlone : Label::kNone, 0};
 }
 
 size_t hash_of(std::string_view field) {
@@ -110,21 +112,36 @@ bool may_be_totals(const CsvRow& row, bool is_last) {
   const Fields fields = row.fields;
   if (fields.size() < 2 || row.is_exported()) return false;
   if (find_label(fields, is_last).first != Label::kNone) return true;
-  return is_last && !is_value(fields[0]) && std::ranges::any_of(fields, is_blank) &&
-         std::ranges::any_of(fields, is_number) &&
+  return (is_last ? !is_value(fields[0]) : fields[0].empty()) &&
+         std::ranges::any_of(fields, is_blank) && std::ranges::any_of(fields, is_number) &&
          std::ranges::all_of(fields.subspan(1),
                              [](auto f) { return is_absent(f) || is_number(f); });
 }
 
-TotalsFinder::TotalsFinder(size_t width, bool skip, Verdict verdict)
-    : skip_(skip), verdict_(std::move(verdict)), sums_(width), starts_{sums_}, habits_(width) {}
+bool holds_sums(const CsvRow& row) {
+  return !row.after_blank && std::ranges::any_of(row.fields, is_number) && may_be_totals(row, true);
+}
+
+TotalsFinder::TotalsFinder(size_t width, const LoadOptions& options, Verdict verdict)
+    : skip_(options.totals == "skip"),
+      named_(options.totals_lines),
+      verdict_(std::move(verdict)),
+      sums_(width),
+      starts_{sums_},
+      habits_(width) {}
 
 void TotalsFinder::add(const CsvRow& row, bool is_last) {
   if (!may_be_totals(row, is_last)) {
+    is_below_totals_ &=
+        is_word(row.fields[0]) && std::ranges::all_of(row.fields.subspan(1), is_blank);
+    if (is_below_totals_) return remarks_.push_back(row.line);
+    remarks_.clear();
     learn(row.fields);
     return add_up(row.fields);
   }
-  if (records_ == 0 && first_.line == 0 && !is_last) {
+  const bool has_label = find_label(row.fields, is_last).first != Label::kNone;
+  if (has_label && ++labels_ == 2) check_for_group_headings();
+  if (has_label && records_ == 0 && first_.line == 0 && !is_last) {
     first_ = {{row.fields.begin(), row.fields.end()}, row.line};
     add_up(row.fields);
   } else if (!settle(row, is_last)) {
@@ -132,6 +149,14 @@ void TotalsFinder::add(const CsvRow& row, bool is_last) {
   }
   starts_.push_back(sums_);
   if (starts_.size() > kMostStarts) starts_.erase(starts_.begin() + 2);
+}
+
+void TotalsFinder::check_for_group_headings() {
+  if (first_.line == 0 || records_ < 2) return;
+  const std::vector<std::string_view> fields(first_.fields.begin(), first_.fields.end());
+  Suspect first = describe({fields, first_.line}, false);
+  compare(fields, starts_[1], first);
+  heads_groups_ = first.match == Match::kExact && first.terms > 1;
 }
 
 void TotalsFinder::finish() {
@@ -144,23 +169,33 @@ void TotalsFinder::finish() {
   std::ranges::sort(suspects_, {}, &Suspect::line);
   const auto unsure =
       std::ranges::find_if(suspects_, [&](const Suspect& row) { return !is_surely_totals(row); });
-  if (unsure == suspects_.end()) {
-    if (skip_ || suspects_.empty()) return;
-    throw LineError(suspects_[0].line,
-                    fmt::format("this looks like a row of totals (\"{}\"); say --totals skip, or "
-                                "--totals load if it is a record",
-                                suspects_[0].label));
+  if (unsure == suspects_.end() && remarks_.empty() && (skip_ || suspects_.empty())) return;
+  std::set<uint64_t> lines = named_;
+  lines.insert(remarks_.begin(), remarks_.end());
+  for (const Suspect& row : suspects_ | std::views::take(kMostLinesNamed)) {
+    lines.insert(row.line);
   }
-  std::vector<uint64_t> lines(std::min(suspects_.size(), kMostLinesNamed));
-  std::ranges::transform(std::span(suspects_).first(lines.size()), lines.begin(), &Suspect::line);
-  throw LineError(
-      unsure->line,
-      fmt::format("this looks like a row of totals (\"{}\"), but {}; say --totals load if all rows "
-                  "are records, or give the lines of all totals, as in --totals {}{}",
-                  unsure->label,
-                  unsure->match == Match::kNone ? "is not the sum of the rows above"
-                                                : "may be a record that happens to hold their sum",
-                  fmt::join(lines, ","), lines.size() < suspects_.size() ? ",..." : ""));
+  std::string advice =
+      fmt::format("give the lines of all totals, as in --totals {}{}", fmt::join(lines, ","),
+                  suspects_.size() > kMostLinesNamed ? ",..." : "");
+  const std::string to_load =
+      named_.empty() ? "load" : fmt::format("load,{}", fmt::join(named_, ","));
+  const Suspect& row = unsure == suspects_.end() ? suspects_[0] : *unsure;
+  std::string_view doubt;
+  if (unsure == suspects_.end()) {
+    if (!remarks_.empty()) doubt = ", and the rows below it like remarks";
+    if (remarks_.empty() && named_.empty()) advice = "say --totals skip";
+  } else if (row.match != Match::kNone) {
+    doubt = ", but may be a record that happens to hold their sum";
+  } else if (row.is_half) {
+    doubt = ", but the other rows add up to twice as much, so some may be subtotals";
+    advice = "give --totals the lines of all totals";
+  } else {
+    doubt = ", but is not the sum of the rows above";
+  }
+  throw LineError(row.line, fmt::format("this looks like a row of totals (\"{}\"){}; {}, or say "
+                                        "--totals {} if all rows are records",
+                                        row.label, doubt, advice, to_load));
 }
 
 void TotalsFinder::add_up(Fields fields) {
@@ -184,6 +219,7 @@ void TotalsFinder::learn(Fields fields) {
       habit.has_gaps = true;
     } else {
       (is_value(fields[place]) ? habit.has_values : habit.has_words) = true;
+      habit.lacks_digits |= std::ranges::none_of(fields[place], is_digit);
     }
   }
 }
@@ -197,10 +233,13 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   adding_up_ += adds_up ? 1 : 0;
   is_closed_ |= adds_up && (is_last || row.line == first_.line);
   const bool is_totals = adds_up || is_surely_totals(suspect);
+  has_namesake_ |= !is_totals && suspect.is_alone;
   // Later records can make it look more like them, but not less.
   const bool is_suspect = is_totals || records_ == 0 || is_in_doubt(suspect);
   if (!is_totals && !suspect.label_place) learn(row.fields);
   if (is_suspect) suspects_.push_back(std::move(suspect));
+  is_below_totals_ = is_totals && row.line != first_.line;
+  if (row.line != first_.line) remarks_.clear();
   verdict_(row, is_totals);
   return is_totals;
 }
@@ -210,6 +249,7 @@ TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) co
   const auto [label, label_place] = find_label(fields, is_last);
   Suspect suspect{
       .line = row.line, .label = fmt::format("{:.60}", label_of(fields)), .is_last = is_last};
+  suspect.is_nameless = is_last && fields[0].empty();
   if (label != Label::kNone && label_place < habits_.size()) {
     suspect.label_place = label_place;
     suspect.is_alone = label == Label::kAlone;
@@ -224,7 +264,9 @@ TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) co
     } else if (is_number(field)) {
       suspect.numbers.push_back(place);
     } else if (!is_digit(field[0]) || is_date(field) || habits_[place].has_words) {  // Not "5 kg".
-      suspect.has_text = true;
+      // An amount with a unit, or a time, is none where all records have digits.
+      suspect.has_text |= habits_[place].lacks_digits || records_ == 0 || is_date(field) ||
+                          std::ranges::none_of(field, is_digit);
       suspect.has_own_text |= hash_of(field) != habits_[place].last_hash;
     }
   }
@@ -234,9 +276,12 @@ TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) co
 // The more the row looks like a record, the more its numbers must show.
 void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const {
   const bool is_unlike = is_unlike_records(row);
-  if (!row.label_place && !is_unlike) return;
+  if (!row.label_place && !is_unlike && !row.is_nameless) return;
   const bool likely = row.label_place && !row.has_own_text;
   const uint64_t least_terms = likely && (is_unlike || (row.is_alone && row.leads)) ? 1 : 2;
+  const bool may_be_rounded = likely || (row.is_alone && row.is_last);
+  const bool is_outer = (row.is_last || row.line == first_.line) &&
+                        (is_unlike || row.is_nameless) && !row.has_own_text;
   Match best = Match::kNone;
   size_t sums = 0;
   size_t progressions = 0;  // Of those. 1, 2, 3 may be counting.
@@ -252,7 +297,10 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
       const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
       counts |= number != 0 && terms > 0;
       if (number == 0 || terms < least_terms) continue;
-      if (likely && is_near(number, sum, kRoundingShare)) match = std::max(match, Match::kRounded);
+      row.is_half |=
+          is_outer && terms > 2 && is_near(2 * number, sum, kFloatShare) && &start == &starts_[0];
+      if (may_be_rounded && is_near(number, sum, kRoundingShare))
+        match = std::max(match, Match::kRounded);
       if (!is_near(number, sum, kFloatShare)) continue;
       match = Match::kExact;
       most_terms = std::max(most_terms, terms);
@@ -292,6 +340,7 @@ bool TotalsFinder::is_unlike_records(const Suspect& row) const {
 }
 
 bool TotalsFinder::is_surely_totals(const Suspect& row) const {
+  if (heads_groups_ || (row.is_half && row.match == Match::kNone)) return false;
   if (row.match == Match::kNone) {
     // The rows that it sums may have been filtered, or it may hold averages. But if others add up,
     // one of them may be a record that it counts.
@@ -303,11 +352,13 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
   if (is_unlike_records(row)) return true;
   // Only other totals, or a long sum, tell "North total,5" from "Total Wine,5".
   const bool is_no_accident = adding_up_ > 1 || row.terms >= kTermsBeyondChance;
-  return is_closed_ && (row.is_alone || (row.match == Match::kExact && is_no_accident));
+  if (!row.label_place) return false;
+  return is_closed_ &&
+         ((row.is_alone && !has_namesake_) || (row.match == Match::kExact && is_no_accident));
 }
 
 bool TotalsFinder::is_in_doubt(const Suspect& row) const {
-  if (row.match != Match::kNone) return true;
+  if (row.match != Match::kNone || row.is_half || (heads_groups_ && row.label_place)) return true;
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;
   if (row.leads && skip_ && is_bare) return true;

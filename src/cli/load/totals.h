@@ -7,22 +7,26 @@
 #include <deque>
 
 #include "cli/load/csv_rows.h"
+#include "cli/load/options.h"
 
 namespace chunkwise {
 
-// Cheap, and needs no other row. `is_last` is for the file's last row, which needs no label.
+// Cheap, and needs no other row. `is_last` is for the last row that --totals does not name.
 bool may_be_totals(const CsvRow& row, bool is_last);
 
-// Sees every row of a file in order. For one thread.
+// Whether a row that --totals names is more than a remark below the table.
+bool holds_sums(const CsvRow& row);
+
+// Sees every row of a file in order, but for those that --totals names. For one thread.
 class TotalsFinder {
  public:
   // Called for each row that `may_be_totals`. It holds only if `finish` does not throw.
   using Verdict = std::function<void(const CsvRow&, bool is_totals)>;
 
-  TotalsFinder(size_t width, bool skip, Verdict verdict);
+  TotalsFinder(size_t width, const LoadOptions& options, Verdict verdict);
 
   void add(const CsvRow& row, bool is_last);
-  // Throws a LineError for a row that may be either, and unless `skip` for a row of totals.
+  // Throws a LineError for a row that may be either, and without --totals skip for a row of totals.
   void finish();
 
  private:
@@ -38,6 +42,7 @@ class TotalsFinder {
     bool has_gaps = false;
     bool has_words = false;
     bool has_values = false;
+    bool lacks_digits = false;  // Some field does.
     size_t last_hash = 0;
     std::array<double, 2> last_term{};
   };
@@ -52,17 +57,20 @@ class TotalsFinder {
     bool leads = false;     // Nothing is to the left of it,
     bool ends = false;      // or to the right.
     bool is_last = false;
+    bool is_nameless = false;   // It is the last, and its first field is empty.
     bool has_text = false;      // Or dates, besides the label.
     bool has_own_text = false;  // That the record above does not have.
     bool has_own_number = false;
     std::vector<size_t> gaps;
     std::vector<size_t> numbers;
     Match match = Match::kNone;
-    uint64_t terms = 0;  // Of an exact sum.
+    bool is_half = false;  // Of the sum, as where the rows above hold subtotals.
+    uint64_t terms = 0;    // Of an exact sum.
   };
 
   void add_up(Fields fields);
   void learn(Fields fields);
+  void check_for_group_headings();
   bool settle(const CsvRow& row, bool is_last);
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;
@@ -72,6 +80,7 @@ class TotalsFinder {
   bool is_in_doubt(const Suspect& row) const;
 
   bool skip_;
+  const std::set<uint64_t>& named_;
   Verdict verdict_;
   Sums sums_;
   std::deque<Sums> starts_;  // At the file's start, and after the latest totals.
@@ -80,7 +89,12 @@ class TotalsFinder {
   SampledRow first_;        // It may be the total of the rows below.
   bool is_closed_ = false;  // That row or the last adds up, so the file is one that has totals.
   uint64_t adding_up_ = 0;
+  bool heads_groups_ = false;  // The first row is the total of those up to the next label.
+  uint64_t labels_ = 0;
+  bool has_namesake_ = false;  // A record has the bare word.
   std::vector<Suspect> suspects_;
+  bool is_below_totals_ = false;   // With only lone words between,
+  std::vector<uint64_t> remarks_;  // which are on these lines.
 };
 
 // The field by which a person would know the row.

@@ -1,0 +1,186 @@
+"""No column is lost, split or changed by its name, its type or its place in a load."""
+
+import json
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import pandas
+import pytest
+
+import chunkwise
+
+
+def test_ignore_leaves_out_one_column(load, table):
+    text = "id,Fee,Fee %\n1,5.5,10\n"
+    assert load(text, ["--key=id", "--ignore=Fee %"]) == [(1, 5.5)]
+    assert 'columns left out: "Fee %"' in load.said
+    assert load(text, "--key=id --ignore=Fee") == [(1, 10)]
+    assert 'may mean "Fee" or "Fee %"' in load(text, "--key=id --ignore=fee")
+    assert load([text, "id,Fee\n2,6\n"], ["--key=id", "--ignore=Fee %"]) == [(1, 5.5), (2, 6)]
+    assert "only some files" in load([text, "id,Fee %\n2,6\n"], "--key=id --ignore=Fee")
+    documents = '{"_id": "a", "k": 1}\n{"id": 7, "k": 2}\n'
+    assert load(documents, "--key=k --ignore=_id") == [(1, None), (2, 7)]
+    assert load('{"_id": "a", "id": 1}', "--key=id --ignore=_id") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "one, other",
+    [("Änderung", "änderung"), ("STRASSE", "Straße"), ("ΟΔΟΣ", "οδος"), ("Change", "change")],
+)
+def test_names_match_in_any_case(load, table, one, other):
+    both = [(1, 5), (2, 6)]
+    first, second = json.dumps({"id": 1, one: 5}), json.dumps({"id": 2, other: 6})
+    assert load([f"id,{one}\n1,5", f"id,{other}\n2,6"], "--key id") == both
+    assert f"--type {one}=TYPE to make them one" in load([first, second], "--key id")
+    assert load([first, second], f"--key id --type {one}=int") == both
+    assert f'"{other}" as {one}' in load.said
+    assert load([first, f"id,{other}\n2,6"], "--key id") == both
+    assert load(f"ID,{one}\n1,5", table=table({"id": "int", other: "int"}, "id")) == both[:1]
+
+
+def test_json_members_that_differ_in_case_are_two_columns(load, table):
+    lower, upper, both = '{"id": 1, "t": 5}\n', '{"ID": 2, "T": 6}\n', '{"id": 3, "t": 7, "T": 8}\n'
+    records = [(1, 5, None), (2, None, 6), (3, 7, 8)]
+    assert load(lower + upper, "--key id") == records[:2]
+    assert "'t' and 'T' are two columns" in load.said
+    assert load(lower * 3 + upper + both, "--key id") == records
+    assert load([lower, upper, both], "--key id --type t=int --type T=int") == records
+    assert "name this file first" in load([lower, upper, both], "--key id --type t=int")
+    assert "no column 'T'" in load(lower + upper, table=table({"id": "int", "t": "int?"}, "id"))
+
+
+def test_names_that_may_mean_two_things_are_not_merged(load, table):
+    assert "would both be" in load('{"id": 1, "Sum ($)": 5}\n{"id": 2, "Sum (€)": 6}', "--key id")
+    assert "would both be" in load(["id,Fee\n1,5", "id,Fee %\n2,6"], "--key id")
+    assert load('{"id": 1, "a": 5, "A": 6}', "--key id") == [(1, 5, 6)]
+    twins = table({"id": "int", "Ab": "int?", "aB": "int?"}, "id")
+    assert "may be the column" in load("id,AB\n1,5", table=twins)
+
+
+@pytest.mark.parametrize("name, below", [("year", ""), ("sale-year", ""), ("sale year", "batch")])
+def test_a_column_in_a_folders_name_is_not_dropped(shared_cluster, tmp_path, name, below):
+    files = [tmp_path / f"{name}={year}" / below / "part.csv" for year in (2025, 2026)]
+    for file in files:
+        file.parent.mkdir(parents=True)
+        file.write_text("id,n\n1,5\n")
+    line = "load", f"in_folders_{name.encode().hex()}", *files, "--key=id"
+    assert f"'{name}' is in the folder's name" in shared_cluster.command(*line, check=False).stderr
+    shared_cluster.command(*line, f"--ignore={name}")
+
+
+@pytest.mark.parametrize(
+    "kind, value, option, complaint",
+    [
+        ("float", "12345678901234567.89", "--type=v=decimal", "that column is float"),
+        ("int", "01234", "--type=v=str", "that column is int"),
+        ("int", "01234", "--type=w=int", "which the table lacks"),
+        ("int", "01234", "--type=id=int", "looks like a code"),
+        ("decimal", "01234", "", "looks like a code"),
+        ("int", "555 123 456", "", "looks like a code"),
+        ("decimal", "$5\n2,€6", "--type=v=decimal", "several currencies"),
+        ("timestamp", "2026-12-31 23:59:60", "--type=v=timestamp", "takes values of type"),
+    ],
+)
+def test_a_type_switches_off_no_other_check(load, table, kind, value, option, complaint):
+    target = table({"id": "int", "v": kind}, "id")
+    assert complaint in load(f"id,v\n1,{value}\n", option, table=target)
+    assert list(target.scan()) == []
+
+
+def test_what_a_chosen_type_changes_is_named(load, db, table):
+    assert "several currencies" in load("id,v\n1,$5\n2,€6", "--key id --type v=decimal")
+    assert load("id,v\n1,007", "--key id --type v=decimal") == [(1, Decimal(7))]
+    assert '"007", which looks like a code' in load.said
+    assert load('{"id": 1, "v": 9007199254740993}', "--key id --type v=float") == [(1, 2.0**53)]
+    with pytest.raises(chunkwise.InvalidInput, match="that column is float"):
+        db.load(load.table, [{"id": 2, "v": 1}], types={"v": "decimal"})
+
+
+JANUARY = "id,day\n1,30.01.2026\n"
+
+
+@pytest.mark.parametrize(
+    "later, complaint, option, last",
+    [
+        ("2,14.02.26", "whose year has two digits", "--dates dmy", "2026-02-14"),
+        ("2,open\n3,14.02.2026", "not a date like the others", "--type day=date", "2026-02-14"),
+        ("2,open\n" * 40 + "3,14.02.2026", "not a date", "--type day=date", "2026-02-14"),
+        ("2,14.02.2026 00:00", "among times", "--type day=str", "14.02.2026 00:00"),
+        ("2,02.03.2026\n3,x", "not a date", "--type day=date --dates mdy", "x"),
+    ],
+)
+def test_a_later_files_dates_are_stored_like_the_first(load, db, later, complaint, option, last):
+    later = f"id,day\n{later}\n"
+    if "times" not in complaint:
+        assert complaint in load([JANUARY, later], "--key id")
+    assert load(JANUARY, "--key id") == [(1, "2026-01-30")]
+    made = db.table(load.table)
+    assert complaint in load(later, table=made)
+    assert load(later, option, table=made)[-1][-1] == last
+
+
+def test_dates_kept_as_written_are_not_joined_by_rewritten_ones(load, db):
+    assert load(JANUARY, "--key id --type day=str") == [(1, "30.01.2026")]
+    assert "the table has other text" in load("id,day\n2,31.01.2026", table=db.table(load.table))
+
+
+def test_files_of_one_source_settle_each_other(load):
+    shown, unclear = "id\tn\tday\n1\t7,25\t01/13/2026\n", "id\tn\tday\n2\t1.500\t02/03/2026\n"
+    assert load([unclear, shown], "--key id") == [(1, 7.25, "2026-01-13"), (2, 1500, "2026-02-03")]
+    said = load(["id;n\n1;7,25\n", "id,n\n2,1.500\n"], "--key id")
+    assert "1.csv, line 2" in said and "point for 1.500, --decimal comma for 1500" in said
+    said = load(["id;d\n1;13.01.2026\n", "id,d\n2,02.03.2026\n"], "--key id")
+    assert "dmy for 2026-03-02, --dates mdy for 2026-02-03" in said
+    times = load(["id,t\n1,2026-01-31\n", "id,t\n2,2026-01-31 10:00\n"], "--key id")
+    assert times[0] == (1, datetime(2026, 1, 31, tzinfo=UTC))
+    zones = ["id,t\n1,2026-01-31 10:00+01:00\n", "id,t\n2,2026-01-31 10:00\n"]
+    assert "has no offset" in load(zones, "--key id")
+
+
+def test_the_order_of_dates_does_not_rewrite_codes(load):
+    text = "id,day,sort\n1,02/03/2026,20-11-03\n"
+    assert "may be a date or a code" in load(text, "--key id --dates dmy")
+    assert load(text, "--key id --dates dmy --type sort=str") == [(1, "2026-03-02", "20-11-03")]
+    assert load(text, "--key id --dates dmy --type sort=date") == [(1, "2026-03-02", "2003-11-20")]
+    text = "id;a;b\n1;02.03.26;03.03.26\n"
+    assert load(text, "--key id --dates dmy") == [(1, "2026-03-02", "2026-03-03")]
+
+
+def test_a_frames_index_is_never_dropped(table):
+    made = table({"id": "int", "day": "str?"}, "id")
+    for name, complaint in (
+        ("Day", "unknown column 'Day'"),
+        (None, "no name"),
+        ("id", "other values"),
+    ):
+        frame = pandas.DataFrame({"id": [1, 2]}, index=pandas.Index(["mon", "tue"], name=name))
+        for put in made.load, made.write:
+            with pytest.raises(chunkwise.InvalidInput, match=complaint):
+                put(frame)
+    made.load(frame.rename_axis("day"))
+    made.write(pandas.DataFrame({"id": [3]}).set_index("id", drop=False))
+    made.delete(frame.iloc[:1].rename_axis("Day"))
+    assert list(made.scan()) == [{"id": 2, "day": "tue"}, {"id": 3, "day": None}]
+
+
+@pytest.mark.parametrize("kind", "int float bool str bytes timestamp decimal".split())
+def test_a_column_may_be_none_throughout(table, kind):
+    made = table({"id": "int", "v": f"{kind}?"}, "id")
+    made.write([{"id": 1, "v": None}])
+    made.write([{"id": 2}])
+    made.load(pandas.DataFrame({"id": [3], "v": [None]}))
+    assert [record.v for record in made.scan()] == [None] * 3
+
+
+def test_a_folder_further_up_that_names_a_column_is_not_ignored(shared_cluster, table, tmp_path):
+    made = table({"id": "int", "year": "int?"}, "id")
+    (folder := tmp_path / "year=2026" / "batch").mkdir(parents=True)
+    (folder / "a.csv").write_text("id\n1\n")
+    done = shared_cluster.command("load", made.name, folder / "a.csv", check=False)
+    assert "'year' is in the folder's name" in done.stderr
+
+
+def test_null_is_no_base64(load, table):
+    made = table({"id": "int", "b": "bytes?"}, "id")
+    loaded = load('id,b\n1,aGk=\n2,NULL\n3,None\n4,"=""NULL"""\n', table=made)
+    assert loaded == [(1, b"hi"), (2, None), (3, None), (4, b"5B\xcb")]

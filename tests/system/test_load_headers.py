@@ -1,0 +1,219 @@
+"""No record is taken for a header or a title, and none of those for a record."""
+
+import pytest
+
+KEYLESS = "--line-column=line"
+
+
+@pytest.mark.parametrize(
+    "text, options, records",
+    [
+        ("a,b\nAnn,Paris,\nBob,Rome,\n", KEYLESS, [("Ann", "Paris"), ("Bob", "Rome")]),
+        (",city\nann,Bonn\nbob,Rome\n", KEYLESS, [("ann", "Bonn"), ("bob", "Rome")]),
+        ("Report,\na,b\nAnn,Paris\n", KEYLESS, [("Ann", "Paris")]),
+        ("Report\na,n\nAnn,5\n", KEYLESS, [("Ann", 5)]),
+        ("Report, May\n\na;n\nAnn;5,5\nBob;6,5\n", KEYLESS, [("Ann", 5.5), ("Bob", 6.5)]),
+        (",Who,,Much\na,b,c,n\nx,y,z,5\n", KEYLESS, [("x", "y", "z", 5)]),
+        ("land,2025,2026\nDE,5,6\n", KEYLESS, [("DE", 5, 6)]),
+        (
+            'tags\nred\n""\nred;blue\n',
+            KEYLESS + " --header-line 1",
+            [("red",), ("",), ("red;blue",)],
+        ),
+        ("Shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
+        ("Ann;12,50\nBob;7,25\n", "--key a --columns a,n", [("Ann", 12.5), ("Bob", 7.25)]),
+        ("1\t12,50\n2\t7,25\n", "--key a --columns a,n", [(1, 12.5), (2, 7.25)]),
+        ("sep=;\n1;12,50\n", "--key a --columns a,n", [(1, 12.5)]),
+        ("id;tongues\n1;en,id,fr\n2;de,it,es\n", "--key id", [(1, "en,id,fr"), (2, "de,it,es")]),
+        ("Made by:,Ann\nid,city\nx,Bonn\n", "--key id", [("x", "Bonn")]),
+        ("id, s\n\n1, x\n\n2, y\n", "--key id --quotes none", [(1, "x"), (2, "y")]),
+        (
+            'a,b\rx,"1.\n\n2."\ry,"3\nHill, 5\n4"\r',
+            "--key a",
+            [("x", "1.\n\n2."), ("y", "3\nHill, 5\n4")],
+        ),
+        ('a,b\nx,"1\r2\r3\r4\r5\r6\r7"\n', "--key a", [("x", "1\r2\r3\r4\r5\r6\r7")]),
+        (
+            "a,n\nAnn,unknown\nBob,5\nCy,none\n",
+            "--key a",
+            [("Ann", "unknown"), ("Bob", "5"), ("Cy", "none")],
+        ),
+        ("id,n\n,(kg)\n1,5\n", "--key id --second-header skip", [(1, 5)]),
+        ("word,gloss\nword,a unit\n", "--key word --second-header load", [("word", "a unit")]),
+    ],
+)
+def test_the_header_and_delimiter_are_found(load, text, options, records):
+    assert load(text, options) == records
+
+
+@pytest.mark.parametrize(
+    "text, options, complaint",
+    [
+        ("tags\nred\nred;blue\nblue;green\n", KEYLESS, "line 1: this looks like part of"),
+        ("a,b\nA,P\nB,R\nC,O,red\nD,B,blue\nE,N,red\nF,B,blue\n", KEYLESS, "part of a table"),
+        ("Ann,2026-01-01\nBob,2026-01-02\n", KEYLESS, "line 1: this looks like a record"),
+        ("Ann,1984\nBob,1990\n", KEYLESS, "line 1: this looks like a record"),
+        ("By,Ann\n\nname,city\nBob,Rome\n", KEYLESS, "--header-line 1 or --header-line 3"),
+        ("May, Ann\nname,city\nBob,Rome\n", KEYLESS, "--header-line 1 or --header-line 2"),
+        ("Ann,Paris\nname,city\nBob,Rome\n", "--key name", "line 1: this looks like part of"),
+        ("Ann\nname\nBob\n", "--key name", "line 1: this looks like part of"),
+        ("shop,n\nInn,5\nBar,6\n\nid,a,b\n1,2,3\n", "--key id", "line 1: this looks like part of"),
+        ("id;tongues\n1\n2;en,id,fr\n3;de,it,es\n", "--key id", "line 1: this looks like part of"),
+        ("1;2,5\n2;3,5\n", "--key a --columns a,b", "say --delimiter ',' or --delimiter ';'"),
+        ("a, b;c\nx, y;z\n", KEYLESS, "--delimiter"),
+        (
+            "id,land,city\nA,DE,Bonn\nid,boss,team\nA,Ann,red\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        (
+            "id,land,city\nA,DE,Bonn\nboss,ID,\nAnn,A,\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        ("id,n\n1,5\nsku,count\n1,3\n", "--key id", "line 3: this looks like a second"),
+        ("shop,n\nInn,5\n\nclerk,age\nAnn,30\n", KEYLESS, "line 4: this looks like a second"),
+        (
+            "id,2023,2024\nA,5,6\nid,2025,2026\nA,7,8\n",
+            "--key id",
+            "line 3: this looks like a second",
+        ),
+        (
+            "id,n,m\n,$,\nA,5,6\n",
+            "--key id",
+            "line 2: this looks like a second header or a row of units",
+        ),
+        (
+            "Name,Betrag\nAnn,5\n",
+            "--key a --columns a,n",
+            "line 1: this looks like a second header",
+        ),
+        ("id,n\n1,5\nsku,count\n1,3\n", "--key id --second-header skip", "line 3"),
+        ('a,b\nx,y\ru,"v\nw,w\nz"\n', "--key a", "line end of another kind"),
+        ("a\nx\ry\nz\n", "--key a --quotes none", "line end of another kind"),
+    ],
+)
+def test_a_row_that_may_be_two_things_stops_the_load(load, text, options, complaint):
+    assert complaint in load(text, options)
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "Sales report\n",
+        "Sales report,,\n",
+        ",Sales report,\n",
+        "Sales report,,Page {}\nAccount:,DE89,\n\n",
+        "Page {} of 12,,\n",
+        "sep=,\nSales report\n",
+    ],
+)
+def test_the_titles_of_later_pages_are_left_out(load, titles):
+    pages = [titles.format(n * 5) + f"shop,city,n\nS{n},Bonn,{n}\n" for n in (1, 2, 3)]
+    assert load("".join(pages), "--key shop") == [(f"S{n}", "Bonn", n) for n in (1, 2, 3)]
+
+
+@pytest.mark.parametrize(
+    "first, later",
+    [
+        ("May,,\nIn euros,,\n", "June,,\nIn euros,,\n"),
+        ("Period:,May,\n", "Period:,June,\n"),
+        (",May,\n", ",June,\n"),
+        ("", "June,,\n"),
+    ],
+)
+def test_another_title_above_a_later_header_stops_the_load(load, first, later):
+    text = f"{first}shop,city,n\nA,Bonn,1\n{later}shop,city,n\nB,Rome,2\n"
+    assert f"line {first.count(chr(10)) + 3}: this looks like the title" in load(text, "--key shop")
+
+
+@pytest.mark.parametrize("title", ["June,,\n", "Page 2,,\nB,Rome,2\n"])
+def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
+    header, block = "shop,city,n\n", 4 << 20
+    rows = [f"S{n:05},{'x' * 1000},1\n" for n in range(block // 1010 - 1)]
+    room = block - len(header) - len("".join(rows)) - len("A,,1\n") - 1
+    text = "".join(
+        ["Page 1,,\n", header, *rows, f"A,{'x' * room},1\n", title, header, "C,Graz,3\n"]
+    )
+    assert f"line {len(rows) + 4}: this looks like the" in load(text, "--key shop")
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["Ann,unknown\nBob,5\nCy,6\n", "Bob,absent,excused\nAnn,5,6\n", "Ann,Late\nBob,5\nCy,Late\n"],
+)
+def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
+    assert "line 1: this looks like a record" in load(text, KEYLESS)
+    names = ",".join("abc"[: text.splitlines()[0].count(",") + 1])
+    assert len(load(text, f"{KEYLESS} --columns {names} --second-header load")) == text.count("\n")
+
+
+@pytest.mark.known_issue("file-24")
+def test_a_first_record_that_is_written_like_a_header_is_not_lost(load):
+    loaded = load("Ann,Unknown\nBob,5\nCy,6\n", KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 3
+
+
+def test_a_title_that_no_header_follows_may_be_a_record(load):
+    for rest in "", "Bar,6\n":
+        text = "May,\nshop,n\nInn,5\nMay,\n" + rest
+        assert "line 4: this looks like the file's title" in load(text, "--key shop")
+        assert ("May", None) in load(text, "--key shop --second-header load")
+        assert ("May", None) not in load(text, "--key shop --second-header skip")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Ann,Paris\nBob,Rome\n",
+        "ann,red\nbob,blue\n",
+        "Ann\nBob\n",
+        "Ann,true\nBob,false\n",
+        "Ann,NA\nBob,5\n",
+        "Ann,,x\nBob,5,y\n",
+        "Ann,1984\nBob,5\n",
+        "Ann,2026-01-01,2026-02-01\nBob,open,open\n",
+        "0,1,5\n1,0,7\n",
+        "A1,ann@example.org\nA2,bob@example.org\n",
+        "Guests,\nAnn,Paris\nBob,Rome\n",
+    ],
+)
+def test_a_first_record_is_not_taken_for_the_header(load, text):
+    assert "this looks like a record" in load(text, KEYLESS)
+    names = ",".join("abc"[: text.splitlines()[-1].count(",") + 1])
+    assert len(load(text, f"{KEYLESS} --columns {names}")) == text.count("\n")
+
+
+def test_the_title_of_a_joined_file_is_no_record(load):
+    may, rest = "May,\nshop,n\nInn,5\n", ",\nshop,n\nBar,6\n"
+    assert load(may + "May" + rest, "--key shop") == [("Bar", 6), ("Inn", 5)]
+    assert "line 4: this looks like the title" in load(may + "June" + rest, "--key shop")
+    assert ("June", None) in load(may + "June" + rest, "--key shop --second-header load")
+
+
+@pytest.mark.parametrize("padding", ["", ","])
+def test_a_title_with_another_year_begins_another_table(load, padding):
+    text = f"Sales 2025{padding}\nshop,n\nA,5\n\nSales 2026{padding}\nshop,n\nA,7\n"
+    assert "line 5: this looks like the title of a second table" in load(text, "--key shop")
+
+
+@pytest.mark.parametrize(
+    "text, options, count",
+    [
+        ("Store 12,,\nshop,a,n\nStore 1,x,5\nStore 2,,\nStore 12,,\nshop,a,n\nInn,y,7\n", "", 3),
+        ("Date:,2026-01-31\nshop,n\nInn,5\nBar,6\nshop,n\nPub,7\n", "", 3),
+        ("shop,mail\n\nInn,a@example.org\n\nBar,\n\n", "", 2),
+        (",shop,city\n0,inn,rome\n1,bar,nice\n", KEYLESS, 2),
+        ("Shop,Amount\nInn,5\n", KEYLESS, 1),
+        ("ID,amount\nA1,5\n", KEYLESS, 1),
+        ('"shop","a",b\n"Inn","x","y"\n"shop","a","b"\n"Bar","x","y"\n', "", 2),
+    ],
+)
+def test_each_record_of_an_ordinary_file_loads(load, text, options, count):
+    loaded = load(text, options or "--key shop")
+    assert isinstance(loaded, list) and len(loaded) == count, loaded
+
+
+def test_a_header_in_quotes_below_an_export_is_no_record(load):
+    text = '"id","a",b\n"k1","x","y"\n"id","b","a"\n"k2","y","x"\n'
+    assert "line 3: this looks like a second header" in load(text, "--key id")

@@ -1,0 +1,200 @@
+"""No row of totals loads unasked, and no record is left out as one."""
+
+import re
+
+import pytest
+
+KEYLESS = "--line-column=line"
+
+
+SHOPS = "shop,city,amount\nInn,Bonn,5.5\nBar,Rome,6\n"
+RECORDS = [("Inn", "Bonn", 5.5), ("Bar", "Rome", 6.0)]
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "Total amount,,11.5",
+        "Total (2 shops),,11.5",
+        "Gesamtergebnis,,11.5",
+        "Grand Total:,2,11.5",
+        "Shops total,-,11.5",
+        "** Sum **,,11.5",
+        "2026,Total,11.5",
+        "Итого,,11.5",
+        ",,11.5",
+        "2026,Total amount,11.5",
+        "Total,11.5",
+    ],
+)
+def test_a_row_of_totals_is_never_a_record_unasked(load, row):
+    assert "line 4: this looks like a row of totals" in load(SHOPS + row, KEYLESS)
+    assert load(SHOPS + row + "\n,,\n", KEYLESS + " --totals skip") == RECORDS
+    assert "rows of totals left out: line 4" in load.said
+
+
+@pytest.mark.parametrize(
+    "row",
+    [
+        "TOTAL EUR,all,11.5",
+        "All shops,,11.5",
+        "Total amount,,99",
+        "Grand total in EUR,all,11.5",
+        "Totalbetrag,all,11.5",
+        "Total amount,,11.5 EUR",
+        "Total Wine,,7",
+        "Total Energies,Paris,11.5",
+        "Total,Paris,11.5",
+        "Kiosk,,11.5",
+    ],
+)
+def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
+    for options in KEYLESS, KEYLESS + " --totals skip":
+        said = load(SHOPS + row, options)
+        assert "line 4: this looks like a row of totals" in said and "--totals 4" in said
+    assert load(SHOPS + row + "\n,,\n", KEYLESS + " --totals 4") == RECORDS
+    assert "rows of totals left out: line 4" in load.said
+    assert len(load(SHOPS + row, KEYLESS + " --totals load")) == 3
+
+
+@pytest.mark.parametrize(
+    "text, line",
+    [
+        ("shop,n\nA,2\nB,3\nTotal Wine,5\nC,4\n", 4),
+        ("shop,n\nA,2\nB,3\nTotal Wine,5\n", 4),
+        ("shop,n\nA,2\nB,3\nDim Sum,5\nC,4\nTotal,14\n", 4),
+        ("shop,n\nA,2\nB,3\nTotal,5\nC,4\n", 4),
+        ("shop,city,n,m\nA,Ulm,2,7\nB,Rome,3,1\nTotal Wine,,5,4\nC,Ulm,4,4\n", 4),
+        ("shop,city,n\nA,Ulm,2\nB,Rome,3\nTotal Wine,,5\nC,Ulm,4\nTotal,,14\n", 6),
+        ("id,shop,n\n1,A,5\n2,B,6\n3,Total,11\n", 4),
+        ("id,shop,n\n1,A,10\n2,B,20\n3,Total,30\n", 4),
+        ("n,shop\n5,A\n6,B\n99,Total\n", 4),
+        ("n,city,shop\n5,Ulm,A\n6,Rome,B\n11,all,Total amount\n", 4),
+        ("shop,n\nA,5\n\nEnd of report,\n", 4),
+        ("Sales,\nshop,n\nA,5\nSales (continued),\nB,6\n", 4),
+        ("shop,city,n\nA,,2\nB,Rome,3\nTotal,,9\n", 4),
+        ("shop,city,n\nA,Bonn,2\nTotal,,9\nB,Rome,3\n", 3),
+    ],
+)
+def test_skipping_totals_drops_no_record(load, text, line):
+    assert f"line {line}: this looks like" in load(text, KEYLESS + " --totals skip")
+
+
+def test_the_lines_of_totals_are_rows_of_one_file(load):
+    text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
+    assert load(text, KEYLESS + " --totals 5") == [*RECORDS, ("Total Wine", "", 7.0)]
+    assert load(text, KEYLESS + " --totals 4,5") == RECORDS
+    assert "line 6: --totals names it" in load(text, KEYLESS + " --totals 5,6")
+    assert "one file" in load([text, text], KEYLESS + " --totals 5")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "n,shop\n5,A\n6,B\n11,Total\n",
+        "n,m,shop\n5,1,A\n6,4,B\n11,5,Total:\n",
+        "id,n,shop\n1,5,A\n2,6,B\n,11,Grand total\n",
+        "a,b,c,d,e,shop\n1,2,3,4,5,A\n4,1,1,1,1,B\n5,3,4,5,6,Total\n",
+        "day,n,city,shop\n2026-01-01,5,Bonn,A\n2026-01-02,6,Rome,B\n,11,,Total amount\n",
+        "n,shop\n11,Total\n5,A\n6,B\n",
+    ],
+)
+def test_the_word_may_come_after_the_sums(load, text):
+    assert "this looks like a row of totals" in load(text, KEYLESS)
+    assert [row[-1] for row in load(text, KEYLESS + " --totals skip")] == ["A", "B"]
+
+
+@pytest.mark.parametrize("options", [KEYLESS, "--key {}"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "shop,n\nShell,40\nTotal,45\nAral,30\n",
+        "shop,n\nTotal,45\nShell,40\nAral,30\n",
+        "shop,n,memo\nShell,40,fuel\nTotal,45,\nAral,30,\n",
+        "shop,city,n,memo\nShell,Bonn,40,x\nTotal,Nice,45,\nAral,Rome,30,y\n",
+        "shop,city,n\nShell,Bonn,40\nAral,Rome,30\nTotal Energies,Nice,\n",
+        "id,shop,n\n1,Shell,50\n2,Total,50\n3,Aral,7\n",
+        "id,shop,n\n1,Shell,40\n2,Aral,30\n3,Total,45\n",
+        "shop,city,n\nA,Bonn,10\nB,Rome,20\nC,,30\n",
+        "shop,city,n\nA,Bonn,0\nB,Rome,20\nC,,20\n",
+        "name,age\nAnn,unknown\nBob,5\n",
+        "user,role\nann,admin\nbob,user\n",
+        "id,state\nk1,TX\nk2,ID\n",
+        "city,kind\nBonn,city\nOye,village\n",
+        "code,name,kind\nA1,Pen,tool\nA2,Name,tag\nA3,Cup,dish\n",
+    ],
+)
+def test_an_ordinary_record_is_neither_totals_nor_a_header(load, text, options):
+    key = text.split(",")[0]
+    if options == KEYLESS and key == "user":
+        options += " --header-line 1"
+    loaded = load(text, options.format(key))
+    assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
+
+
+def test_totals_at_the_top_between_groups_and_without_gaps(load):
+    text = "shop;n\nTotal shops;10\nA;1\nB;2\nNorth total;3\nC;3\nD;4\nSouth total;7\nTotal;10\n"
+    assert "row of totals" in load(text, KEYLESS)
+    assert load(text, KEYLESS + " --totals skip") == [("A", 1), ("B", 2), ("C", 3), ("D", 4)]
+    assert len(load(text, KEYLESS + " --totals load")) == 8
+
+
+def test_a_record_with_such_a_name_is_never_left_out(load):
+    firms = "Total Energies,Paris,7\nSummer,,8\nTotal,Nice,9\nDim Sum,Oslo,1\n"
+    assert len(load(SHOPS + firms, KEYLESS)) == 6
+    assert len(load(SHOPS + firms + "Total amount,,36.5\n", KEYLESS + " --totals skip")) == 6
+    text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
+    assert "line 4: this looks like a row of totals" in load(text, KEYLESS + " --totals skip")
+
+
+def test_a_last_row_that_may_be_either_is_not_loaded_when_totals_are_skipped(load):
+    assert "is not the sum" in load(SHOPS + "Total amount,EUR,99", KEYLESS + " --totals skip")
+
+
+def test_totals_are_known_across_the_blocks_of_a_large_file(load):
+    text = "shop,n\n" + "".join(f"shop number {i},{i}\n" for i in range(300_000))
+    text += f"Total of shops,{sum(range(300_000))}\n"
+    assert "line 300002: this looks like a row of totals" in load(text, "--key shop --dry-run")
+
+
+@pytest.mark.parametrize("total", ["Total,,11.5", "TOTAL EUR,all,11.5", ",,11.5"])
+@pytest.mark.parametrize(
+    "below",
+    [",,\nPrinted by Ann,,\n", ",,\nAnn,,\nPage 1 of 1,,\n", "\nRows:,2,\n", "Printed by Ann,,\n"],
+)
+def test_the_advice_for_remarks_leaves_out_the_totals_too(load, total, below):
+    options = KEYLESS
+    for _ in range(3):
+        loaded = load(f"{SHOPS}{total}\n{below}", options)
+        if isinstance(loaded, str):
+            options = KEYLESS + " " + re.search(r"--totals (skip|[\d,]*\d)", loaded)[0]
+    assert loaded == RECORDS
+
+
+def test_lines_go_with_skip_and_load(load):
+    text = SHOPS + "Total,,11.5\n\nPrinted by Ann,,\n"
+    assert load(text, KEYLESS + " --totals skip,6") == RECORDS
+    assert load(text, KEYLESS + " --totals load,6") == [*RECORDS, ("Total", "", 11.5)]
+
+
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize(
+    "text, line",
+    [
+        ("shop,amount\nA,CHF 5.00\nB,CHF 6.00\nTotal,CHF 11.00\n", 4),
+        ("who,time\nA,1:30\nB,2:15\nTotal,3:45\n", 4),
+        ("shop,n,share\nA,5,45%\nB,6,55%\nTotal,12,100%\n", 4),
+        ("day,shop,n\n2026-01-01,A,5.33\n2026-01-02,B,14.66\n2026-01-31,Total,20.00\n", 4),
+        ("city,shop,n\nBonn,Total,12\nBonn,A,5\nBonn,B,7\nUlm,Total,13\nUlm,C,4\nUlm,D,9\n", 2),
+        ("city,shop,n\nBonn,A,5\nBonn,B,7\nBonn,,12\nUlm,C,4\nUlm,D,9\nUlm,,13\n,,25\n", 8),
+        ("id,shop,n\nx,A,5\ny,Total,2\nz,B,4\nz,Total,11\n", 5),
+    ],
+)
+def test_totals_that_are_not_plain_sums_stop_the_load(load, text, line, options):
+    assert f"line {line}: this looks like a row of totals" in load(text, options)
+
+
+def test_the_margins_of_pandas_are_totals(load):
+    text = "shop,jan,feb,All\nA,5,1,6\nB,6,3,9\nAll,11,4,15\n"
+    assert "line 4: this looks like a row of totals" in load(text, KEYLESS)
+    assert load(text, KEYLESS + " --totals skip") == [("A", 5, 1, 6), ("B", 6, 3, 9)]
