@@ -258,6 +258,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
+- [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)
@@ -294,6 +295,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)
 - [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
 - [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
+- [`pprint` and the names of zones were refused](bug-pprint-and-zone-names-were-refused.md)
 - [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)

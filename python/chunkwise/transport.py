@@ -107,6 +107,11 @@ def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
         error = error_from(json.loads(response.read())["error"])
     except (ValueError, LookupError, TypeError):
         return Internal(f"{address} answered with HTTP status {response.status}; is it Chunkwise?")
+    if str(error).startswith("the API has no "):
+        return InvalidInput(
+            f"{address} runs an older Chunkwise than this client ({error}); upgrade the cluster, "
+            "or use the client of its release"
+        )
     error.settled = response.getheader("Chunkwise-Settled") is not None
     return _Overtaken(error) if error.settled and isinstance(error, Unavailable) else error
 

@@ -82,6 +82,11 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
 
 }  // namespace
 
+py::object from_support(const char* name) {
+  const py::handle support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
+  return support ? py::getattr(support, name, py::handle()) : py::object();
+}
+
 Support::Support(const JobRequest& request, py::object module) : module_(std::move(module)) {
   static const py::handle lay_out =
       py::cpp_function(lay_out_set, py::arg("type"), py::arg("members"), py::arg("size"),

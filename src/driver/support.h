@@ -13,6 +13,9 @@ namespace py = pybind11;
 
 inline constexpr const char* kSupportModule = "_chunkwise";
 
+// A member of the running job's. Null if its client has sent none of that name.
+py::object from_support(const char* name);
+
 class Support {
  public:
   // Fills `module`, and takes on the client's settings.

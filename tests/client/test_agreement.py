@@ -28,8 +28,10 @@ BY_HAND = {
         vars""",
     "csv": "DictReader DictWriter",
     "decimal": "setcontext",
+    "pprint": "PrettyPrinter pp pprint",
     "re": "error",
     "types": "FunctionType",
+    "zoneinfo": "available_timezones",
 }
 # Arguments of a type that the function is not meant for, on which the versions do differ.
 MISUSES = re.compile(

@@ -3,15 +3,11 @@
 import copy
 import pickle
 import pprint
-import sys
 
 import pytest
 
 import chunkwise
 
-NEEDS_PPRINT = pytest.mark.skipif(
-    sys.version_info >= (3, 12), reason="pprint is refused from newer Pythons"
-)
 HEAD = "import collections.abc, copy, csv, dataclasses, functools, io, json, operator, pprint\n"
 USES = [
     "t.get('x', 0.0)",
@@ -54,8 +50,8 @@ USES = [
     "dict.get(t, 'n')",
     "(dict.__getitem__(t, 'n'), dict.__len__(t), list(dict.keys(t)))",
     "type(t).fromkeys('a')",
-    pytest.param("pprint.pformat(t, width=10)", marks=NEEDS_PPRINT),
-    pytest.param("pprint.pformat([t], width=500)", marks=NEEDS_PPRINT),
+    "pprint.pformat(t, width=10)",
+    "pprint.pformat([t], width=500)",
 ]
 SHAPE = """
 @dataclasses.dataclass
@@ -151,7 +147,6 @@ def deep_and_rounded(rows):
     return len(pprint.pformat(chain)), Rounded().pformat(1.234)
 
 
-@NEEDS_PPRINT
 def test_pprint_is_otherwise_unchanged(txns):
     assert txns.run(deep_and_rounded) == deep_and_rounded([])
 

@@ -98,9 +98,17 @@ def test_another_patch_release_is_refused(notebook, monkeypatch, expression, ref
         notebook.compare()
 
 
+def test_a_possessive_group_matches_as_here(notebook):
+    notebook.run("import re\ndef job(rows): return re.findall('(?:ab?c)*+', 'aca')")
+    try:
+        notebook.compare()
+    except chunkwise.Refused as refusal:
+        assert "possessive" in str(refusal)
+
+
 @pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info < (3, 14), reason="the text changed in 3.14")
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="the class changed in 3.14")
 def test_a_difference_that_is_on_no_list(notebook):
-    notebook.run("def job(rows): return str(typing.Optional[int])")
+    notebook.run("def job(rows): return type(typing.Optional[int]).__name__")
     with contextlib.suppress(chunkwise.Refused):
         notebook.compare()

@@ -171,3 +171,12 @@ def test_in_a_large_cluster_a_client_keeps_to_its_node_until_that_fails(scripted
         table.write({"id": 1})
     table._transport.close()
     assert [one["node"] is requests[0]["node"] for one in requests] == [True] * 3 + [False] * 2
+
+
+def test_a_cluster_that_lacks_a_request_is_called_older(scripted):
+    lacking = {
+        "error": {"code": "InvalidInput", "message": "the API has no POST /v1/tables/t/write"}
+    }
+    table, _ = scripted((404, {}, json.dumps(lacking).encode()))
+    with pytest.raises(chunkwise.InvalidInput, match="older Chunkwise.*upgrade the cluster"):
+        table.write({"id": 1})

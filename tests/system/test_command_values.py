@@ -123,3 +123,8 @@ def test_a_word_for_a_column_whose_name_is_in_a_variable(run):
 @pytest.mark.parametrize("expression, expected", RESULTS)
 def test_json_keeps_every_value(run, expression, expected):
     assert run(f"def f(t): return {expression}") == expected
+
+
+def test_a_job_without_a_python_client_gets_the_nodes_zones(run):
+    text = "import zoneinfo\ndef f(t): return 'Europe/London' in zoneinfo.available_timezones()"
+    assert run(text) is True

@@ -134,7 +134,7 @@ def _pack(
             return _pack(function, given, params, shared, totals, checks)
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))
-    releases.compare(packer, lookups.words_of(packer))
+    releases.compare(packer, lookups.words_of(packer), f"{parameters}\n{text or ''}")
     sources = packer.finish()
     values = [
         unit["text"]

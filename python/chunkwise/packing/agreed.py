@@ -31,6 +31,7 @@ _LIBRARY = {
     "collections": "ChainMap Counter OrderedDict UserDict UserList defaultdict deque namedtuple",
     "collections.abc": """Callable Collection Container Generator Hashable Iterable Iterator Mapping
         MutableMapping MutableSequence MutableSet Sequence Set Sized""",
+    "colorsys": "hsv_to_rgb rgb_to_hsv",
     "contextlib": "closing contextmanager nullcontext suppress",
     "copy": "copy deepcopy",
     "csv": "DictReader DictWriter QUOTE_ALL QUOTE_MINIMAL QUOTE_NONNUMERIC reader writer",
@@ -69,8 +70,10 @@ _LIBRARY = {
     "os.path": "basename dirname join sep splitext",
     "pathlib": "PurePosixPath",
     "posixpath": "sep",
-    "random": """Random betavariate choice choices expovariate gauss getrandbits lognormvariate
-        normalvariate randint random randrange sample seed shuffle triangular uniform""",
+    "pprint": "PrettyPrinter isreadable isrecursive pformat pp pprint saferepr",
+    "random": """Random betavariate choice choices expovariate gammavariate gauss getrandbits
+        lognormvariate normalvariate paretovariate randint random randrange sample seed shuffle
+        triangular uniform weibullvariate""",
     "re": """A ASCII DOTALL I IGNORECASE M MULTILINE Match Pattern S U UNICODE VERBOSE X compile
         error escape findall finditer fullmatch match search split sub subn""",
     "statistics": """NormalDist StatisticsError fmean geometric_mean harmonic_mean mean median
@@ -92,7 +95,7 @@ _LIBRARY = {
     "uuid": "NAMESPACE_DNS NAMESPACE_OID NAMESPACE_URL UUID uuid3 uuid5",
     "warnings": "warn",
     "zlib": "adler32 crc32",
-    "zoneinfo": "ZoneInfo ZoneInfoNotFoundError",
+    "zoneinfo": "ZoneInfo ZoneInfoNotFoundError available_timezones",
 }
 LIBRARY = {module: frozenset(names.split()) for module, names in _LIBRARY.items()}
 # What the packer itself calls, to rebuild a value.

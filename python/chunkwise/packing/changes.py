@@ -94,7 +94,19 @@ CHANGES = [
         "the text of a type hint",
         "Optional|Union get_type_hints|__annotations__|fields <shows an object>",
     ),
+    Change(12, "the module of a made dataclass", "make_dataclass __module__"),
+    Change(12, "UserDict.get with __missing__", "UserDict <def __missing__> get"),
+    Change(12, "the name of a lambda in a comprehension", "<Lambda> <ListComp> __qualname__"),
+    Change(
+        12, "the class of an error in __set_name__", "<def __set_name__> <Raise> <ClassDef>", _ANY
+    ),
+    Change(13, "auto() after a member that is a text", "<auto beside a text>"),
+    Change(13, "super() in a dataclass with slots", "dataclass <slots=> <super of 0>", _TYPE),
+    Change(14, "the class of Optional and Union", "Optional|Union UnionType"),
     # The library.
+    Change(12, "suppress of an exception group", "suppress ExceptionGroup|BaseExceptionGroup"),
+    Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
+    Change(14, "reduce with initial=", "reduce <initial=>", _TYPE),
     Change(12, "statistics.fmean with weights", "fmean <fmean of 2>|<weights=>"),
     Change(12, "NormalDist.samples", "NormalDist samples"),
     Change(12, "Counter.total as a value (calling it is fine)", "<unbound total>"),

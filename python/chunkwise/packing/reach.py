@@ -23,7 +23,7 @@ _OTHER_ERRORS = {*LIBRARY["decimal"], "error", "ZoneInfoNotFoundError", "FrozenI
 _WORDLESS = {"KeyError", "StopIteration", "AssertionError"}  # Their text is the job's own.
 _COPIED_BY_WRAPS = "__annotate__", "__type_params__"  # They turn up among the names of values.
 _OF_TOTALS = ").Counter", f"{SUPPORT}.sum"  # What versions.py writes for a call of total().
-_SHOWING = "str", "repr", "ascii", "format", "print", "writerow", "writerows"
+_SHOWING = "str repr ascii format print writerow writerows pformat pp pprint saferepr".split()
 _BY_TEXT = {"getattr", "hasattr", "attrgetter", "methodcaller", "eval", "exec"}
 # A call of one of these runs none of the job's other code, such as a generator or a key function.
 _SELF_CONTAINED = {
@@ -312,6 +312,12 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
             yield "<partial in a class>"
         if any("Enum" in _name(base) or "Flag" in _name(base) for base in node.bases):
             yield from ["<class in an enum>"] * any(isinstance(s, ast.ClassDef) for s in node.body)
+            values = [
+                getattr(each, "value", None) for each in node.body if isinstance(each, ast.Assign)
+            ]
+            has_text = any(isinstance(getattr(each, "value", None), str) for each in values)
+            counts = "auto" in map(_callee, values) and "StrEnum" not in map(_name, node.bases)
+            yield from ["<auto beside a text>"] * (has_text and counts)
             mixed_in = {*map(_name, node.bases[:-1])} - {"str", "int", "float"}
             yield from ["<enum with a mixin>"] * bool(mixed_in)
     elif isinstance(node, ast.FunctionDef):

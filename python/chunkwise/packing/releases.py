@@ -4,6 +4,8 @@ A version number does not tell which fixes a Python has. So both sides answer th
 """
 
 import functools
+import importlib
+import re
 import sys
 
 from .packer import Packer
@@ -25,9 +27,19 @@ _QUESTIONS = [
     ("urllib.parse", "urlunparse urlunsplit geturl", "{}.urlunsplit(('', '', '//a', '', ''))"),
     ("http.cookies", "SimpleCookie BaseCookie", "hasattr({}, '_has_control_character')"),
 ]
+_POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 
-def compare(packer: Packer, words: frozenset[str]) -> None:
+def compare(packer: Packer, words: frozenset[str], others: str) -> None:
+    """`others` is the job's text apart from the packer's: its parameters, and a Source."""
+    text = "\n".join([others, *(unit["text"] for unit in packer.units.to_json())])
+    if _POSSESSIVE_GROUP.search(text) and re.search(r"\bre\b", text):
+        differs = _differs("re", "{}.findall('(?:ab?c)*+', 'aca')")
+        call = f"refuse_release_if({differs}, 'a possessive count on a group')"
+        packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
+    if "available_timezones" in text:
+        names = list(importlib.import_module("zoneinfo").available_timezones())
+        packer.units.add_statement(packer.home, f"{SUPPORT}.set_zone_names({names!a})")
     if "ipaddress" in sys.modules and words & {"is_private", "is_global"}:
         differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
         packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")

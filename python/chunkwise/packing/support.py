@@ -349,6 +349,14 @@ def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int
     logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
 
 
+zone_names: list[str] | None = None  # What `available_timezones` gives, if the job may call it.
+
+
+def set_zone_names(names: list[str]) -> None:
+    global zone_names
+    zone_names = names
+
+
 def _refuse_use(*_: Any, **_keywords: Any) -> None:
     sys.audit("chunkwise.unsent")
 

@@ -196,7 +196,7 @@ def _standard_object(name: str) -> Any:
     homes = (
         [module]
         if module
-        else ["builtins", "collections", "fractions", "datetime", "decimal", "random", "ipaddress"]
+        else "builtins collections fractions datetime decimal random ipaddress logging".split()
     )
     return next(
         (getattr(sys.modules[h], last) for h in homes if hasattr(sys.modules.get(h), last)), None

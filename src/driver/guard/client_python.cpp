@@ -22,6 +22,7 @@ namespace chunkwise {
 namespace {
 
 constexpr uint32_t kFirstPythonWithNewEscapes = 14;
+constexpr uint32_t kFirstPythonWithOneUnion = 14;
 
 ClientPython followed;
 
@@ -135,6 +136,40 @@ void watch_random_bounds() {
   replace(py::module_::import("random"), "_index", py::reinterpret_borrow<py::object>(index));
 }
 
+// Only the cluster's strptime takes a 53rd week of any year.
+void check_iso_weeks() {
+  static const py::handle real = library_object("_strptime._calc_julian_from_V").release();
+  static const py::handle day = py::cpp_function([](const py::args& week_date) {
+                                  library_object("datetime.date.fromisocalendar")(*week_date);
+                                  return real(*week_date);
+                                }).release();
+  replace(py::module_::import("_strptime"), "_calc_julian_from_V",
+          py::reinterpret_borrow<py::object>(day));
+}
+
+// Optional[int] reads `int | None`.
+void show_unions_with_bars() {
+  static const py::handle show = PyInstanceMethod_New(
+      py::cpp_function([](py::handle hint) {
+        py::list names;
+        for (const py::handle each : hint.attr("__args__")) {
+          const bool is_none = each.is(py::type::handle_of(Py_None));
+          names.append(is_none ? py::str("None")
+                               : py::str(library_object("typing._type_repr")(each)));
+        }
+        return py::str(" | ").attr("join")(names);
+      }).ptr());
+  const auto store = [](const py::object& method) {
+    auto* const type =
+        reinterpret_cast<PyTypeObject*>(library_object("typing._UnionGenericAlias").ptr());
+    py::handle(type->tp_dict)["__repr__"] = method;
+    PyType_Modified(type);
+  };
+  undoings().emplace_back(
+      [store, old = library_object("typing._UnionGenericAlias.__repr__")] { store(old); });
+  store(py::reinterpret_borrow<py::object>(show));
+}
+
 void watch_patterns() {
   static const py::handle real = library_object("re._compile").release();
   static const py::handle compile = py::cpp_function([](py::handle pattern, py::handle flags) {
@@ -211,9 +246,11 @@ void follow_client(const ClientPython& client) {
     watch_lookup<true>();
     watch_lookup<false>();
     watch_random_bounds();
+    check_iso_weeks();
   }
   if (client.minor >= kFirstPythonWithLongerRuns) watch_sorted_keys();
   if (client.minor >= kFirstPythonWithNewEscapes) watch_patterns();
+  if (client.minor >= kFirstPythonWithOneUnion) show_unions_with_bars();
   if (client.differs_on_ipv4) watch_ranges("IPv4Address", {"192.0.0.0/24"});
   if (client.differs_on_ipv6) {
     watch_ranges("IPv6Address", {"64:ff9b:1::/48", "2001::/23", "2002::/16", "3fff::/20"});

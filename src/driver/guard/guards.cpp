@@ -12,6 +12,7 @@
 #include "driver/guard/callers.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
+#include "driver/guard/zone_names.h"
 #include "frontend/interrupt.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
@@ -96,7 +97,7 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
         refuse_at(caller.line, kFiles);
     }
     if (name == kRecordChangeEvent) note_change_to_record();
-    if (opens_local_zone(name, arguments)) refuse_for_job(kMachine);
+    if (opens_local_zone(name, arguments) && !is_listing_zones()) refuse_for_job(kMachine);
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
     return py::none();
   }));
@@ -267,6 +268,7 @@ void install_guards() {
   guard_missing_modules();
   guard_locks();
   install_tripwires();
+  install_zone_names();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }
 

@@ -12,12 +12,6 @@
 namespace chunkwise {
 namespace {
 
-// Null if the client has sent none of that name.
-py::object from_support(const char* name) {
-  const py::handle support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
-  return support ? py::getattr(support, name, py::handle()) : py::object();
-}
-
 // `finders` has a function for each id.
 py::object ask(py::handle finders, py::handle object) {
   if (!finders || py::len(finders) == 0) return {};
