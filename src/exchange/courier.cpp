@@ -10,7 +10,7 @@ Error lost_on(NodeId node, std::string_view how) {
       .blaming(node);
 }
 
-NodeId Courier::counterpart(NodeId node, CellId cell) const {
+NodeId Courier::counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided) const {
   const Layout& layout = view_.layout();
   const NodeInfo* info = layout.node(node);
   if (info == nullptr || info->cell == cell) return node;
@@ -21,15 +21,16 @@ NodeId Courier::counterpart(NodeId node, CellId cell) const {
   for (size_t i = 0; i <= nodes.size(); ++i) {
     const NodeId other = nodes[seat_to_try(seat, i, nodes.size())];
     if (seems_down(other)) continue;
-    if (!view_.is_spared(*layout.node(other))) return other;
+    if (!view_.is_spared(*layout.node(other)) && !avoided.contains(other)) return other;
     last_resort = other;
   }
   return last_resort;
 }
 
-bool Courier::may_keep_rows(NodeId node) const {
+bool Courier::may_keep_rows(NodeId node, const Inventory& job) const {
   const NodeInfo* info = view_.layout().node(node);
-  return info != nullptr && !info->draining && !view_.is_spared(*info) && !seems_down(node);
+  return info != nullptr && !info->draining && !view_.is_spared(*info) && !seems_down(node) &&
+         !job.avoided.contains(node);
 }
 
 NodeId Courier::hop_to(NodeId to) const {

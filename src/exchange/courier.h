@@ -79,7 +79,7 @@ class Courier {
   }
 
   // The node in `cell` that `node` talks to: itself in its own cell, and none if all are down.
-  NodeId counterpart(NodeId node, CellId cell) const;
+  NodeId counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided = {}) const;
   // `to` itself if it is in this cell.
   NodeId hop_to(NodeId to) const;
 
@@ -89,7 +89,7 @@ class Courier {
   // For a node in another cell, this is only what the cluster's heartbeats say.
   bool seems_down(NodeId node) const { return is_down_(node, env_.now()); }
   // Whether a job should give it more work.
-  bool may_keep_rows(NodeId node) const;
+  bool may_keep_rows(NodeId node, const Inventory& job) const;
 
  private:
   struct Watch {

@@ -73,7 +73,9 @@ std::vector<NodeId> Gathering::choose_nodes(uint64_t least_bytes) const {
   const auto add = [&](const std::vector<NodeId>& cell) {
     for (size_t i = 0; i < cell.size() && nodes.size() < wanted; ++i) {
       const NodeId node = cell[(step_.inventory.space.number % cell.size() + i) % cell.size()];
-      if (node != view_.self() && courier_.may_keep_rows(node)) nodes.push_back(node);
+      if (node != view_.self() && courier_.may_keep_rows(node, step_.inventory)) {
+        nodes.push_back(node);
+      }
     }
   };
   const auto own = layout.cells().lower_bound(view_.cell());

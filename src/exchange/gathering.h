@@ -36,7 +36,7 @@ class Gathering {
   GatherRequest request_;
   const std::vector<const Placement*> others_;
   std::set<NodeId>& involved_;
-  Hops hops_{view_, courier_};
+  Hops hops_{view_, courier_, step_.inventory};
   Placement placement_;
   std::map<NodeId, Input> inputs_;  // What may have to move.
 };

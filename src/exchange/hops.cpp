@@ -23,7 +23,7 @@ std::vector<NodeId> Hops::choose_in(CellId cell, size_t count, size_t first_seat
   std::vector<NodeId> chosen;
   for (size_t i = 0; i < nodes.size() && chosen.size() < count; ++i) {
     const NodeId node = nodes[(first_seat + i) % nodes.size()];
-    if (courier_.may_keep_rows(node)) chosen.push_back(node);
+    if (courier_.may_keep_rows(node, job_)) chosen.push_back(node);
   }
   return chosen;
 }
@@ -98,7 +98,7 @@ Deal Hops::deal_of(NodeId node, bool is_last) const {
   if (is_last) return within_cells_.at(cell_of(node));
   Deal deal{.cuts = cell_cuts_};
   for (const CellId cell : cells_) {
-    const NodeId relay = courier_.counterpart(node, cell);
+    const NodeId relay = courier_.counterpart(node, cell, job_.avoided);
     if (!relay) {
       throw lost_on(within_cells_.at(cell).targets.front().node, "its whole cell is down");
     }

@@ -9,7 +9,8 @@ namespace chunkwise::exchange {
 
 class Hops {
  public:
-  Hops(const ClusterView& view, const Courier& courier) : view_(view), courier_(courier) {}
+  Hops(const ClusterView& view, const Courier& courier, const Inventory& job)
+      : view_(view), courier_(courier), job_(job) {}
 
   // By sender, for those that should hand all of their runs to a collector. `nodes` are about those
   // that the table will lie on, and `lot` decides which nodes collect.
@@ -29,6 +30,7 @@ class Hops {
 
   const ClusterView& view_;
   const Courier& courier_;
+  const Inventory& job_;
   std::map<CellId, Deal> within_cells_;
   std::vector<CellId> cells_;  // In key order.
   std::vector<Key> cell_cuts_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/key.h"
@@ -28,10 +29,12 @@ struct Inventory {
   uint64_t run_generation = 0;
   std::vector<uint64_t> waiting_generations;
   int64_t age_nanoseconds = 0;  // What starting the job again would cost.
+  // Nodes that earlier attempts lost state on. One may answer the driver's node and not its peers.
+  std::set<NodeId> avoided;
 
   bool keeps_runs_of(uint64_t generation) const;
 
-  CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds)
+  CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds, avoided)
 };
 
 // Names a round's large arguments (annex.h).

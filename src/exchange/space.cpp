@@ -21,8 +21,9 @@ std::vector<ScratchId> tables_of(const Source& source) {
 
 }  // namespace
 
-Space::Space(Depot& depot)
+Space::Space(Depot& depot, std::set<NodeId> avoided)
     : depot_(depot), view_(depot.view_), inventory_{{view_.self(), depot.env_.random().next()}} {
+  inventory_.avoided = std::move(avoided);
   depot_.driven_[inventory_.space] = &inventory_;
 }
 

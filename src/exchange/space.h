@@ -11,7 +11,7 @@ namespace chunkwise::exchange {
 
 class Space {
  public:
-  explicit Space(Depot& depot);
+  Space(Depot& depot, std::set<NodeId> avoided);
   Space(const Space&) = delete;
   ~Space();
 

@@ -187,7 +187,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   }
   const double records_a_second = 1 / context_.programs.seconds_per_record(round);
   catalog::CoverPolicy policy{
-      .usable = [&](const catalog::Holders& holders) { return usable(holders, unwanted); },
+      .usable = [&](const catalog::Holders& holders) { return usable(round, holders, unwanted); },
       .least_share = to_seconds(context_.settings.least_piece_time) * records_a_second,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
@@ -200,7 +200,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
       if (round.page_records > 0) return Chunk{size, stretch, 0, std::move(holders)};
       // The node that ran these keys before has them in its caches, and may have kept its addends.
       const catalog::Holder last = last_to_run(round.job, stretch.begin).value;
-      if (std::ranges::count(usable(holders, unwanted), last) > 0) holders = {last};
+      if (std::ranges::count(usable(round, holders, unwanted), last) > 0) holders = {last};
       const double cost = predict_cost(catalog_of(round.table)->get(), keys.intersect(stretch));
       return Chunk{size, stretch, cost, std::move(holders)};
     };
@@ -233,12 +233,17 @@ size_t HeadRole::cell_size() const {
   return cell == cells.end() ? 1 : cell->second.size();
 }
 
-catalog::Holders HeadRole::usable(const catalog::Holders& holders, const Unwanted& unwanted) const {
+catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& holders,
+                                  const Unwanted& unwanted) const {
   const Peers& peers = context_.peers;
   catalog::Holders up = holders;
   std::erase_if(up, [&](auto node) { return peers.is_down(NodeId{node}); });
   if (up.size() < majority_of(holders.size())) return {};
   std::erase_if(up, [&](auto node) { return unwanted.failed.contains(NodeId{node}); });
+  const auto is_avoided = [&](auto node) {
+    return round.source.inventory.avoided.contains(NodeId{node});
+  };
+  if (!std::ranges::all_of(up, is_avoided)) std::erase_if(up, is_avoided);
   catalog::Holders prompt = up;
   std::erase_if(prompt, [&](auto node) {
     return peers.is_shunned(NodeId{node}) || unwanted.late.contains(NodeId{node});

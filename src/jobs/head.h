@@ -48,7 +48,8 @@ class HeadRole {
                    const Unwanted& unwanted);
   std::map<catalog::Holder, double> head_starts(const Round& round, const KeySet& keys);
   size_t cell_size() const;
-  catalog::Holders usable(const catalog::Holders& holders, const Unwanted& unwanted) const;
+  catalog::Holders usable(const Round& round, const catalog::Holders& holders,
+                          const Unwanted& unwanted) const;
   std::shared_ptr<CellCatalog> catalog_of(TableId table);
 
   Context& context_;

@@ -135,6 +135,7 @@ struct JobService::Parts {
         spdlog::info("starting job {} again, to hold more: {}", point.progress->job,
                      failure->message);
       } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
+        if (const NodeId culprit = outcome.error().culprit()) reader.avoid(culprit);
         co_await outlive_loss(point, losses++, outcome.error());
       } else if (!outcome.ok() && failure->code == ErrorCode::kCrowdedOut) {
         spdlog::info("putting job {} off: {}", point.progress->job, failure->message);

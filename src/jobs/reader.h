@@ -59,8 +59,10 @@ class Reader final : public JobLink {
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() {
     claim_.reset();
-    space_.emplace(context_.depot);
+    space_.emplace(context_.depot, avoided_);
   }
+  // Later attempts give `node` only the work that no other can do.
+  void avoid(NodeId node) { avoided_.insert(node); }
 
   // If a call has been waiting for a range, the kUnavailable that names it.
   std::optional<Error> obstacle() const;
@@ -92,6 +94,7 @@ class Reader final : public JobLink {
   std::string libraries_;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;
+  std::set<NodeId> avoided_;
   std::optional<exchange::Space> space_;
   std::string shortage_;
   std::optional<JobOrder::Claim> claim_;

@@ -140,6 +140,25 @@ TEST(Exchange, CountsOnlyTheRunsOfAcceptedPieces) {
   expect_all_freed(job);
 }
 
+// Both ends answer the driver's node, so only the job's own losses can tell it to do without one.
+TEST(Exchange, SurvivesAnyOneBrokenLink) {
+  uint64_t started_again = 0;
+  for (const auto& [nodes, cell_size] : {std::pair(3U, 32U), {5U, 32U}, {8U, 4U}}) {
+    for (size_t from = 1; from < nodes; ++from) {
+      for (size_t to = from + 1; to < nodes; ++to) {
+        SCOPED_TRACE(fmt::format("{} nodes, between {} and {}", nodes, from, to));
+        Regrouping job({.nodes = nodes, .cell_size = cell_size});
+        job.cluster.simulator.cut(job.cluster.machine(from).address(),
+                                  job.cluster.machine(to).address());
+        run_and_check(job);
+        EXPECT_LE(job.attempts, 3);
+        started_again += job.attempts > 1 ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(started_again, 10);
+}
+
 TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
   uint64_t started_again = 0;
   for (uint64_t seed = 0; seed < 24; ++seed) {
