@@ -289,7 +289,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
+- [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
+- [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
 - [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)

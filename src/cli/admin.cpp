@@ -118,13 +118,14 @@ void trust_disks(const Target& target) {
 }
 
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {
-  Credentials::create(folder);
+  const bool is_new = Credentials::create(folder);
   Credentials::certify(folder, hosts);
   fmt::print(
-      "Made credentials in {}.\n"
+      "{} in {}.\n"
       "  Each node needs secret, ca.pem and node.pem.\n"
       "  Each client needs token and ca.pem.\n"
       "  Keep ca.key to yourself, for adding hosts later.\n",
+      is_new ? "Made credentials" : "Made a new node.pem, and kept the existing cluster's secret,",
       folder.string());
 }
 

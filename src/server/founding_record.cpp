@@ -4,8 +4,12 @@
 #include <sys/stat.h>
 
 #include "io/posix.h"
+#include "io/real/credentials.h"
 
 namespace chunkwise {
+
+FoundingRecord::FoundingRecord(const std::filesystem::path& credentials)
+    : path_(credentials / fmt::format("founded-{:016x}", Credentials(credentials).cluster_id())) {}
 
 bool FoundingRecord::claim() const {
   const Descriptor file(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));

@@ -139,7 +139,7 @@ void run_node(const NodeOptions& options) {
   if (options.found && !*found) {
     spdlog::warn(
         "--found is ignored: {} says that this cluster was created already, so the node looks for "
-        "it. For a new cluster, make new credentials with `chunkwise init`",
+        "it. For a new cluster, make new credentials with `chunkwise init` in an empty folder",
         record.path().string());
   }
   Node node(env, options, settings, *found);

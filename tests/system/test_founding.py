@@ -130,7 +130,7 @@ def test_found_is_spent_when_all_seeds_are_emptied(nodes, tmp_path, given_to):
     for node in range(3):
         nodes.start(node, [0, 1], *(["--found"] if node == 0 else []))
     nodes.wait_for_voters(3)
-    wait_until((tmp_path / "keys1/founded").exists)
+    wait_until(lambda: list(tmp_path.glob("keys1/founded-*")))
     nodes.power_off(0, 1, 2)
     for node in (0, 1):
         shutil.rmtree(tmp_path / f"data{node}")
@@ -242,3 +242,26 @@ def test_cluster_of_two_with_one_seed_comes_back_from_a_power_cut(nodes):
     nodes.start(0, [0])
     nodes.start(1, [0])
     nodes.assert_has_the_writes(1)
+
+
+def test_new_credentials_installed_over_the_old_found_a_new_cluster(nodes, tmp_path):
+    def init(folder):
+        line = [find_program(), "init", "--dir", folder, "--host", "localhost"]
+        return subprocess.run(line, check=True, capture_output=True, text=True).stdout
+
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.write()
+    nodes.kill(0)
+    shutil.rmtree(nodes.marks())
+    shutil.rmtree(tmp_path / "data0")
+    assert "kept the existing cluster's secret" in init(tmp_path / "keys")
+
+    new = tmp_path / "new"
+    assert "Made credentials" in init(new)
+    shutil.copytree(new, tmp_path / "keys0", dirs_exist_ok=True)
+    nodes.login = {"token": (new / "token").read_text().strip(), "ca_file": new / "ca.pem"}
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.write()
+    assert "--found is ignored" not in nodes.log(0)

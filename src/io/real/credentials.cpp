@@ -33,14 +33,14 @@ std::string new_secret() {
 
 }  // namespace
 
-void Credentials::create(const Path& folder) {
+bool Credentials::create(const Path& folder) {
   std::filesystem::create_directories(folder);
-  if (!exists(folder / "secret")) {
-    posix::replace_file(folder / "secret", new_secret() + '\n');
-  }
+  const bool is_new = !exists(folder / "secret");
+  if (is_new) posix::replace_file(folder / "secret", new_secret() + '\n');
   if (!exists(folder / "token")) {
     posix::replace_file(folder / "token", Credentials(folder).token() + '\n');
   }
+  return is_new;
 }
 
 void Credentials::replace_secret(const Path& folder) {

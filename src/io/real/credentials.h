@@ -22,8 +22,8 @@ class Credentials {
  public:
   using Path = std::filesystem::path;
 
-  // Makes the secret and the token, unless the folder has them.
-  static void create(const Path& folder);
+  // Makes the secret and the token, unless the folder has them. False if it had the secret.
+  static bool create(const Path& folder);
   // Makes a new secret and token for the same cluster. Users' tokens end with the old secret.
   static void replace_secret(const Path& folder);
   // Makes a node.pem that is good for `hosts`, and first an authority if there is none.
