@@ -63,6 +63,9 @@ ROUTES = [
     "return bisect.bisect(sorted(r[COLUMN] for r in t), p)",
     "return [k == p for k, _ in itertools.groupby(t, lambda r: r[COLUMN])]",
     "return sum(max(r[COLUMN], p) == p for r in t)",
+    "return len({p, *(r[COLUMN] for r in t)})",
+    "return len(set([p] + [r[COLUMN] for r in t]))",
+    "return max(Counter([p] + [r[COLUMN] for r in t]).values())",
     "return sum(Week(1, r[COLUMN]).price == p for r in t)",
 ]
 MEANT = [("mcc", "5411", "5411"), ("price", "13.33", Decimal("13.33")), ("score", "0.3", 0.3)]
@@ -74,6 +77,10 @@ OTHERS = [
     ("return sum(r['price'] for r in t) / len(t) == p", Decimal("13.325")),
     ("return statistics.mean(r['price'] for r in t) == p", Decimal("13.325")),
     ("return sum(r['price'] == Decimal(p) for r in t)", Decimal("13.33")),
+    ("return [n for _, n in sorted([(r['price'], 0) for r in t] + [(p, -1)])]", Decimal("13.33")),
+    ("d = {}; d[f'from {p}'] = sum(r['price'] >= p for r in t); return d", Decimal("13.30")),
+    ("return sorted({'channel': p, 'count': len(t)}.items())", "web"),
+    ("return [v if isinstance(v, str) else v * 2 for v in (p, len(t))]", "web"),
     ("return sum(r['mcc'] == str(p) for r in t)", "1.10"),
     ("return sum(day(r) == p for r in t)", "2024-07-29"),
     ("return sum(Week(r['at'].strftime('%G-W%V'), 1).week == p for r in t)", "2024-W31"),

@@ -43,6 +43,7 @@ class Flow {
         visit_parts(unit->tree->nodes.front());
       }
     } while (heap_.has_grown);
+    heap_.match_members();
     return heap_.hints;
   }
 
@@ -165,6 +166,11 @@ class Flow {
             calls_.defined_by(function).result,
             node.kind == Syntax::kYield ? heap_.list(function, "yield", value) : value);
       }
+      case Syntax::kRaise:
+        return heap_.grow(raised_, visit(node.child("exc")));
+      case Syntax::kExceptHandler:
+        bind(node, raised_);
+        break;
       case Syntax::kClassDef:
         return define_class(node);
       case Syntax::kMatch: {
@@ -293,8 +299,8 @@ class Flow {
   Possible sequence(const Node& node) {
     const Nodes parts = node.list("elts");
     const auto is_spread = [](const Node* part) { return part->kind == Syntax::kStarred; };
-    if (node.kind == Syntax::kSet || std::ranges::any_of(parts, is_spread))
-      return heap_.list(node, "", visit_all(parts));
+    if (node.kind == Syntax::kSet) return heap_.set(node, "", visit_all(parts));
+    if (std::ranges::any_of(parts, is_spread)) return heap_.list(node, "", visit_all(parts));
     std::vector<Possible> values;
     for (const Node* part : parts) {
       values.push_back(visit(part));
@@ -316,6 +322,7 @@ class Flow {
     heap_.grow(calls_.variable(&node, ".0"), visit(node.at("iter")));
     visit_all(node.list("body"));
     const Possible& items = calls_.defined_by(node).result;
+    if (node.kind == Syntax::kSetComp) return heap_.set(node, "", heap_.items(items));
     if (node.kind != Syntax::kDictComp) return items;
     heap_.update(heap_.dict(node, ""), items);
     return Possible::of(heap_.dict(node, ""));
@@ -441,6 +448,7 @@ class Flow {
   Heap heap_;
   Calls calls_{heap_};
   std::set<const Possible*> converted_;
+  Possible raised_;
 };
 
 }  // namespace

@@ -46,7 +46,11 @@ Possible LibraryCall::apply(const Possible& function, std::vector<Possible> give
 
 // Returns the keys.
 Possible LibraryCall::sort(const Possible& items) {
-  return arguments_.named.contains("key") ? apply(arguments_.named_as("key"), {items}) : items;
+  const Possible keys =
+      arguments_.named.contains("key") ? apply(arguments_.named_as("key"), {items}) : items;
+  if (is({"sorted", "sort", "nlargest", "nsmallest", "min", "max"}) && !keys.has(kUnsure))
+    heap_.compare(keys, {keys.kinds, {}, keys.boxes}, false);
+  return keys;
 }
 
 Possible LibraryCall::get(const Possible& object, const Possible& names) {
@@ -136,7 +140,7 @@ LibraryCall::Result LibraryCall::making_collection() {
           "cycle", "sample", "compress"})) {
     heap_.use_as(kInt, arguments_.from(1) | arguments_.named_as("maxlen"));
     sort(items(0));
-    return list(items(0));
+    return is({"set", "frozenset"}) ? heap_.set(place_, name_, items(0)) : list(items(0));
   }
   if (is({"filter", "filterfalse", "takewhile", "dropwhile", "nlargest", "nsmallest"})) {
     heap_.use_as(kInt, arguments_[0]);
@@ -242,6 +246,9 @@ LibraryCall::Result LibraryCall::choosing() {
   if (is({"setattr"})) heap_.store(arguments_[0], arguments_[1], arguments_[2]);
   if (is({"setattr", "print", "heapify"})) return Possible();
   if (is({"next", "choice", "heappop", "mode"})) return items(0) | arguments_[1];
+  if (is({"cast"})) return arguments_[1];
+  if (is({"locals", "globals", "vars"}) && arguments_.given.empty())
+    return Possible{kWord | kUnsure};
   if (is({"abs", "copy", "deepcopy", "asdict", "vars"})) return arguments_[0];
   if (is({"round"})) {
     heap_.use_as(kInt, arguments_.from(0));
@@ -256,7 +263,7 @@ LibraryCall::Result LibraryCall::choosing() {
   if (!is({"min", "max"})) return {};
   const Possible all = arguments_.given.size() == 1 ? items(0) : arguments_.from(0);
   const Possible keys = sort(all);
-  heap_.compare(keys, {keys.kinds}, false);
+  if (keys.has(kUnsure)) heap_.compare(arguments_[0], arguments_[1], false);
   return all | arguments_.named_as("default");
 }
 

@@ -200,7 +200,8 @@ class Reading {
  public:
   Reading(const Word& word, Hints hints)
       : word_(word), other_(word.other_kinds()), hints_(std::move(hints)) {
-    if (hints_.is_spelt && word.is_respelt()) hints_.meetings.push_back({kText, true});
+    if (hints_.is_spelt && word.is_respelt() && !surely(other_, kText))
+      hints_.meetings.push_back({kText, true});
   }
 
   // A default such as -1 may only stand for no value.
@@ -216,7 +217,7 @@ class Reading {
     const bool wants_text = surely(kText, other_);
     const bool wants_other = surely(other_, kText);
     if (wants_text && !wants_other) return word_.as(ColumnType::kStr);
-    if (!is_blind() && !meets(kText | kUnsure | other_))
+    if (any([](const Meeting& m) { return !m.is_shared; }) && !meets(kText | kUnsure | other_))
       word_.refuse("is not of the type that the function uses it as");
     if (!wants_other) return as_guessed();
     if (wants_text && matches(kText)) word_.refuse("is used both as text and as something else");

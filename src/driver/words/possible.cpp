@@ -104,6 +104,13 @@ Possible Heap::list(const Node& maker, const std::string& role, const Possible& 
   return Possible::of(made);
 }
 
+Possible Heap::set(const Node& maker, const std::string& role, const Possible& members) {
+  Box& made = box(maker, "set " + role);
+  made.is_set = true;
+  grow(made.items, members);
+  return Possible::of(made);
+}
+
 Possible Heap::tuple(const Node& maker, const std::string& role,
                      const std::vector<Possible>& parts) {
   const Possible made = Possible::of(box(maker, "tuple " + role));
@@ -260,7 +267,10 @@ Possible Heap::combine(const Node& maker, std::string_view op, const Possible& a
 
 void Heap::compare(const Possible& a, const Possible& b, bool is_equality, int depth) {
   for (const auto& [one, other] : {std::pair(&a, &b), std::pair(&b, &a)}) {
-    meet(*one, depth == 0 && is_lost(*other) ? Possible{kUnsure | columns} : *other, is_equality);
+    Possible met = depth == 0 && is_lost(*other) ? Possible{kUnsure | columns} : *other;
+    // The places of a sequence are not always kept apart.
+    if (depth > 0 && one->has(kText) && met.has(kText)) met.kinds |= kUnsure;
+    meet(*one, met, is_equality);
   }
   if (depth == kMostNesting || (a.has(kUnsure) && b.has(kUnsure))) return;
   for (const auto& [one, other] : {std::pair(&a, &b), std::pair(&b, &a)}) {
@@ -280,6 +290,13 @@ void Heap::search(const Possible& collection, const Possible& wanted) {
   compare(items(collection), wanted, true);
 }
 
+void Heap::match_members() {
+  for (const auto& [maker, box] : boxes_) {
+    const Possible& members = box.is_set ? box.items : box.keys;
+    if (!members.has(kUnsure)) compare(members, members, true);
+  }
+}
+
 void Heap::use_as(Kinds kinds, const Possible& value) {
   // Where it may be something else of that kind, the use may be meant for that.
   if (value.has(kText) && (kinds & kText) != 0) kinds |= kUnsure;
@@ -287,7 +304,8 @@ void Heap::use_as(Kinds kinds, const Possible& value) {
 }
 
 void Heap::meet(const Possible& word, const Possible& other, bool is_equality) {
-  hints.is_spelt |= is_equality && word.has(kSpelling) && (other.all_kinds() & kText) != 0;
+  hints.is_spelt |=
+      is_equality && word.has(kSpelling) && (other.all_kinds() & (kText | kSpelling)) == kText;
   if (!word.has(kWord)) return;
   Kinds kinds = other.kinds & ~(kWord | kSpelling);
   for (const Box* box : other.boxes) {
@@ -301,7 +319,8 @@ void Heap::meet(const Possible& word, const Possible& other, bool is_equality) {
       kinds |= kind_of(constant) == kText ? kText : kInt;
     }
   }
-  if (kinds != 0) hints.meetings.push_back({kinds | (word.kinds & kUnsure), is_equality});
+  if (kinds == 0) return;
+  hints.meetings.push_back({kinds | (word.kinds & kUnsure), is_equality, word.kinds != kWord});
 }
 
 }  // namespace chunkwise::words

@@ -54,6 +54,7 @@ struct Box {
   Possible items;                           // Under any other key.
   Possible keys;
   bool is_dict = false;
+  bool is_set = false;
   bool is_counter = false;
   bool has_factory = false;          // So reading a key adds it.
   const Node* definition = nullptr;  // Of a function or class of the job.
@@ -70,6 +71,7 @@ bool is_function(const Box& box);  // Of the job.
 struct Meeting {
   Kinds kinds = 0;
   bool is_equality = false;  // Which fails in silence between text and numbers.
+  bool is_shared = false;    // Other values come there too, so it may be meant for them.
 };
 
 struct Hints {
@@ -89,6 +91,7 @@ class Heap {
   Box& box(const Node& maker, const std::string& role) { return boxes_[{&maker, role}]; }
   Box& dict(const Node& maker, const std::string& role);
   Possible list(const Node& maker, const std::string& role, const Possible& items);
+  Possible set(const Node& maker, const std::string& role, const Possible& members);
   Possible tuple(const Node& maker, const std::string& role, const std::vector<Possible>& parts);
 
   Possible items(const Possible& iterable);
@@ -104,6 +107,7 @@ class Heap {
   Possible compute(const Node& maker, std::string_view op, const Possible& a, const Possible& b);
   void compare(const Possible& a, const Possible& b, bool is_equality, int depth = 0);
   void search(const Possible& collection, const Possible& wanted);
+  void match_members();  // Of each set, and the keys of each dict, with one another.
   void use_as(Kinds kinds, const Possible& value);
 
   Kinds columns = 0;  // Of all the job's tables.
