@@ -21,9 +21,9 @@ A 64-bit product that overflows, a division by zero, the root of a negative and,
 divides or sums, and it did refuse every `round(x, 2)`, every power of an integer and every division inside `try`.
 
 `foreign_checks.py` now edits those operations to call small functions that are sent with the job. They refuse it, with the line, when it comes to a value on which NumPy and Python disagree.
-Where an operand is surely NumPy's, `round` and `sum` give NumPy's answer. Pieces inline the functions, so such loops stay parallel and native.
+Where an operand is surely NumPy's (`foreign_certain.py`), `round` and `sum` give NumPy's answer. Pieces inline the functions, so such loops stay parallel and native.
 
 **Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it misses an operation
-that only the library applies, such as `operator.mul`.
+that only the library applies, such as `operator.mul`. And NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 
 Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float makes a list and adds it twice.

@@ -18,6 +18,6 @@ a subscript by name, a dict's methods, `in` with a column's name, `isinstance`, 
 That is all in the slots of the class (`cpython/second_records.h`). Methods in its source were only reasoned about: a class with any makes the splitter lose track of its objects, in every job.
 A piece leaves a subscript by name or a method to the driver, so such loops are right but not parallel. Native code took `in`, `==`, `isinstance` and `Counter(a)` as a tuple's, and now asks the class.
 
-**Still open.** Going through one gives its values, and `%` takes it for a tuple. `list(a)` cannot give both the values, which programs of the release rely on, and the names.
+**Still open.** Going through one gives its values. `list(a)` cannot give both the values, which programs of the release rely on, and the names.
 
 Test: `tests/system/test_second_records.py`. Jobs that use attributes pay nothing in pieces, and two comparisons of names for each that the driver reads.

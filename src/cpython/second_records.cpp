@@ -122,6 +122,18 @@ void set_slots(PyTypeObject& type) {
   type.tp_as_number->nb_inplace_or = refuse_change<kInDriver>;
 }
 
+// `%` takes any tuple for its arguments. Where that fails, a record is the one argument.
+void let_formats_take_records() {
+  static const binaryfunc kPlain = PyUnicode_Type.tp_as_number->nb_remainder;
+  PyUnicode_Type.tp_as_number->nb_remainder = [](PyObject* format, PyObject* given) {
+    PyObject* const text = kPlain(format, given);
+    if (text != nullptr || !is_second_record(given) || PyErr_ExceptionMatches(PyExc_TypeError) == 0)
+      return text;
+    PyErr_Clear();
+    return guarded([&] { return checked(kPlain(format, fields_of(given).ptr())); });
+  };
+}
+
 // Null if it holds no record.
 py::object replaced(py::handle value, std::vector<PyObject*>& path) {
   PyObject* const raw = value.ptr();
@@ -155,7 +167,7 @@ void make_second_record_class(py::handle named_tuple, bool in_driver) {
   type.tp_repr = describe_as_dict;
   type.tp_flags |= Py_TPFLAGS_MAPPING;
   PyType_Modified(&type);
-  any_class_made = true;
+  if (!std::exchange(any_class_made, true)) let_formats_take_records();
 }
 
 bool is_second_record_class(py::handle type) {

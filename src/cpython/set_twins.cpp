@@ -153,15 +153,19 @@ class Twins {
     return std::move(twin);
   }
 
-  // The twin of a new set that has been given these in turn. Null unless the client has them all.
+  // The twin of a new set that has been given these in turn. Null unless the client has them all,
+  // and hashes one otherwise.
   py::object make_by_adding(py::handle members) const {
     std::vector<Member> known;
+    bool differs = false;
     for (const py::handle key : members) {
       Member member{py::reinterpret_borrow<py::object>(key), py::hash(key)};
       const std::optional<Py_hash_t> hash = client_hash(member);
       if (!hash) return {};
+      differs |= *hash != member.hash;
       known.push_back({std::move(member.key), *hash});
     }
+    if (!differs) return {};
     const py::set twin;
     const py::set added;
     for (const Member& member : known) {

@@ -153,6 +153,39 @@ def test_the_text_of_a_container_in_a_variable_is_refused(notebook):
         notebook.compare()
 
 
+CERTAIN = """
+def by_name(rows, rates):
+    totals = collections.defaultdict(float)
+    for t in rows:
+        if t.name in rates:
+            totals[t.name] += t.x * rates[t.name]
+    return sum(totals.values()), round(totals["n1"], 2), totals
+def looked_up(rows, rates):
+    return sum(abs(t.x * rates.get(t.name, 0)) if t.n else 0.0 for t in rows)
+def converted(t, by): return t.x * by
+def through_a_helper(rows, rates):
+    each = [round(converted(t, rates["n1"]), 2) for t in rows]
+    return sum(converted(t, rates["n1"]) for t in rows), each
+def priced(t, factor): return round(t.x * factor, 2)
+RULES = [priced]
+def through_a_list(rows, rates):
+    return priced(rows[0], rates["n1"]), [RULES[0](t, 1.5) for t in rows]
+def mixed(rows, rates):
+    return [round(t.x * rates.get(t.name, 1.5), 2) for t in rows]
+"""
+
+
+def test_what_is_surely_numpys_gets_its_digits(notebook):
+    notebook.run(CERTAIN)
+    rates = {f"n{n}": numpy.float64(1.5) for n in range(1, 5)}
+    for name in "by_name", "looked_up", "through_a_helper":
+        job = getattr(notebook.module, name)
+        assert notebook.table.run(job, rates=rates) == job(notebook.rows, rates), name
+    for job in notebook.module.mixed, notebook.module.through_a_list:
+        with pytest.raises(chunkwise.Refused, match="rounds otherwise"):
+            notebook.table.run(job, rates=rates)
+
+
 CHECKED = """
 def job(rows, rate, count):
     total, by_name = 0.0, {}

@@ -60,6 +60,8 @@ kind(a)
 str(a)
 f"{a}"
 str([a])
+"%(home)s" % a
+"%s" % a
 "{home}".format(**a)
 "{home}".format_map(a)
 json.dumps(a)
@@ -68,6 +70,7 @@ dict.get(a, "home")
 copy.copy(a).pop("home")
 """.strip().splitlines()
 AS_TUPLES = "a[0], a[-1], a[:1], tuple(a), a._asdict(), a._replace(id=0)[:], 'ab' in a, a < (9,)"
+AS_TUPLES += ", '%d %s' % a"
 LOOPS = [
     "def job(rows, accounts): return [{} for a in accounts]",
     """
@@ -126,7 +129,7 @@ def test_they_are_still_named_tuples(accounts):
     text = f"def job(rows, accounts): return [({AS_TUPLES}) for a in accounts], accounts[0]"
     found, first = accounts.run(chunkwise.Source(text, "job"), accounts=accounts)
     as_dict = {"id": 1, "home": "cd"}
-    assert found[1] == (1, "cd", (1,), (1, "cd"), as_dict, (0, "cd"), False, True)
+    assert found[1] == (1, "cd", (1,), (1, "cd"), as_dict, (0, "cd"), False, True, "1 cd")
     assert first == (0, "ab") and first.home == "ab"
 
 

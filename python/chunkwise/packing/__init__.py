@@ -12,7 +12,8 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   values.py        writes a value as an expression; sets.py keeps a set's order
   aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
-  foreign_uses.py  refuses a job that could tell those apart; foreign_checks.py as it runs
+  foreign_uses.py  refuses a job that could tell those apart
+  foreign_checks.py  does so as it runs; foreign_certain.py finds what is surely NumPy's
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources

@@ -6,14 +6,13 @@ its own, in a module that is sent with the job, so that pieces run it like the j
 """
 
 import ast
-import collections
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from .agreed import IS_NEWER
-from .foreign import is_foreign, is_numpy_number
+from .foreign_certain import Certain
 from .snippets import Edit, span
 
 MODULE = "_chunkwise_numpy"
@@ -79,7 +78,6 @@ _CHECKS = {
     ),
 }
 _DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
-_ARITHMETIC = ast.Add, ast.Sub, ast.Mult, ast.Pow, *_DIVISIONS
 _BEFORE_OPERATOR = re.compile(rb"[\s)\\]*(#.*)?")
 
 Holds = Callable[[ast.AST], bool]
@@ -87,81 +85,6 @@ Holds = Callable[[ast.AST], bool]
 
 def _is_number(node: ast.AST) -> bool:
     return isinstance(node, ast.Constant) and isinstance(node.value, int | float)
-
-
-def _has_only_numpy_items(value: Any) -> bool:
-    if is_foreign(value, "numpy", "ndarray"):
-        return bool(value.ndim == 1 and value.dtype.kind in "if")
-    if type(value) not in (dict, list, tuple):
-        return False
-    return all(map(is_numpy_number, value.values() if isinstance(value, dict) else value))
-
-
-class _Sure:
-    """The expressions that always give a NumPy number. A name counts in all scopes or in none."""
-
-    def __init__(
-        self, params: Mapping[str, Any], variables: Iterable[tuple[str, Any]], nodes: list[ast.AST]
-    ) -> None:
-        sent = collections.defaultdict(list)
-        for name, value in *params.items(), *variables:
-            sent[name].append(value)
-        bindings = collections.Counter(n.arg for n in nodes if isinstance(n, ast.arg))
-        bindings.subtract(list(params))
-        uses: collections.Counter[str] = collections.Counter()  # Other than as `name[key]`.
-        self._assigned: dict[str, list[ast.expr]] = collections.defaultdict(list)
-        for node in nodes:
-            match node:
-                case ast.Name(name, context):
-                    uses[name] += 1
-                    bindings[name] += not isinstance(context, ast.Load)
-                case ast.Subscript(ast.Name(name), _, ast.Load()):
-                    uses[name] -= 1
-                case ast.Assign([ast.Name(name)], value):
-                    bindings[name] -= 1
-                    self._assigned[name].append(value)
-                case ast.AugAssign(ast.Name(name), op, value):
-                    bindings[name] -= 1
-                    self._assigned[name].append(ast.BinOp(ast.Name(name), op, value))
-                case ast.MatchAs(_, str(name)):
-                    bindings[name] += 1
-        self._containers = {
-            name
-            for name, values in sent.items()
-            if bindings[name] <= 0 and not uses[name] and all(map(_has_only_numpy_items, values))
-        }
-        names = {*sent, *self._assigned}
-        names = {n for n in names if bindings[n] <= 0 and all(map(is_numpy_number, sent[n]))}
-        self._numbers, self._or_zero = set(names), set(names)
-        for kept, test in (self._numbers, self.is_numpy), (self._or_zero, self.is_numpy_or_zero):
-            while lost := {name for name in kept if not all(map(test, self._assigned[name]))}:
-                kept -= lost
-
-    def is_numpy(self, node: ast.AST) -> bool:
-        match node:
-            case ast.BinOp(left, op, right) if isinstance(op, _ARITHMETIC):
-                return self.is_numpy(left) or self.is_numpy(right)
-            case ast.UnaryOp(ast.USub(), operand):
-                return self.is_numpy(operand)
-            case ast.Subscript(ast.Name(name)):
-                return name in self._containers
-        return isinstance(node, ast.Name) and node.id in self._numbers
-
-    def is_numpy_or_zero(self, node: ast.AST) -> bool:
-        """A zero is rounded and added alike by both."""
-        match node:
-            case ast.Constant(0):
-                return True
-            case ast.Name(name):
-                return name in self._or_zero
-            case ast.BinOp(left, ast.Mult() | ast.Div(), _) if self.is_numpy_or_zero(left):
-                return True
-            case ast.Call(ast.Name("sum"), [items], []):
-                return self.has_numpy_items(items)
-        return self.is_numpy(node)
-
-    def has_numpy_items(self, node: ast.AST) -> bool:
-        return isinstance(node, ast.GeneratorExp | ast.ListComp) and self.is_numpy(node.elt)
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -211,7 +134,7 @@ class Checks:
     ) -> None:
         """`subject` says which variable holds what. `nodes` are all of the job's."""
         self._subject, self._holds, self._holds_integer = subject, holds_number, holds_integer
-        self._sure = _Sure(params, variables, nodes)
+        self._sure = Certain(params, variables, nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
         self._hidden.update(n.arg for n in nodes if isinstance(n, ast.arg))
