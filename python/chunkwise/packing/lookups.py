@@ -211,7 +211,8 @@ def _depends_on_nothing(packer: Packer, cached: Any) -> bool:
         if scope.functions == [function]:
             values = [found.value for found in map(scope.look_up, snippet.names) if found]
             is_method = "self" in snippet.words
-            return not is_method and all(v is cached or _is_library(v) for v in values)
+            prints = not {"print", "pprint", "stdout"}.isdisjoint(snippet.words)
+            return not (is_method or prints) and all(v is cached or _is_library(v) for v in values)
     return False
 
 

@@ -15,6 +15,7 @@ import dis
 import enum
 import functools
 import hashlib
+import io
 import json
 import sys
 import types
@@ -641,7 +642,9 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     for number, calls, results in expected["caches"]:
         cached, description = definitions[number], Description(definitions)
         for (arguments, keywords), result in zip(_find(*calls), results):
-            if description.summary(cached(*arguments, **keywords)) != result:
+            with contextlib.redirect_stdout(io.StringIO()):  # The client has seen that already.
+                again = cached(*arguments, **keywords)
+            if description.summary(again) != result:
                 name = cached.__qualname__
                 return f"{name} has cached a result that it no longer gives; use cache_clear()"
     variables = [(name, _find(module, name)) for module, name in expected["variables"]]

@@ -1,6 +1,7 @@
 #include "frontend/hooks/table_object.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "base/error.h"
@@ -157,10 +158,26 @@ PyObject* table_item(PyObject* self, Py_ssize_t index) {
   return table_subscript(self, py::int_(index).ptr());
 }
 
+// No handler of the job's may take this for an error that a list would raise too.
+PyObject* refuse_change(PyObject* name, PyObject* /*arguments*/, PyObject* /*keywords*/) {
+  return for_python([&]() -> py::object {
+    throw Error(ErrorCode::kRefused,
+                "the job calls `.{}()` on a table, which it can only read; use sorted() or list() "
+                "to get a list of its records",
+                py::handle(name).cast<std::string>());
+  });
+}
+
 PyObject* attribute_of_table(PyObject* self, PyObject* name) {
   const auto is = [&](const char* method) {
     return PyUnicode_CompareWithASCIIString(name, method) == 0;
   };
+  const std::array changes = {"sort",   "reverse", "append", "extend",
+                              "insert", "pop",     "remove", "clear"};
+  if (std::ranges::any_of(changes, is)) {
+    static PyMethodDef refusal = method("change", refuse_change, METH_VARARGS | METH_KEYWORDS);
+    return PyCFunction_New(&refusal, name);
+  }
   if (!is("index") && !is("count")) return PyObject_GenericGetAttr(self, name);
   return for_python([&] { return py::getattr(Table::as_list(self), name); });
 }
