@@ -170,7 +170,13 @@ bool Recogniser::is_sum(Update& update) {
     const Instruction negation = is_decimal
                                      ? Instruction{.op = Op::kCallMethod, .name = "copy_negate"}
                                      : Instruction{.op = Op::kUnary, .name = "-"};
-    operands.push_back(negated ? terms_.make(Form::kOperation, negation, {term}) : term);
+    if (negated && (term->type.kinds & kFloat) != 0 && term->type.only(kNumbers | kNone)) {
+      // Unlike a minus sign, this leaves a NaN's sign alone, as subtracting does.
+      operands.push_back(terms_.make(Form::kOperation, {.op = Op::kBinary, .name = "*"},
+                                     {term, terms_.integer(-1)}));
+    } else {
+      operands.push_back(negated ? terms_.make(Form::kOperation, negation, {term}) : term);
+    }
     operands.back()->type.merge(term->type);
     update.subtracts |= negated && (term->type.kinds & kWhole) != 0;
   }

@@ -287,6 +287,12 @@ class SinkEmitter {
     Tags& known = f_.knowledge.addends[index_];
     f_.types.changed |= !addend->is(known);
     known = known | addend->tags();
+    // LLVM may give a NaN that it computes either sign.
+    if (addend->tags().has(Tag::kFloat) && !f_.reads.columns.contains(addend->payload)) {
+      const Wire real = f_.CreateBitCast(addend->payload, f_.getDoubleTy());
+      f_.guard(
+          f_.either(f_.CreateNot(f_.has_tag(addend, Tag::kFloat)), f_.CreateFCmpORD(real, real)));
+    }
     Refs opening = arguments_;
     opening.erase(opening.begin() + std::ssize(keys_));
     if (lists_words(known)) {
