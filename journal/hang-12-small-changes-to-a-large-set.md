@@ -8,7 +8,8 @@
 
 **Fix.** After four such passes the set is brought to the driver, if it fits there. One that does not fit still takes a pass for each change.
 
-**Test.** `test_small_changes_to_a_large_set_do_not_each_make_a_pass`.
+**Tests.** `test_small_changes_to_a_large_set_do_not_each_make_a_pass`. `tests/system/test_held_collections.py` has the set that does not fit as an expected failure: 12 changes
+make 12 passes.
 
 **Cost.** A set that gets over four such changes takes the driver's memory.
 

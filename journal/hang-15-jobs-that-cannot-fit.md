@@ -6,4 +6,7 @@ Five such jobs were run on three nodes with `job_memory_bytes` at 16 and 48 MiB:
 the variable or operation. But a job that runs out starts again in slower ways first, and if its timeout came meanwhile, the error only advised a longer one. It now says what had run out
 (`Exchange.ATimeoutNamesTheMemoryThatHadRunOut`). The guide no longer lists `extend`, most `update`s and most `zip`s as parallel.
 
+`a.extend(b)` on two variables that are lists is now a pass, as `a.update(b)` is (`lists_that_extend_one_another` in `language/held.txt`). A set's `update` with a list, and `zip` with
+anything but held lists, still fill: `test_held.py` has each as an expected failure.
+
 A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted.

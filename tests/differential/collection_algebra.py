@@ -301,6 +301,8 @@ WHOLE = dict(
         "{c}.append({v})",
         "see([{c}[t.small] for t in txns if t.flag])",
         "{c}.extend({d})",
+        "mine = []\nmine.extend({c})\nmine.extend({d})\nsee(mine)",
+        "mine = []\nother = mine\nmine.extend({c})\nsee(other)",
         "see({c}.pop())",
         "del {c}[:{n}]",
         "for i in range(len({c})):\n    {c}[i] = {c}[i - 1]",

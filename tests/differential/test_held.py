@@ -79,3 +79,19 @@ def job(txns):
     notes = split(source, table, threshold=0).collections
     assert any("alone in native code" in note for note in notes), notes
     assert not any("for an operator" in note for note in notes), notes
+
+
+def ids_and(rest):
+    return "def job(txns):\n  ids = []\n  for t in txns:\n    ids.append(t.seq)\n  " + rest
+
+
+@pytest.mark.known_issue("hang-15")
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "return sum(a * b for a, b in zip(sorted(ids), range(10**6)))",
+        "seen = {-1}\n  seen.update(ids)\n  return len(seen)",
+    ],
+)
+def test_zip_and_update_leave_a_large_list_in_the_cluster(rest):
+    assert_nothing_came_to_the_driver(run_held(ids_and(rest), tables.awkward()))

@@ -63,6 +63,13 @@ def with_entries(target: Any, entries: Items, copies: bool) -> Any:
     return items
 
 
+def with_items(target: list[Any], others: Items, copies: bool) -> list[Any]:
+    items = target.copy() if copies else target
+    for item in others:
+        items.append(item)
+    return items
+
+
 def with_counts(target: Any, entries: Items, copies: bool) -> Any:
     items = target.copy() if copies else target
     for key, count in entries:

@@ -123,6 +123,15 @@ py::object update_entries(py::handle left, py::handle right) {
   return gather_held(model, name, py::make_tuple(left, right.attr("items")(), !is_stand_in(left)));
 }
 
+py::object extend_list(py::handle left, py::handle right) {
+  const auto is_list = [](py::handle side) {
+    return is_a(side, "builtins.list") && is_usable(side);
+  };
+  if (!is_list(left) || !is_list(right)) return {};
+  const std::string name = stand_in_behind(is_stand_in(left) ? left : right)->name();
+  return gather_held("with_items", name, py::make_tuple(left, right, !is_stand_in(left)));
+}
+
 }  // namespace
 
 py::object operation_in_cluster(std::string_view operation, py::handle left, py::handle right) {
@@ -134,6 +143,7 @@ py::object operation_in_cluster(std::string_view operation, py::handle left, py:
 py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right) {
   // A real object's holders must be the variable and this call, since another takes its place.
   if (left.is(right) || (!is_stand_in(left) && left.ref_count() != 2)) return {};
+  if (operation.name == kExtend) return extend_list(left, right);
   if (is_any_set(left)) return update_set(operation, left, right);
   return operation.name == kUpdate ? update_entries(left, right) : py::object();
 }

@@ -225,9 +225,10 @@ class CollectionFlow::Tracer {
     return uses.whole = true;
   }
 
-  // Likewise for the statement `variable.update(stand_in)`.
+  // Likewise for the statements `variable.update(stand_in)` and `variable.extend(stand_in)`.
   bool follow_update_call(const Node& call) {
     const Node* target = receiver_of(call, kUpdate);
+    if (target == nullptr) target = receiver_of(call, kExtend);
     if (target == nullptr || target->kind != Syntax::kName || call.parent->type != "Expr" ||
         call.list("args").size() != 1 || call.child("keywords") != nullptr ||
         call.enclosing_scope().kind != Syntax::kFunctionDef ||

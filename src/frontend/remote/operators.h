@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace chunkwise {
@@ -21,18 +22,21 @@ PyObject* compare_by(PyObject* left, PyObject* right) {
   return PyObject_RichCompare(left, right, kRelation);
 }
 
-// The statement `a.update(b)`, as if it were an augmented assignment.
+// The statements `a.update(b)` and `a.extend(b)`, as if they were augmented assignments.
 inline constexpr std::string_view kUpdate = "update";
+inline constexpr std::string_view kExtend = "extend";
 
-inline PyObject* call_update(PyObject* left, PyObject* right) {
-  PyObject* const result = PyObject_CallMethod(left, "update", "(O)", right);
+template <const std::string_view& kMethod>
+PyObject* call_in_place(PyObject* left, PyObject* right) {
+  PyObject* const result = PyObject_CallMethod(left, std::string(kMethod).c_str(), "(O)", right);
   Py_XDECREF(result);
   return result != nullptr ? Py_NewRef(left) : nullptr;
 }
 
-inline const std::array<Operator, 11>& operators() {
-  static const std::array<Operator, 11> all = {{{"Add", PyNumber_Add},
-                                                {kUpdate, call_update, true},
+inline const std::array<Operator, 12>& operators() {
+  static const std::array<Operator, 12> all = {{{"Add", PyNumber_Add},
+                                                {kUpdate, call_in_place<kUpdate>, true},
+                                                {kExtend, call_in_place<kExtend>, true},
                                                 {"BitAnd", PyNumber_And},
                                                 {"BitOr", PyNumber_Or},
                                                 {"BitXor", PyNumber_Xor},

@@ -128,9 +128,10 @@ class Rewriter {
       const auto variable = [&](const char* use) {
         return make("Name", object, name, ast_.attr(use)());
       };
+      const std::string& method = node.at("value").at("func").word("attr");
       return make(
           "Assign", object, py::list(py::make_tuple(variable("Store"))),
-          call("<operate>", object, make("Constant", object, *operator_named(kUpdate, true)),
+          call("<operate>", object, make("Constant", object, *operator_named(method, true)),
                variable("Load"), py::object(object.attr("value").attr("args")[py::int_(0)])));
     }
     if (node.kind == Syntax::kAugAssign) {
