@@ -270,11 +270,13 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
+- [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
 - [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
 - [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
 - [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
+- [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
 - [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
@@ -282,6 +284,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
 - [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
 - [Folds hid the exceptions of the Decimal context](bug-folds-hid-the-decimal-contexts-traps.md)
+- [A job's handlers saw errors that CPython does not raise](bug-handlers-that-saw-another-error.md)
 - [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
 - [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
 - [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)

@@ -67,15 +67,15 @@ bool hides_items(py::handle type, const std::string& name, py::handle member) {
 }
 
 std::string why_not_plain_members(py::handle type, const JobSource& source) {
-  static const Names intrusive = {
-      "__new__",          "__del__",      "__getattr__",  "__setattr__", "__delattr__",
-      "__getattribute__", "__get__",      "_missing_",    "__index__",   "__copy__",
-      "__deepcopy__",     "__getstate__", "__setstate__", "__reduce__",  "__reduce_ex__"};
+  static const Names intrusive = {"__new__",     "__del__",          "__getattr__",  "__setattr__",
+                                  "__delattr__", "__getattribute__", "__get__",      "__index__",
+                                  "__copy__",    "__deepcopy__",     "__getstate__", "__setstate__",
+                                  "__reduce__",  "__reduce_ex__"};
   const py::dict members(type.attr("__dict__"));
   if (members.contains("__subclasshook__")) return "which has virtual subclasses";
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
-    if (is_borrowed(type, name, member, source) ||
+    if (name == "_missing_" || is_borrowed(type, name, member, source) ||
         (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member)) ||
         hides_items(type, name, member)) {
       return "which defines " + name;
@@ -278,6 +278,12 @@ bool is_code(py::handle object) {
   return PyCallable_Check(raw) != 0 && !is_job_class(py::type::handle_of(object));
 }
 
+bool wraps_function(py::handle object) {
+  const PyTypeObject* const type = Py_TYPE(object.ptr());
+  return type == &PyMethod_Type || type == &PyProperty_Type || type == &PyStaticMethod_Type ||
+         type == &PyClassMethod_Type || std::string_view(type->tp_name) == "functools.partial";
+}
+
 bool is_list_of_names(py::handle object) {
   return std::string_view(Py_TYPE(object.ptr())->tp_name).starts_with("_localized_") &&
          !is_job_class(py::type::handle_of(object));
@@ -286,6 +292,10 @@ bool is_list_of_names(py::handle object) {
 bool is_job_enum(py::handle type) {
   return is_job_class(type) && kind_of_class(type) == ClassKind::kEnum &&
          !is_job_class(py::type::handle_of(type));
+}
+
+py::list members_of_enum(py::handle type) {
+  return is_job_enum(type) ? py::list(py::reinterpret_borrow<py::object>(type)) : py::list();
 }
 
 bool has_member_attribute(py::handle type, const std::string& name) {

@@ -68,4 +68,9 @@ std::vector<FieldOfClass> fields_of(py::handle type);
 // All but its bases, methods and constants.
 Class outline_of(py::handle type);
 
+// Empty for any other class.
+py::list members_of_enum(py::handle type);
+// A bound, static or class method, a property or a partial.
+bool wraps_function(py::handle object);
+
 }  // namespace chunkwise

@@ -37,6 +37,12 @@ py::object attributes_of(py::handle object) {
   return checked(PyObject_GenericGetDict(object.ptr(), nullptr));
 }
 
+// Assigning `__class__` or `__bases__` changes it.
+py::object lineage_of(py::handle object) {
+  return PyType_Check(object.ptr()) ? py::object(object.attr("__mro__"))
+                                    : py::object(py::type::of(object));
+}
+
 bool has_keys(py::handle dict, const py::list& keys) {
   size_t next = 0;
   PyObject* key = nullptr;
@@ -107,6 +113,10 @@ void ChangeWatch::add_data(py::handle object, Root& root) {
 void ChangeWatch::add_code(py::handle object, Root& root) {
   if (!object || PyModule_Check(object.ptr()) || !seen_.insert(object.ptr()).second) return;
   PyObject* const raw = object.ptr();
+  if (is_job_class(object) || is_job_class(py::type::handle_of(object))) {
+    lineages_.emplace_back(py::reinterpret_borrow<py::object>(object), lineage_of(object));
+    cost_ += kCostOfPlace;
+  }
   if (is_job_class(object)) {
     for (const py::handle base : object.attr("__mro__")) {
       add_code(base, root);
@@ -114,7 +124,16 @@ void ChangeWatch::add_code(py::handle object, Root& root) {
     const py::handle members = reinterpret_cast<PyTypeObject*>(raw)->tp_dict;
     add_contents(members, root);
     for (const auto [name, member] : py::reinterpret_borrow<py::dict>(members)) {
-      if (PyFunction_Check(member.ptr())) add_code(member, root);
+      if (PyFunction_Check(member.ptr()) || wraps_function(member)) add_code(member, root);
+    }
+    // An enum's members are constants, with all that they hold.
+    for (const py::handle member : members_of_enum(object)) {
+      add_contents(attributes_of(member), root);
+    }
+  } else if (wraps_function(object)) {
+    add_contents(object, root);
+    for (const py::object& part : std::vector(root.contents.back().parts)) {
+      add_code(part, root);
     }
   } else if (PyFunction_Check(raw) || PyDict_Check(raw) || PyList_Check(raw)) {
     add_contents(object, root);
@@ -147,7 +166,11 @@ std::optional<ChangeWatch::Change> ChangeWatch::find_change() {
     }
   }
   const auto has_names = [](const auto& then) { return has_keys(then.first, then.second); };
-  if (std::ranges::all_of(attribute_names_, has_names) && has_same_decimal_context()) return {};
+  const auto has_lineage = [](const auto& then) { return lineage_of(then.first).is(then.second); };
+  if (std::ranges::all_of(attribute_names_, has_names) &&
+      std::ranges::all_of(lineages_, has_lineage) && has_same_decimal_context()) {
+    return {};
+  }
   return Change{};
 }
 

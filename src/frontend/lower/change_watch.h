@@ -48,6 +48,7 @@ class ChangeWatch {
   std::vector<Root> roots_;
   std::unordered_set<PyObject*> seen_;
   std::vector<std::pair<py::object, py::list>> attribute_names_;  // Of instances, by their dicts.
+  std::vector<std::pair<py::object, py::object>> lineages_;       // Of instances and classes.
   Value decimal_context_;
   Bytes decimal_context_bytes_;
   uint64_t cost_ = 0;

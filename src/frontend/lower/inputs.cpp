@@ -21,17 +21,20 @@ void add_outline(py::handle object, std::vector<py::object>& outline) {
     add_all(py::make_tuple(object.attr("__code__"), object.attr("__defaults__")));
     add_outline(object.attr("__kwdefaults__"), outline);
   }
-  for (const char* part : {"__func__", "fget", "fset"}) {
-    const bool wraps = PyMethod_Check(object.ptr()) || Py_IS_TYPE(object.ptr(), &PyProperty_Type) ||
-                       Py_IS_TYPE(object.ptr(), &PyStaticMethod_Type) ||
-                       Py_IS_TYPE(object.ptr(), &PyClassMethod_Type);
-    if (wraps) add_outline(py::getattr(object, part, py::none()), outline);
+  if (wraps_function(object)) {
+    for (const char* part : {"__func__", "fget", "fset", "func", "keywords"}) {
+      add_outline(py::getattr(object, part, py::none()), outline);
+    }
   }
   if (is_job_class(py::type::handle_of(object))) {
     add_all(py::getattr(object, "__dict__", py::tuple()));
+    outline.push_back(py::type::of(object));
     add_outline(py::type::handle_of(object), outline);
   }
   if (!is_job_class(object)) return;
+  for (py::handle member : members_of_enum(object)) {
+    add_outline(member.attr("__dict__"), outline);
+  }
   for (py::handle base : object.attr("__mro__")) {
     for (auto [name, member] : py::dict(base.attr("__dict__"))) {
       // Copying an instance adds this one.

@@ -108,12 +108,14 @@ void Lowerer::class_pattern(const Node& node, const Operand& subject, const Jump
   } else if (positional.size() > fields.size()) {
     throw Unsupported{"a class pattern with too many parts"};
   }
-  // A missing attribute means no match, so only those that every instance has will do.
+  // A missing attribute means no match, which is left to the driver.
   const auto part = [&](const Node& inner, const std::string& name) {
     if (!fields.contains(name) && !py::hasattr(type.object, name.c_str())) {
       throw Unsupported{"a pattern on the attribute " + name};
     }
-    pattern(inner, attribute(subject, name, &inner), mismatch, captures);
+    Operand value;
+    stop_on("builtins.AttributeError", [&] { value = attribute(subject, name, &inner); });
+    pattern(inner, value, mismatch, captures);
   };
   for (size_t i = 0; i < std::min(positional.size(), fields.size()); ++i) {
     part(*positional[i], fields[i].cast<std::string>());
