@@ -61,6 +61,7 @@ WORDS = [
     ("x=-1", "sum(r.account == x for r in t)", "1042", 1),
     ("x", "sum(x == 0 or x in ('all', r.account) for r in t)", "1042", 1),
     ("x", "x >= 0 and sum(r.price <= x for r in t)", "19.99", 1),
+    ("x", "sum(r.ok is x for r in t)", "0", 1),
     ("x: bool", "x is True", "1", True),
     ("x: bool", "x", "2", None),
     ("x: Right | None", "x is Right.READ", "READ", None),

@@ -288,8 +288,12 @@ class Flow {
       Possible right = visit(node.list("comparators")[i++]);
       if (relation.ends_with("In")) {
         heap_.search(right, left);
-      } else if (!relation.starts_with("Is")) {
-        heap_.compare(left, right, relation.ends_with("Eq"));
+      } else if (relation.starts_with("Is")) {
+        if (left.kinds == kBool || right.kinds == kBool) heap_.compare(left, right, true);
+      } else {
+        // Between collections, `<=` may ask for a subset.
+        heap_.compare(left, right,
+                      relation.ends_with("Eq") || (left.kinds == 0 && !left.boxes.empty()));
       }
       left = std::move(right);
     }

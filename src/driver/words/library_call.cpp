@@ -155,7 +155,8 @@ LibraryCall::Result LibraryCall::making_collection() {
   if (is({"chain"})) return list(heap_.items(arguments_.from(0)));
   if (is({"from_iterable"})) return list(heap_.items(items(0)));
   if (is({"enumerate"})) return pairs({kInt}, items(0));
-  if (is({"pairwise", "combinations", "permutations"})) return list(list(items(0)));
+  if (is({"pairwise", "combinations", "permutations"}))
+    return list(heap_.list(place_, "group", items(0)));
   if (is({"groupby"})) {
     const Possible keys =
         arguments_.given.size() > 1 ? apply(arguments_[1], {items(0)}) : sort(items(0));

@@ -253,6 +253,9 @@ class Reading {
   }
 
   py::object as_number() const {
+    const auto is_no_flag = [](const Meeting& m) { return m.kinds != kBool || !m.is_equality; };
+    if (!is_blind() && !any(is_no_flag) && word_.as(ColumnType::kBool))
+      return word_.as(ColumnType::kBool);
     if (surely(kDecimal, kFloat) && !meets(kFloat)) {
       if (py::object value = word_.as(ColumnType::kDecimal)) return value;
     }
