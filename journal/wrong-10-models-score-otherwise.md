@@ -23,11 +23,11 @@ Three scalers keep the type in an attribute. `StandardScaler` does not, and refu
 - XGBoost's splits are outputs of the scaler. In 32 bits, many floats are no output at all.
 - scikit-learn's splits near a feature's mean lead back to a 32-bit value, but only by the mean that was subtracted, which was rounded in 32 bits.
 - A linear model's weights show the type if its solver keeps it. A copy is fitted on 40 rows to find that out.
-- A sum that is a decimal fraction, as of cents, shows 64 bits.
+- A sum that is a decimal fraction, as of cents, shows 64 bits. It must be so to the last bits, since the errors of 32-bit tenths may nearly cancel.
 - A sum with lower bits than any likely 32-bit value has shows 64 bits. A short sum shows nothing: a frame of `float32` and `int64` columns has it too, and is scaled in 64 bits.
 
 These signs are statistical. A sweep of 14 models, five kinds of values and five kinds of frame had 82 of 1,050 pipelines score otherwise. With the signs above, none of its 700 behind a
-`StandardScaler` does. Checking each row under both arithmetics was considered: one row among millions would then end a job.
+`StandardScaler` does, nor any of 15,000 random ones of 25 models. Checking each row under both arithmetics was considered: one row among millions would then end a job.
 
 ## Tests and cost
 

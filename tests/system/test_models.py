@@ -245,6 +245,15 @@ def test_a_sum_of_cents_shows_64_bits(name):
     assert abs(library_scores(trained, rows) - ours).max() < 1e-6
 
 
+def test_errors_of_32_bits_that_nearly_cancel_do_not_show_64():
+    rows = numpy.array([[0.1], [0.2], [-0.2], [0.0]] * 25 + [[0.1]], "float32")
+    rows[:-1:4] *= numpy.resize([1, -1], (25, 1))  # Two tenths are left, 3e-9 too large.
+    steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(3, random_state=0)
+    trained = pipeline.make_pipeline(*steps).fit(rows, rows[:, 0] > 0)
+    with pytest.raises(chunkwise.Refused, match="dtype"):
+        chunkwise.model(trained)
+
+
 @pytest.mark.known_issue("wrong-22")
 def test_a_model_that_was_trained_on_a_sparse_matrix():
     rows, labels = sample(1, False)

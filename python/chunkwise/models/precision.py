@@ -171,13 +171,18 @@ def _sign_of_central_cuts(scaling: Scaling, cuts: list[float]) -> bool | None:
 
 def _has_decimal_sums(step: Any) -> bool:
     """Whether a feature adds up to a number such as 1234.57, as 32-bit floats cannot."""
+    import numpy
+
     if getattr(step, "mean_", None) is None:
         return False
+    count = numpy.max(step.n_samples_seen_)
     for total in (step.mean_ * step.n_samples_seen_).tolist():
         for places in range(1, 5) if math.isfinite(total) else ():
             units = total * 10**places
+            # The errors of 32-bit values may nearly cancel, but not down to those of 64 bits.
+            noise = math.sqrt(count) * math.ulp(units)
             miss = max(abs(math.remainder(units, 1)), math.ulp(units))
-            if miss < _CHANCE and round(units) % 5**places != 0:
+            if miss <= min(noise, _CHANCE) and round(units) % 5**places != 0:
                 return True
     return False
 
