@@ -12,10 +12,11 @@ took 20 to 50 ms, each in `recvmsg` of at most 256 KiB from a job's process. The
 after the process has unmapped 100 MiB.
 
 **Fix.** A node cannot avoid this, so the test's measure was wrong. The tests' nodes now run with `tests/system/own_time.cpp` preloaded: one call on a socket counts for at most
-1 ms and 4 ns a byte. Many calls in one turn, a very large call, page faults, `munmap` and all other work count in full, and the limit is still 50 ms. The
+1 ms and 4 ns a byte, and at most 200 ms of it is left out. Many calls in one turn, a very large call, `munmap` and all work outside such calls count in full, and the limit is still 50 ms. The
 product is unchanged, so an operator's `longest_stall_seconds` includes such turns. In 45 more runs beside other tests, the longest turn took 5.9 ms.
 
-**Test.** `tests/system/test_stall_measure.py` shows what is left out and what is not.
+**Test.** `tests/system/test_stall_measure.py` shows what is left out and what is not. An independent tester (a model) checked the change,
+and asked for the bound of 200 ms. It noted that pages which the node's own threads freed are left out too.
 
 **What failed.**
 

@@ -16,7 +16,8 @@ namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr int64_t kMostPerCall = 1'000'000;
-constexpr int64_t kMostPerByte = 4;  // Fresh memory costs up to 3 in a virtual machine.
+constexpr int64_t kMostPerByte = 4;            // Fresh memory costs up to 3 in a virtual machine.
+constexpr int64_t kMostLeftOut = 200'000'000;  // Twice the longest that was seen.
 
 thread_local int64_t not_its_own = 0;
 
@@ -42,7 +43,7 @@ ssize_t charged(Function* call, Arguments... arguments) {
   const ssize_t bytes = call(arguments...);
   const int error = errno;
   const int64_t most = kMostPerCall + (kMostPerByte * std::max<int64_t>(bytes, 0));
-  not_its_own += std::max<int64_t>(thread_time() - before - most, 0);
+  not_its_own += std::clamp<int64_t>(thread_time() - before - most, 0, kMostLeftOut);
   errno = error;
   return bytes;
 }

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-# Once MARK exists, the node's main thread spends 200 ms in its next call of NAME.
+# Once MARK exists, the node's main thread spends SECONDS in its next call of NAME.
 SLOW_CALLS = """
 #include <dlfcn.h>
 #include <sys/syscall.h>
@@ -17,7 +17,7 @@ static double used(void) {
 }
 long NAME(long a, long b, long c, long d) {
   if (gettid() == getpid() && unlink(MARK) == 0) {
-    for (double end = used() + 0.2; used() < end;) {}
+    for (double end = used() + SECONDS; used() < end;) {}
   }
   return ((long (*)(long, long, long, long))dlsym(RTLD_NEXT, QUOTED))(a, b, c, d);
 }
@@ -25,13 +25,25 @@ long NAME(long a, long b, long c, long d) {
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.parametrize("call, counts", [("recv", False), ("epoll_wait", True)])
+@pytest.mark.parametrize(
+    "call, seconds, counts", [("recv", 0.1, False), ("recv", 0.3, True), ("epoll_wait", 0.1, True)]
+)
 def test_only_a_socket_call_s_time_beyond_its_bytes_is_left_out(
-    start_cluster, tmp_path, monkeypatch, call, counts
+    start_cluster, tmp_path, monkeypatch, call, seconds, counts
 ):
     library, mark = tmp_path / "slow.so", tmp_path / "mark"
     names = ["-D_GNU_SOURCE", f"-DNAME={call}", f'-DQUOTED="{call}"', f'-DMARK="{mark}"']
-    build = ["clang-19", "-shared", "-fPIC", *names, "-xc", "-", "-o", library]
+    build = [
+        "clang-19",
+        "-shared",
+        "-fPIC",
+        f"-DSECONDS={seconds}",
+        *names,
+        "-xc",
+        "-",
+        "-o",
+        library,
+    ]
     subprocess.run(build, input=SLOW_CALLS, text=True, check=True)
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(library))
