@@ -280,6 +280,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
+- [Three drains that never ended](bug-drains-that-never-ended.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
 - [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
 - [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)

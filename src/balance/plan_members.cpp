@@ -38,7 +38,19 @@ class Electorate {
       const NodeCondition& condition = survey_.nodes.at(node.id);
       return condition.health < Health::kLost && !condition.disk_failing;
     };
-    return std::max<size_t>(wanted_voters(layout_, is_fit), voters_.size() >= 3 ? 3 : 1);
+    size_t wanted = wanted_voters(layout_, is_fit);
+    const auto is_draining = [&](const Address& voter) {
+      const NodeInfo* node = layout_.node_at(voter);
+      return node != nullptr && node->draining;
+    };
+    // A seat is not kept for a lost node at the price of a drain that never ends.
+    if (std::ranges::any_of(voters_, is_draining)) {
+      wanted =
+          std::min<size_t>(wanted, std::ranges::count_if(layout_.nodes(), [&](const auto& entry) {
+                             return !entry.second.draining && is_fit(entry.second);
+                           }));
+    }
+    return std::max<size_t>(wanted, voters_.size() >= 3 ? 3 : 1);
   }
 
   // How many voters have the same `field` as `node`.

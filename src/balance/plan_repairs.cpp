@@ -138,14 +138,22 @@ class Repairs {
     return draft_.domains_of(after) < std::min(wanted, draft_.domains());
   }
 
+  // Of several that are leaving, only one may be in the new holder's domain.
+  NodeId holder_to_replace(const Patient& patient, NodeId added) const {
+    const auto ready = std::ranges::find_if(
+        patient.leaving, [&](NodeId node) { return !should_wait(patient, {node, added}); });
+    return ready == patient.leaving.end() ? patient.leaving.front() : *ready;
+  }
+
   // One copy at a time, so that every range has two before any has three.
   void treat(const Patient& patient) {
     DraftRange& range = *patient.range;
     const bool short_of_holders = range.holders.size() < draft_.layout().copies();
-    const NodeId removed = short_of_holders ? NodeId{} : patient.leaving.front();
     // Copying all of a node's ranges can take longer than writes can wait for the trim epoch.
     if (draft_.is_pressed() && !short_of_holders && give_up_holder(patient, Health::kLost)) return;
     const NodeId added = choose_holder(patient);
+    const NodeId removed =
+        added && !short_of_holders ? holder_to_replace(patient, added) : NodeId{};
     if (!added) {
       give_up_holder(patient, Health::kLongLost);
     } else if (!should_wait(patient, {removed, added}) &&

@@ -33,7 +33,9 @@ Task<StoredChunk> ChunkSpreader::reach_majority(Time deadline) {
       useful = 1;
       const NodeId first = synced().front();
       std::erase_if(candidates_, [&](NodeId node) {
-        return count_domains(view_.layout(), std::array{first, node}) == 1;
+        const NodeInfo* info = view_.layout().node(node);
+        return info == nullptr || !info->takes_data() ||
+               count_domains(view_.layout(), std::array{first, node}) == 1;
       });
     }
     while (useful + count(Progress::kSent) < wanted_ && send_to_another()) {
@@ -83,9 +85,11 @@ bool ChunkSpreader::send_to_another() {
       const NodeInfo* other = layout.node(copy.node);
       return copy.progress <= Progress::kSent && other != nullptr && other->domain == info.domain;
     });
+    // A rack whose last node is draining is no longer counted, or that node could never leave.
+    const bool adds_no_domain = shares_domain || !info.takes_data();
     const bool is_unwanted =
         wants_relay ? !view_.is_relay(node) : view_.is_spared(info) && node != view_.self();
-    return std::tuple(!view_.can_store(node), shares_domain, health_.state(node),
+    return std::tuple(!view_.can_store(node), adds_no_domain, health_.state(node),
                       !info.takes_data(), is_unwanted, wants_relay && info.address != home);
   };
   // A further copy goes where it will be quick.

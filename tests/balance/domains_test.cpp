@@ -154,5 +154,33 @@ TEST(Domains, EveryOrderOfJoiningAndFailingEndsInAsManyAsAreUp) {
   }
 }
 
+TEST(Domains, AnyNodesThatDrainTogetherLoseTheirRanges) {
+  for (uint64_t seed = 0; seed < (kSanitized ? 10 : 100) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    World world(0);
+    const uint64_t racks = 2 + random.below(3);
+    const uint64_t nodes = 6 + random.below(6);
+    for (uint64_t i = 0; i < nodes; ++i) {
+      world.join(fmt::to_string(i % racks));
+    }
+    world.create(kGiB / 16, 24);
+    std::set<NodeId> draining;
+    for (int i = 0; i < 3; ++i) {
+      const NodeId node{static_cast<uint32_t>(1 + random.below(nodes))};
+      if (draining.insert(node).second) world.commit(DrainNode{node});
+    }
+    std::vector<NodeId> staying;
+    std::ranges::copy_if(world.layout.nodes() | std::views::keys, std::back_inserter(staying),
+                         [&](NodeId node) { return !draining.contains(node); });
+    const size_t domains = std::min(kCopies, world.distinct(staying, &NodeInfo::domain));
+    ASSERT_TRUE(settle_step_by_step(world, domains));
+    EXPECT_EQ(misplaced(world, domains), 0);
+    for (const Range& range : world.layout.ranges() | std::views::values) {
+      EXPECT_THAT(range.nodes(), testing::IsSubsetOf(staying));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace chunkwise::balance

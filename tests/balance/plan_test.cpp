@@ -334,6 +334,19 @@ TEST(Voters, ALostOneIsReplacedOnlyByALiveSpare) {
   EXPECT_EQ(choose_voters(world.layout, world.survey(), voters), voters);
 }
 
+TEST(Voters, ADrainingOneLeavesThoughALostNodeCannotTakeItsSeat) {
+  for (const uint32_t lost : {2, 6}) {
+    World world(6);
+    world.conditions[{lost}].health = Health::kLost;
+    world.commit(DrainNode{{1}});
+    std::vector<Address> voters{"n1", "n2", "n3", "n4", "n5"};
+    for (int round = 0; round < 2; ++round) {
+      voters = choose_voters(world.layout, world.survey(), voters);
+      EXPECT_THAT(voters, UnorderedElementsAre(lost == 2 ? "n6" : "n2", "n3", "n4", "n5"));
+    }
+  }
+}
+
 void disturb(World& world, Random& random) {
   const NodeId node{static_cast<uint32_t>(1 + random.below(world.layout.nodes().size()))};
   switch (random.below(7)) {

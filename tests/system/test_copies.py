@@ -69,6 +69,25 @@ def test_the_largest_of_three_racks_can_be_lost(start_cluster):
     assert table.submit(COUNT, timeout=30).result() == 1
 
 
+def test_the_last_node_of_a_rack_is_drained_while_writes_go_on(start_cluster):
+    cluster = start_cluster(2, failure_domain="A", **SMALL)
+    for rack in "BC":
+        grow(cluster, 1, failure_domain=rack)
+    cluster.connect().create_table("t", {"id": "int"}, "id")
+    table = connect_through(cluster, 0).table("t")
+    written = []
+
+    def has_left():
+        written.append(table.write([{"id": len(written)}]))
+        return len(cluster.status()["nodes"]) == 3
+
+    assert not has_left()
+    cluster.command("drain", cluster.nodes[3]["address"])
+    wait_until(has_left, 30, "the node's leaving")
+    cluster.kill(3)
+    assert table.run(COUNT) == len(written)
+
+
 @pytest.mark.parametrize("ranges", [6, 600])
 def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
     cluster = start_cluster(3, flush_interval="1h", merge_after="1h", **SMALL)
