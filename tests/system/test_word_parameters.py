@@ -66,6 +66,7 @@ ROUTES = [
     "return len({p, *(r[COLUMN] for r in t)})",
     "return len(set([p] + [r[COLUMN] for r in t]))",
     "return max(Counter([p] + [r[COLUMN] for r in t]).values())",
+    "return sum(Week._make((1, r[COLUMN])).price == p for r in t)",
     "return sum(Week(1, r[COLUMN]).price == p for r in t)",
 ]
 MEANT = [("mcc", "5411", "5411"), ("price", "13.33", Decimal("13.33")), ("score", "0.3", 0.3)]
@@ -82,6 +83,8 @@ OTHERS = [
     ("return sorted({'channel': p, 'count': len(t)}.items())", "web"),
     ("return [v if isinstance(v, str) else v * 2 for v in (p, len(t))]", "web"),
     ("return [a[0] == p for a, _ in itertools.combinations(cells(t), 2)]", 2),
+    ("return sum(r['mcc'].endswith(str(p)) for r in t)", "1.10"),
+    ("import re; return sum(bool(re.search(f'{p}$', r['mcc'])) for r in t)", "1.10"),
     ("return sum(r['mcc'] == str(p) for r in t)", "1.10"),
     ("return sum(day(r) == p for r in t)", "2024-07-29"),
     ("return sum(Week(r['at'].strftime('%G-W%V'), 1).week == p for r in t)", "2024-W31"),

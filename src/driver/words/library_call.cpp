@@ -92,6 +92,15 @@ LibraryCall::Result LibraryCall::of_dict() {
   if (is({"setdefault"})) heap_.store(self_, arguments_[0], arguments_[1]);
   if (is({"get", "setdefault", "__getitem__"}) || (is({"pop"}) && !arguments_.given.empty()))
     return heap_.subscript(self_, arguments_[0]) | arguments_[1];
+  if (is({"_make"})) {
+    Arguments fields;
+    for (const Box* type : self_.boxes) {
+      while (fields.given.size() < type->fields.size()) {
+        fields.given.push_back(Heap::entry(arguments_[0], Possible::place(fields.given.size())));
+      }
+    }
+    return calls_.call(place_, self_, fields);
+  }
   if (is({"_replace"})) add_keywords(self_);
   if (is({"copy", "_replace", "_asdict"})) return self_;
   if (!is({"update", "subtract"})) return {};
@@ -297,8 +306,11 @@ LibraryCall::Result LibraryCall::making_text() {
   const bool takes_text = is({"startswith", "endswith", "find", "rfind", "split", "rsplit", "strip",
                               "lstrip", "rstrip", "partition", "rpartition", "replace", "join",
                               "removeprefix", "removesuffix", "findall", "sub"});
-  if (takes_text || is({"search", "match", "fullmatch", "compile", "strptime", "fromisoformat"}))
-    heap_.use_as(kText, arguments_[0] | Heap::values(arguments_[0]));
+  if (takes_text || is({"search", "match", "fullmatch", "compile", "strptime", "fromisoformat"})) {
+    const Possible wanted = arguments_[0] | Heap::values(arguments_[0]);
+    heap_.use_as(kText, wanted);
+    heap_.hints.is_spelt |= wanted.has(kSpelling) && !is({"join"});
+  }
   if (!takes_text && !is({"lower", "upper", "title", "casefold", "capitalize", "zfill", "ljust",
                           "rjust", "center", "splitlines", "translate", "isdigit"})) {
     const bool is_text = is({"strftime", "isoformat", "hex", "oct", "bin", "chr", "decode",
