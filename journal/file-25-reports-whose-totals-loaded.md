@@ -20,3 +20,4 @@ The same tester found sound files that were refused: records below a title such 
 **Tests.** `test_load_totals.py`, `test_load_headers.py`, `test_load_columns.py` and `test_frames.py` in `tests/system`.
 
 **Cost.** A file with a row of only numbers after an empty first field is read a third time, on one thread, and a list of lines takes one more reading.
+With 2 million such rows, `--dry-run` took 1.8 to 2.6 s, and with their first field filled 0.4 to 0.5 s (three cores of a busy machine, three runs each in turn).
