@@ -214,6 +214,23 @@ TEST_F(RealEnvTest, WaitsForADescriptor) {
   EXPECT_TRUE(run([&] { return within(60s, env->readable(reader.get())); }));
 }
 
+TEST(Frames, OnASlowLinkASmallMessageWaitsForLittleOfALargeOne) {
+  const ClusterId cluster{7};
+  const Bytes large(1 << 20, 'x');
+  FrameWriter writer(cluster);
+  ASSERT_TRUE(writer.add(large) && writer.has_large());
+  Bytes wire = writer.take(8000);
+  ASSERT_TRUE(writer.add("heartbeat"));
+  while (writer.has_large()) {
+    wire += writer.take(8000);
+  }
+  FrameReader reader(cluster);
+  std::string_view rest = wire;
+  EXPECT_EQ(reader.read(rest), "heartbeat");
+  EXPECT_LT(wire.size() - rest.size(), 8100U);
+  EXPECT_EQ(reader.read(rest), large);
+}
+
 TEST(Frames, AnyCutGivesTheSameMessagesAndAnyFlipIsCaught) {
   const ClusterId cluster{7};
   FrameWriter writer(cluster);

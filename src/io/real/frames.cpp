@@ -43,13 +43,14 @@ bool FrameWriter::add(Bytes message) {
   return true;
 }
 
-Bytes FrameWriter::take() {
+Bytes FrameWriter::take(size_t most) {
+  const size_t frame_bytes = std::min(most, kFrameBytes);
   Bytes out;
   for (Lane& lane : lanes_) {
-    const size_t turn_end = out.size() + kFrameBytes;
+    const size_t turn_end = out.size() + frame_bytes;
     while (!lane.messages.empty() && out.size() < turn_end) {
       const std::string_view message = lane.messages.front();
-      const std::string_view payload = message.substr(lane.sent_of_first, kFrameBytes);
+      const std::string_view payload = message.substr(lane.sent_of_first, frame_bytes);
       const FrameHeader header = header_for(payload, message.size(), cluster_);
       out.append(reinterpret_cast<const char*>(&header), sizeof header).append(payload);
       lane.sent_of_first += payload.size();

@@ -26,8 +26,10 @@ class FrameWriter {
 
   // False if the message's lane is full.
   bool add(Bytes message);
-  // The next frames to send, from every lane; empty if there are none.
-  Bytes take();
+  // Whether a message that may take many frames is waiting.
+  bool has_large() const { return lanes_[1].bytes + lanes_[2].bytes > 0; }
+  // The next frames to send, about `most` bytes from every lane; empty if there are none.
+  Bytes take(size_t most = SIZE_MAX);
 
  private:
   struct Lane {

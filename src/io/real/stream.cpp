@@ -20,6 +20,7 @@ using asio::ip::tcp;
 using Code = boost::system::error_code;
 
 constexpr size_t kReadBytes = size_t{128} << 10;
+constexpr uint64_t kLeastQueuedBytes = 8 << 10;
 constexpr int kSilenceBeforeProbeSeconds = 20;
 constexpr int kProbeIntervalSeconds = 5;
 // Without it, TCP would go on backing off for minutes after a long cut has healed.
@@ -237,6 +238,18 @@ bool Stream::peer_is_certified() const {
 
 void Stream::give_up_when_unacknowledged() {
   set_option(impl_->socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+}
+
+uint64_t Stream::queue_at_most(Duration time) {
+  const int socket = impl_->socket.native_handle();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const uint64_t window = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const uint64_t bytes = std::clamp<uint64_t>(window * (time / 1us) / std::max(info.tcpi_rtt, 1U),
+                                              kLeastQueuedBytes, INT_MAX);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+  return bytes;
 }
 
 Task<std::string_view> Stream::peek() {

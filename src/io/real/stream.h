@@ -45,6 +45,9 @@ class Stream {
   bool peer_is_certified() const;
   // Fails the connection when the other side has taken nothing of what was sent for some seconds.
   void give_up_when_unacknowledged();
+  // About how many bytes the link carries in `time`. The kernel then takes no more than that ahead
+  // of sending it, so that what is written next does not wait long.
+  uint64_t queue_at_most(Duration time);
 
   // What has arrived and is not consumed, after waiting for at least a byte. Cancelling it loses
   // nothing.

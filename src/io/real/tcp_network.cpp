@@ -11,6 +11,8 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kOpenTimeout = 5s;
+// On a slow link, heartbeats would otherwise wait behind a large message until they are too late.
+constexpr Duration kQueuedTime = 40ms;
 constexpr size_t kNonceBytes = 16;
 
 // Every release must be able to read this, so it never changes.
@@ -153,7 +155,8 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
 
 Task<> TcpNetwork::send_forever(Connection& connection) {
   while (true) {
-    Bytes frames = connection.outgoing.take();
+    Bytes frames = connection.outgoing.take(
+        connection.outgoing.has_large() ? connection.stream->queue_at_most(kQueuedTime) : SIZE_MAX);
     if (!frames.empty()) {
       co_await connection.stream->write(std::move(frames));
     } else if (connection.retired && !std::exchange(connection.said_goodbye, true)) {
