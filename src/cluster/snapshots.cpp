@@ -24,11 +24,17 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
   }
   Snapshot snapshot = pin(stamp, epoch);
   // A scan or backup asks again for each page, and the lease must not move on in between.
-  lingering_[epoch] = {snapshot.pin, env_.now()};
+  linger(snapshot, settings_.snapshot_retention / 4);
   // Unlike a new snapshot, this one may be about to expire.
   if (epoch < stamp.epoch) co_await renew(deadline);
   if (epoch < expired_below_) throw snapshot_expired_error(epoch, expired_below_);
   co_return snapshot;
+}
+
+void Snapshots::linger(const Snapshot& snapshot, Duration time) {
+  auto& [pin, end] = lingering_[snapshot.epoch];
+  pin = snapshot.pin;
+  end = std::max(end, env_.now() + time);
 }
 
 Snapshot Snapshots::pin(Stamp stamp, Epoch epoch) {
@@ -71,9 +77,7 @@ Task<> Snapshots::renew(Time deadline) {
 }
 
 void Snapshots::forget_unused() {
-  std::erase_if(lingering_, [&](const auto& entry) {
-    return env_.now() - entry.second.second > settings_.snapshot_retention / 4;
-  });
+  std::erase_if(lingering_, [&](const auto& entry) { return env_.now() > entry.second.second; });
   std::erase_if(pins_, [&](const auto& entry) {
     return entry.second.expired() || entry.first < expired_below_;
   });

@@ -25,6 +25,8 @@ class Snapshots {
   Task<Snapshot> latest(Time deadline);
   // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
   Task<Snapshot> at(Epoch epoch, Time deadline);
+  // Keeps it for at least `time` from now.
+  void linger(const Snapshot& snapshot, Duration time);
 
  private:
   struct Pin {
@@ -42,7 +44,7 @@ class Snapshots {
   const ClusterView& view_;
   const ClusterSettings& settings_;
   std::map<Epoch, std::weak_ptr<Pin>> pins_;
-  std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And when last asked for.
+  std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And until when.
   Epoch expired_below_;
   uint64_t renewals_ = 0;
   Signal pinned_;

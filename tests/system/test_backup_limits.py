@@ -163,3 +163,27 @@ def test_a_page_may_take_longer_to_arrive_than_the_default_timeout(start_cluster
         address = f"--address=127.0.0.1:{server.getsockname()[1]}"
         run_program("restore", tmp_path / "backup", address, f"--credentials={cluster.folder}")
     assert list(db.table("t").scan()) == rows
+
+
+def test_an_old_backup_keeps_its_snapshot_through_a_stall(start_cluster):
+    cluster = start_cluster(1, snapshot_retention="8s")
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    snapshot = table.write([{"n": 1}]).snapshot
+
+    def export():
+        post(cluster, "/v1/tables/t/export", {"id": table_id}, snapshot=snapshot)
+
+    def read_a_newer_snapshot():
+        newer = table.write([{"n": 1}]).snapshot
+        table.write([{"n": 1}])
+        table.get(1, snapshot=newer)
+
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        table_id = transport.get_json("/v1/tables/t")["id"]
+    began = time.monotonic()
+    while (age := time.monotonic() - began) < 14:
+        if age < 10:
+            export()
+        read_a_newer_snapshot()
+        time.sleep(0.1)
+    export()

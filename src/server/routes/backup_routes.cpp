@@ -103,6 +103,9 @@ Task<HttpResponse> export_page(ApiCall& call) {
     throw Error(ErrorCode::kInvalidInput, "the table '{}' was dropped during the backup",
                 point.table.name);
   }
+  // The command may take that long to get past a node that stalls, or to receive this page.
+  call.context.store.snapshots().linger(point.snapshot,
+                                        call.context.settings.store.cluster.snapshot_retention);
   // Any column that was added since the backup began is left out.
   std::vector<ColumnIndex> columns = schema.all_columns();
   columns.resize(std::clamp<uint64_t>(body.count("columns", columns.size()), 1, columns.size()));
