@@ -12,7 +12,7 @@ that other requests failed and it could abort.
 | cause | fix |
 |---|---|
 | each part searched all the node's files for its id, and each replica looked at all parts | an index, and parts are dealt to their replicas first |
-| each staged part wrote a manifest that lists all the others | staging writes none. A start takes back the parts that no manifest names |
+| each staged part wrote a manifest that lists all the others | staging writes none, unless the node has none yet. A start takes back the parts that no manifest names |
 | every file stayed mapped | beyond 8,192 files, one that nobody is reading gives up its mapping until its next read |
 | a compaction took all of a range's parts at once, after comparing each with each | it takes at most 256 |
 
@@ -23,5 +23,5 @@ themselves, and a range with over 8,192 parts answers `Overloaded`, which jobs w
 
 ## What is left
 
-On a busy machine the commit of 50,000 parts now holds the event loop for 0.14 s, not two minutes. A job that starts at once on 80,000 parts held it for 1.3 s.
-Both are over the 50 ms that a turn may take: an epoch is still adopted in one turn, and a manifest is built in one. The largest load that I ran had 80,000 parts on one node.
+On a busy machine the commit of 50,000 parts now holds the event loop for 0.15 s, not two minutes. A job that started at once held it for 0.57 s more, as all parts went to a worker in one turn; they now go a message a turn.
+That is still over the 50 ms that a turn may take, since an epoch is adopted in one turn. A replica would have to hold half an epoch unseen. The largest load that I ran had 80,000 parts on one node.

@@ -131,6 +131,9 @@ class WorkerPool::Worker {
       }
       images = images.subspan(count);
       co_await child->send(encode(ToWorker(std::move(change))), std::move(descriptors));
+      // A send need not wait, and a load may have tens of thousands of parts.
+      Scheduler& scheduler = Scheduler::current();
+      if (!images.empty()) co_await Scheduler::Sleep(scheduler, scheduler.now());
     }
   }
 

@@ -74,7 +74,7 @@ def test_parts_beyond_a_few_thousand_are_not_kept_mapped_and_are_read_all_the_sa
 
 @pytest.mark.known_issue("hang-6", race=True)
 def test_no_turn_of_the_event_loop_is_long_when_many_parts_commit(cluster):
-    pages = 60
+    pages = 200
     table = stage_parts(cluster, pages)
     post(cluster, f"commit?load=7&pages={pages}")
     table.run(total)
