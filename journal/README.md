@@ -218,6 +218,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
 - hang-14: [A scan of many small ranges timed out, and loaded nodes seemed silent](hang-14-scans-of-small-ranges.md)
 - hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
+- hang-30: [On a slow link between nodes, a large write made healthy nodes seem silent](hang-30-slow-links-between-nodes.md)
 
 ## Bugs: other promises
 
@@ -267,6 +268,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
+- [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
@@ -278,6 +280,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
 - [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
 - [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
+- [Segments that had just been copied into place counted as synced](bug-copied-segments-were-not-synced.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [Three drains that never ended](bug-drains-that-never-ended.md)
@@ -316,6 +319,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Newer clients: accept what has been shown to agree](newer-clients.md)
 - [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
 - [Comparing with a fresh library](a-fresh-library.md)
+- [Leads in the store, and what became of them](leads-in-the-store.md)
 - [The order of sent sets](order-of-sent-sets.md)
 - [What the fixes since release 0.2 cost the job mix](cost-of-the-fixes.md)
 - [Values that a file spells in two ways](ambiguous-values.md)

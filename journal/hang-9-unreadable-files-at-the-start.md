@@ -10,4 +10,4 @@ each start, and an intake file gives the chunks that can be read. If the folder 
 
 `test_an_unreadable_manifest_is_tried_again_at_the_next_start` shows it. It costs nothing on a sound disk.
 
-The tester's script for the manifest now stops in its set-up, since a load no longer writes that file at once ([hang-6](hang-6-loads-of-many-parts.md)). The test keeps its trigger.
+The tester's script stopped in its set-up for a while, since [staging wrote no manifest](hang-6-loads-of-many-parts.md). A node's first part writes one again, and the script passes.

@@ -14,3 +14,5 @@ Both are mended with [loss-5](loss-5-copies-that-were-counted-but-not-there.md).
 
 **Waiting for three copies** while three nodes can store does not help in this case, where only two could. It would put the slowest of three disks into every write, to cover two disks that
 are destroyed within the moment that the third copy takes. Refusing every write that cannot get three would let one dead node stop a cluster of three. Neither was built.
+
+**Letting the full disk take the third copy** would have saved the tester's batch, which was tiny. But the room that it has left is [the commit log's](disk-reserve.md), and plain writes would use it up.

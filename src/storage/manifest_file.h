@@ -20,6 +20,7 @@ class ManifestFile {
   Task<Loaded> load();
   // One at a time. Throws kDiskFailure.
   Task<> save(const Manifest& manifest);
+  bool exists() const { return checksum_.has_value(); }
   // Whether the disk still has what was last loaded or saved. Not during a save.
   Task<bool> is_intact();
 

@@ -48,6 +48,7 @@ Task<> ReplicaStore::open() {
   for (const FileId id : manifest.files()) {
     co_await files_.open(id);
   }
+  co_await files_.sync(manifest.files());
   histories_ = std::move(manifest.histories);
   // Nothing below waits or fails, so a caller may try again after a failure above.
   for (const FileId id : manifest.staged) {
@@ -197,8 +198,8 @@ Task<SegmentPtr> ReplicaStore::stage(FileId id, Bytes segment) {
   const SegmentPtr written = co_await files_.write(id, std::move(segment));
   staged_.emplace(id, written);
   if (files_.has_many()) upkeep_->notice_files();
-  // A start takes back the parts that no manifest names.
-  if (files_.is_kept(id)) co_await save();
+  // A start takes back the parts that no manifest names, but takes having none for damage.
+  if (files_.is_kept(id) || !manifest_.exists()) co_await save();
   co_return written;
 }
 

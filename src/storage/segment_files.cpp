@@ -41,6 +41,17 @@ Task<> SegmentFiles::open(FileId id) {
   if (SegmentPtr segment = co_await peek(id)) adopt(id, std::move(segment));
 }
 
+Task<> SegmentFiles::sync(const std::set<FileId>& ids) {
+  std::vector<Future<>> syncs;
+  for (const FileId id : ids) {
+    if (find(id)) syncs.push_back(env_.disk().sync(file_name(id)));
+  }
+  // A disk that cannot sync is soon found to be failing, and until then can still be read.
+  for (const Future<>& each : syncs) {
+    co_await attempt(each);
+  }
+}
+
 Task<bool> SegmentFiles::is_part_of_load(FileId id) {
   const SegmentPtr segment = co_await peek(id);
   if (!segment || segment->label().through) co_return false;

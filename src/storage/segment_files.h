@@ -24,6 +24,8 @@ class SegmentFiles {
   Task<std::set<FileId>> list();
   // Opens one of the files found, unless it is missing, unreadable or damaged in its footer.
   Task<> open(FileId id);
+  // For files that it found, since a folder may just have been copied into place.
+  Task<> sync(const std::set<FileId>& ids);
   // The same, but the segment is only the caller's, and null if it cannot be had.
   Task<SegmentPtr> peek(FileId id);
   // Whether one of the files found is a whole segment of a bulk load. It is then durable.

@@ -259,11 +259,29 @@ TEST(Merges, NoneCouldPutMoreVersionsOfAKeyInABlockThanItHolds) {
   EXPECT_EQ(fit_in_memory(layers, {0, 3}, UINT64_MAX, {}).value().size(), 2);
 }
 
+TEST_F(ReplicaTest, AFolderThatWasJustCopiedIntoPlaceSurvivesAPowerCutOnceItIsOpen) {
+  write(0, 1000);
+  settle();
+  const DiskCopy files = node_.copy_disk();
+  node_.kill();
+  node_.restore_disk({});
+  node_.start();
+  for (const auto& file : files) {
+    run([&] { return node_.env().disk().append(file.first, file.second); });
+  }
+  run([&] { return store().open(); });
+  restart();
+  ASSERT_NE(replica_, nullptr);
+  EXPECT_EQ(replica_->records(), 1000);
+}
+
 TEST_F(ReplicaTest, APartIsStagedDurablyWithoutWritingTheManifest) {
   RecordBatch records = RecordBatch::with_all_columns(schema_);
   const Bytes part = encode_bulk_segment(TableId{1}, schema_, WriteBatch::make(schema_, records));
+  run([&] { return store().stage(6, part); });
+  const Bytes first_manifest = node_.copy_disk().at("manifest");
   run([&] { return store().stage(7, part); });
-  EXPECT_FALSE(node_.copy_disk().contains("manifest"));
+  EXPECT_EQ(node_.copy_disk().at("manifest"), first_manifest);
   restart();
   EXPECT_TRUE(store().staged().contains(7));
 }

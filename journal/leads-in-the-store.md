@@ -1,0 +1,17 @@
+# Leads in the store, and what became of them
+
+Independent testers (models) saw these once, or only read them.
+
+| lead | outcome |
+|---|---|
+| `commit` only counts pages | [fixed](hole-2-commit-ignores-the-loads-table.md) |
+| `--keep 213504d` overflows; times that count from another year | [fixed](loss-11-retention-deletes-what-it-never-checked.md) |
+| two backups into one folder; each page has a whole dictionary | [fixed](loss-4-backups-that-cannot-be-restored.md): the folder is locked, and a page ends by the size of its text written out |
+| over 4 GiB of versions of one key | [fixed](hang-8-merges-that-passed-the-budget.md) |
+| a NUL in a timestamp; 9007199254740993 in a `float` | [fixed](loss-9-nanoseconds-over-http.md) |
+| a wiped node waits for a lost chunk | [fixed](hang-11-missing-chunk-stopped-other-ranges.md) |
+| a stray node stops a restored cluster | [fixed](bug-a-stray-node-stops-a-restored-cluster.md) |
+| tiny ranges stay short of copies | [no stall](bug-balancer-slept-after-reelection.md). On three processes, 600 ranges were whole 9 s after a node had come back from a pause of 70 s |
+| a cell's two relays hold the same ranges | no fault: relays hold no state and are in different domains, so losing both is like losing any two nodes. `IntakeChunksCompleteReplicasWhoseRelaysHaveStopped` kills both, and reads a range that is on neither |
+| the leader is cut off from two of its four followers only | they count as down. In the simulator a write to a range on both waited 12 s, until it was repaired, and others not at all: `ALeaderThatIsCutOffFromTwoFollowersOnlyStopsNoWriteForLong`. Passing their heartbeats through a third node would spare that wait, but not let them follow the log |
+| on two nodes, a read sees a write that the second log lacks | left. That write was not acknowledged. It goes only with `trust-disks --accept-loss`, and a client that saw it then gets an error |
