@@ -6,6 +6,7 @@
 
 #include "cpython/convert.h"
 #include "cpython/set_twins.h"
+#include "driver/guard/callers.h"
 #include "driver/guard/client_python.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
@@ -65,6 +66,7 @@ JobWorld::JobWorld(const JobRequest& request)
 }
 
 JobWorld::~JobWorld() {
+  set_printed_output({});
   on_new_character = OnNewCharacter::kGoOn;
   forget_twins();
   make_real_copies_of_records(false);

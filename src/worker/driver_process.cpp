@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "driver/driver.h"
+#include "driver/guard/callers.h"
 #include "driver/guard/traces.h"
 #include "io/aside.h"
 #include "worker/children.h"
@@ -73,6 +74,7 @@ long peak_kibibytes() {
 void serve_one_job(Pipe& node, size_t untouched) {
   auto start = decode<StartJob>(node.receive_now());
   hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
+  if (!start.is_guarded) stop_seeing_jobs();
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const auto send = [&](const ResultPart& part) { link.send(part); };
   const Restarts restarts{std::move(start.lessons),

@@ -66,8 +66,9 @@ struct StartJob {
   uint64_t rough_size = 0;  // Of the table.
   uint64_t page_bytes = 0;
   Bytes lessons;  // From a StartElsewhere.
+  bool is_guarded = true;
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded)
 };
 
 // It has no answer.

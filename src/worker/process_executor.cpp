@@ -186,7 +186,7 @@ class ProcessExecutor final : public Executor {
     Result<Ending> outcome =
         co_await attempt(serve(*driver,
                                {request, link.schema(), hold_above, settings_.job_memory_bytes,
-                                link.rough_size(), driver->page_bytes(), std::move(lessons)},
+                                link.rough_size(), driver->page_bytes(), std::move(lessons), settings_.guard_jobs},
                                link));
     pacing.cancel();
     driver->set_paused(false);

@@ -106,6 +106,14 @@ def test_a_node_starts_from_the_packaged_config_file(tmp_path):
             node.terminate()
 
 
+def test_the_client_s_plain_jobs_share_a_driver(start_cluster):
+    cluster = start_cluster(1)
+    numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
+    for _ in range(30):
+        assert numbers.run(lambda rows: sum(r.n for r in rows)) == 0
+    assert probe(cluster, "worker.driver_reused") > 0
+
+
 def test_a_driver_that_retires_is_not_counted_as_a_crash(start_cluster):
     cluster = start_cluster(1)
     numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")

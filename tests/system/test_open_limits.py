@@ -1,4 +1,4 @@
-"""Open bugs of the sandbox and the cluster's limits."""
+"""Open bugs of the cluster's limits."""
 
 import os
 from collections import defaultdict
@@ -6,9 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ledgers import FIXED_RANGES
-from test_sandbox import UNGUARDED
-
-import chunkwise
 
 
 def total(rows):
@@ -21,14 +18,6 @@ def numbers_in(cluster, count, ranges=1):
         table.presplit([{"n": n * count // ranges} for n in range(ranges)], total_bytes=1 << 60)
     table.load({"n": n} for n in range(count))
     return table
-
-
-@pytest.mark.known_issue("hole-7")
-def test_code_that_a_job_s_own_loader_imports_may_not_read_the_clock(numbers):
-    with pytest.raises(chunkwise.Refused):
-        numbers.run(
-            chunkwise.Source(UNGUARDED, "job"), code="import time; answer = float(time.time())"
-        )
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)

@@ -28,6 +28,67 @@ def test_code_that_poses_as_an_import_may_not_read_the_clock(numbers, way):
         numbers.run(chunkwise.Source(f"{POSING}    {way}", "job"))
 
 
+IMPORTING = """
+import datetime, functools, importlib.machinery, itertools, linecache, os, sys, time, types
+
+def job(rows, file):
+    seen = []
+    loader = importlib.machinery.SourceFileLoader("this", file)
+    {}
+    spec = importlib.machinery.ModuleSpec("this", loader)
+    find_spec = lambda name, *_: spec if name == "this" else None
+    sys.meta_path.insert(0, types.SimpleNamespace(find_spec=find_spec))
+    return vars(importlib.import_module("this")).get("answer", seen)
+
+def from_c(values, seen):
+    return functools.partial(next, map(seen.append, values))
+"""
+OWN_CODE = "loader.get_code = lambda name: compile({!r}, file or linecache.__file__, 'exec')"
+NO_CODE = "loader.exec_module = from_c({}, seen)"
+
+
+@pytest.mark.parametrize("file", ["", "this.py", "<frozen os>"])
+@pytest.mark.parametrize(
+    "way, refusal",
+    [
+        (OWN_CODE.format("import time; answer = float(time.time())"), "clock"),
+        (OWN_CODE.format("import os; answer = os.listdir(os.path.dirname(os.__file__))"), "files"),
+        (OWN_CODE.format("import ctypes; answer = ctypes.CDLL(None).time(0)"), "machine code"),
+        (NO_CODE.format("map(float, iter(time.time, None))"), "clock"),
+        (NO_CODE.format("iter(datetime.datetime.now, None)"), "clock"),
+    ],
+)
+def test_a_job_s_own_importer_gets_no_excuse(numbers, way, refusal, file):
+    with pytest.raises(chunkwise.Refused, match=refusal):
+        numbers.run(chunkwise.Source(IMPORTING.format(way), "job"), file=file)
+
+
+def test_an_import_gets_no_randomness(numbers):
+    source = IMPORTING.format(NO_CODE.format("map(os.urandom, [8])"))
+    assert numbers.run(chunkwise.Source(source, "job"), file="") == [bytes(8)]
+    source = "import concurrent.futures.process\ndef job(rows): return 1"
+    assert numbers.run(chunkwise.Source(source, "job")) == 1
+
+
+def test_a_job_s_own_importer_may_compute(numbers):
+    source = IMPORTING.format(OWN_CODE.format("import csv; answer = csv.excel.delimiter"))
+    assert numbers.run(chunkwise.Source(source, "job"), file="this.py") == ","
+
+
+@pytest.mark.parametrize(
+    "result",
+    [
+        "itertools.starmap(time.time, [()])",
+        "map(os.urandom, [8])",
+        "map(eval, ['time.time()'], [{'time': time, '__builtins__': {}}])",
+    ],
+)
+def test_a_lazy_result_gets_no_excuse(numbers, result):
+    source = f"import itertools, os, time\ndef job(rows): return {result}"
+    with pytest.raises(chunkwise.Refused, match="clock|randomness"):
+        numbers.run(chunkwise.Source(source, "job"))
+
+
 LOOKING = """
 import importlib.util, os, ssl, sys, zoneinfo
 

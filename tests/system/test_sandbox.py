@@ -1,6 +1,6 @@
 """Job code with all of Python at hand, ctypes included, stays inside its process.
 
-The driver's polite refusals are stepped around, so that only the kernel's walls are left. Every
+The driver's polite refusals are switched off, so that only the kernel's walls are left. Every
 target is a file, listener or process that the test made.
 """
 
@@ -15,20 +15,10 @@ import pytest
 
 import chunkwise
 
-# The driver lets a module do as it likes during its import, so the code is loaded as one.
-UNGUARDED = r"""
-import importlib.machinery, sys, types
-
+UNGUARDED = """
 def job(rows, code, **names):
-    text = f"globals().update({names!r})\n{code}"
-    compiled = compile(text, "unguarded", "exec", dont_inherit=True)
-    loader = importlib.machinery.SourceFileLoader("this", "this")
-    loader.get_code = lambda name: compiled
-    spec = importlib.machinery.ModuleSpec("this", loader)
-    find_spec = lambda name, *_: spec if name == "this" else None
-    sys.meta_path.insert(0, types.SimpleNamespace(find_spec=find_spec))
-    sys.modules.pop("this", None)
-    return importlib.import_module("this").answer
+    exec(code, names)
+    return names["answer"]
 """
 PRELUDE = """
 import ctypes, os, socket, struct, subprocess
@@ -52,6 +42,18 @@ REFUSED = [("refused", errno.EPERM), ("refused", errno.EACCES)]
 
 
 @pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, guard_jobs="false", job_memory_bytes="256M")
+
+
+@pytest.fixture
+def numbers(cluster):
+    table = cluster.connect().create_table("numbers", {"n": "int"}, "n")
+    table.write([{"n": 1}, {"n": 2}])
+    return table
+
+
+@pytest.fixture
 def attempt(numbers):
     """`attempt(expression, **names)` gives its value in a job, or ("refused", errno)."""
 
@@ -68,10 +70,10 @@ def test_the_attempts_do_reach_the_kernel(attempt):
     assert attempt(OPEN_PAST_THE_SCREEN, path=os.__file__) > 0
 
 
-def test_no_file_or_secret_of_the_node(shared_cluster, attempt, tmp_path):
+def test_no_file_or_secret_of_the_node(cluster, attempt, tmp_path):
     (tmp_path / "private").write_text("private")
-    node = shared_cluster.nodes[0]
-    paths = [tmp_path / "private", shared_cluster.folder / "secret", f"{node['dir']}/cluster-id"]
+    node = cluster.nodes[0]
+    paths = [tmp_path / "private", cluster.folder / "secret", f"{node['dir']}/cluster-id"]
     paths += [f"/proc/{node['pid']}/{name}" for name in ("environ", "mem", "cmdline")]
     for path in map(str, paths):
         assert attempt("open(path, 'rb').read(1)", path=path) in REFUSED, path
@@ -122,10 +124,7 @@ def test_no_process_is_started_or_signalled(attempt, tmp_path):
     assert bystander.returncode == 0 and not (tmp_path / "ran").exists()
 
 
-def test_a_loop_a_leak_a_crash_or_noise_ends_only_its_own_job(start_cluster):
-    cluster = start_cluster(1, job_memory_bytes="256M")
-    numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")
-    numbers.write([{"n": 1}, {"n": 2}])
+def test_a_loop_a_leak_a_crash_or_noise_ends_only_its_own_job(cluster, numbers):
     pid = cluster.nodes[0]["pid"]
     misdeeds = {
         "any(iter(int, 1))": chunkwise.LimitExceeded,

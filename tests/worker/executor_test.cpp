@@ -121,6 +121,20 @@ TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
         {"json._default_encoder.item_separator = ';'", "json.dumps([1, 2])", "'[1, 2]'"},
         {"statistics.sys.set_int_max_str_digits(640)", "len(str(10**700))", "701"},
         {"import csv; csv.field_size_limit(1)", "__import__('csv').field_size_limit()", "131072"},
+        {"statistics.sys.addaudithook(lambda event, _: event != 'builtins.id' or 1 / 0)",
+         "id(1) > 0", "True"},
+        {"json.codecs.register_error('replace', lambda error: ('!', error.end))",
+         "json.codecs.lookup_error('replace').__name__", "'replace_errors'"},
+        {"statistics.sys.setswitchinterval(1)", "statistics.sys.getswitchinterval()", "0.005"},
+        {"(vars(int) | type('', (), {'__ror__': lambda _, real: real})())['x'] = 1",
+         "'x' in vars(int)", "False"},
+        {"d = json.decoder._CONSTANTS; d['N'] = d.pop('NaN')", "json.loads('NaN')", "nan"},
+        {"import _strptime; _strptime._cache_lock.acquire()",
+         "__import__('_strptime')._cache_lock.locked()", "False"},
+        {"S = collections.abc.Sized; hook = vars(S)['__subclasshook__']; "
+         "S.__subclasshook__ = lambda _: True; S._abc_caches_clear(); isinstance(1j, S); S.__subclasshook__ = hook",
+         "isinstance(1j, collections.abc.Sized)", "False"},
+        {"random.seed(1)", "random.Random.random(random._inst)", "0.8444218515250481"},
         {"random.seed(1)", "random.random()",
          "Refused: job.py, line 2: a job may not use unseeded randomness; call random.seed(n) or "
          "use random.Random(n)"}};

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "driver/guard/library_code.h"
 #include "frontend/interrupt.h"
 
 namespace chunkwise {
 namespace {
 
-const PyObject* printed_output = nullptr;
+const PyObject* printed_output = nullptr;  // While a job runs.
+bool sees_jobs = true;
 
 // Where a code object says that a job has made it.
 Py_ssize_t mark_index() {
@@ -54,6 +56,7 @@ Errand errand_of(py::handle frame, const std::string& module) {
 
 Caller find_caller() {
   Caller caller;
+  if (!sees_jobs) return caller;
   bool is_library = true;  // All frames so far.
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
@@ -73,6 +76,8 @@ Caller find_caller() {
     const Errand errand = errand_of(frame, module);
     if (caller.errand == Errand::kNone || errand == Errand::kImport) caller.errand = errand;
   }
+  // A job can hand over an iterator, say, that calls what it likes from C.
+  if (caller.line.empty() && printed_output != nullptr) caller.line = "the result";
   // A job that asks for a line itself is reading a file.
   if (caller.errand == Errand::kSourceLine && caller.libraries.back() == "linecache") {
     caller.errand = Errand::kNone;
@@ -83,7 +88,12 @@ Caller find_caller() {
 void note_new_code(py::handle code) {
   if (!PyCode_Check(code.ptr()) || is_made_by_job(code)) return;
   const Caller caller = find_caller();
-  if (!caller.line.empty() && caller.errand != Errand::kImport) mark_as_made_by_job(code);
+  if (caller.line.empty() || (caller.errand == Errand::kImport && is_library_module(code))) return;
+  mark_as_made_by_job(code);
+}
+
+void stop_seeing_jobs() {
+  sees_jobs = false;
 }
 
 void set_printed_output(py::handle stream) {

@@ -21,7 +21,7 @@ enum class Errand : uint8_t {
 };
 
 struct Caller {
-  std::string line;  // "file, line n" of the job's code; empty if none is on the stack.
+  std::string line;  // "file, line n" of the job's code, or "the result"; empty if no job is at work.
   Errand errand = Errand::kNone;
   std::vector<std::string> libraries;  // The packages of the frames between, innermost first.
 
@@ -31,10 +31,15 @@ struct Caller {
 Caller find_caller();
 
 // `code` is about to be run, or to become a function's. If that is a job's doing, it is on no
-// errand, whatever names and built-ins it is given. Any other object is ignored.
+// errand, whatever names and built-ins it is given, and even inside an import. Any other object is
+// ignored.
 void note_new_code(py::handle code);
 
-// The stream whose text goes to the analyst's terminal, and is no part of the answer.
+// From now on no caller is a job, so no guard acts. For tests of the sandbox.
+void stop_seeing_jobs();
+
+// The stream whose text goes to the analyst's terminal, and is no part of the answer. Null between
+// jobs.
 void set_printed_output(py::handle stream);
 
 }  // namespace chunkwise

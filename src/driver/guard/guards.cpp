@@ -10,6 +10,7 @@
 #include "cpython/nans.h"
 #include "cpython/records.h"
 #include "driver/guard/callers.h"
+#include "driver/guard/library_code.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "driver/guard/zone_names.h"
@@ -23,6 +24,7 @@ namespace {
 using Test = std::function<bool(const py::args&)>;
 
 constexpr const char* kNetwork = "use the network";
+constexpr const char* kMachineCode = "call machine code";
 
 // Python's audit events, by how their names begin. The first match counts.
 constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
@@ -46,7 +48,7 @@ constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
     {"pty.", kProcesses},
     {"_thread.start", kProcesses},
     {"syslog.", kMachine},
-    {"ctypes.", kMachine},
+    {"ctypes.", kMachineCode},
     {"mmap.", kFiles},
     {"builtins.input", "read input"},
     {"builtins.breakpoint", "stop in a debugger"},
@@ -242,7 +244,10 @@ void refuse_at(const std::string& place, const std::string& what) {
 void refuse_for_job(const std::string& what) {
   const Caller caller = find_caller();
   const bool loads = caller.errand == Errand::kTimeZone || caller.errand == Errand::kSourceLine;
-  if (caller.line.empty() || caller.errand == Errand::kImport || (loads && what == kFiles)) return;
+  // No module needs these as it is imported, but a job could put them in the place of what it does.
+  const bool imports =
+      caller.errand == Errand::kImport && !among(what, {kClock, kRandom, kMachineCode});
+  if (caller.line.empty() || imports || (loads && what == kFiles)) return;
   refuse_at(caller.line, what);
 }
 
@@ -261,6 +266,7 @@ void check_import(const std::string& module) {
 }
 
 void install_guards() {
+  note_frozen_modules();
   guard_system_modules();
   guard_dates();
   guard_randomness();
@@ -274,7 +280,7 @@ void install_guards() {
 
 void reset_guards(py::handle printed) {
   set_printed_output(printed);
-  mark_seeded(py::module_::import("random").attr("_inst"), false);
+  py::module_::import("random").attr("_inst").attr("seed")();
   if (!printed) return;
   // It may hold the time of a log record.
   static const py::handle refusal =

@@ -7,6 +7,7 @@
 #include "cpython/convert.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/traces.h"
 #include "driver/guard/withheld.h"
 #include "frontend/interrupt.h"
 
@@ -91,6 +92,14 @@ py::object system_name(py::handle real, const py::args&, const py::kwargs&) {
   return names.get_type()(py::make_tuple(names.attr("sysname"), "", "", "", ""));
 }
 
+// `multiprocessing` and `crypt` ask for some as they are imported.
+py::object random_bytes(py::handle real, const py::args& arguments, const py::kwargs& keywords) {
+  py::object bytes = real(*arguments, **keywords);
+  if (find_caller().errand == Errand::kImport) return bytes.get_type()(py::len(bytes));
+  refuse_for_job(kRandom);
+  return bytes;
+}
+
 Body guard_of_time(std::string_view name) {
   if (among(name, {"mktime", "strptime", "tzset", "get_clock_info"})) return {};
   if (name == "sleep") return refusal("wait for the clock");
@@ -112,7 +121,7 @@ Body guard_of_posix(std::string_view name) {
   if (name == "getpid") return withholding(kMachine);
   if (name == "uname") return system_name;
   if (name == "times") return refusal(kClock);
-  if (among(name, {"urandom", "getrandom"})) return refusal(kRandom);
+  if (among(name, {"urandom", "getrandom"})) return random_bytes;
   if (among(name, {"_exit", "abort"})) return refusal("end its process");
   for (const char* start : {"system", "exec", "fork", "posix_spawn", "kill", "wait"}) {
     if (name.starts_with(start)) return refusal(kProcesses);
@@ -126,9 +135,28 @@ Body guard_of_posix(std::string_view name) {
 void guard_module(py::handle module);
 
 py::object create_guarded(py::handle real, const py::args& arguments, const py::kwargs& keywords) {
+  note_hidden_change();
   py::object module = real(*arguments, **keywords);
   guard_module(module);
   return module;
+}
+
+// Of the modules that are loaded before any job. The recursion limit is put back after each.
+bool changes_state_in_c(std::string_view module, std::string_view name) {
+  if (module == "sys") {
+    return name == "addaudithook" || (name.starts_with("set") && name != "setrecursionlimit");
+  }
+  if (module == "gc") return name.starts_with("set_") || name.ends_with("able");
+  if (module == "_codecs") return name.find("register") != name.npos;
+  if (module == "_locale") return name.find("textdomain") != name.npos;
+  return module == "_signal" ||
+         among(name, {"_reset_registry", "register_at_fork", "stack_size", "interrupt_main",
+                      "_override_frozen_modules_for_tests", "_fix_co_filename"});
+}
+
+py::object leaving_trace(py::handle real, const py::args& arguments, const py::kwargs& keywords) {
+  note_hidden_change();
+  return real(*arguments, **keywords);
 }
 
 // Null for a function that is left as it is.
@@ -159,7 +187,9 @@ void guard_module(py::handle module) {
        py::reinterpret_borrow<py::dict>(PyModule_GetDict(module.ptr()))) {
     if (!PyCFunction_Check(member.ptr()) || PyCFunction_GetSelf(member.ptr()) != module.ptr())
       continue;
-    if (Body body = guard_of(owner, name.cast<std::string>())) replace(member, std::move(body));
+    const auto function = name.cast<std::string>();
+    if (Body body = guard_of(owner, function)) replace(member, std::move(body));
+    if (changes_state_in_c(owner, function)) replace(member, leaving_trace);
   }
 }
 

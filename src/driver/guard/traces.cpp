@@ -5,9 +5,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <clocale>
 #include <vector>
 
+#include "base/error.h"
+#include "base/text.h"
 #include "cpython/convert.h"
+#include "frontend/text_of.h"
 #include "cpython/embed.h"
 #include "driver/guard/guards.h"
 
@@ -16,7 +20,9 @@ namespace {
 
 struct Watched {
   std::vector<PyObject*> objects;
-  size_t other_imports = 0;
+  std::vector<PyObject*> opaque;  // Their state is in C, and shows in their repr.
+  std::vector<PyObject*> abstract_classes;
+  size_t hidden_changes = 0;
 };
 
 Watched& watched() {
@@ -26,6 +32,13 @@ Watched& watched() {
 
 template <class Visit>
 void for_each_part(PyObject* object, Visit visit) {
+  // The collector passes over most keys.
+  if (PyDict_Check(object)) {
+    PyObject* key = nullptr;
+    for (Py_ssize_t next = 0; PyDict_Next(object, &next, &key, nullptr) != 0;) {
+      visit(key);
+    }
+  }
   const traverseproc traverse = Py_TYPE(object)->tp_traverse;
   if (PyObject_IS_GC(object) == 0 || traverse == nullptr) return;
   const auto call = [](PyObject* part, void* state) {
@@ -48,8 +61,24 @@ bool is_mutable(PyObject* object) {
          !Py_IS_TYPE(object, &PyWrapperDescr_Type);
 }
 
+bool is_opaque(PyObject* object) {
+  return among(Py_TYPE(object)->tp_name, {"_thread.lock", "_thread.RLock", "itertools.count",
+                                          "decimal.Context", "_io.TextIOWrapper", "bytearray"});
+}
+
+// They would keep what a change had put there, after the change has been undone.
+void empty_caches_in_c() {
+  const py::object find_codec = library_object("encodings.search_function");
+  CW_CHECK(PyCodec_Unregister(find_codec.ptr()) == 0 && PyCodec_Register(find_codec.ptr()) == 0);
+  const py::object reset = library_object("_abc._reset_caches");
+  for (const py::handle type : watched().abstract_classes) {
+    reset(type);
+  }
+}
+
 void tidy() {
   reset_guards();
+  empty_caches_in_c();
   library_object("re.purge")();
   library_object("zoneinfo.ZoneInfo.clear_cache")();
   for (py::handle clear : library_object("typing._cleanups")) {
@@ -64,38 +93,51 @@ void tidy() {
 void watch_shared_objects() {
   tidy();
   absl::flat_hash_set<PyObject*> seen;
-  std::vector<PyObject*> waiting = {PyImport_GetModuleDict()};
+  std::vector<PyObject*> waiting = {PyImport_GetModuleDict(), reinterpret_cast<PyObject*>(&PyBaseObject_Type)};
+  const py::object abstract = library_object("abc.ABCMeta");
+  const py::object subclasses = library_object("builtins.type").attr("__subclasses__");
   while (!waiting.empty()) {
     PyObject* object = waiting.back();
     waiting.pop_back();
     if (is_cache(object) || !seen.insert(object).second) continue;
     Py_INCREF(object);
     if (is_mutable(object)) watched().objects.push_back(object);
+    if (is_opaque(object)) watched().opaque.push_back(object);
     for_each_part(object, [&](PyObject* part) { waiting.push_back(part); });
+    if (!PyType_Check(object)) continue;
+    if (py::isinstance(object, abstract)) watched().abstract_classes.push_back(object);
+    // The collector does not look into built-in classes.
+    waiting.push_back(reinterpret_cast<PyTypeObject*>(object)->tp_dict);
+    for (const py::handle subclass : subclasses(py::handle(object))) {
+      if (PyObject_IS_GC(subclass.ptr()) == 0) waiting.push_back(subclass.ptr());
+    }
   }
   std::ranges::sort(watched().objects);  // Reading them in the order of memory is quicker.
 }
 
 void note_import(std::string_view module) {
   const std::string_view package = module.substr(0, module.find('.'));
-  if (std::ranges::count(preloaded_modules(), package) == 0) {
-    ++watched().other_imports;
-  }
+  if (std::ranges::count(preloaded_modules(), package) == 0) note_hidden_change();
+}
+
+void note_hidden_change() {
+  ++watched().hidden_changes;
 }
 
 size_t digest_shared_state() {
   tidy();
-  size_t digest = watched().other_imports;
+  size_t digest = watched().hidden_changes;
   const auto add = [&](size_t word) { digest = std::rotl(digest, 5) * 9 ^ word; };
   for (PyObject* object : watched().objects) {
     add(std::bit_cast<size_t>(Py_TYPE(object)));
     for_each_part(object, [&](PyObject* part) { add(std::bit_cast<size_t>(part)); });
   }
-  const py::tuple settings = py::make_tuple(
-      library_object("decimal.DefaultContext"), library_object("decimal.BasicContext"),
-      library_object("decimal.ExtendedContext"), library_object("abc.get_cache_token")(),
-      library_object("sys.get_int_max_str_digits")(), library_object("gc.isenabled")());
-  return absl::HashOf(digest, py::repr(settings).cast<std::string>());
+  for (const py::handle object : watched().opaque) {
+    add(absl::HashOf(text_of(py::repr(object))));
+  }
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is one thread.
+  add(absl::HashOf(std::string_view(std::setlocale(LC_ALL, nullptr))));
+  return absl::HashOf(digest, library_object("abc.get_cache_token")().cast<uint64_t>());
 }
 
 }  // namespace chunkwise

@@ -16,6 +16,9 @@ void watch_shared_objects();
 // A job imports this module. Most have state in C that no digest would show.
 void note_import(std::string_view module);
 
+// A job has changed something else that no digest would show.
+void note_hidden_change();
+
 // Frees what jobs have left, and empties the standard library's caches. The result is the same as
 // the last one only if the shared state is.
 size_t digest_shared_state();

@@ -49,8 +49,7 @@ py::object withhold(py::object value, const char* what) {
   py::object withheld = withheld_type()();
   withheld.attr("reveal") = py::cpp_function([value = std::move(value), what] {
     const Caller caller = find_caller();
-    if (caller.errand != Errand::kImport && caller.errand != Errand::kLogRecord &&
-        caller.errand != Errand::kPrintedLog) {
+    if (caller.errand != Errand::kLogRecord && caller.errand != Errand::kPrintedLog) {
       refuse_at(caller.line.empty() ? "the result" : caller.line, what);
     }
     return value;
