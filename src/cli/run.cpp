@@ -103,9 +103,19 @@ class ResponseReader {
     return std::string(body.substr(read_, body.find('\n', read_) - read_));
   }
 
+  // Null unless a short one has come whole, and is an error's.
+  Json failure(std::string_view body) const {
+    const std::string_view rest = body.substr(read_);
+    if (rest.size() > kMostFailureBytes || !rest.ends_with('\n')) return nullptr;
+    Json report = Json::parse(rest, nullptr, false);
+    return report.contains("error") ? report : nullptr;
+  }
+
   std::string value;
 
  private:
+  static constexpr size_t kMostFailureBytes = 64 << 10;
+
   bool read_line(std::string_view rest) {
     const size_t start = rest.find_first_not_of(' ');
     if (start == rest.npos || !rest.substr(start).starts_with("{\"progress\":")) return false;
@@ -128,9 +138,8 @@ class ResponseReader {
 };
 
 // Whether the job's node ended it before its timeout, for a trouble that another may not have.
-bool was_given_up(const Json& report, const RunOptions& options) {
-  return report.contains("error") &&
-         error_from_json(report["error"]).code() == ErrorCode::kUnavailable &&
+bool was_given_up(const Json& report, ErrorCode code, const RunOptions& options) {
+  return report.contains("error") && error_from_json(report["error"]).code() == code &&
          report["receipt"]["seconds"]["total"] <
              options.timeout_seconds.value_or(kDefaultTimeoutSeconds);
 }
@@ -145,11 +154,18 @@ HttpResponse send(ApiClient& client, const std::string& method, const std::strin
 bool follow(ApiClient& client, const std::string& method, const std::string& path,
             const Bytes& request, const RunOptions& options) {
   ResponseReader reader;
-  client.watch_bodies([&](std::string_view body) { reader.read(body); });
+  client.watch_bodies([&](std::string_view body) {
+    reader.read(body);
+    // Only another attempt of the same call can finish a save that may have been made.
+    const Json failure = reader.failure(body);
+    if (method == "POST" && was_given_up(failure, ErrorCode::kOutcomeUnknown, options)) {
+      throw error_from_json(failure["error"]);
+    }
+  });
   std::string line = reader.finish(send(client, method, path, request, options).body);
   const std::string value = take_value(line);
   const Json report = Json::parse(line);
-  if (method == "POST" && was_given_up(report, options) && client.move_on()) {
+  if (method == "POST" && was_given_up(report, ErrorCode::kUnavailable, options) && client.move_on()) {
     return follow(client, method, path, request, options);
   }
 

@@ -1,6 +1,8 @@
 // How far a job has got, as the node that drives it knows. Plain values.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/ids.h"
 
 namespace chunkwise {
@@ -13,9 +15,16 @@ struct JobProgress {
   uint64_t rounds = 0;         // Begun.
   uint64_t paged_records = 0;  // That the driver has read in order, since the last round.
   bool waiting = false;        // For a round or a page, not for its driver.
+  bool needs_log = false;      // It waits to save its result, or to check its rights.
   bool committing = false;     // Its result is being saved, so it is too late to cancel.
 
-  CW_FIELDS(job, started, rounds, paged_records, waiting, committing)
+  CW_FIELDS(job, started, rounds, paged_records, waiting, needs_log, committing)
+
+  // Sets `needs_log` while it lives.
+  auto wait_for_log() {
+    needs_log = true;
+    return absl::Cleanup([this] { needs_log = false; });
+  }
 };
 
 }  // namespace chunkwise

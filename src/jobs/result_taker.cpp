@@ -71,6 +71,7 @@ Bytes ResultTaker::count_as_value(uint64_t count) const {
 }
 
 Task<std::optional<JobOutcome>> ResultTaker::earlier_outcome() {
+  const auto waiting = progress_->wait_for_log();
   const auto outcome = co_await context_.store.client().recall(change_.attempt, deadline_);
   if (!outcome) co_return std::nullopt;
   CW_PROBE("jobs.saved_already");
@@ -80,6 +81,7 @@ Task<std::optional<JobOutcome>> ResultTaker::earlier_outcome() {
 }
 
 Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
+  const auto waiting = progress_->wait_for_log();
   validate_table_name(save_as.table);
   co_await context_.store.client().refresh(deadline_);
   const Layout& layout = context_.view.layout();
@@ -112,6 +114,7 @@ Task<> ResultTaker::take(ResultPart part) {
 }
 
 Task<> ResultTaker::stage(ResultPart part) {
+  const auto waiting = progress_->wait_for_log();
   // A run that was given up has no say in the columns.
   if (part.first) {
     co_await await_stages(0);
@@ -156,6 +159,7 @@ Task<> ResultTaker::await_stages(size_t most_left) {
 
 Task<> ResultTaker::finish(const JobOutcome& outcome) {
   if (!save_as_ || outcome.exception || outcome.failure) co_return;
+  const auto waiting = progress_->wait_for_log();
   co_await await_stages(0);
   LoadFence fence;
   if (pages_ > 0) fence.loads = began_;

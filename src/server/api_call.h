@@ -23,6 +23,7 @@ struct ApiContext {
   Inquirer inquirer{env, store.view(),
                     [this](Inquiry inquiry) { return find_locally(*this, std::move(inquiry)); }};
   bool joined = false;
+  std::multiset<std::string> attempts;  // The Chunkwise-Attempt of each request under way.
   // For clients that name no writer. Reusing them keeps real writers in the log's memory.
   std::vector<BatchId> idle_writers;
 };

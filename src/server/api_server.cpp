@@ -1,5 +1,6 @@
 #include "server/api_server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 namespace chunkwise {
@@ -99,6 +100,8 @@ Task<> ApiServer::serve_requests(HttpConnection& connection, ClientPool::Client&
 Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool::Client& client) {
   HttpRequest request = co_await connection.read_head();
   const Time started = context_.env.now();
+  const auto label = context_.attempts.emplace(request.header("chunkwise-attempt"));
+  const absl::Cleanup answered = [&] { context_.attempts.erase(label); };
   auto [route, subject, status] = find_route(request);
   if (route == nullptr) {
     const Error unknown(ErrorCode::kInvalidInput, "the API has no {} {}", request.method,

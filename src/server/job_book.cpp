@@ -187,16 +187,18 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
 }
 
 void JobBook::cancel(JobEntry& job, std::string_view why) {
+  if (job.progress->committing) return;
   stop(job, {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)});
 }
 
 void JobBook::give_up(JobEntry& job, std::string_view why) {
-  stop(job, {job.is_retried_save ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+  const bool may_be_saved = job.is_retried_save || job.progress->committing;
+  stop(job, {may_be_saved ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
              fmt::format("{} {}; submit the job to another node", env_.address(), why)});
 }
 
 void JobBook::stop(JobEntry& job, JobFailure failure) {
-  if (job.summary.ended() || job.progress->committing) return;
+  if (job.summary.ended()) return;
   CW_PROBE("server.job_cancelled");
   job.task.cancel();
   JobReport report{.total_seconds = to_seconds(env_.now() - job.started)};
@@ -291,6 +293,7 @@ bool JobBook::is_forbidden(const JobEntry& job) const {
 }
 
 Task<> JobBook::check_rights(const JobEntry& job, Time deadline) {
+  const auto waiting = job.progress->wait_for_log();
   co_await access_.keep_current(job.summary.user, deadline);
   if (is_forbidden(job))
     throw Error(ErrorCode::kCancelled, "the job was cancelled: {}", kForbidden);

@@ -59,7 +59,7 @@ class JobBook {
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
   // Does nothing to a job that has ended, or is committing its result.
   void cancel(JobEntry& job, std::string_view why);
-  // The same, for a job that this node cannot go on with, but another could.
+  // Ends a job that this node cannot go on with, but another could.
   void give_up(JobEntry& job, std::string_view why);
 
   size_t count(JobState state) const;

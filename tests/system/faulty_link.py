@@ -65,6 +65,9 @@ class FaultyLink:
         self._has_caught.clear()
         self._mark = mark
 
+    def was_used(self):
+        return bool(self._clients)
+
     def has_caught(self):
         return self._has_caught.is_set()
 

@@ -62,7 +62,6 @@ def test_a_job_that_needs_no_other_node_goes_on_without_the_log_and_can_be_cance
 
 
 def test_a_command_moves_on_from_a_node_that_stalls(shared_cluster, numbers, tmp_path):
-    """It takes the 35 s for which a command waits for a silent node."""
     links = [FaultyLink(shared_cluster, node["address"]) for node in shared_cluster.nodes[:2]]
     (job := tmp_path / "job.py").write_text("def f(t): return len(t)")
     line = [find_program(), "run", f"{job}:f", "--table", numbers.name]
@@ -78,6 +77,66 @@ def test_a_command_moves_on_from_a_node_that_stalls(shared_cluster, numbers, tmp
             for link in links:
                 link.catch(None)
             assert command.communicate()[0] == "2\n"
+
+
+def test_a_command_sends_again_when_its_only_node_s_reply_is_lost(shared_cluster, numbers):
+    address = shared_cluster.nodes[0]["address"]
+    with closing(FaultyLink(shared_cluster, address)) as link, ThreadPoolExecutor(1) as pool:
+        link.catch(b"/columns")
+        command = pool.submit(link.command, "add-column", numbers.name, "note", "str")
+        link.caught().deliver(address)
+        assert link.caught().reply().startswith(b"HTTP/1.1 200")
+        command.result(timeout=25)
+    assert numbers.run(lambda rows: [r.note for r in rows]) == [None, None]
+
+
+def test_a_command_leaves_a_node_that_cannot_reach_the_log(start_cluster):
+    cluster = start_cluster(3)
+    cluster.connect().create_table("t", {"n": "int"}, "n")
+    links = [FaultyLink(cluster, cluster.nodes[0]["address"]) for _ in range(2)]
+    line = [find_program(), "add-column", "t", "note", "str", f"--credentials={cluster.folder}"]
+    line += [f"--address={link.address}" for link in links]
+    cluster.pause(1)
+    cluster.pause(2)
+    with closing(links[0]), closing(links[1]), subprocess.Popen(line) as command:
+        wait_until(lambda: all(link.was_used() for link in links), 25, "a try of each address")
+        cluster.resume(1)
+        cluster.resume(2)
+    assert command.returncode == 0
+
+
+def test_a_node_that_is_cut_off_gives_its_save_up(start_cluster):
+    cluster = start_cluster(3)
+    db = connect_through(cluster, 0)
+    db.create_table("t", {"n": "int"}, "n")
+    job = {"source": "def f(t): return {1: sum(iter(range(3 * 10**8)))}", "function": "f"}
+    body = json.dumps(job | {"save_as": {"table": "out"}}).encode()
+    with closing(transport_to(cluster, 0)) as via, ThreadPoolExecutor(1) as pool:
+        running = pool.submit(via.call, Request("POST", "/v1/tables/t/jobs", body), 60, 60)
+        wait_until(lambda: any(job.state == "running" for job in db.jobs()))
+        cluster.pause(1)
+        cluster.pause(2)
+        error = json.loads(running.result()[0])["error"]
+    assert error["code"] == "Unavailable" and "to another node" in error["message"]
+
+
+def test_a_command_finishes_a_save_that_was_given_up_as_it_committed(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    db = connect_through(cluster, 0)
+    db.create_table("t", {"n": "int"}, "n").write([{"n": 1}])
+    # An empty result has no page to stage.
+    (job := tmp_path / "job.py").write_text("def f(t): return set(range(min(range(10**8))))")
+    links = [FaultyLink(cluster, cluster.nodes[0]["address"]) for _ in range(2)]
+    line = [find_program(), "run", f"{job}:f", "--table=t", "--save-as=t", "--mode=append"]
+    line += [f"--credentials={cluster.folder}", *(f"--address={link.address}" for link in links)]
+    with closing(links[0]), closing(links[1]), subprocess.Popen(line) as command:
+        wait_until(lambda: any(job.state == "running" for job in db.jobs()))
+        cluster.pause(1)
+        cluster.pause(2)
+        wait_until(lambda: all(link.was_used() for link in links), what="a try of each address")
+        cluster.resume(1)
+        cluster.resume(2)
+    assert command.returncode == 0
 
 
 def test_a_command_outlasts_a_restart_of_every_node(start_cluster, tmp_path):

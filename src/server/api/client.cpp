@@ -13,6 +13,9 @@ constexpr Duration kConnectTimeout = 3s;
 constexpr Duration kRetryDelay = 20ms;
 // A node answers by itself within the API's default timeout, so longer means that it has stalled.
 constexpr Duration kDefaultSilence = 35s;
+// After this much silence, a node is asked on another connection how it is.
+constexpr Duration kCheckInterval = 2s;
+constexpr const char* kAttemptHeader = "chunkwise-attempt";
 
 Error error_in(const HttpResponse& response) {
   const Json body = Json::parse(response.body, nullptr, false);
@@ -119,10 +122,50 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
   } catch (const Error& error) {
     throw Error(ErrorCode::kStale, "{}: {}", node, error.what());
   }
-  HttpResponse response = co_await connection_->exchange(request, silence, watch_);
+  Completions<HttpResponse> race;
+  race.add(connection_->exchange(request, silence, [this](std::string_view body) {
+    heard_at_ = scheduler_.now();
+    if (watch_) watch_(body);
+  }));
+  race.add(throw_if_in_vain(std::string(request.header(kAttemptHeader))));
+  HttpResponse response = (co_await race.next()).result.take();
   is_settled_ = response.headers.contains("chunkwise-settled");
   if (response.status != 200) throw error_in(response);
   co_return response;
+}
+
+Task<bool> ApiClient::node_has(std::string attempt) {
+  HttpConnection connection(co_await with_timeout(
+      kConnectTimeout, Stream::connect(reactor_, nodes_[current_], credentials_.tls)));
+  const HttpRequest request = make_request(
+      "GET", fmt::format("/v1/snapshot?timeout={}&attempt={}", to_seconds(kCheckInterval), attempt));
+  const HttpResponse response = co_await connection.exchange(request, kConnectTimeout);
+  if (response.status == 200) co_return Json::parse(response.body).at("has_attempt");
+  if (error_in(response).code() == ErrorCode::kUnavailable) throw error_in(response);
+  co_return true;
+}
+
+// A request may rightly take long, so only its node can tell that it is not worth waiting for.
+Task<HttpResponse> ApiClient::throw_if_in_vain(std::string label) {
+  for (bool was_missing = false; true;) {
+    const Time before = scheduler_.now();
+    co_await Scheduler::Sleep(scheduler_, before + kCheckInterval);
+    if (heard_at_ > before) continue;
+    Result<bool> has = co_await attempt(node_has(label));
+    const bool is_missing = heard_at_ <= before && has && !*has;
+    // Once may be a reply that is on its way.
+    const bool is_lost = std::exchange(was_missing, is_missing) && is_missing;
+    if (is_lost && !std::exchange(doubts_.has_lost_one, true)) {
+      doubts_.ended_attempt = true;
+      throw Error(ErrorCode::kTimeout, "a request to {}, or its reply, was lost", nodes_[current_]);
+    }
+    // The last node gets all the time: some requests need no commit log.
+    if (!has && heard_at_ <= before && doubts_.nodes_left + 1 < nodes_.size()) {
+      ++doubts_.nodes_left;
+      doubts_.ended_attempt = true;
+      throw Error(ErrorCode::kTimeout, "{}: {}", nodes_[current_], has.error().what());
+    }
+  }
 }
 
 HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_change) {
@@ -131,9 +174,10 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
   bool maybe_applied = false;
   const uint64_t call = secure_random_number() | 1;
   uint64_t attempts = 0;
+  doubts_ = {};
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
-    request.headers["chunkwise-attempt"] = fmt::format("{}.{}", call, attempts++);
-    const Time sent = scheduler_.now();
+    request.headers[kAttemptHeader] = fmt::format("{}.{}", call, attempts++);
+    const Time sent = heard_at_ = scheduler_.now();
     Result<HttpResponse> response = try_once(request, silence);
     if (response) return response.take();
 
@@ -150,7 +194,11 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     }
     maybe_applied |= unanswered;
     // Time that went to a node which then failed is not held against the others.
-    if (unanswered && ++silent_nodes < nodes_.size()) deadline += scheduler_.now() - sent;
+    if (unanswered) {
+      const bool was_doubted = std::exchange(doubts_.ended_attempt, false);
+      const bool is_excused = !was_doubted && ++silent_nodes < nodes_.size();
+      deadline += (is_excused ? scheduler_.now() : heard_at_) - sent;
+    }
 
     unreached_in_a_row = unreached ? unreached_in_a_row + 1 : 0;
     const bool all_down = unreached_in_a_row >= nodes_.size();

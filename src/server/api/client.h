@@ -30,18 +30,29 @@ class ApiClient {
   // The next call goes to another node. False once every node has had its turn.
   bool move_on();
 
-  // For every later response. Each attempt starts with an empty body.
+  // For every later response. Each attempt starts with an empty body, and fails if `watch` throws.
   void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
 
   // Whether the first node answers that it has joined the cluster. It asks only once.
   bool is_healthy();
 
  private:
+  // The attempts of one call that were given up before their time.
+  struct Doubts {
+    size_t nodes_left = 0;
+    // Only one is taken for lost: behind a proxy, another node may be the one that is asked.
+    bool has_lost_one = false;
+    bool ended_attempt = false;  // The latest.
+  };
+
   HttpRequest make_request(std::string method, std::string target, Bytes body = {},
                            std::string_view type = kJsonType) const;
   // After a failure, the next call goes to the next node.
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
+  // Throws if the node is silent, or cannot reach the commit log.
+  Task<bool> node_has(std::string attempt);
+  Task<HttpResponse> throw_if_in_vain(std::string label);
   HttpResponse persist(HttpRequest request, Duration silence, bool is_change);
   uint64_t latest_snapshot();
 
@@ -55,6 +66,8 @@ class ApiClient {
   size_t moves_ = 0;
   bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
+  Doubts doubts_;
+  Time heard_at_;
   SteadyScheduler scheduler_;
   Reactor reactor_;
   std::optional<HttpConnection> connection_;

@@ -107,7 +107,7 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
   }
 }
 
-// Returns once the job has waited in vain while this node has lost some others, and the log too.
+// Returns once the job has waited in vain for the log, or for other nodes while the log is lost too.
 Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
   const auto steps = [&] {
     uint64_t pieces = 0;
@@ -116,13 +116,17 @@ Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
     }
     return std::tuple(progress.rounds, progress.paged_records, pieces);
   };
+  const auto is_waiting = [&] {
+    if (progress.needs_log) return context.store.view().layout().nodes().size() > 1;
+    return progress.waiting && !context.store.health().silent().empty();
+  };
   while (true) {
     co_await context.env.sleep(kCutOffPatience / 3);
-    if (!progress.waiting || context.store.health().silent().empty()) continue;
+    if (!is_waiting()) continue;
     const auto before = steps();
     const Time deadline = context.env.now() + kCutOffPatience;
     if (co_await attempt(context.store.log().read_index(deadline))) continue;
-    if (progress.waiting && steps() == before) co_return;
+    if (is_waiting() && steps() == before) co_return;
   }
 }
 

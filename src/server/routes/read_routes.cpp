@@ -96,7 +96,11 @@ Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Pag
 
 Task<HttpResponse> latest_snapshot(ApiCall& call) {
   const Stamp stamp = co_await call.context.store.log().read_index(call.deadline());
-  co_return json_response({{"snapshot", stamp.epoch.value}});
+  Json answer = {{"snapshot", stamp.epoch.value}};
+  if (const std::string label = call.text("attempt"); !label.empty()) {
+    answer["has_attempt"] = call.context.attempts.contains(label);
+  }
+  co_return json_response(answer);
 }
 
 Task<HttpResponse> get(ApiCall& call) {

@@ -54,7 +54,7 @@ constexpr ApiRoute kRoutes[] = {
     {"POST", "/v1/tables/*/abandon", routes::abandon, kWrite, kQuiet, "load"},
     {"POST", "/v1/tables/*/get", routes::get, kRead, kQuiet, "snapshot"},
     {"POST", "/v1/tables/*/scan", routes::scan, kRead, kQuiet, "snapshot"},
-    {"GET", "/v1/snapshot", routes::latest_snapshot, kUser},
+    {"GET", "/v1/snapshot", routes::latest_snapshot, kUser, kQuiet, "attempt"},
 
     {"POST", "/v1/backup", routes::begin_backup, kAdmin, kAudited},
     {"POST", "/v1/tables/*/export", routes::export_page, kRead, kQuiet, "snapshot"},
