@@ -4,6 +4,8 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "base/probe.h"
 #include "io/posix.h"
 
@@ -13,6 +15,10 @@ namespace {
 using RotatingFile = spdlog::sinks::rotating_file_sink_st;
 
 constexpr Duration kFlushDelay = 250ms;
+constexpr Duration kRetryDelay = 1s;
+// After this long without a line written, only so many are kept.
+constexpr Duration kPatienceWithDisk = 5s;
+constexpr uint64_t kMemoryPerUnwrittenByte = 32;
 constexpr size_t kMostWaiting = 100'000;
 constexpr size_t kFiles = 8;
 constexpr size_t kMostParameterBytes = 2000;
@@ -58,19 +64,24 @@ std::optional<Finding> as_finding(std::string_view line, const Inquiry& inquiry)
   return Finding{absl::ToUnixMicros(time), std::string(line)};
 }
 
-// `append` and `flush` are for one thread at a time.
+bool ends_in_torn_line(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  return file.seekg(-1, std::ios::end) && file.get() != '\n';
+}
+
+// `append` is for one thread at a time.
 class LineFile {
  public:
   LineFile(std::filesystem::path path, uint64_t file_bytes)
       : path_(std::move(path)), file_bytes_(file_bytes) {}
 
+  // After a failure, the file is opened again.
   void append(std::string_view line) {
-    if (!file_) open();
-    file_->log(spdlog::details::log_msg("", spdlog::level::info, line));
-  }
-
-  void flush() {
-    if (file_) file_->flush();
+    std::unique_ptr<RotatingFile> file = file_ ? std::move(file_) : open();
+    file->log(spdlog::details::log_msg("", spdlog::level::info, line));
+    file->flush();
+    if (std::ferror(stream_) != 0) throw std::system_error(errno, std::generic_category());
+    file_ = std::move(file);
   }
 
   std::vector<Finding> search(const Inquiry& inquiry) const {
@@ -94,21 +105,28 @@ class LineFile {
   }
 
  private:
-  void open() {
+  std::unique_ptr<RotatingFile> open() {
     create_directories(path_.parent_path());
     permissions(path_.parent_path(), std::filesystem::perms::owner_all);
-    file_ = std::make_unique<RotatingFile>(path_, file_bytes_, kFiles - 1);
-    file_->set_pattern("%v");
+    spdlog::file_event_handlers events;
+    events.after_open = [this](const std::string& /*name*/, std::FILE* stream) {
+      stream_ = stream;
+      if (ends_in_torn_line(path_)) std::ignore = std::fputc('\n', stream);
+    };
+    auto file = std::make_unique<RotatingFile>(path_, file_bytes_, kFiles - 1, false, events);
+    file->set_pattern("%v");
+    return file;
   }
 
   const std::filesystem::path path_;
   const uint64_t file_bytes_;
   std::unique_ptr<RotatingFile> file_;
+  std::FILE* stream_ = nullptr;  // Its own, as it does not report a flush that fails.
 };
 
 }  // namespace
 
-// `write` is for one thread at a time.
+// `format` is for one thread at a time, and so is `write`.
 class AuditLog::Files {
  public:
   Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
@@ -117,20 +135,32 @@ class AuditLog::Files {
         own_(folder / "audit" / "events.jsonl", file_bytes_),
         copies_(folder / "audit" / "copies.jsonl", file_bytes_) {}
 
-  // Returns the lines of this node's own events.
-  std::vector<std::string> write(const std::vector<Event>& events) {
-    written_.clear();
+  std::vector<std::string> format(const std::vector<Event>& events) {
+    formatted_.clear();
     for (const Event& event : events) {
       event(*this);
     }
-    own_.flush();
-    copies_.flush();
-    return std::move(written_);
+    return std::move(formatted_);
+  }
+
+  // Returns how many of them the disk took.
+  size_t write(const Lines& lines) {
+    size_t count = 0;
+    try {
+      for (; count < lines.size(); ++count) {
+        (lines[count]->is_copy ? copies_ : own_).append(lines[count]->text);
+      }
+      is_failing_ = false;
+    } catch (const std::exception& error) {
+      if (!std::exchange(is_failing_, true)) {
+        spdlog::warn("the audit record cannot be written: {}", error.what());
+      }
+    }
+    return count;
   }
 
   void append(const Json& event) {
-    const std::string& line = written_.emplace_back(to_text(event));
-    own_.append(line);
+    const std::string& line = formatted_.emplace_back(to_text(event));
     // A source is written again before rotation can take its last copy.
     if ((bytes_since_sources_ += line.size()) < file_bytes_) return;
     bytes_since_sources_ = 0;
@@ -158,11 +188,12 @@ class AuditLog::Files {
     append(event);
   }
 
-  void append_copy(std::string_view line) { copies_.append(line); }
-
-  std::vector<Finding> search(const Inquiry& inquiry) const {
+  std::vector<Finding> search(const Inquiry& inquiry, const Lines& unwritten) const {
     std::vector<Finding> found = own_.search(inquiry);
     std::ranges::move(copies_.search(inquiry), std::back_inserter(found));
+    for (const auto& line : unwritten) {
+      if (auto finding = as_finding(line->text, inquiry)) found.push_back(std::move(*finding));
+    }
     return found;
   }
 
@@ -171,7 +202,8 @@ class AuditLog::Files {
   const Credentials credentials_;
   LineFile own_;
   LineFile copies_;
-  std::vector<std::string> written_;
+  bool is_failing_ = false;
+  std::vector<std::string> formatted_;
   std::set<std::pair<std::string, std::string>> known_sources_;
   uint64_t bytes_since_sources_ = 0;
 };
@@ -183,18 +215,25 @@ AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem:
       files_(std::make_shared<Files>(folder, total_bytes, env.credentials())),
       service_(env.rpc()) {
   service_.serve<CopyEvents>([this](CopyEvents copy) {
-    queue([lines = std::move(copy.lines)](Files& files) {
-      for (const std::string& line : lines) {
-        files.append_copy(line);
-      }
-    });
+    for (std::string& line : copy.lines) {
+      keep({std::move(line), /*is_copy=*/true});
+    }
     return Empty{};
   });
   tasks_.spawn([this]() -> Task<> {
     while (true) {
       co_await work_.wait();
       co_await env_.sleep(kFlushDelay);
-      co_await flush();
+      co_await share();
+    }
+  });
+  // Apart, so that a disk that is full or hangs keeps nothing from the other nodes.
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await kept_.wait();
+      while (!co_await write()) {
+        co_await env_.sleep(kRetryDelay);
+      }
     }
   });
 }
@@ -220,17 +259,48 @@ void AuditLog::queue(Event event) {
   work_.notify();
 }
 
-Task<> AuditLog::flush() {
-  const Semaphore::Permit alone = co_await flushing_.acquire();
-  if (waiting_.empty()) co_return;
-  try {
-    std::vector<std::string> lines = co_await env_.offload(
-        [files = files_, events = std::exchange(waiting_, {})] { return files->write(events); });
-    co_await send_copies(std::move(lines));
-  } catch (const std::exception& error) {
+void AuditLog::keep(Line line) {
+  if (unwritten_.empty()) progressed_at_ = env_.now();
+  if (env_.now() - progressed_at_ > kPatienceWithDisk &&
+      unwritten_bytes_ > env_.memory().limit() / kMemoryPerUnwrittenByte) {
     CW_PROBE("server.audit_event_lost");
-    spdlog::warn("the audit record cannot be written: {}", error.what());
+    return;
   }
+  unwritten_bytes_ += line.text.size();
+  unwritten_.push_back(std::make_shared<const Line>(std::move(line)));
+  kept_.notify();
+}
+
+Task<> AuditLog::flush() {
+  co_await share();
+  co_await write();
+}
+
+Task<> AuditLog::share() {
+  const Semaphore::Permit alone = co_await sharing_.acquire();
+  if (waiting_.empty()) co_return;
+  auto [own, copies] = co_await env_.offload([files = files_, events = std::exchange(waiting_, {})] {
+    const std::vector<std::string> lines = files->format(events);
+    return std::pair(lines, lines);
+  });
+  for (std::string& line : own) {
+    keep({std::move(line)});
+  }
+  co_await send_copies(std::move(copies));
+}
+
+Task<bool> AuditLog::write() {
+  const Semaphore::Permit alone = co_await writing_.acquire();
+  const size_t count = unwritten_.size();
+  if (count == 0) co_return true;
+  const size_t written =
+      co_await env_.offload([files = files_, lines = unwritten_] { return files->write(lines); });
+  for (size_t i = 0; i < written; ++i) {
+    unwritten_bytes_ -= unwritten_.front()->text.size();
+    unwritten_.pop_front();
+    progressed_at_ = env_.now();
+  }
+  co_return written == count;
 }
 
 Task<> AuditLog::send_copies(std::vector<std::string> lines) {
@@ -239,6 +309,10 @@ Task<> AuditLog::send_copies(std::vector<std::string> lines) {
   std::vector<NodeId> nodes = cell->second;
   std::ranges::rotate(nodes, std::ranges::find(nodes, view_.self()));
   std::erase_if(nodes, [&](NodeId node) { return node == view_.self() || view_.is_suspect(node); });
+  const auto cannot_store = [&](NodeId node) { return !view_.can_store(node); };
+  if (nodes.size() >= kFurtherCopies + std::ranges::count_if(nodes, cannot_store)) {
+    std::erase_if(nodes, cannot_store);
+  }
   nodes.resize(std::min(nodes.size(), kFurtherCopies));
   std::vector<Address> addresses;
   std::ranges::transform(nodes, std::back_inserter(addresses),
@@ -263,7 +337,7 @@ Task<std::vector<Finding>> AuditLog::search(Inquiry inquiry) {
     flushed->set();
   });
   co_await flushed->future();
-  co_return co_await env_.offload([files = files_, inquiry] { return files->search(inquiry); });
+  co_return co_await env_.offload([files = files_, inquiry, unwritten = unwritten_] { return files->search(inquiry, unwritten); });
 }
 
 }  // namespace chunkwise

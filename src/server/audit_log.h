@@ -1,7 +1,9 @@
 // The record of who did what: JSON lines in rotating files in the node's folder. Events wait in
 // memory for a moment, and another thread formats and writes them, so no request waits for it. Two
-// more nodes of the cell get a copy. For the node's thread only.
+// more nodes of the cell get a copy. Lines that the disk does not take wait until it does. For the node's thread only.
 #pragma once
+
+#include <deque>
 
 #include "io/real/real_env.h"
 #include "server/inquiry.h"
@@ -26,16 +28,31 @@ class AuditLog {
  private:
   class Files;
   using Event = std::function<void(Files&)>;
+  struct Line {
+    std::string text;
+    bool is_copy = false;
+  };
+  using Lines = std::deque<std::shared_ptr<const Line>>;
 
   void queue(Event event);
+  // Makes lines of the events that wait, for the disk and the other nodes.
+  Task<> share();
+  void keep(Line line);
+  // False if the disk failed.
+  Task<bool> write();
   Task<> send_copies(std::vector<std::string> lines);
 
   RealEnv& env_;
   const ClusterView& view_;
   std::shared_ptr<Files> files_;
   std::vector<Event> waiting_;
-  Semaphore flushing_{1};
+  Lines unwritten_;
+  uint64_t unwritten_bytes_ = 0;
+  Time progressed_at_;
+  Semaphore sharing_{1};
+  Semaphore writing_{1};
   Signal work_;
+  Signal kept_;
   Service service_;
   TaskGroup tasks_;
 };

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import chunkwise
 import pytest
+from ledgers import connect_through
 from local_cluster import wait_until
 
 
@@ -132,3 +133,26 @@ def test_a_user_over_the_share_may_delete_and_repeat_a_batch(cluster):
     assert "the tables that ann has made" in post("write", [{"id": -2}])["error"]["message"]
     assert post("write", [{"id": -1}], "writer=5&sequence=1") == first
     assert post("delete", [[-1]]).get("records") == 1
+
+
+def test_a_node_whose_disk_is_full_loses_no_audit_event(cluster):
+    db = connect_through(cluster, 2)
+    table = db.create_table("t", {"id": "int"}, "id")
+    db.audit()
+    folders = [Path(node["dir"]) for node in cluster.nodes]
+    subprocess.run(["cp", "/dev/zero", folders[2] / "junk"], stderr=subprocess.DEVNULL)
+    wanted = set()
+    for number in range(6):
+        job = table.submit(chunkwise.Source(f"def f(t): return {number}  # {'x' * 5000}", "f"))
+        assert job.result() == number
+        wanted.add(job.id)
+        db.audit()
+
+    def jobs_in(file):
+        lines = file.read_text().splitlines() if file.exists() else []
+        return {json.loads(line).get("id") for line in lines if line.endswith("}")}
+
+    for folder in folders[:2]:
+        wait_until(lambda: wanted <= jobs_in(folder / "audit/copies.jsonl"), 20, "the copies")
+    (folders[2] / "junk").unlink()
+    wait_until(lambda: wanted <= jobs_in(folders[2] / "audit/events.jsonl"), 20, "its own record")
