@@ -165,7 +165,8 @@ bool follow(ApiClient& client, const std::string& method, const std::string& pat
   std::string line = reader.finish(send(client, method, path, request, options).body);
   const std::string value = take_value(line);
   const Json report = Json::parse(line);
-  if (method == "POST" && was_given_up(report, ErrorCode::kUnavailable, options) && client.move_on()) {
+  if (method == "POST" && was_given_up(report, ErrorCode::kUnavailable, options) &&
+      client.move_on()) {
     return follow(client, method, path, request, options);
   }
 

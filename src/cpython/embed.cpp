@@ -34,7 +34,7 @@ std::span<const char* const> preloaded_modules() {
       "ast",      "bisect",    "collections", "copy",    "dataclasses", "datetime",   "decimal",
       "enum",     "fractions", "functools",   "hashlib", "heapq",       "itertools",  "json",
       "math",     "operator",  "pickle",      "random",  "re",          "statistics", "string",
-      "symtable", "traceback", "types",       "typing",  "_strptime", "__future__", "array"};
+      "symtable", "traceback", "types",       "typing",  "_strptime",   "__future__", "array"};
   return kNames;
 }
 

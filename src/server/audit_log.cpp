@@ -279,10 +279,11 @@ Task<> AuditLog::flush() {
 Task<> AuditLog::share() {
   const Semaphore::Permit alone = co_await sharing_.acquire();
   if (waiting_.empty()) co_return;
-  auto [own, copies] = co_await env_.offload([files = files_, events = std::exchange(waiting_, {})] {
-    const std::vector<std::string> lines = files->format(events);
-    return std::pair(lines, lines);
-  });
+  auto [own, copies] =
+      co_await env_.offload([files = files_, events = std::exchange(waiting_, {})] {
+        const std::vector<std::string> lines = files->format(events);
+        return std::pair(lines, lines);
+      });
   for (std::string& line : own) {
     keep({std::move(line)});
   }
@@ -337,7 +338,9 @@ Task<std::vector<Finding>> AuditLog::search(Inquiry inquiry) {
     flushed->set();
   });
   co_await flushed->future();
-  co_return co_await env_.offload([files = files_, inquiry, unwritten = unwritten_] { return files->search(inquiry, unwritten); });
+  co_return co_await env_.offload([files = files_, inquiry, unwritten = unwritten_] {
+    return files->search(inquiry, unwritten);
+  });
 }
 
 }  // namespace chunkwise

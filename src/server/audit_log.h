@@ -1,6 +1,7 @@
 // The record of who did what: JSON lines in rotating files in the node's folder. Events wait in
 // memory for a moment, and another thread formats and writes them, so no request waits for it. Two
-// more nodes of the cell get a copy. Lines that the disk does not take wait until it does. For the node's thread only.
+// more nodes of the cell get a copy. Lines that the disk does not take wait until it does. For the
+// node's thread only.
 #pragma once
 
 #include <deque>

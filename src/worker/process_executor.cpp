@@ -183,11 +183,11 @@ class ProcessExecutor final : public Executor {
         thrift != Thrift::kNone ? kFewEntries : settings_.job_memory_bytes / kMemoryPerEntry);
     TaskGroup pacing;
     pacing.spawn(pace(env_, *driver, seat, link));
-    Result<Ending> outcome =
-        co_await attempt(serve(*driver,
-                               {request, link.schema(), hold_above, settings_.job_memory_bytes,
-                                link.rough_size(), driver->page_bytes(), std::move(lessons), settings_.guard_jobs},
-                               link));
+    Result<Ending> outcome = co_await attempt(
+        serve(*driver,
+              {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size(),
+               driver->page_bytes(), std::move(lessons), settings_.guard_jobs},
+              link));
     pacing.cancel();
     driver->set_paused(false);
     if (seat.verdict() != MemoryWatch::Verdict::kNone) {

@@ -132,7 +132,8 @@ TEST_F(ExecutorTest, AJobLeavesNoTraceForTheNext) {
         {"import _strptime; _strptime._cache_lock.acquire()",
          "__import__('_strptime')._cache_lock.locked()", "False"},
         {"S = collections.abc.Sized; hook = vars(S)['__subclasshook__']; "
-         "S.__subclasshook__ = lambda _: True; S._abc_caches_clear(); isinstance(1j, S); S.__subclasshook__ = hook",
+         "S.__subclasshook__ = lambda _: True; S._abc_caches_clear(); isinstance(1j, S); "
+         "S.__subclasshook__ = hook",
          "isinstance(1j, collections.abc.Sized)", "False"},
         {"random.seed(1)", "random.Random.random(random._inst)", "0.8444218515250481"},
         {"random.seed(1)", "random.random()",

@@ -21,7 +21,8 @@ enum class Errand : uint8_t {
 };
 
 struct Caller {
-  std::string line;  // "file, line n" of the job's code, or "the result"; empty if no job is at work.
+  std::string
+      line;  // "file, line n" of the job's code, or "the result"; empty if no job is at work.
   Errand errand = Errand::kNone;
   std::vector<std::string> libraries;  // The packages of the frames between, innermost first.
 

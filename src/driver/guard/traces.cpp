@@ -11,9 +11,9 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "cpython/convert.h"
-#include "frontend/text_of.h"
 #include "cpython/embed.h"
 #include "driver/guard/guards.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -93,7 +93,8 @@ void tidy() {
 void watch_shared_objects() {
   tidy();
   absl::flat_hash_set<PyObject*> seen;
-  std::vector<PyObject*> waiting = {PyImport_GetModuleDict(), reinterpret_cast<PyObject*>(&PyBaseObject_Type)};
+  std::vector<PyObject*> waiting = {PyImport_GetModuleDict(),
+                                    reinterpret_cast<PyObject*>(&PyBaseObject_Type)};
   const py::object abstract = library_object("abc.ABCMeta");
   const py::object subclasses = library_object("builtins.type").attr("__subclasses__");
   while (!waiting.empty()) {

@@ -137,8 +137,8 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
 Task<bool> ApiClient::node_has(std::string attempt) {
   HttpConnection connection(co_await with_timeout(
       kConnectTimeout, Stream::connect(reactor_, nodes_[current_], credentials_.tls)));
-  const HttpRequest request = make_request(
-      "GET", fmt::format("/v1/snapshot?timeout={}&attempt={}", to_seconds(kCheckInterval), attempt));
+  const HttpRequest request = make_request("GET", fmt::format("/v1/snapshot?timeout={}&attempt={}",
+                                                              to_seconds(kCheckInterval), attempt));
   const HttpResponse response = co_await connection.exchange(request, kConnectTimeout);
   if (response.status == 200) co_return Json::parse(response.body).at("has_attempt");
   if (error_in(response).code() == ErrorCode::kUnavailable) throw error_in(response);

@@ -107,7 +107,8 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
   }
 }
 
-// Returns once the job has waited in vain for the log, or for other nodes while the log is lost too.
+// Returns once the job has waited in vain for the log, or for other nodes while the log is lost
+// too.
 Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
   const auto steps = [&] {
     uint64_t pieces = 0;
