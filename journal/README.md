@@ -206,6 +206,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
 - hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
 - hang-6: [A load of many parts froze every node, or used up its mappings](hang-6-loads-of-many-parts.md)
+- hang-7: [Commands and saves stayed on a node that was cut off, and a lost reply cost 35 s](hang-7-commands-and-saves-on-a-node-that-is-cut-off.md)
 - hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)
 - hang-8: [Bursts of large reads, writes and results passed the memory budget](hang-8-bursts-of-large-requests.md)
 - hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
@@ -248,6 +249,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
+- [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
@@ -263,6 +265,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)
+- [A job hung when the time zones changed under its round](bug-a-round-outlived-its-library-files.md)
 - [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
 - [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)

@@ -132,12 +132,7 @@ class ProcessExecutor final : public Executor {
   }
 
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
-    for (Bytes lessons; true;) {
-      Ending ending = co_await drive_once(user, request, std::move(lessons), link);
-      if (auto* outcome = std::get_if<JobOutcome>(&ending)) co_return std::move(*outcome);
-      lessons = std::move(std::get<StartElsewhere>(ending).lessons);
-      link.space().drop_runs();
-    }
+    return unless_files_change(edition_, drive_to_end(std::move(user), request, link));
   }
 
   void set_background_user(const std::string& user) override { nursery_.set_background_user(user); }
@@ -168,6 +163,28 @@ class ProcessExecutor final : public Executor {
   }
 
  private:
+  // Killing its driver is not enough: no node would take a round that is under way.
+  Task<JobOutcome> unless_files_change(LibraryFiles::Edition edition, Task<JobOutcome> job) {
+    Completions<JobOutcome> first;
+    first.add(std::move(job));
+    first.add([&]() -> Task<JobOutcome> {
+      while (edition_ == edition) {
+        co_await files_changed_.wait();
+      }
+      throw Error(ErrorCode::kUnreachable, "the library's files changed on {}", env_.address());
+    });
+    co_return (co_await first.next()).result.take();
+  }
+
+  Task<JobOutcome> drive_to_end(std::string user, const JobRequest& request, JobLink& link) {
+    for (Bytes lessons; true;) {
+      Ending ending = co_await drive_once(user, request, std::move(lessons), link);
+      if (auto* outcome = std::get_if<JobOutcome>(&ending)) co_return std::move(*outcome);
+      lessons = std::move(std::get<StartElsewhere>(ending).lessons);
+      link.space().drop_runs();
+    }
+  }
+
   Task<Ending> drive_once(std::string user, const JobRequest& request, Bytes lessons,
                           JobLink& link) {
     const Thrift thrift = link.memory().thrift;
@@ -224,6 +241,8 @@ class ProcessExecutor final : public Executor {
       if (std::exchange(edition_, edition) == edition) continue;
       CW_PROBE("worker.library_files_changed");
       nursery_.kill_all();
+      drivers_.drop_spares();
+      files_changed_.wake_all();
     }
   }
 
@@ -234,6 +253,7 @@ class ProcessExecutor final : public Executor {
   std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
   LibraryFiles::Edition first_edition_ = files_->look();
   LibraryFiles::Edition edition_ = first_edition_;
+  WaitList files_changed_;
   Nursery nursery_;
   DriverPool drivers_;
   MemoryWatch memory_;

@@ -64,6 +64,17 @@ def test_zones_that_differ_or_change(cluster, tmp_path):
     assert usual.run(hours) == {12: RECORDS}
 
 
+def test_zones_that_change_under_a_round(cluster, tmp_path):
+    zone = shutil.copy("/usr/share/zoneinfo/America/Chicago", tmp_path / "zone")
+    _, odd = restart_last_node_with(cluster, zone, ZONE)
+    assert odd.run(hours) == {13: RECORDS}
+    cluster.stall(2)
+    job = odd.submit(hours, timeout=30)
+    wait_until(lambda: job.done() or job.progress.get("text", "").startswith("round"))
+    shutil.copyfile(ZONE, zone)
+    assert job.result() == {12: RECORDS}
+
+
 def test_modules_that_differ(cluster, tmp_path):
     module = tmp_path / "colorsys.py"
     module.write_text("def rgb_to_yiq(r, g, b): return 0.5, 0, 0\n")

@@ -107,9 +107,29 @@ Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& p
   }
 }
 
-// Returns once the job has waited in vain for the log, or for other nodes while the log is lost
-// too.
-Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
+// Whether a range has a majority for the rest of the cluster, but none that answers this node.
+bool misses_holders(StoreNode& store, const JobEntry& job) {
+  const ClusterView& view = store.view();
+  const auto is_up = [&](NodeId node) { return !view.is_suspect(node); };
+  const auto answers = [&](NodeId node) { return is_up(node) && !store.health().is_silent(node); };
+  if (std::ranges::none_of(store.health().silent(), is_up)) return false;
+  for (const TableId table : job.tables) {
+    if (view.layout().table(table) == nullptr) continue;
+    for (const Range* range : view.layout().ranges_in(table)) {
+      const std::vector<NodeId> holders = range->nodes();
+      const auto majority = static_cast<ptrdiff_t>(majority_of(holders.size()));
+      if (std::ranges::count_if(holders, answers) < majority &&
+          std::ranges::count_if(holders, is_up) >= majority) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Returns once the job has waited in vain for what this node cannot reach, and names that.
+Task<std::string> wait_until_cut_off(ApiContext& context, const JobEntry& job) {
+  const JobProgress& progress = *job.progress;
   const auto steps = [&] {
     uint64_t pieces = 0;
     for (const jobs::ShareTrace* share : context.jobs.traces().of(progress.job)) {
@@ -126,8 +146,12 @@ Task<> wait_until_cut_off(ApiContext& context, const JobProgress& progress) {
     if (!is_waiting()) continue;
     const auto before = steps();
     const Time deadline = context.env.now() + kCutOffPatience;
-    if (co_await attempt(context.store.log().read_index(deadline))) continue;
-    if (is_waiting() && steps() == before) co_return;
+    const bool has_log = (co_await attempt(context.store.log().read_index(deadline))).ok();
+    if (has_log && !misses_holders(context.store, job)) continue;
+    co_await context.env.sleep_until(deadline);
+    if (!is_waiting() || steps() != before) continue;
+    if (!has_log) co_return fmt::format("the commit log ({})", context.store.log().trouble());
+    if (misses_holders(context.store, job)) co_return "nodes that hold the job's records";
   }
 }
 
@@ -177,9 +201,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   watching.spawn([&]() -> Task<> {
     if (call.text("start_timeout").empty() && call.request.header("chunkwise-attempt").empty())
       co_return;
-    co_await wait_until_cut_off(call.context, *job->progress);
-    book.give_up(
-        *job, fmt::format("cannot reach the commit log ({})", call.context.store.log().trouble()));
+    book.give_up(*job, "cannot reach " + co_await wait_until_cut_off(call.context, *job));
   });
   co_await call.connection.begin_response(response);
   while (!job->summary.ended() && !co_await within(kSignOfLifeInterval, job->ended.future())) {
