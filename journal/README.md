@@ -299,6 +299,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
+- [A sort that is cut missed the error of two losers](bug-losers-that-could-not-be-compared.md)
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
@@ -323,6 +324,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Newer clients: differences that only the data brings out](newer-clients-at-run-time.md)
 - [Comparing with a fresh library](a-fresh-library.md)
 - [Leads in the store, and what became of them](leads-in-the-store.md)
+- [Reading every rewrite for what it takes for granted](audit-of-rewrites.md)
 - [The order of sent sets](order-of-sent-sets.md)
 - [What the fixes since release 0.2 cost the job mix](cost-of-the-fixes.md)
 - [Values that a file spells in two ways](ambiguous-values.md)

@@ -14,3 +14,6 @@ three repairs, which so few pieces never need.
 **What failed.** Lowering the 100,000 to 100 mends the first example and not the second. It also fails 39 of the 197 tests of cases, documented jobs and
 workload jobs, which run on small tables. They were not gone through one by one. On a small table, state of a bounded size can look like work for each
 record, so the verdict probably has to come from the plan as well as from counts.
+
+Saying `partly` whenever every record after the first piece was run again mends the second example. But it says so of state that composes too, since a few pieces never need a forecast: two
+tests of hot keys failed, and 9 of the 600 unseen jobs changed on 1,500 records. A table in one piece gives no evidence either way.

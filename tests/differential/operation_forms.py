@@ -145,7 +145,16 @@ FORMS = {
         + each("@(<q>, default=None)", "min max")
         + each("(<m> @ <m>)", "== <= !=")
         + each("(<q> @ <q>)", "== < >=")
-        + ["(<k> in <m>)", "(<f> in <q>)", "list(<m>.items())", "repr(<q>)", "max(<m>, key=abs)"],
+        + each("(<m>.@() == <m>.keys())", "keys values items")
+        + [
+            "(<k> in <m>)",
+            "((<k>, <b>) in <m>.items())",
+            "((<q>, 1) in <m>.items())",
+            "(<f> in <q>)",
+            "list(<m>.items())",
+            "repr(<q>)",
+            "max(<m>, key=abs)",
+        ],
     ),
     # A datetime, a date, a time and a timedelta.
     "t": (

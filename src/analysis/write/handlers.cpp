@@ -190,28 +190,40 @@ Function write_peek(Terms& terms, const Update& update, const TermList& key_slot
   return draft.finish();
 }
 
+// Whether the two are ordered by their parts, which have the same keys.
+bool are_ordered_alike(const Program& program, const Object& left, const Object& right) {
+  if (left.kind != right.kind) return false;
+  if (left.kind != Kind::kObject) return left.is(kSequences);
+  const Class& type = program.classes[left.index];
+  return left.index == right.index && (type.kind == ClassKind::kNamedTuple || type.order);
+}
+
 // Whether comparing two such values cannot raise, whichever of their parts tie.
-bool always_compares(const Heap& heap, const Abstract& value, int depth = 0) {
+bool always_compares(const Terms& terms, const Abstract& value, int depth = 0) {
   constexpr int kMaxDepth = 4;
+  const Heap& heap = terms.heap();
   if (value.objects.empty()) {
     // The fold itself compares every scalar.
     return depth == 0 ||
-           std::ranges::any_of(std::array{kNumbers | kDecimal, kStr, kBytes, kMoments, kTimedelta},
-                               [&](Kinds family) { return value.only(family); });
+           std::ranges::any_of(
+               std::array{kNumbers | kDecimal, kStr, kBytes, kTimedelta, kinds_of(Kind::kTimestamp),
+                          kinds_of(Kind::kDatetime), kinds_of(Kind::kDate)},
+               [&](Kinds family) { return value.only(family); });
   }
   const auto compares_at = [&](const Value* key) {
     Abstract items;
     for (const uint32_t id : value.objects) {
       items.merge(heap.item(heap[id], key));
     }
-    return always_compares(heap, items, depth + 1);
+    return always_compares(terms, items, depth + 1);
   };
   return depth < kMaxDepth && value.kinds == 0 &&
          std::ranges::all_of(
              value.objects,
              [&](uint32_t id) {
                const Object& object = heap[id];
-               return object.is(kSequences | kinds_of(Kind::kObject)) &&
+               return are_ordered_alike(terms.loop().program, object,
+                                        heap[*value.objects.begin()]) &&
                       (object.rest.empty() || compares_at(nullptr)) &&
                       std::ranges::all_of(object.parts,
                                           [&](const auto& part) { return compares_at(&part.key); });
@@ -232,7 +244,7 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
   } else if (facts.best_only) {
     const Value first = Value::integer(0);
     const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
-    if (facts.best_only->sorts_all && !always_compares(terms.heap(), keys)) return;
+    if (facts.best_only->sorts_all && !always_compares(terms, keys)) return;
     handler.sink.fold = Fold::kBest;
     handler.sink.greatest = facts.best_only->greatest;
     draft.writer.parameter(terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)}));

@@ -253,6 +253,13 @@ bool contains(Machine& machine, Cell container, Cell item) {
       static_cast<View>(object_of(container).number) == View::kKeys) {
     container = sequence_of(container).items[0];
   }
+  if (container.tag == Tag::kView &&
+      static_cast<View>(object_of(container).number) == View::kItems) {
+    if (!is(item, kTuples) || sequence_of(item).size != 2) return false;
+    const Cell* const pair = sequence_of(item).items;
+    const Cell* value = find(machine, table_of(sequence_of(container).items[0]), pair[0]);
+    return value != nullptr && same_item(machine, *value, pair[1]);
+  }
   if (is(container, kSets | kDicts)) return find(machine, table_of(container), item) != nullptr;
   if (container.tag == Tag::kStr) {
     if (item.tag != Tag::kStr)

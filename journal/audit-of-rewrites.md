@@ -1,0 +1,31 @@
+# Reading every rewrite for what it takes for granted
+
+[The table](../docs/rewrites.md) lists the conditions, and what has not been read. The last reading took in `analysis/classify`, `route`, `groups` and `write`, the regions and terms of `prove`,
+the emitter with its vector loops, the machine's operations, and most of `runtime`. Each doubt became a small job (all model-written), run against CPython in both engines, at three piece sizes,
+with nothing, some or all held.
+
+| read | wrong kinds |
+|---|---|
+| regions and terms | [a value from an earlier turn](bug-a-value-from-an-earlier-turn.md), [equal keys](bug-equal-keys-taken-for-different.md) |
+| classes of state | an entry's key that only CPython can compare |
+| routes, the emitter's calls | [keys and defaults taken early](bug-keys-and-defaults-taken-early.md) |
+| handlers, containers | [losers that cannot be compared](bug-losers-that-could-not-be-compared.md) |
+| groups, vector loops, text, Decimals, `runtime` | none |
+
+| generator | jobs | wrong |
+|---|--:|---|
+| `random_operations.py` | 68,000 | 9 by [one fault](bug-a-timedelta-times-a-large-literal.md), and 2 by the order of a set that holds None |
+| `random_values.py` | 6,000 | 1, by the order of a set of NaNs, which it no longer makes |
+| `random_leftovers.py` | 3,000 | none after the fix that it was written for |
+
+The generators found one fault, and reading found the rest. The stand-ins for single operations hold up. What fails is an assumption about time or identity that the generators never vary.
+
+## Leads
+
+| lead | outcome |
+|---|---|
+| `map` over a held dict that changes size; a half-read `groupby` | right; both are in `near/statements.txt` |
+| XGBoost's regressors | [fixed](wrong-10-models-score-otherwise.md) |
+| Python's order is written five times | `test_orders.py` compares each with CPython |
+| a warm cache whose function prints | [fixed](bug-a-warm-cache-printed-again.md) |
+| `accounts.sort()` on a second table | [refused by name](bug-handlers-that-saw-another-error.md) |
