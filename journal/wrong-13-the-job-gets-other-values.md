@@ -23,7 +23,10 @@ divides or sums, and it did refuse every `round(x, 2)`, every power of an intege
 `foreign_checks.py` now edits those operations to call small functions that are sent with the job. They refuse it, with the line, when it comes to a value on which NumPy and Python disagree.
 Where an operand is surely NumPy's (`foreign_certain.py`), `round` and `sum` give NumPy's answer. Pieces inline the functions, so such loops stay parallel and native.
 
-**Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it misses an operation
+A further independent tester (a model) found everyday jobs that the rules refused by syntax, such as `n += t.x > LIMIT` and `str(t.ts + WEEK)`, and values that the names lost through an alias, a heap or a default.
+Those rules are now checked as the job runs, or narrowed, and those routes are followed. `x.item()` works inside a job.
+
+**Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it can miss a route, as through a dict's keys, and it misses an operation
 that only the library applies, such as `operator.mul`. And NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 
-Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float makes a list and adds it twice.
+Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float adds twice, from a list unless it is of a dict's values. The tester timed such sums at about ten times the release's.

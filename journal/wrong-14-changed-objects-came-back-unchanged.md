@@ -21,7 +21,7 @@ What an individual holds has a name too. Pickle asks `reducer_override` about no
 
 An attribute that the job pointed at another object that looked the same, such as a sentinel, passed for unchanged. The numbers tell those apart.
 An unchanged object that held a pattern or `len` was refused, as the client could not rebuild the copy that came with its name. Such an object now comes by its name alone.
-Reading a `cached_property` counted as a change, so a returned Counter did not find the client's rule. It no longer does, if the value is immutable and no code of the job's can assign it.
+Reading a `cached_property` counts as a change. Leaving out immutable cached values was tried, and lost those that the job had computed from the data. A set's order counts too.
 
 **Tests.** `tests/client/test_returning.py`.
 

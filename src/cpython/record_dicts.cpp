@@ -12,6 +12,24 @@
 namespace chunkwise {
 namespace {
 
+struct RecordDict {
+  PyDictObject dict;
+  PyObject* key;  // Null, or the names of its key's columns, which are kept for ever.
+};
+
+Py_hash_t hash_by_key(PyObject* object) {
+  const py::handle names = reinterpret_cast<RecordDict*>(object)->key;
+  if (!names) return PyObject_HashNotImplemented(object);
+  const auto key = py::reinterpret_steal<py::object>(guarded([&] {
+    py::list fields;
+    for (const py::handle name : names) {
+      fields.append(py::handle(object)[name]);
+    }
+    return py::tuple(fields);
+  }));
+  return key ? PyObject_Hash(key.ptr()) : -1;
+}
+
 PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
   PyObject* const own = PyObject_GenericGetAttr(object, name);
   PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
@@ -128,15 +146,31 @@ void let_dict_take_records() {
 }  // namespace
 
 py::handle record_dict_type() {
-  static PyType_Slot slots[] = {{Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
-                                {}};
+  static PyType_Slot slots[] = {
+      {Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
+      {Py_tp_hash, reinterpret_cast<void*>(hash_by_key)},
+      {Py_tp_richcompare, reinterpret_cast<void*>(PyDict_Type.tp_richcompare)},
+      {}};
   // Pickle needs a module in which to find it.
   static PyType_Spec spec{.name = "copyreg.Record",
+                          .basicsize = sizeof(RecordDict),
                           .flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_IMMUTABLETYPE,
                           .slots = slots};
   static const py::handle type =
       PyType_FromSpecWithBases(&spec, reinterpret_cast<PyObject*>(&PyDict_Type));
   return type;
+}
+
+py::object make_record_dict(py::handle fields, const Schema& schema) {
+  static const py::handle kKeys = py::dict().release();
+  py::list names;
+  for (const ColumnIndex column : schema.key) {
+    names.append(schema.columns[column].name);
+  }
+  const py::tuple key = names;
+  py::object made = record_dict_type()(fields);
+  reinterpret_cast<RecordDict*>(made.ptr())->key = kKeys.attr("setdefault")(key, key).ptr();
+  return made;
 }
 
 void let_library_take_records() {

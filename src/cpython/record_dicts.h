@@ -4,6 +4,8 @@
 
 #include <pybind11/pybind11.h>
 
+#include "base/schema.h"
+
 namespace chunkwise {
 
 namespace py = pybind11;
@@ -11,6 +13,8 @@ namespace py = pybind11;
 // A dict whose entries are attributes too, as a scanned record's are. It is the class of a record
 // that is rebuilt, unpickled or really copied.
 py::handle record_dict_type();
+// One that hashes by the key of `schema`.
+py::object make_record_dict(py::handle fields, const Schema& schema);
 
 // For json's encoder, pprint, and dict's own methods, as in `dict.get(t, name)`. Call it once.
 void let_library_take_records();

@@ -346,7 +346,8 @@ PyObject* reduce_record(PyObject* object, PyObject* /*unused*/) {
 PyObject* copy_record(PyObject* object, PyObject* /*memo*/) {
   was_copied = true;
   if (!copies_are_real) return Py_NewRef(object);
-  return guarded([&] { return record_dict_type()(as_dict(object)); });
+  return guarded(
+      [&] { return make_record_dict(as_dict(object), as_record(object).state->schema); });
 }
 
 py::object make_type(State& state) {

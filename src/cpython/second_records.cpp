@@ -55,6 +55,8 @@ template <bool kInDriver>
 PyObject* refuse_change(PyObject* record, PyObject* /*more*/) {
   return guarded([&]() -> py::object {
     read_as_dict<kInDriver>(record);
+    PySys_Audit(kSecondRecordChangeEvent, nullptr);
+    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
     refuse_record_change();
   });
 }

@@ -10,6 +10,8 @@ namespace chunkwise {
 
 namespace py = pybind11;
 
+inline constexpr const char* kSecondRecordChangeEvent = "chunkwise.second_record_change";
+
 // In a piece, reading one as a dict leaves the record to the driver.
 void make_second_record_class(py::handle named_tuple, bool in_driver);
 

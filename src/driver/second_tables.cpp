@@ -5,7 +5,9 @@
 #include <ranges>
 
 #include "cpython/convert.h"
+#include "cpython/record_dicts.h"
 #include "cpython/second_records.h"
+#include "driver/support.h"
 #include "frontend/hooks/table_object.h"
 
 namespace chunkwise {
@@ -103,6 +105,16 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
   py::object object = NativeType<Table>::make({.iterate = iterate});
   // Each loop makes its own tuples, which such a job could tell apart.
   const std::optional<RareFeature>& feature = current_run().rare_feature;
+  // A named tuple hashes by all its fields, and an equal record of the client's by its key.
+  const py::object sent = from_support("scanned_columns");
+  if (sent && sent.contains(type.attr("_fields"))) require_second_tables_as_dicts();
+  if (feature && feature->has_real_dicts) {
+    py::list records;
+    for (const py::handle record : object) {
+      records.append(make_record_dict(record, table.schema));
+    }
+    return records;
+  }
   return feature && feature->sees_identity ? Table::as_list(object) : object;
 }
 

@@ -1,6 +1,7 @@
 """A job with a NumPy number or a pandas time gets the answer that it has here, or is refused."""
 
 import sys
+import textwrap
 
 import pytest
 
@@ -150,6 +151,54 @@ def test_a_sum_of_numpy_floats_has_no_compensation(notebook):
 def test_the_text_of_a_container_in_a_variable_is_refused(notebook):
     notebook.run(f"{VALUES}\ndef job(rows):\n    limits = [LIMIT]\n    return f'{{limits}}'")
     with pytest.raises(chunkwise.Refused, match="line 3.*text of a container"):
+        notebook.compare()
+
+
+EVERYDAY = [
+    "n = 0\nfor t in rows: n += t.n > LIMIT\nreturn int(n)",
+    "c = collections.Counter()\nfor t in rows: c[t.name] += t.n > LIMIT\nreturn int(c['n1'])",
+    "return json.dumps({'n': sum(1 for t in rows if t.n > LIMIT)})",
+    "rate = float(RATES['n1'])\nreturn [round(t.x * rate, 2) for t in rows]",
+    "def f(k):\n    k = k.item()\n    return [round(t.x * k, 2) for t in rows]\nreturn f(LIMIT)",
+    "return f'top: {collections.Counter(t.name for t in rows).most_common(COUNT)}'",
+    "import heapq\nreturn statistics.mean(heapq.nlargest(COUNT, (t.x for t in rows)))",
+    "return float(statistics.mean(t.x / COUNT for t in rows))",
+    "return [(float(round(t.id * LIMIT, -1)), int(round(t.id * COUNT, -1))) for t in rows]",
+    "z = rows[0].x - LIMIT\nz **= 2\nreturn float(z)",
+    "formats = ['%d items']\nreturn [formats[0] % (t.n * COUNT) for t in rows]",
+    "return str(START + WEEK), f'{START - WEEK:%Y}', (WEEK / 7 * 0.5).seconds",
+    "from math import pow\nreturn [pow(t.n, COUNT) for t in rows]",
+    "try: return rows[1].x * LIMIT.item()\nexcept Exception: return None",
+]
+CENTS = "\nreturn [round(each, 2) for each in found]"
+HIDDEN = [
+    "def add(d, v): d.append(v)\nfound = []\nfor t in rows: add(found, t.x * LIMIT)" + CENTS,
+    "found = []\nalias = found\nfor t in rows: alias.append(t.x * LIMIT)" + CENTS,
+    "import heapq\nfound = []\nfor t in rows: heapq.heappush(found, t.x * LIMIT)" + CENTS,
+    "def f(x, by=LIMIT): return x * by\nfound = [f(t.x) for t in rows]" + CENTS,
+    "def f(): yield from [t.x * LIMIT for t in rows]\nfound = f()" + CENTS,
+    "return [int((t.n > LIMIT) + t.name.endswith('1')) for t in rows]",
+    "return [WEEK / (t.id + 1) for t in rows]",
+    "return (rows[1].x * LIMIT).round(2)",
+    "return statistics.mean(t.n * COUNT for t in rows)",
+]
+
+
+def define(notebook, body):
+    notebook.run(f"{VALUES}\ndef job(rows):\n{textwrap.indent(body, '    ')}")
+
+
+@pytest.mark.parametrize("body", EVERYDAY)
+def test_jobs_in_which_both_agree_run(notebook, body):
+    define(notebook, body)
+    notebook.compare()
+    assert not notebook.raised
+
+
+@pytest.mark.parametrize("body", HIDDEN)
+def test_a_value_is_followed_to_where_it_differs(notebook, body):
+    define(notebook, body)
+    with pytest.raises(chunkwise.Refused, match="holds a (NumPy|pandas)"):
         notebook.compare()
 
 

@@ -165,7 +165,7 @@ def changed_copies(rows, how):
     for t in rows:
         priced = how(t)
         priced["fee"] = priced.pop("n") / 100
-        found.append((priced, t.n, priced.fee))
+        found.append((priced, t.n, priced.fee, hash(priced) == hash(t)))
     return found
 
 

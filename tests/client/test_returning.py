@@ -319,29 +319,30 @@ def test_an_attribute_may_be_pointed_at_an_object_that_looks_the_same(txns):
         assert txns.run(job, box=Box(others[0]), others=others).held is others[1]
 
 
+TOTALS = {}
+
+
 class Lazy:
     @functools.cached_property
-    def limit(self):
-        return 5
-
-    @functools.cached_property
-    def hits(self):
-        return []
+    def total(self):
+        return TOTALS.get("all", 0)
 
 
-def test_reading_a_cached_property_is_no_change(txns):
-    def counted(rows, rule):
-        return collections.Counter(rule for t in rows if t.n > rule.limit)
+def test_what_the_job_has_cached_in_an_object_comes_back(txns):
+    def job(rows, lazy):
+        TOTALS["all"] = len(rows)
+        return lazy.total and lazy
 
-    def assigned(rows, rule):
-        rule.limit = 6
-        return rule
+    assert txns.run(job, lazy=Lazy()).total == 200
 
-    rule = Lazy()
-    source = chunkwise.Source("def job(rows, rule): rule.limit = 6; return rule", "job")
-    assert txns.run(assigned, rule=rule).limit == txns.run(source, rule=rule).limit == 6
-    assert txns.run(lambda rows, rule: (rule.hits.append(1), rule)[1], rule=rule).hits == [1]
-    assert txns.run(counted, rule=rule) == counted(list(txns.scan()), rule)
+
+def test_a_set_that_the_job_has_refilled_has_its_new_order(txns):
+    def job(rows, box):
+        box.held.clear()
+        box.held.update([16, 8, 0])
+        return box.held
+
+    assert list(txns.run(job, box=Box({0, 8, 16}))) == list(job([], Box({0, 8, 16})))
 
 
 def test_a_result_does_not_show_what_the_client_changed_after_submitting(txns):

@@ -134,10 +134,24 @@ def test_they_are_still_named_tuples(accounts):
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)
-def test_a_change_is_refused(accounts):
-    text = LOOPS[1].format("operator.setitem(a, 'n', 1)")
-    with pytest.raises(chunkwise.Refused, match="change a record"):
-        accounts.run(chunkwise.Source(HEAD + text, "job"), accounts=accounts)
+def test_one_can_be_changed(accounts):
+    text = """
+def job(rows, accounts):
+    for a in accounts:
+        entries = a if isinstance(a, dict) else a._asdict()
+        entries["fee"] = a.id / 2
+    return [(a.fee, hasattr(a, "update")) for a in accounts], len(set(accounts))
+"""
+    assert agree(accounts, text, list(accounts.scan()))
+
+
+@pytest.mark.parametrize("accounts", [100], indirect=True)
+def test_they_find_scanned_records_in_a_set(accounts):
+    def job(rows, accounts, known):
+        return [a.id for a in accounts if a not in known]
+
+    known = set(accounts.scan(start=3))
+    assert accounts.run(job, accounts=accounts, known=known) == [0, 1, 2]
 
 
 @pytest.mark.known_issue("wrong-17")

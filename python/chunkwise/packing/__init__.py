@@ -83,7 +83,7 @@ class PackedJob:
 def _check_foreign_uses(
     packer: Packer, params: Mapping[str, Any], text: str | None
 ) -> Checks | None:
-    trees = [snippet.tree for snippet, _, _ in packer.sent]
+    trees: list[ast.AST] = [snippet.tree for snippet, _, _ in packer.sent]
     with contextlib.suppress(SyntaxError):  # The cluster reports it.
         trees.append(ast.parse(text or ""))
     variables = [(place.name, variable.value) for place, variable in packer.bound.items()]
@@ -145,6 +145,6 @@ def _pack(
     written = "".join([*values, parameters])
     versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
     library.refuse_other_settings(packer, written)
-    check, definitions = expectation.write(packer, params, caches, text is not None)
+    check, definitions = expectation.write(packer, params, caches)
     members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
     return PackedJob(members | check, definitions)

@@ -38,7 +38,7 @@ def _names_in_results(definitions: list[Any], digest: str) -> list[str]:
 
 
 def write(
-    packer: Packer, params: Mapping[str, Any], caches: list[Cache], is_source: bool
+    packer: Packer, params: Mapping[str, Any], caches: list[Cache]
 ) -> tuple[dict[str, str], dict[tuple[str, str], Any]]:
     """Members of the request, and the definitions by the names that a result may give them."""
     patches.refuse_changes(packer)
@@ -51,7 +51,7 @@ def write(
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
     description = support.describe(definitions, named, plain=plain_value)
     digest = _digest(description.facts)
-    originals = support.Originals(description, digest, is_source)
+    originals = support.Originals(description, digest)
     names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
@@ -62,7 +62,6 @@ def write(
         "labels": list(map(support.labels_of, definitions)),
         "names": names,
         "digest": digest,
-        "is_source": is_source,
         "returnable": list(RETURNABLE),
         "hash_of_text": hash("text"),
         "variables": [[place.module, place.name] for place, _ in variables],

@@ -4,7 +4,7 @@ alike. A name counts in all scopes or in none, and only if all that it is given 
 import ast
 import collections
 import gc
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -80,6 +80,26 @@ def _is_last_returned(use: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> bool:
     if not (isinstance(use, ast.Return) and isinstance(function, ast.FunctionDef)):
         return False
     return all(function.name not in (getattr(n, "id", ""), getattr(n, "attr", "")) for n in parents)
+
+
+def converted_uses(body: list[ast.AST]) -> Iterator[ast.AST]:
+    """The uses of a variable after `x = float(x)` or the like, here and in inner functions."""
+    nodes = [node for statement in body for node in ast.walk(statement)]
+    bindings = collections.Counter(n.arg for n in nodes if isinstance(n, ast.arg))
+    for node in nodes:
+        if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load):
+            bindings[node.id] += 1
+        elif isinstance(node, ast.Global | ast.Nonlocal):
+            bindings.update(node.names)
+    for place, statement in enumerate(body):
+        match statement:
+            case ast.FunctionDef(_, _, inner) | ast.ClassDef(_, _, _, inner):
+                yield from converted_uses(list(inner))
+            case ast.Assign(
+                [ast.Name(name)], ast.Call(ast.Name("float" | "int") | ast.Attribute(_, "item"))
+            ) if bindings[name] == 1:
+                later = (node for each in body[place + 1 :] for node in ast.walk(each))
+                yield from (node for node in later if getattr(node, "id", "") == name)
 
 
 class Certain:
@@ -168,6 +188,8 @@ class Certain:
             case ast.BinOp(left, op, right) if isinstance(op, _ARITHMETIC):
                 return self.is_numpy(left) or self.is_numpy(right)
             case ast.UnaryOp(ast.USub(), operand) | ast.Call(ast.Name("abs"), [operand]):
+                return self.is_numpy(operand)
+            case ast.Call(ast.Name("round"), [operand, _]):
                 return self.is_numpy(operand)
             case ast.Subscript(ast.Name(name)):
                 return name in self._containers

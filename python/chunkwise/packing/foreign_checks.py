@@ -9,10 +9,10 @@ import ast
 import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from .agreed import IS_NEWER
-from .foreign_certain import Certain
+from .foreign_certain import Certain, converted_uses
 from .snippets import Edit, span
 
 MODULE = "_chunkwise_numpy"
@@ -20,6 +20,7 @@ ALIAS = "_numpy_checks"  # Its name in the job's modules.
 
 _HEAD = """\
 import builtins as plain
+from datetime import timedelta
 def refuse(place, why):
     __import__('sys').audit('chunkwise.refuse', place, why)
 def is_wide(x):
@@ -28,16 +29,30 @@ def holds(x, kinds):
     if isinstance(x, dict): x = list(x.items())
     if not isinstance(x, (list, tuple, set, frozenset)): return False
     return any([isinstance(each, kinds) or holds(each, kinds) for each in x])
+def item(x):
+    return x if isinstance(x, (int, float)) else x.item()
 def numpy_round(x, digits):
+    if digits < 0: return type(x)(round(x / 10.0**-digits, 0) * 10.0**-digits)
     return round(x * 10.0**digits, 0) / 10.0**digits
 def rounds_alike(x, digits):
     return digits is None or (type(x) is not float and (type(x) is not int or digits >= 0))"""
+_POWER = """\
+if isinstance(x, (int, float)) and type(y) is float and x < 0 and y % 1 != 0: REFUSE
+if FLAG and type(x) is int and type(y) is int and (y < 0 or is_wide(x**y)): REFUSE
+try: result = x**y
+except (OverflowError, ZeroDivisionError): REFUSE"""
 # The parameters and the body of each kind of function, and what the job "may not" do. FLAG says
 # that the operand is surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
 _CHECKS = {
     "divisor": (
         "x",
         "if isinstance(x, (int, float)) and x == 0: REFUSE\nreturn x",
+        "divide by zero",
+    ),
+    "remainder": (
+        "x, y",
+        "if isinstance(y, (int, float)) and y == 0 and not isinstance(x, str): REFUSE\n"
+        "return x % y",
         "divide by zero",
     ),
     "divmod": (
@@ -47,17 +62,13 @@ _CHECKS = {
     ),
     "fits": ("x", "if is_wide(x): REFUSE\nreturn x", "go past 64 bits"),
     "factor": ("x, y", "if type(x) is int and is_wide(x * y): REFUSE\nreturn y", "go past 64 bits"),
-    "power": (
-        "x, y",
-        "if isinstance(x, (int, float)) and type(y) is float and x < 0 and y % 1 != 0: REFUSE\n"
-        "if FLAG and type(x) is int and type(y) is int and (y < 0 or is_wide(x**y)): REFUSE\n"
-        "try: return x**y\nexcept (OverflowError, ZeroDivisionError): REFUSE",
-        "take a power that is complex or out of range",
-    ),
+    "power": ("x, y", f"{_POWER}\nreturn result", "take a power that is complex or out of range"),
+    "exponent": ("x, y", f"{_POWER}\nreturn y", "take a power that is complex or out of range"),
+    "shift": ("x, y", "if is_wide(x << y): REFUSE\nreturn y", "go past 64 bits"),
     "round": (
         "number, ndigits",
         "if rounds_alike(number, ndigits): return round(number, ndigits)\n"
-        "if ndigits < 0 or ndigits > 22: REFUSE\n"
+        "if abs(ndigits) > 22: REFUSE\n"
         "rounded = numpy_round(number, ndigits)\n"
         "if not FLAG and rounded != round(number, ndigits) and number == number: REFUSE\n"
         "return rounded",
@@ -70,6 +81,27 @@ _CHECKS = {
         "return total",
         "take a sum whose last digits depend on which floats are NumPy's",
     ),
+    "agreed": (
+        "total, other",
+        "if type(total) is float and total == total and total != other: REFUSE\nreturn total",
+        "take a sum whose last digits depend on which floats are NumPy's",
+    ),
+    "fraction": ("x", "if type(x) is int: REFUSE\nreturn x", "take statistics of integers"),
+    "number": ("x", "if type(x) is bool: REFUSE\nreturn x", "add a bool to a comparison"),
+    "no_span": ("x", "if isinstance(x, timedelta): REFUSE\nreturn x", "make text of a span"),
+    "quotient": (
+        "x, y",
+        "if isinstance(x, timedelta) and isinstance(y, (int, float)) and x / y * y != x: REFUSE\n"
+        "return x / y",
+        "divide a span into parts of a microsecond",
+    ),
+    "product": (
+        "x, y",
+        "span, times = (x, y) if type(x) is timedelta else (y, x)\n"
+        "if type(span) is timedelta and type(times) is float and span and x * y / span != times:\n"
+        "    REFUSE\nreturn x * y",
+        "scale a span to parts of a microsecond",
+    ),
     "shown": (
         "x",
         "if isinstance(x, (str, int, float)): return x\n"
@@ -77,10 +109,24 @@ _CHECKS = {
         "make text of a container",
     ),
 }
+KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
 _DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
 _BEFORE_OPERATOR = re.compile(rb"[\s)\\]*(#.*)?")
 
 Holds = Callable[[ast.AST], bool]
+# A call to put around a node, those for its parts, and what to replace in it.
+Plan = tuple[str, dict[ast.AST, str], list[Edit]]
+_NOTHING: Plan = "", {}, []
+
+
+class Flow(NamedTuple):
+    """Whether an expression may be of NumPy or pandas. `plain` are the uses that surely are not."""
+
+    number: Holds
+    integer: Holds
+    truth: Holds
+    time: Holds
+    plain: set[ast.AST]
 
 
 def _is_number(node: ast.AST) -> bool:
@@ -95,13 +141,13 @@ def _end(node: ast.expr) -> ast.stmt:
     return span(node.end_lineno or 0, node.end_col_offset or 0, node.end_col_offset or 0)
 
 
-def _power_sign(node: ast.BinOp, lines: Sequence[str]) -> ast.stmt:
+def _sign_of(node: ast.BinOp, lines: Sequence[str]) -> ast.stmt:
     line, column = node.left.end_lineno or 0, node.left.end_col_offset or 0
     while True:
         text = lines[line - 1].encode()
         skipped = _BEFORE_OPERATOR.match(text, column)
         if skipped and skipped.end() < len(text):
-            return span(line, skipped.end(), skipped.end() + len("**"))
+            return span(line, skipped.end(), skipped.end() + 1 + isinstance(node.op, ast.Pow))
         line, column = line + 1, 0
 
 
@@ -126,138 +172,174 @@ class Checks:
     def __init__(
         self,
         subject: str,
-        holds_number: Holds,
-        holds_integer: Holds,
+        flow: Flow,
         params: Mapping[str, Any],
         variables: list[tuple[str, Any]],
         nodes: list[ast.AST],
     ) -> None:
         """`subject` says which variable holds what. `nodes` are all of the job's."""
-        self._subject, self._holds, self._holds_integer = subject, holds_number, holds_integer
+        self._subject, self._flow = subject, flow
         self._sure = Certain(params, variables, nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
         self._hidden.update(n.arg for n in nodes if isinstance(n, ast.arg))
-        self._texts = {name for name, v in (*params.items(), *variables) if isinstance(v, str)}
-        for node in nodes:
-            match node:
-                case ast.Assign([ast.Name(name)], ast.Constant(str())):
-                    self._texts.add(name)
+        self._hidden.update(n.asname or n.name for n in nodes if isinstance(n, ast.alias))
+        self._hidden.update(
+            n.id for n in nodes if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)
+        )
         self._functions: dict[str, str] = {}  # Their names, by their text.
+        self._openings: dict[ast.AST, str] = {}  # Calls whose last argument each node becomes.
         self._filename = ""
         self._lines: Sequence[str] = ()
 
     def module_text(self) -> str:
         return "\n".join([_HEAD, *(f"def {name}{text}" for text, name in self._functions.items())])
 
-    def edits(self, body: Iterable[ast.AST], lines: Sequence[str], filename: str) -> list[Edit]:
+    def edits(self, body: list[Any], lines: Sequence[str], filename: str) -> list[Edit]:
         """Insertions at one place are in the order that they must have."""
         self._lines, self._filename = lines, filename
+        self._flow.plain.update(converted_uses(body))
         return [edit for node in body for edit in self._edits(node)]
 
     def _function(self, kind: str, node: ast.expr | ast.stmt, flag: bool = False) -> str:
         parameters, body, what = _CHECKS[kind]
         shown = ast.unparse(node).partition("\n")[0]
         why = (
-            f"{what} in `{shown}`, as {self._subject} and the cluster has no NumPy; convert it "
-            "with item() or tolist()"
+            f"{what} in `{shown}`, as {self._subject} and the cluster has no such library; pass "
+            "its item(), to_pydatetime() or to_pytimedelta()"
         )
         refusal = f"refuse({f'{self._filename}, line {node.lineno}'!a}, {why!a})"
         body = body.replace("FLAG", str(flag)).replace("\n", "\n    ").replace("REFUSE", refusal)
         text = f"({parameters}):\n    {body}"
         return f"{ALIAS}.{self._functions.setdefault(text, f'{kind}_{len(self._functions)}')}"
 
-    def _edits(self, node: ast.AST, opening: str = "") -> Iterator[Edit]:
-        """With an `opening`, the node becomes the last argument of that call."""
+    def _edits(self, node: ast.AST) -> Iterator[Edit]:
         own, openings, replacements = self._plan(node)
-        calls = [each for each in (opening, own) if each]
+        calls = [each for each in (self._openings.pop(node, ""), own) if each]
         if calls and isinstance(node, ast.expr):
             yield _start(node), "".join(calls)
+        self._openings |= openings
         for part in _editable_parts(node, self._lines):
-            yield from self._edits(part, openings.get(part, ""))
+            yield from self._edits(part)
         yield from replacements
         if calls and isinstance(node, ast.expr):
             yield _end(node), ")" * len(calls)
 
-    def _plan(self, node: ast.AST) -> tuple[str, dict[ast.AST, str], list[Edit]]:
-        """A call to put around the node, those for its parts, and what to replace in it."""
+    def _around(self, kind: str, node: ast.expr, flag: bool = False) -> Plan:
+        return f"{self._function(kind, node, flag)}(", {}, []
+
+    def _on_parts(
+        self, kind: str, node: Any, parts: Iterable[ast.expr], flag: bool = False
+    ) -> Plan:
+        return "", {part: f"{self._function(kind, node, flag)}(" for part in parts}, []
+
+    def _in_place_of(self, kind: str, node: ast.BinOp, flag: bool = False) -> Plan:
+        return f"{self._function(kind, node, flag)}(", {}, [(_sign_of(node, self._lines), ",")]
+
+    def _plan(self, node: ast.AST) -> Plan:
+        flow = self._flow
         match node:
-            case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
-                if self._holds(left) or self._holds(right):
-                    return self._plan_operation(node, left, op, right)
+            case ast.BinOp(ast.Constant(str()), ast.Mod(), right):
+                return self._plan_text(node, getattr(right, "elts", [right]))
+            case ast.BinOp(left, op, right) if flow.time(left) or flow.time(right):
+                if isinstance(op, ast.Div | ast.Mult) and not flow.number(node):
+                    return self._in_place_of(
+                        "quotient" if isinstance(op, ast.Div) else "product", node
+                    )
+        match node:
+            case ast.BinOp(left, op, right) if flow.number(left) or flow.number(right):
+                return self._plan_operation(node, left, op, right)
+            case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
+                return self._plan_update(node, left, op, right)
+            case ast.FormattedValue(value, _, None):
+                return self._plan_text(value, [value])
+            case ast.Call(_, given) if any(isinstance(each, ast.Starred) for each in given):
+                pass
+            case ast.Call(ast.Name("str" | "print") | ast.Attribute(_, "format"), given):
+                return self._plan_text(node, given, getattr(node.func, "id", "") == "print")
+            case ast.Call(ast.Attribute(value, "item"), [], []) if flow.number(value):
+                line, end = node.end_lineno or 0, node.end_col_offset or 0
+                if self._lines[line - 1].encode()[:end].endswith(b".item()"):
+                    return f"{ALIAS}.item(", {}, [(span(line, end - len(".item()"), end), "")]
+            case ast.Call(ast.Attribute(_, "prod"), [items]) if flow.integer(items):
+                return self._around("fits", node)
+            case ast.Call(
+                ast.Name(name) | ast.Attribute(_, name),
+                [ast.GeneratorExp(item) | ast.ListComp(item), *_],
+            ) if name in KEEP_THE_TYPE and flow.integer(item):
+                return self._on_parts("fraction", node, [item])
             case ast.Call(ast.Name(name) as function, [first, *_] as given):
-                is_plain = not any(isinstance(each, ast.Starred) for each in given)
-                if is_plain and name not in self._hidden and any(map(self._holds, given)):
+                if name not in self._hidden and any(map(flow.number, given)):
                     return self._plan_call(node, function, first)
-            case ast.Call(ast.Attribute(_, "prod"), [items]) if self._holds_integer(items):
-                return f"{self._function('fits', node)}(", {}, []
-            case ast.FormattedValue(value, _, None) if self._may_show_types(value):
-                return (
-                    "",
-                    {value: f"{self._function('shown', value, self._holds_integer(value))}("},
-                    [],
-                )
-        return "", {}, []
+        return _NOTHING
 
     def _plan_operation(
-        self, node: ast.BinOp | ast.AugAssign, left: ast.expr, op: ast.operator, right: ast.expr
-    ) -> tuple[str, dict[ast.AST, str], list[Edit]]:
-        is_text = isinstance(getattr(left, "value", None), str) or isinstance(left, ast.JoinedStr)
-        if is_text or getattr(left, "id", "") in self._texts or isinstance(right, ast.Tuple):
-            return "", {}, []
+        self, node: ast.BinOp, left: ast.expr, op: ast.operator, right: ast.expr
+    ) -> Plan:
         constant = getattr(right, "value", None) if _is_number(right) else None
+        is_integer = self._flow.integer(left) or self._flow.integer(right)
+        if isinstance(op, ast.Mod) and not constant:
+            return self._in_place_of("remainder", node)
         if isinstance(op, _DIVISIONS) and not constant:
-            return "", {right: f"{self._function('divisor', node)}("}, []
-        is_integer = any(map(self._holds_integer, (left, right)))
-        if isinstance(node, ast.AugAssign):
-            is_pure = not any(isinstance(each, ast.Call) for each in ast.walk(left))
-            if is_integer and isinstance(op, ast.Mult) and is_pure:
-                return "", {right: f"{self._function('factor', node)}({ast.unparse(left)}, "}, []
-        elif isinstance(op, ast.Pow) and type(constant) is not int:
-            comma = _power_sign(node, self._lines), ","
-            return f"{self._function('power', node, is_integer)}(", {}, [comma]
-        elif is_integer and isinstance(op, ast.Mult | ast.Pow | ast.LShift):
-            return f"{self._function('fits', node)}(", {}, []
-        return "", {}, []
+            return self._on_parts("divisor", node, [right])
+        if isinstance(op, ast.Pow) and type(constant) is not int:
+            return self._in_place_of("power", node, is_integer)
+        if is_integer and isinstance(op, ast.Mult | ast.Pow | ast.LShift):
+            return self._around("fits", node)
+        if isinstance(op, ast.Add | ast.Sub):  # Not a total, which a check would keep from folding.
+            others = (b for a, b in ((left, right), (right, left)) if self._flow.truth(a))
+            fresh = (each for each in others if isinstance(each, ast.Attribute | ast.Call))
+            return self._on_parts(
+                "number", node, [e for e in fresh if ".get(" not in ast.unparse(e)]
+            )
+        return _NOTHING
 
-    def _plan_call(
-        self, call: ast.Call, function: ast.Name, first: ast.expr
-    ) -> tuple[str, dict[ast.AST, str], list[Edit]]:
+    def _plan_update(
+        self, node: ast.AugAssign, left: ast.expr, op: ast.operator, right: ast.expr
+    ) -> Plan:
+        is_integer = self._flow.integer(left) or self._flow.integer(right)
+        if isinstance(op, _DIVISIONS) and not isinstance(right, ast.Tuple):
+            return self._on_parts("divisor", node, [right])
+        if any(isinstance(each, ast.Call) for each in ast.walk(left)):  # It is evaluated again.
+            return _NOTHING
+        kind = {ast.Mult: "factor" * is_integer, ast.LShift: "shift", ast.Pow: "exponent"}.get(
+            type(op)
+        )
+        if not kind:
+            return _NOTHING
+        return "", {right: f"{self._function(kind, node, is_integer)}({ast.unparse(left)}, "}, []
+
+    def _plan_call(self, call: ast.Call, function: ast.Name, first: ast.expr) -> Plan:
         name, count = function.id, len(call.args) + len(call.keywords)
-        if name == "str" and count == 1 and self._may_show_types(first):
-            return "", {first: f"{self._function('shown', call, self._holds_integer(first))}("}, []
-        if name == "round" and count == 2 and self._holds(first):
+        is_integer = any(map(self._flow.integer, call.args))
+        if name == "round" and count == 2 and self._flow.number(first):
             is_sure = self._sure.is_numpy_or_zero(first)
             return "", {}, [(function, self._function("round", call, is_sure))]
         if name in ("divmod", "pow") and len(call.args) == count == 2:
-            return (
-                "",
-                {},
-                [
-                    (
-                        function,
-                        self._function(
-                            name.replace("pow", "power"),
-                            call,
-                            any(map(self._holds_integer, call.args)),
-                        ),
-                    )
-                ],
-            )
+            kind = name.replace("pow", "power")
+            return "", {}, [(function, self._function(kind, call, is_integer))]
         if name != "sum" or isinstance(getattr(first, "elt", None), ast.Compare):
-            return "", {}, []
-        around = f"{self._function('fits', call)}(" if self._holds_integer(first) else ""
+            return _NOTHING
+        around = f"{self._function('fits', call)}(" if is_integer else ""
         if not IS_NEWER:
             return around, {}, []
         # From 3.12 on it compensates for rounding, but only among Python's own floats.
-        is_sure = self._sure.has_numpy_items(first)
-        other = f"{ALIAS}.plain.sum" if is_sure else self._function("sum", call)
-        return around, {}, [(function, other)]
+        if self._sure.has_numpy_items(first):
+            return around, {}, [(function, f"{ALIAS}.plain.sum")]
+        if count == 1 and re.fullmatch(r"\w+\.values\(\)", view := ast.unparse(first)):
+            other = f"{ALIAS}.plain.sum({view})"  # A list would bring a large dict to the driver.
+            return f"{self._function('agreed', call)}({other}, ", {}, []
+        return around, {}, [(function, self._function("sum", call))]
 
-    def _may_show_types(self, node: ast.expr) -> bool:
+    def _plan_text(self, node: ast.expr, shown: list[ast.expr], is_printed: bool = False) -> Plan:
         """From NumPy 2 on, a container's text names the types of its numbers."""
-        names_types = repr(sys.modules["numpy"].float64(1)) != "1.0"
-        is_scalar = self._sure.is_numpy_or_zero(node) or isinstance(
-            node, ast.Compare | ast.GeneratorExp
-        )
-        return names_types and self._holds(node) and not is_scalar
+        names_types = repr(sys.modules["numpy"].float64(1)) != "1.0" and not is_printed
+        openings: dict[ast.AST, str] = {}
+        for each in shown:
+            if isinstance(each, ast.Compare | ast.GeneratorExp | ast.Starred):
+                continue
+            if self._flow.time(each):
+                openings[each] = f"{self._function('no_span', node)}("
+            elif names_types and self._flow.number(each) and not self._sure.is_numpy_or_zero(each):
+                openings[each] = f"{self._function('shown', node, self._flow.integer(each))}("
+        return "", openings, []

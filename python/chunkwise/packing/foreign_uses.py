@@ -12,23 +12,31 @@ import functools
 import gc
 import inspect
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Refused
 from .foreign import is_foreign, plain_value
-from .foreign_checks import Checks
+from .foreign_certain import converted_uses
+from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
 
 # What these give is plain, whatever they are given.
 _MAKE_PLAIN = frozenset(
     """bool float int len range str ceil floor trunc sqrt log log10 log2 exp isnan isclose fsum
     date time total_seconds timestamp strftime isoformat weekday year month day hour minute second
-    days seconds""".split()
+    days seconds item""".split()
 )
 _SEE_TYPES = frozenset("ascii dumps isinstance repr type".split())
-_MAKE_TEXT = frozenset("format print str".split())
-_KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
+_STORE = frozenset("add append appendleft extend insert setdefault update".split())
+_STORE_IN_FIRST = frozenset("heappush heappushpop heapreplace insort insort_left".split())
+# The arguments that only count or test, and so are no part of what the call gives.
+_CHOOSING = {
+    **dict.fromkeys(
+        "dropwhile filter filterfalse most_common nlargest nsmallest takewhile".split(), [0]
+    ),
+    **dict.fromkeys("combinations islice permutations round sample".split(), [1, 2, 3]),
+}
 # Attributes of pandas' times that records and the job's own objects often have too.
 _COMMON_NOUNS = frozenset("components quarter tz unit value week".split())
 _CONTAINERS = ast.List, ast.Tuple, ast.Set, ast.Dict, ast.ListComp, ast.SetComp, ast.DictComp
@@ -89,6 +97,11 @@ def _only_of_pandas() -> set[str]:
     return {name for name in theirs - plain if not name.startswith("_")}
 
 
+def _only_of_numpy(kind: Kind) -> set[str]:
+    theirs = {*dir(sys.modules["numpy"].float64)} - {*dir(float), "item"}
+    return set() if kind is Kind.TEXT else {name for name in theirs if not name.startswith("_")}
+
+
 def _name_of(node: ast.AST) -> str:
     return str(getattr(node, "id", None) or getattr(node, "attr", ""))
 
@@ -104,6 +117,49 @@ def _changed_names(target: ast.AST) -> Iterator[str]:
         yield name
 
 
+def _parts(node: ast.AST) -> Iterator[ast.AST]:
+    """Those that its value is made from."""
+    if isinstance(node, ast.Call):
+        skipped = _CHOOSING.get(_name_of(node.func), [])
+        yield node.func
+        yield from (each for place, each in enumerate(node.args) if place not in skipped)
+        yield from (each for each in node.keywords if each.arg not in ("key", "maxlen", "k"))
+        return
+    for field, part in ast.iter_fields(node):
+        if field not in ("test", "slice", "generators"):
+            yield from (
+                e for e in (part if isinstance(part, list) else [part]) if isinstance(e, ast.AST)
+            )
+
+
+def _stores(node: ast.AST) -> Iterator[tuple[ast.expr, list[str]]]:
+    """What a call puts in a container, with that container's names."""
+    if isinstance(node, ast.Call) and _name_of(node.func) in _STORE:
+        yield from (
+            (each, list(_changed_names(node)))
+            for each in node.args[_name_of(node.func) in ("insert", "setdefault") :]
+        )
+    elif isinstance(node, ast.Call) and _name_of(node.func) in _STORE_IN_FIRST:
+        yield from ((each, list(_changed_names(node.args[0]))) for each in node.args[1:])
+
+
+def _aliases(
+    nodes: list[ast.AST], arguments: list[tuple[ast.expr, str]]
+) -> Iterator[tuple[ast.expr, Iterable[str]]]:
+    """What is put in a container under one name is there under the name that it came from."""
+    filled = {name for node in nodes for _, names in _stores(node) for name in names}
+    given = list(arguments)
+    for node in nodes:
+        match node:
+            case ast.Subscript(_, _, ast.Store()):
+                filled.update(_changed_names(node))
+            case ast.Assign([ast.Name(name)], value) | ast.For(ast.Name(name), value):
+                given.append((value, name))
+    for value, name in given:
+        if name in filled and not isinstance(value, ast.Tuple | ast.List):
+            yield ast.Name(name), list(_changed_names(value))
+
+
 def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
     """Expressions, each with the names that may get its value."""
     functions: dict[str, list[_Function]] = {}
@@ -115,53 +171,69 @@ def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
             functions[node.name] = [each for each in methods if each.name == "__init__"]
         elif isinstance(node, ast.Assign) and isinstance(node.value, ast.Lambda):
             functions.setdefault(_name_of(node.targets[0]), []).append(node.value)
+    arguments: list[tuple[ast.expr, str]] = []
     for node in nodes:
-        if isinstance(node, ast.Assign):
+        yield from _stores(node)
+        if isinstance(node, ast.arguments):
+            named = [*node.posonlyargs, *node.args][::-1]
+            defaults = *zip(node.defaults[::-1], named), *zip(node.kw_defaults, node.kwonlyargs)
+            yield from ((value, [each.arg]) for value, each in defaults if value)
+        elif isinstance(node, ast.Assign):
             yield node.value, [name for each in node.targets for name in _changed_names(each)]
-        elif isinstance(node, ast.AugAssign | ast.AnnAssign | ast.NamedExpr) and node.value:
+        elif isinstance(node, ast.AugAssign):
+            yield ast.BinOp(node.target, node.op, node.value), list(_changed_names(node.target))
+        elif isinstance(node, ast.AnnAssign | ast.NamedExpr) and node.value:
             yield node.value, list(_changed_names(node.target))
         elif isinstance(node, ast.For | ast.comprehension):
             yield node.iter, list(_changed_names(node.target))
         elif isinstance(node, ast.FunctionDef):
-            ends = (n.value for n in ast.walk(node) if isinstance(n, ast.Return | ast.Yield))
+            ends = (
+                n.value
+                for n in ast.walk(node)
+                if isinstance(n, ast.Return | ast.Yield | ast.YieldFrom)
+            )
             yield from ((value, [node.name]) for value in ends if value)
         elif isinstance(node, ast.Call):
             yield from ((each.value, [each.arg]) for each in node.keywords if each.arg)
-            if _name_of(node.func) in ("add", "append", "extend", "setdefault", "update"):
-                yield from ((each, list(_changed_names(node))) for each in node.args)
             for given in node.args + [each.value for each in node.keywords]:  # As for map().
                 called = functions.get(_name_of(given), [])
                 for function in called + ([given] if isinstance(given, ast.Lambda) else []):
                     names = [each.arg for each in function.args.args]
-                    yield from ((each, names) for each in node.args if each is not given)
+                    items = [each for each in _parts(node) if each is not given]
+                    yield from ((each, names) for each in node.args if each in items)
             for function in functions.get(_name_of(node.func), ()):
                 names = [each.arg for each in (*function.args.posonlyargs, *function.args.args)]
                 names = names[names[:1] in (["self"], ["cls"]) :]
-                yield from ((each, [name]) for each, name in zip(node.args, names))
+                arguments += zip(node.args, names)
+    yield from ((each, [name]) for each, name in arguments)
+    yield from _aliases(nodes, arguments)
 
 
 class _Uses:
     """Of the values of one kind."""
 
-    def __init__(self, kind: Kind, names: set[str], bare: set[str], nodes: list[ast.AST]) -> None:
-        """`bare` are those of the `names` that are such a value, and do not just contain one."""
+    def __init__(
+        self, kind: Kind, names: set[str], bare: set[str], nodes: list[ast.AST], plain: set[ast.AST]
+    ) -> None:
+        """`bare` are those of the `names` that are such a value, and do not just contain one.
+        `plain` are uses of them that have been converted."""
+        self._plain = plain
         self._kind, self._names, self._bare = kind, names, bare
         self._bools: set[str] = set()
         self._truths = set(names) if kind is Kind.BOOL else set()
         self._is_time = kind in (Kind.TIME, Kind.SPAN)
         flows, size = list(_flows(nodes)), None
-        self._has_spans = kind is Kind.SPAN
-        self._lacking = _only_of_pandas() if self._is_time else set()
+        self._lacking = _only_of_pandas() if self._is_time else _only_of_numpy(kind)
         self._lacking -= {node.name for node in nodes if isinstance(node, ast.FunctionDef)}
         while size != (size := len(self._names) + len(self._truths) + len(self._bools)):
             for value, targets in flows:
                 self._bools.update(targets if self._is_bool(value) else ())
                 self._names.update(targets if self.holds(value) else ())
-                self._truths.update(targets if self._is_truth(value) else ())
+                self._truths.update(targets if self.is_truth(value) else ())
 
     def holds(self, node: ast.AST) -> bool:
         if _name_of(node) in self._names:
-            return True
+            return node not in self._plain
         if isinstance(node, ast.Call) and _name_of(node.func) in _MAKE_PLAIN:
             return False
         if isinstance(node, ast.Attribute) and node.attr in _MAKE_PLAIN:
@@ -172,20 +244,14 @@ class _Uses:
                 return False
         if isinstance(node, ast.JoinedStr) or isinstance(getattr(node, "op", None), ast.Not):
             return False
-        parts = (
-            each
-            for field, part in ast.iter_fields(node)
-            if field not in ("test", "slice", "generators")
-            for each in (part if isinstance(part, list) else [part])
-        )
-        return any(self.holds(each) for each in parts if isinstance(each, ast.AST))
+        return any(map(self.holds, _parts(node)))
 
-    def _is_truth(self, node: ast.AST) -> bool:
+    def is_truth(self, node: ast.AST) -> bool:
         """Whether it may be a NumPy bool."""
         if isinstance(node, ast.BoolOp):
-            return any(map(self._is_truth, node.values))
+            return any(map(self.is_truth, node.values))
         if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitAnd | ast.BitOr | ast.BitXor):
-            return self._is_truth(node.left) or self._is_truth(node.right)
+            return self.is_truth(node.left) or self.is_truth(node.right)
         if isinstance(node, ast.Compare):
             return self.holds(node)
         return _name_of(node.func if isinstance(node, ast.Call) else node) in self._truths
@@ -199,7 +265,10 @@ class _Uses:
                 return _name_of(last) == "bool" or self._is_bool(last)
             case ast.Subscript(container):
                 return self._is_bool(container)
-        return self._is_truth(node) or _name_of(node) in self._bools
+        return self.is_truth(node) or _name_of(node) in self._bools
+
+    def _has_truth(self, node: ast.AST) -> bool:
+        return self.is_truth(node) or (self.holds(node) and any(map(self._has_truth, _parts(node))))
 
     def _shows_items(self, node: ast.AST) -> bool:
         """Whether its text may hold such a value's `repr`."""
@@ -208,62 +277,50 @@ class _Uses:
     def _lacks(self, value: ast.AST, attribute: object) -> bool:
         if attribute not in self._lacking:
             return False
-        return _name_of(value) in self._bare if attribute in _COMMON_NOUNS else self.holds(value)
-
-    def _is_span(self, node: ast.AST) -> bool:
-        """Whether it may be a Timedelta, whose text and nanoseconds are not a timedelta's."""
-        subtracts = any(isinstance(each, ast.Sub) for each in ast.walk(node))
-        return self._is_time and self.holds(node) and (self._has_spans or subtracts)
+        if self._is_time and attribute not in _COMMON_NOUNS:
+            return self.holds(value)
+        is_number = isinstance(value, ast.BinOp) and not self._is_time and self.holds(value)
+        return is_number or (isinstance(value, ast.Name) and value.id in self._bare)
 
     def _operation_differs(self, op: ast.operator, left: ast.expr, right: ast.expr) -> bool:
-        if self._is_time:
-            is_text = isinstance(op, ast.Mod) and isinstance(left, ast.Constant)
-            scales = isinstance(op, ast.Div | ast.Mult) and any(
-                isinstance(getattr(each, "value", None), float) for each in (left, right)
-            )
-            divides = isinstance(op, ast.Div) and isinstance(right, ast.Constant)
-            return (is_text or scales or divides) and any(map(self._is_span, (left, right)))
-        if not self.holds(left) and not self.holds(right):
+        if self._is_time or not (self.holds(left) or self.holds(right)):
             return False
         if isinstance(op, ast.Add | ast.Sub | ast.Mult):
-            if any(map(self._is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
+            if any(map(self.is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
                 return True
         return self._kind is Kind.SHORT_INT
 
     def differs(self, node: ast.AST) -> bool:
         match node:
-            case ast.AugAssign(left, ast.Pow() | ast.LShift(), right) if not self._is_time:
-                return self.holds(left) or self.holds(right)
             case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
                 return self._operation_differs(op, left, right)
             case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
-                return self._is_truth(operand)
+                return self.is_truth(operand)
             case ast.Compare(left, [ast.Is() | ast.IsNot()], [ast.Constant(bool())]):
-                return self._is_truth(left)
+                return self.is_truth(left)
             case ast.Match(subject):
-                return self._is_truth(subject)
+                return self.is_truth(subject)
             case ast.FormattedValue(value, conversion):
                 is_repr = conversion in (ord("r"), ord("a"))
-                shown = self.holds(value) if is_repr else self._shows_items(value)
-                return shown or self._is_span(value)
+                return self.holds(value) if is_repr else self._shows_items(value)
             case ast.Attribute(value, attribute):
                 return self._lacks(value, attribute)
-            case ast.Call(function, [first, *rest] as given):
+            case ast.Call(function, [first, *rest]):
                 name = _name_of(function)
                 if name == "round":
-                    return self._is_truth(first)
+                    return self.is_truth(first)
                 if name == "dumps" and self._kind is Kind.FLOAT:  # It is a float's subclass.
-                    return any(map(self._is_truth, ast.walk(first)))
+                    return self._has_truth(first)
                 if name == "partial" and _name_of(first) == "round":
                     return self._kind is Kind.FLOAT and bool(node.keywords)
                 if name in ("getattr", "hasattr") and rest and isinstance(rest[0], ast.Constant):
                     return self._lacks(first, rest[0].value)
-                if name in _KEEP_THE_TYPE:
-                    return self._kind in (Kind.INT, Kind.SHORT_INT) and self.holds(first)
+                if name in KEEP_THE_TYPE:
+                    is_checked = isinstance(first, ast.GeneratorExp | ast.ListComp)
+                    is_integer = self._kind in (Kind.INT, Kind.SHORT_INT)
+                    return is_integer and self.holds(first) and not is_checked
                 if name == "str" and self._shows_items(first):
                     return True
-                if name in _MAKE_TEXT:
-                    return any(map(self._is_span, given))
                 return name in _SEE_TYPES and self.holds(first)
         return False
 
@@ -272,7 +329,7 @@ def refuse_differences(
     params: Mapping[str, Any],
     variables: list[tuple[str, Any]],
     definitions: Iterable[Any],
-    trees: Iterable[ast.AST],
+    trees: list[ast.AST],
 ) -> Checks | None:
     """Returns what must be checked as the job runs."""
     inside = (
@@ -288,7 +345,8 @@ def refuse_differences(
         for kind, holder in _holders(name, value):
             holders.setdefault(kind, {})[holder] = None
     nodes = [node for tree in trees for node in ast.walk(tree)]
-    numbers: dict[Kind, tuple[str, _Uses]] = {}
+    plain = {use for tree in trees for use in converted_uses(getattr(tree, "body"))}
+    checked: dict[Kind, tuple[str, _Uses]] = {}
     for kind, names in holders.items():
         is_time = kind in (Kind.TIME, Kind.SPAN)
         method = "to_pydatetime() or to_pytimedelta()" if is_time else "item() or tolist()"
@@ -298,19 +356,24 @@ def refuse_differences(
         subject = f"'{next(iter(names))}' holds {kind.value}"
         if kind is Kind.SHORT_FLOAT:
             raise Refused(f"{subject}, which rounds whatever it meets, {advice}")
-        uses = _Uses(kind, set(names), bare, nodes)
+        uses = _Uses(kind, set(names), bare, nodes, plain)
         if use := next(filter(uses.differs, nodes), None):
             shown = ast.unparse(use).partition("\n")[0]
             raise Refused(f"{subject}, with which `{shown}` may act otherwise, {advice}")
-        if not is_time and kind is not Kind.TEXT:
-            numbers[kind] = subject, uses
-    if not numbers:
-        return None
-    return Checks(
-        " and ".join(subject for subject, _ in numbers.values()),
-        lambda node: any(uses.holds(node) for _, uses in numbers.values()),
-        lambda node: Kind.INT in numbers and numbers[Kind.INT][1].holds(node),
-        params,
-        variables,
-        nodes,
+        if kind is not Kind.TEXT:
+            checked[kind] = subject, uses
+
+    def of(kinds: Iterable[Kind], test: Callable[[_Uses, ast.AST], bool]) -> Callable[..., bool]:
+        chosen = [checked[kind][1] for kind in kinds if kind in checked]
+        return lambda node: any(test(uses, node) for uses in chosen)
+
+    numbers = Kind.FLOAT, Kind.INT, Kind.SHORT_INT, Kind.BOOL
+    flow = Flow(
+        number=of(numbers, _Uses.holds),
+        integer=of([Kind.INT, Kind.SHORT_INT], _Uses.holds),
+        truth=of(numbers, _Uses.is_truth),
+        time=of([Kind.TIME, Kind.SPAN], _Uses.holds),
+        plain=plain,
     )
+    subject = " and ".join(subject for subject, _ in checked.values())
+    return Checks(subject, flow, params, variables, nodes) if checked else None

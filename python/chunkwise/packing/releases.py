@@ -4,9 +4,10 @@ A version number does not tell which fixes a Python has. So both sides answer th
 """
 
 import functools
-import importlib
 import re
 import sys
+import zoneinfo
+from pathlib import Path
 
 from .packer import Packer
 from .values import SUPPORT, import_expression
@@ -38,8 +39,8 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
         call = f"refuse_release_if({differs}, 'a possessive count on a group')"
         packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
     if "available_timezones" in text:
-        names = list(importlib.import_module("zoneinfo").available_timezones())
-        packer.units.add_statement(packer.home, f"{SUPPORT}.set_zone_names({names!a})")
+        zones = {name: _own_zone_file(name) for name in zoneinfo.available_timezones()}
+        packer.units.add_statement(packer.home, f"{SUPPORT}.set_zone_names({zones!a})")
     if "ipaddress" in sys.modules and words & {"is_private", "is_global"}:
         differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
         packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")
@@ -48,6 +49,12 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
         if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
             packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
+
+
+def _own_zone_file(name: str) -> bytes | None:
+    """Some builds of Python list a zone that only they have."""
+    files = (Path(folder, name) for folder in zoneinfo.TZPATH if name.endswith("/localtime"))
+    return next((file.read_bytes() for file in files if file.exists()), None)
 
 
 @functools.cache

@@ -11,7 +11,6 @@ import collections
 import contextlib
 import dataclasses
 import decimal
-import dis
 import enum
 import functools
 import hashlib
@@ -131,7 +130,6 @@ class Description:
         self.facts: dict[str, str] = {}
         self._plain = plain
         self._definitions = {id(each): number for number, each in enumerate(definitions)}
-        self.functions = [each for each in definitions if isinstance(each, types.FunctionType)]
         self._seen: dict[int, tuple[int, Any]] = {}
         self._unnumbered: list[Any] = []  # Such as the objects in sets.
 
@@ -233,11 +231,8 @@ class Description:
         text += f"({self._contents(value, numbered)})"
         # The library's own objects are trusted to pickle whole, apart from added attributes.
         if is_own or isinstance(value, types.SimpleNamespace | dict):
-            text += self._items(self._state(value), numbered)
+            text += self._items(_state_of(value), numbered)
         return text
-
-    def _state(self, value: Any) -> list[Any]:
-        return _state_of(value)
 
     def _contents(self, value: Any, numbered: bool) -> str:
         if isinstance(value, dict):
@@ -350,10 +345,11 @@ def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int
     logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
 
 
-zone_names: list[str] | None = None  # What `available_timezones` gives, if the job may call it.
+# What `available_timezones` gives, if the job may call it, with the file of a machine's own zone.
+zone_names: dict[str, bytes | None] | None = None
 
 
-def set_zone_names(names: list[str]) -> None:
+def set_zone_names(names: dict[str, bytes | None]) -> None:
     global zone_names
     zone_names = names
 
@@ -461,12 +457,6 @@ def is_individual(kind: Any) -> bool:
     return kind.__hash__ is object.__hash__ and kind.__new__ is object.__new__
 
 
-def _is_fixed(value: Any) -> bool:
-    if isinstance(value, tuple | frozenset):
-        return all(map(_is_fixed, value))
-    return type(value) in _ATOMS or type(value).__module__ in ("datetime", "decimal", "re")
-
-
 def _home_of(value: Any) -> str:
     """The module of the library that a copy would need. Empty for a function."""
     if callable(value) and not isinstance(value, type):
@@ -479,38 +469,19 @@ def _home_of(value: Any) -> str:
 class _Watch(Description):
     """Shows changes within one process, so it also looks inside the library's objects."""
 
-    def __init__(self, sent: Description, is_source: bool) -> None:
+    def __init__(self, sent: Description) -> None:
         super().__init__([], sent._plain)
         self._definitions, self._numbers = sent._definitions, sent._seen
-        self._functions = None if is_source else sent.functions  # All the job's code.
         self._opened: set[int] = set()
         self._kept: dict[int, Any] = {}  # So that no other object gets such an id.
-        self._uncached: dict[int, set[str]] = {}  # By id, the cached properties that it lacked.
-        self._cached_in: Any = functools.cache(self._find_cached)
         self.modules: set[str] = set()  # Of the library's objects in the last that was looked at.
 
-    def _find_cached(self, kind: type) -> set[str]:
-        """The cached properties that only reading can set."""
-        if self._functions is None:
-            return set()
-        members = {n: m for base in kind.__mro__[::-1] for n, m in vars(base).items()}
-        names = {n for n, m in members.items() if isinstance(m, functools.cached_property)}
-        codes = [function.__code__ for function in self._functions] if names else []
-        for code in codes:
-            codes += [each for each in code.co_consts if isinstance(each, types.CodeType)]
-            if not {"setattr", "__setattr__", "vars", "__dict__", "exec"}.isdisjoint(code.co_names):
-                return set()
-            if not names.isdisjoint(code.co_names):
-                names -= {s.argval for s in dis.get_instructions(code) if s.opname == "STORE_ATTR"}
-        return names
-
-    def _state(self, value: Any) -> list[Any]:
-        """Without what reading has cached since the first look, if that cannot have changed."""
-        state = _state_of(value)
-        if not (cached := self._cached_in(type(value))):
-            return state
-        new = self._uncached.setdefault(id(value), cached - {name for name, _ in state})
-        return [(name, part) for name, part in state if name not in new or not _is_fixed(part)]
+    def _contents(self, value: Any, numbered: bool) -> str:
+        base: Any
+        for base in set, frozenset:
+            if isinstance(value, base):  # Within one process its order counts too.
+                return self._items(list(base.__iter__(value)), numbered)
+        return super()._contents(value, numbered)
 
     def look_at(self, value: Any) -> tuple[str, set[int]]:
         """Its state, in which the numbered objects that it holds are only named, and their ids."""
@@ -555,10 +526,10 @@ class _Watch(Description):
 class Originals:
     """The individuals that are sent, and what they hold, under names that both sides agree on."""
 
-    def __init__(self, sent: Description, digest: str, is_source: bool) -> None:
+    def __init__(self, sent: Description, digest: str) -> None:
         self.objects: dict[str, Any] = {}
         self.modules: dict[str, set[str]] = {}  # By name, those that a copy of it would need.
-        self._watch = _Watch(sent, is_source)
+        self._watch = _Watch(sent)
         self._states: dict[int, tuple[Any, str, set[int]]] = {}
         met = [each for _, each in sent._seen.values()] + sent._unnumbered
         kinds = set(filter(is_individual, set(map(type, met))))
@@ -614,6 +585,17 @@ def _watch_originals(sent: Originals, returnable: set[str]) -> None:
             parts[id(value)] = functools.partial(id_of, value, name)
 
 
+scanned_columns: set[tuple[str, ...]] = set()  # Of the tables of which records have been sent.
+
+
+def _note_scanned(sent: Description) -> None:
+    """Only several, as a single record is hardly put in a set."""
+    met = [each for _, each in sent._seen.values()] + sent._unnumbered
+    records = [each for each in met if type(each).__module__ == "chunkwise.records"]
+    counts = collections.Counter([tuple(each) for each in records])
+    scanned_columns.update(columns for columns, count in counts.items() if count > 1)
+
+
 # The driver calls these two, before and after it has run the sources.
 
 
@@ -652,7 +634,8 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     description = describe(definitions, variables)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
-        sent = Originals(description, expected["digest"], expected["is_source"])
+        _note_scanned(description)
+        sent = Originals(description, expected["digest"])
         _watch_originals(sent, set(expected["returnable"]))
         return None
     name = next(n for n in (*theirs, *ours) if ours.get(n) != theirs.get(n))

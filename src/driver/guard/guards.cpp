@@ -9,6 +9,7 @@
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "cpython/records.h"
+#include "cpython/second_records.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/library_code.h"
 #include "driver/guard/system_modules.h"
@@ -88,6 +89,11 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
   if (name == "chunkwise.refuse" && Py_SIZE(arguments) == 2) {  // From a check of the client's.
     const auto text = [&](int i) { return text_of(PyTuple_GET_ITEM(arguments, i)); };
     return for_python([&]() -> py::object { refuse_at(text(0), text(1)); }), -1;
+  }
+  if (name == kSecondRecordChangeEvent) {
+    const auto noted = py::reinterpret_steal<py::object>(
+        for_python([]() -> py::object { return require_second_tables_as_dicts(), py::none(); }));
+    return noted ? 0 : -1;
   }
   const auto found = std::ranges::find_if(
       kEvents, [&](const auto& entry) { return name.starts_with(entry.first); });

@@ -1,8 +1,13 @@
 #include "driver/guard/zone_names.h"
 
+#include <fmt/format.h>
+
 #include "cpython/convert.h"
+#include "driver/guard/guards.h"
 #include "driver/support.h"
+#include "frontend/interrupt.h"
 #include "frontend/scoped.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -22,6 +27,20 @@ void install_zone_names() {
         return real();
       },
       py::name(kName), py::scope(module));
+  // It is asked for a zone that has no file here.
+  const py::module_ loader = py::module_::import("zoneinfo._common");
+  loader.attr("load_tzdata") = py::cpp_function([real = py::object(loader.attr("load_tzdata"))](
+                                                    py::handle key) {
+    const py::object sent = from_support("zone_names");
+    if (!sent || sent.is_none() || !sent.contains(key)) return real(key);
+    if (sent[key].is_none()) {
+      checked(for_python([&]() -> py::object {
+        refuse_for_job(fmt::format("use the time zone {}, which the cluster lacks", text_of(key)));
+        return py::none();
+      }));
+    }
+    return library_object("io.BytesIO")(sent[key]);
+  });
 }
 
 bool is_listing_zones() {

@@ -19,6 +19,7 @@ namespace {
 constexpr std::string_view kPlain = "<plain>";
 constexpr std::string_view kPlainWithIdentity = "<plain with identity>";
 constexpr const char* kRecordCopies = "<copies of records>";
+constexpr const char* kRealDicts = "<second tables as dicts>";
 
 std::string reason_for(std::string_view name, uint32_t line) {
   return fmt::format("line {} uses {}, which could tell a split run from a plain one", line, name);
@@ -186,10 +187,18 @@ std::optional<RareFeature> first_rare_feature(const JobSource& source, const Nam
 
 std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
   std::optional<RareFeature> found = first_rare_feature(source, banned);
+  if (banned.contains(kRealDicts)) {
+    if (!found) found = {"it needs a second table's records to be real dicts"};
+    found->has_real_dicts = true;
+  }
   if (!banned.contains(kRecordCopies)) return found;
   if (!found) found = {"it changes a copy of a record, for which dict(t) would be faster"};
   found->copies_records = true;
   return found;
+}
+
+void require_second_tables_as_dicts() {
+  if (!current_run().banned.contains(kRealDicts)) give_up_model(kRealDicts);
 }
 
 void note_change_to_record() {
