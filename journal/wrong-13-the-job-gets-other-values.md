@@ -29,4 +29,4 @@ Those rules are now checked as the job runs, or narrowed, and those routes are f
 **Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it can miss a route, as through a dict's keys, and it misses an operation
 that only the library applies, such as `operator.mul`. And NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 
-Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float adds twice, from a list unless it is of a dict's values. The tester timed such sums at about ten times the release's.
+Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float adds twice: by two loops if its items are plainly repeatable, and else from a list, which the tester timed at about ten times the release's.

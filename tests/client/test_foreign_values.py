@@ -224,6 +224,15 @@ def mixed(rows, rates):
 """
 
 
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="sum treats all floats alike")
+def test_a_sum_that_may_mix_floats_is_taken_both_ways(notebook):
+    define(notebook, "return float(sum(min(t.n / 4, LIMIT) * max(t.n, COUNT) for t in rows))")
+    assert notebook.compare() == {"parallel"}
+    define(notebook, "return float(sum(min(t.x, LIMIT) * 1e15 ** (t.id % 2) for t in rows))")
+    with pytest.raises(chunkwise.Refused, match="last digits"):
+        notebook.compare()
+
+
 def test_what_is_surely_numpys_gets_its_digits(notebook):
     notebook.run(CERTAIN)
     rates = {f"n{n}": numpy.float64(1.5) for n in range(1, 5)}

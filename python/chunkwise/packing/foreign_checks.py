@@ -110,6 +110,7 @@ _CHECKS = {
     ),
 }
 KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
+_PURE = frozenset("abs float get int items len max min round values".split())
 _DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
 _BEFORE_OPERATOR = re.compile(rb"[\s)\\]*(#.*)?")
 
@@ -131,6 +132,21 @@ class Flow(NamedTuple):
 
 def _is_number(node: ast.AST) -> bool:
     return isinstance(node, ast.Constant) and isinstance(node.value, int | float)
+
+
+def _is_text(node: ast.AST) -> bool:
+    return isinstance(node, ast.Constant) and isinstance(node.value, str | bytes)
+
+
+def _table_names(nodes: list[ast.AST]) -> set[str]:
+    """The first parameters of the functions that the job does not name, if nothing assigns them."""
+    names = [node for node in nodes if isinstance(node, ast.Name)]
+    used = {each.id for each in names} | {getattr(node, "attr", "") for node in nodes}
+    firsts: dict[bool, set[str]] = {True: set(), False: set()}
+    for node in nodes:
+        if isinstance(node, ast.FunctionDef) and node.args.args:
+            firsts[node.name in used].add(node.args.args[0].arg)
+    return firsts[False] - firsts[True] - {n.id for n in names if isinstance(n.ctx, ast.Store)}
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -187,6 +203,7 @@ class Checks:
         self._hidden.update(
             n.id for n in nodes if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)
         )
+        self._tables = _table_names(nodes)
         self._functions: dict[str, str] = {}  # Their names, by their text.
         self._openings: dict[ast.AST, str] = {}  # Calls whose last argument each node becomes.
         self._filename = ""
@@ -326,10 +343,24 @@ class Checks:
         # From 3.12 on it compensates for rounding, but only among Python's own floats.
         if self._sure.has_numpy_items(first):
             return around, {}, [(function, f"{ALIAS}.plain.sum")]
-        if count == 1 and re.fullmatch(r"\w+\.values\(\)", view := ast.unparse(first)):
-            other = f"{ALIAS}.plain.sum({view})"  # A list would bring a large dict to the driver.
-            return f"{self._function('agreed', call)}({other}, ", {}, []
+        if count == 1 and self._is_repeatable(first):  # Far cheaper than a list of the items.
+            again = _end(call), f", {ALIAS}.plain.sum({ast.unparse(first)})"
+            closed = _end(call), ")" * bool(around)
+            return f"{around}{self._function('agreed', call)}(", {}, [again, closed]
         return around, {}, [(function, self._function("sum", call))]
+
+    def _is_repeatable(self, items: ast.expr) -> bool:
+        """Whether it changes nothing, and gives the same items when it is evaluated again."""
+        nodes = list(ast.walk(items))
+        if any(isinstance(n, ast.NamedExpr | ast.JoinedStr) or _is_text(n) for n in nodes):
+            return False  # Its quotes might end an f-string.
+        loops = [each.iter for each in getattr(items, "generators", [])] or [items]
+        sources = (ast.unparse(each) for each in loops)
+        callees = {ast.unparse(n.func).rpartition(".")[2] for n in nodes if isinstance(n, ast.Call)}
+        return callees <= _PURE - self._hidden and all(
+            each in self._tables or re.fullmatch(r"\w+\.(items|values)\(\)", each)
+            for each in sources
+        )
 
     def _plan_text(self, node: ast.expr, shown: list[ast.expr], is_printed: bool = False) -> Plan:
         """From NumPy 2 on, a container's text names the types of its numbers."""
