@@ -10,3 +10,6 @@ Found by an independent tester (a model), by reading.
 **Tests.** `test_a_rule_that_is_set_through_a_node_whose_clock_is_behind_expires_on_time` and `Retention.ALeaderWhoseClockIsBehindDelaysNoExpiry`.
 
 **Cost.** While any table has a rule, the leader makes up to five small calls a second. Where only two clocks answer, the earlier still counts: nothing says which is right.
+
+Another tester (a model) found the same lag on one machine with a right clock. A rule on an empty table, or one that was paused, recorded no time, so after a restart all the time since looked like a jump.
+The leader now commits the time that it believes in place of each such expiry. Test: `Retention.TimeWithoutAnExpiryIsNoJumpAfterARestart`.

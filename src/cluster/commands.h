@@ -138,6 +138,16 @@ struct ExpireRecords {
   CW_GROWN_FIELDS((table, rule, before, after), checked)
 };
 
+// Records the time of day for a rule that has no expiry to do so, unless it has been set anew.
+struct NoteTime {
+  static constexpr std::string_view kName = "NoteTime";
+  TableId table;
+  Epoch rule_set;
+  int64_t time = 0;
+
+  CW_FIELDS(table, rule_set, time)
+};
+
 // The children keep the holders.
 struct SplitRange {
   static constexpr std::string_view kName = "SplitRange";
@@ -382,7 +392,7 @@ using Command =
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
                  RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
-                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt>;
+                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.

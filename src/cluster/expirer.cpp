@@ -20,6 +20,15 @@ struct AskTime : Empty {
   using Reply = int64_t;
 };
 
+// The latest time of day that the log has for the table's rule; 0 if it has none.
+int64_t recorded_time(const TableInfo& table) {
+  if (table.last_expiry() <= table.retention_set) return table.retention_time;
+  const RetentionRule& rule = *table.retention;
+  return std::max(table.retention_time,
+                  table.expiries.back().before / static_cast<int64_t>(rule.units_per_second) +
+                      static_cast<int64_t>(rule.keep_seconds));
+}
+
 }  // namespace
 
 Task<int64_t> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters) {
@@ -81,6 +90,7 @@ Task<> Expirer::expire() {
   for (const TableInfo& table : tables) {
     const int64_t now = one_clock ? without_jumps(table, clock) : clock;
     const std::optional<ExpireRecords> command = due(table, now);
+    if (!table.first_write) tasks_.spawn(note_time(table, now));
     if (!command) continue;
     busy_.insert(table.id);
     tasks_.spawn(expire_table(table, *command, now));
@@ -91,6 +101,7 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
   Result<Epoch> checked = co_await attempt(check_(table, now));
   if (!checked) {
     spdlog::warn("no records of table {} expire for now: {}", table.name, checked.error().what());
+    co_await note_time(table, now);
     co_await env_.sleep(std::max<Duration>(settings_.snapshot_retention / 4, 1s));
   } else {
     command.checked = *checked;
@@ -99,6 +110,13 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
     }
   }
   busy_.erase(table.id);
+}
+
+// After a restart, all the time without an expiry would otherwise look like a jump.
+Task<> Expirer::note_time(TableInfo table, int64_t now) {
+  if (!has_one_clock() || now - recorded_time(table) < step_of(*table.retention)) co_return;
+  co_await attempt(
+      client_.submit(NoteTime{table.id, table.retention_set, now}, env_.now() + kCallTimeout));
 }
 
 bool Expirer::has_one_clock() const {
@@ -112,11 +130,7 @@ bool Expirer::has_one_clock() const {
 // for which this node has run, so records go late and never early.
 int64_t Expirer::without_jumps(const TableInfo& table, int64_t clock) {
   const RetentionRule& rule = *table.retention;
-  int64_t recorded = table.retention_time;
-  if (table.last_expiry() > table.retention_set) {
-    recorded = table.expiries.back().before / static_cast<int64_t>(rule.units_per_second) +
-               static_cast<int64_t>(rule.keep_seconds);
-  }
+  const int64_t recorded = recorded_time(table);
   Reckoning& known = reckonings_[table.id];
   if (recorded == 0) {
     known = {table.retention_set, clock, env_.now()};

@@ -35,6 +35,7 @@ class Expirer {
   Task<> expire_forever();
   Task<> expire();
   Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
+  Task<> note_time(TableInfo table, int64_t now);
   bool has_one_clock() const;
   int64_t without_jumps(const TableInfo& table, int64_t clock);
   int64_t step_of(const RetentionRule& rule) const;

@@ -92,7 +92,7 @@ struct TableInfo {
   Expiries expiries;           // All that some readable snapshot needs.
   Epoch created;               // Earlier snapshots do not have it.
   DraftId draft;               // None once it is published.
-  int64_t retention_time = 0;  // The time of day at which the rule was set, if that is known.
+  int64_t retention_time = 0;  // The time of day when the rule was set, or at a later NoteTime.
   std::string creator;         // The user who made it, if any.
 
   Epoch last_expiry() const { return expiries.empty() ? Epoch{} : expiries.back().epoch; }

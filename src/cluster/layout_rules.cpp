@@ -277,6 +277,13 @@ LayoutChange LayoutRules::operator()(const ExpireRecords& expire) const {
   return {.tables = {std::move(table)}};
 }
 
+LayoutChange LayoutRules::operator()(const NoteTime& note) const {
+  TableInfo table = require_table(layout, note.table);
+  if (table.retention_set != note.rule_set || note.time <= table.retention_time) return {};
+  table.retention_time = note.time;
+  return {.tables = {std::move(table)}};
+}
+
 LayoutChange LayoutRules::operator()(const SplitRange& split) const {
   const Range& parent = layout.require_range(split.range, split.version);
   LayoutChange change{.removed_ranges = {parent.id}};

@@ -35,6 +35,7 @@ struct LayoutRules {
   LayoutChange operator()(const AddColumn& add) const;
   LayoutChange operator()(const SetRetention& set) const;
   LayoutChange operator()(const ExpireRecords& expire) const;
+  LayoutChange operator()(const NoteTime& note) const;
   LayoutChange operator()(const SplitRange& split) const;
   LayoutChange operator()(const MergeRanges& merge) const;
   LayoutChange operator()(const MoveRange& move) const;

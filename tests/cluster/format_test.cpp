@@ -83,7 +83,7 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
   const ChangeAttempt attempt{ChangeId{3}, 1, Epoch{2}};
   for (const Command& newer : std::vector<Command>{
            CommitNextLoad{{LoadId{8}, 1}, Epoch{7}}, PublishDraft{DraftId{4}, kTable},
-           DiscardDraft{DraftId{4}}, EndAttempt{attempt},
+           DiscardDraft{DraftId{4}}, EndAttempt{attempt}, NoteTime{kTable, Epoch{5}, 6},
            FinishLoad{{LoadId{8}, 1}, kTable, {Epoch{5}, Epoch{6}}, {{NodeId{1}, Incarnation{11}}}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
     names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));

@@ -429,6 +429,40 @@ TEST_F(Retention, ALeaderWhoseClockIsBehindDelaysNoExpiry) {
   expect_everywhere(node(0).view().epoch(), {{3, 990}});
 }
 
+TEST_F(Retention, TimeWithoutAnExpiryIsNoJumpAfterARestart) {
+  start(1);
+  const Time began = simulator.now();
+  const auto clock = [&] { return 1000 + (simulator.now() - began) / 1s; };
+  bool is_paused = true;
+  const auto start_expirer = [&] {
+    return on(0, [&](StoreNode& store, Time) -> Task<std::shared_ptr<Expirer>> {
+      co_return std::make_shared<Expirer>(machine(0).env(), store.member(), store.view(),
+                                          store.client(), settings.cluster, clock,
+                                          [&](TableInfo, int64_t) -> Task<Epoch> {
+                                            if (is_paused) throw Error(ErrorCode::kStale, "paused");
+                                            co_return store.view().epoch();
+                                          });
+    });
+  };
+  create_table();
+  on(0, [&](StoreNode& store, Time deadline) {
+    return store.client().submit(SetRetention{table, RetentionRule{1, 100}, {}, clock()}, deadline);
+  });
+  auto expirer = start_expirer();
+  simulator.run_for(10min);  // The table is empty,
+  expirer.reset();
+  expirer = start_expirer();
+  write(0, {{1, clock()}});
+  simulator.run_for(10min);  // and then its rule is paused.
+  expirer.reset();
+  write(0, {{2, clock() - 150}, {3, clock()}});
+  is_paused = false;
+  expirer = start_expirer();
+  simulator.run_for(5s);
+  const Pairs left = read(0, node(0).view().epoch());
+  EXPECT_TRUE(left.size() == 1 && left.contains(3));
+}
+
 TEST_F(Retention, RecordsExpireAtAnEpochAndTheirSpaceIsFreed) {
   start(3);
   create_table();
