@@ -313,6 +313,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+- [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
 - [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)

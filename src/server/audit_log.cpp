@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "io/posix.h"
+#include "io/real/reserve.h"
 
 namespace chunkwise {
 namespace {
@@ -78,6 +79,7 @@ class LineFile {
   // After a failure, the file is opened again.
   void append(std::string_view line) {
     std::unique_ptr<RotatingFile> file = file_ ? std::move(file_) : open();
+    require_room(line.size());
     file->log(spdlog::details::log_msg("", spdlog::level::info, line));
     file->flush();
     if (std::ferror(stream_) != 0) throw std::system_error(errno, std::generic_category());
@@ -105,6 +107,14 @@ class LineFile {
   }
 
  private:
+  // It goes a little further than data, so that what is done about a full disk is recorded.
+  void require_room(uint64_t bytes) const {
+    const std::filesystem::space_info space = std::filesystem::space(path_.parent_path());
+    if (space.capacity == 0 || space.available >= bytes + Reserve::margin(space.capacity) / 4 * 3)
+      return;
+    throw Error(ErrorCode::kDiskFailure, "the disk is full, but for the commit log's room");
+  }
+
   std::unique_ptr<RotatingFile> open() {
     create_directories(path_.parent_path());
     permissions(path_.parent_path(), std::filesystem::perms::owner_all);

@@ -156,3 +156,21 @@ def test_a_node_whose_disk_is_full_loses_no_audit_event(cluster):
         wait_until(lambda: wanted <= jobs_in(folder / "audit/copies.jsonl"), 20, "the copies")
     (folders[2] / "junk").unlink()
     wait_until(lambda: wanted <= jobs_in(folders[2] / "audit/events.jsonl"), 20, "its own record")
+
+
+def test_the_audit_record_leaves_the_commit_log_its_room(cluster):
+    db = cluster.connect()
+    table = db.create_table("t", {"id": "int"}, "id")
+    table.write([{"id": 1}])
+    wait_until(lambda: db.status()["ranges_short_of_copies"] == 0)
+    folders = [node["dir"] for node in cluster.nodes]
+    for folder in folders:
+        with open(Path(folder, "foreign"), "wb") as foreign:
+            os.posix_fallocate(foreign.fileno(), 0, shutil.disk_usage(folder).free - (3 << 20))
+    for number in range(12):
+        job = chunkwise.Source(f"def f(t): return {number}  # {'x' * 300_000}", "f")
+        assert table.run(job) == number
+        db.audit()
+    time.sleep(1)  # For the copies.
+    assert min(shutil.disk_usage(folder).free for folder in folders) > 1 << 20
+    db.drop_table("t")

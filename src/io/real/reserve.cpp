@@ -17,9 +17,12 @@ constexpr uint64_t kHeldStep = uint64_t{1} << 20;
 
 }  // namespace
 
+uint64_t Reserve::margin(uint64_t disk_bytes) {
+  return std::min(kMostLeftFree, disk_bytes / kPartsOfDisk);
+}
+
 void Reserve::admit(const posix::Path& file, uint64_t bytes, Data data, DiskSpace space) {
-  const uint64_t left_free =
-      std::min(kMostLeftFree, space.total_bytes / kPartsOfDisk) / (data == Data::kNew ? 1 : 2);
+  const uint64_t left_free = margin(space.total_bytes) / (data == Data::kNew ? 1 : 2);
   // Some file systems report no size at all.
   if (space.total_bytes > 0 && space.free_bytes < bytes + left_free) {
     // A few unsaved writes to another table must not keep a dropped one's chunks on the disk.

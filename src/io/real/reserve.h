@@ -19,6 +19,8 @@ class Reserve {
 
   explicit Reserve(const posix::Path& root) : path_(root / kFile) {}
 
+  // What new data leaves free of a disk of this size.
+  static uint64_t margin(uint64_t disk_bytes);
   // Throws kDiskFailure if `bytes` more of data in `file` would leave too little of `space`.
   void admit(const posix::Path& file, uint64_t bytes, Data data, DiskSpace space);
   // From now on it holds enough to replace a file of this size.
