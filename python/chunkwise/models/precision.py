@@ -25,9 +25,7 @@ _CHANCE = 2e-7  # Twice this share of all sums are as near to a decimal fraction
 class Scaling:
     """What the scalers do to one feature, in either arithmetic."""
 
-    def __init__(
-        self, double: list[Scaler], single: list[Scaler], feature: int
-    ) -> None:
+    def __init__(self, double: list[Scaler], single: list[Scaler], feature: int) -> None:
         self._steps = {
             False: [s[feature] for s in double],
             True: [s[feature] for s in single],
@@ -44,9 +42,7 @@ class Scaling:
         return value
 
 
-def is_single(
-    steps: list[Any], reading: Reading, scalings: list[Scaling]
-) -> bool | None:
+def is_single(steps: list[Any], reading: Reading, scalings: list[Scaling]) -> bool | None:
     for step in steps:
         for name in "data_min_", "max_abs_", "center_":
             if (kept := getattr(step, name, None)) is not None:
@@ -77,9 +73,7 @@ def _sign_of_cuts(reading: Reading, scalings: list[Scaling]) -> bool | None:
         if abs(cut) < 1e30:
             by_feature[feature].append(cut)
     features = [(scalings[feature], cuts) for feature, cuts in by_feature.items()]
-    votes = [
-        _votes_of_round_values(scaling, cuts[:_MOST_CUTS]) for scaling, cuts in features
-    ]
+    votes = [_votes_of_round_values(scaling, cuts[:_MOST_CUTS]) for scaling, cuts in features]
     are_split = min(max(votes, default=0), -min(votes, default=0)) >= _LEAST_VOTES
     if abs(sum(votes)) >= _LEAST_VOTES and not are_split:
         return sum(votes) > 0
@@ -96,10 +90,7 @@ def _has_half_cuts(reading: Reading) -> bool:
 
 def _is_short(cut: float, bits: int = 40) -> bool:
     """Whether it has as few bits as the middle of two short floats. LightGBM adds a last one."""
-    return any(
-        math.frexp(c)[0] * 2**bits % 1 == 0
-        for c in (cut, math.nextafter(cut, -math.inf))
-    )
+    return any(math.frexp(c)[0] * 2**bits % 1 == 0 for c in (cut, math.nextafter(cut, -math.inf)))
 
 
 def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
@@ -110,16 +101,11 @@ def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
         for gap in range(twice % 2, 6, 2):
             yield (twice - gap) // 2 / 10**places, (twice + gap) // 2 / 10**places
 
-    def fits(
-        cut: float, places: int, stored: Callable[[float], float], single: bool
-    ) -> bool:
+    def fits(cut: float, places: int, stored: Callable[[float], float], single: bool) -> bool:
         ends = (
-            [to_float32(scaling.forward(stored(v), single)) for v in p]
-            for p in pairs(cut, places)
+            [to_float32(scaling.forward(stored(v), single)) for v in p] for p in pairs(cut, places)
         )
-        return any(
-            cut in (middle, to_float32(middle)) for middle in (sum(e) / 2 for e in ends)
-        )
+        return any(cut in (middle, to_float32(middle)) for middle in (sum(e) / 2 for e in ends))
 
     # A frame that also has wider columns is scaled in 64 bits.
     ways: list[tuple[Callable[[float], float], bool]]
@@ -137,12 +123,7 @@ def _votes_of_round_values(scaling: Scaling, cuts: list[float]) -> int:
         lead, unlike = sum(single) - sum(double), sum(map(operator.ne, single, double))
         # A cut between values far apart fits by chance. So one arithmetic alone must give every
         # cut, or lead by more than chance does.
-        explaining = {
-            way > 0
-            for grid in grids
-            for way, fitting in enumerate(grid)
-            if all(fitting)
-        }
+        explaining = {way > 0 for grid in grids for way, fitting in enumerate(grid) if all(fitting)}
         is_clear = explaining == {lead < 0} or abs(lead) > 3 * math.sqrt(unlike)
         return lead if is_clear and abs(lead) > len(cuts) / 20 else 0
     return 0
@@ -164,11 +145,7 @@ def _sign_of_outputs(features: list[tuple[Scaling, list[float]]]) -> bool | None
         return output(high) == wanted
 
     # The outermost may only part missing values from the rest.
-    inner = [
-        (each, cut)
-        for each, cuts in features
-        for cut in sorted(cuts[:_MOST_CUTS])[1:-1]
-    ]
+    inner = [(each, cut) for each, cuts in features for cut in sorted(cuts[:_MOST_CUTS])[1:-1]]
     if not all(is_output(*each) for each in inner):
         return False
     misses = sum(not is_output(scaling, next_float32(cut, 1)) for scaling, cut in inner)
@@ -188,13 +165,9 @@ def _sign_of_central_cuts(scaling: Scaling, cuts: list[float]) -> bool | None:
         return None
 
     def miss(cut: float, single: bool) -> float:
-        return abs(
-            math.remainder(math.frexp(scaling.back(cut, single))[0] * 2**25, 1)
-        )
+        return abs(math.remainder(math.frexp(scaling.back(cut, single))[0] * 2**25, 1))
 
-    if sum(miss(cut, True) < 0.1 for cut in central) < 0.35 * len(
-        central
-    ):  # A fifth by chance.
+    if sum(miss(cut, True) < 0.1 for cut in central) < 0.35 * len(central):  # A fifth by chance.
         return False
     lead = sum(1 if miss(cut, True) < miss(cut, False) else -1 for cut in central)
     return lead > 0 if abs(lead) > 4 * math.sqrt(len(central)) else None
@@ -226,9 +199,7 @@ def _has_long_sums(step: Any) -> bool:
         return False
     counts = numpy.broadcast_to(step.n_samples_seen_, step.mean_.shape)
     long = []
-    for mean, variance, count in zip(
-        step.mean_.tolist(), step.var_.tolist(), counts.tolist()
-    ):
+    for mean, variance, count in zip(step.mean_.tolist(), step.var_.tolist(), counts.tolist()):
         total, spread = mean * count, math.sqrt(variance)
         # Weights lengthen a sum. A skewed feature, such as a probability, may have tiny values.
         if count % 1 or not spread > 0 or 0.25 < abs(mean) / spread < 1.5:
