@@ -52,7 +52,9 @@ def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
         recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
     report = checker.check(record.read(tmp_path / "record"), processes=1)
     assert not report.violations, f"{tmp_path}\n{report}"
-    assert report.figures["faults"] and report.figures["tables"], str(report)
+    assert report.figures["faults"], str(report)
+    for done in "made, saved to, altered and dropped", "records expired":
+        assert report.figures["tables"][done], str(report)
 
 
 @pytest.mark.parametrize("fault", nemesis.FURTHER_FAULTS)
