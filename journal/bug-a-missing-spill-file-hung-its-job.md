@@ -6,3 +6,5 @@ and refused it as if another replica could serve it. The round asked the same no
 A file that cannot be opened now loses the job's state as damage does, and the job starts again. 24 trials then all gave the answer.
 
 Test: `Exchange.StartsAgainIfASpilledPartCannotBeOpened`. It costs nothing.
+
+Files were later cut in half, zeroed, half overwritten and deleted under a job on three nodes, four times each. Every job gave the answer, within 10 s, and no node stopped.

@@ -17,4 +17,4 @@ both clients send the same call to another node, so it is made once.
 **Cost.** A slow request causes one small one every 2 s. When the whole log is down, a command fails up to 4 s later for each further node, and within a minute.
 
 **A node that reaches the log but not a range's holders** kept its jobs too. It now gives one up after 4 s without progress, if a range of its tables has a majority for the rest of the
-cluster and none that answers this node.
+cluster and none that answers this node (`test_broken_links.py`).

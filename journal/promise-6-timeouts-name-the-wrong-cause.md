@@ -16,3 +16,5 @@ for 2 s or a quarter of the timeout.
 **What failed.** Having the client put a sentence in front of the message left the wrong number in it.
 
 **Cost.** None.
+
+A tester later saw a save name 0.125 s for its timeout of 2: the time lost in asking a silent node for the epoch was left out. It now counts (`test_a_save_s_timeout_counts_the_wait_for_its_epoch`).

@@ -21,3 +21,6 @@ incoming byte.
 
 The simulator leaves dead processes in memory, inert, so that late events need no care. It therefore
 cannot catch a dangling `Env&`, though it does catch a dangling program.
+
+**Bursts of cancels** (a tester's lead) showed nothing. Forty threads submitted 600 endless, spilling and short jobs to three nodes, and cancelled each within half a second, by its handle or its id.
+589 were cancelled and 11 had their right answer. No cancel took over 0.3 s, and 3 s later no job or spill file was left.

@@ -197,7 +197,8 @@ class Transport:
         while (remaining := deadline - time.monotonic()) > 0 or cause is None:
             remaining = max(remaining, 0.001)
             address = self._choose(tried)
-            waited = timeout - remaining if cause else 0.0
+            # Asking for the epoch may have met a failure too.
+            waited = timeout - remaining if cause or timeout - remaining > FIRST_SHARE else 0.0
             attempt = Attempt(
                 address, min(share, remaining), remaining, silent, next(labels), waited, began
             )

@@ -314,20 +314,25 @@ Task<bool> AuditLog::write() {
   co_return written == count;
 }
 
-Task<> AuditLog::send_copies(std::vector<std::string> lines) {
-  const auto cell = view_.layout().cells().find(view_.cell());
-  if (lines.empty() || cell == view_.layout().cells().end()) co_return;
-  std::vector<NodeId> nodes = cell->second;
-  std::ranges::rotate(nodes, std::ranges::find(nodes, view_.self()));
-  std::erase_if(nodes, [&](NodeId node) { return node == view_.self() || view_.is_suspect(node); });
-  const auto cannot_store = [&](NodeId node) { return !view_.can_store(node); };
-  if (nodes.size() >= kFurtherCopies + std::ranges::count_if(nodes, cannot_store)) {
-    std::erase_if(nodes, cannot_store);
+// The next live nodes: first those that will keep them, and of those first the cell's own.
+std::vector<Address> AuditLog::copy_holders() const {
+  std::vector<const NodeInfo*> nodes;
+  for (const auto& [id, node] : view_.layout().nodes()) {
+    if (id != view_.self() && !view_.is_suspect(id)) nodes.push_back(&node);
   }
-  nodes.resize(std::min(nodes.size(), kFurtherCopies));
+  const auto end = nodes.begin() + static_cast<ptrdiff_t>(std::min(nodes.size(), kFurtherCopies));
+  std::ranges::partial_sort(nodes, end, {}, [&](const NodeInfo* node) {
+    return std::tuple(node->draining || !view_.can_store(node->id), node->cell != view_.cell(),
+                      node->id < view_.self(), node->id);
+  });
   std::vector<Address> addresses;
-  std::ranges::transform(nodes, std::back_inserter(addresses),
-                         [&](NodeId node) { return view_.address_of(node); });
+  std::transform(nodes.begin(), end, std::back_inserter(addresses),
+                 [](const NodeInfo* node) { return node->address; });
+  return addresses;
+}
+
+Task<> AuditLog::send_copies(std::vector<std::string> lines) {
+  const std::vector<Address> addresses = copy_holders();
   for (auto line = lines.begin(); line != lines.end();) {
     CopyEvents copy;
     for (size_t bytes = 0; line != lines.end() && bytes < kCopyBytes; ++line) {

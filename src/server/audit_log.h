@@ -1,6 +1,6 @@
 // The record of who did what: JSON lines in rotating files in the node's folder. Events wait in
 // memory for a moment, and another thread formats and writes them, so no request waits for it. Two
-// more nodes of the cell get a copy. Lines that the disk does not take wait until it does. For the
+// more nodes get a copy. Lines that the disk does not take wait until it does. For the
 // node's thread only.
 #pragma once
 
@@ -41,6 +41,7 @@ class AuditLog {
   void keep(Line line);
   // False if the disk failed.
   Task<bool> write();
+  std::vector<Address> copy_holders() const;
   Task<> send_copies(std::vector<std::string> lines);
 
   RealEnv& env_;

@@ -1,6 +1,10 @@
 """The audit matches on an event's own fields, and names every table that a job touches."""
 
+from pathlib import Path
+
 import pytest
+from ledgers import connect_through
+from local_cluster import wait_until
 
 import chunkwise
 
@@ -38,3 +42,17 @@ def test_second_tables_and_saved_ones_are_named(cluster):
         ] == "scores"
     assert not [event for event in db.audit(table="source") if "id" in event.keys()]
     assert "cards, ann to scores" in cluster.command("audit", "--table", "scores").stdout
+
+
+def test_a_node_that_is_alone_in_its_cell_has_copies(start_cluster):
+    cluster = start_cluster(4, cell_size=3)
+    cells = {node["address"]: node["cell"] for node in cluster.status()["nodes"]}
+    (lone,) = (
+        number
+        for number, node in enumerate(cluster.nodes)
+        if list(cells.values()).count(cells[node["address"]]) == 1
+    )
+    job = connect_through(cluster, lone).create_table("t", {"id": "int"}, "id").submit(ids)
+    assert job.result() == {}
+    copies = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes]
+    wait_until(lambda: sum(file.exists() and job.id in file.read_text() for file in copies) == 2, 20)

@@ -139,6 +139,14 @@ def test_a_command_finishes_a_save_that_was_given_up_as_it_committed(start_clust
     assert command.returncode == 0
 
 
+def test_a_save_s_timeout_counts_the_wait_for_its_epoch(shared_cluster, numbers):
+    with closing(FaultyLink(shared_cluster, shared_cluster.nodes[0]["address"])) as link:
+        table = link.db.table(numbers.name)
+        link.catch(b"/v1/snapshot")
+        with pytest.raises(chunkwise.LimitExceeded, match="timeout of 5 s"):
+            table.save(chunkwise.Source("def f(t):\n  while True: pass", "f"), to="never", timeout=5)
+
+
 def test_a_command_outlasts_a_restart_of_every_node(start_cluster, tmp_path):
     cluster = start_cluster(1)
     db = cluster.connect()
