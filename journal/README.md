@@ -259,6 +259,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
 - [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
+- [A node that was alone in its cell kept no copies of its audit record](bug-a-lone-node-kept-no-audit-copies.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)

@@ -55,4 +55,6 @@ def test_a_node_that_is_alone_in_its_cell_has_copies(start_cluster):
     job = connect_through(cluster, lone).create_table("t", {"id": "int"}, "id").submit(ids)
     assert job.result() == {}
     copies = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes]
-    wait_until(lambda: sum(file.exists() and job.id in file.read_text() for file in copies) == 2, 20)
+    wait_until(
+        lambda: sum(file.exists() and job.id in file.read_text() for file in copies) == 2, 20
+    )

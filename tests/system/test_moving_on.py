@@ -144,7 +144,9 @@ def test_a_save_s_timeout_counts_the_wait_for_its_epoch(shared_cluster, numbers)
         table = link.db.table(numbers.name)
         link.catch(b"/v1/snapshot")
         with pytest.raises(chunkwise.LimitExceeded, match="timeout of 5 s"):
-            table.save(chunkwise.Source("def f(t):\n  while True: pass", "f"), to="never", timeout=5)
+            table.save(
+                chunkwise.Source("def f(t):\n  while True: pass", "f"), to="never", timeout=5
+            )
 
 
 def test_a_command_outlasts_a_restart_of_every_node(start_cluster, tmp_path):
