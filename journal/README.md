@@ -301,6 +301,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
 - [A sort that is cut missed the error of two losers](bug-losers-that-could-not-be-compared.md)
+- [Methods that a class borrows from the library were left out](bug-methods-borrowed-from-the-library.md)
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)

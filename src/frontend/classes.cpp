@@ -33,6 +33,19 @@ bool is_allowed_base(py::handle base, ClassKind kind) {
   return kind == ClassKind::kException || harmless.contains(name);
 }
 
+bool is_copied_into_enum(py::handle type, const std::string& name, py::handle member) {
+  return among(name, {"__repr__", "__str__", "__format__", "__reduce_ex__"}) &&
+         member.is(py::getattr(type.attr("__bases__")[py::int_(-1)], name.c_str(), py::none()));
+}
+
+// Whether dataclass or namedtuple made the function for this very class and name.
+bool is_generated(py::handle type, const std::string& name, py::handle function) {
+  const py::object members = type.attr("__dict__");
+  const auto own_name = function.attr("__name__").cast<std::string>();
+  return (members.contains("__dataclass_fields__") || members.contains("_fields")) &&
+         (own_name == name || own_name.starts_with("_dataclass_"));
+}
+
 // A special method that is none of the job's functions, and that a rebuilt class would lack.
 bool is_borrowed(py::handle type, const std::string& name, py::handle member,
                  const JobSource& source) {
@@ -43,9 +56,8 @@ bool is_borrowed(py::handle type, const std::string& name, py::handle member,
   if (member.is_none()) return is_enum || name != "__hash__";
   const bool is_function = PyFunction_Check(member.ptr());
   if (is_function && source.definition_of(member.attr("__code__")) != nullptr) return false;
-  if (is_enum
-          ? member.is(py::getattr(type.attr("__bases__")[py::int_(-1)], name.c_str(), py::none()))
-          : is_function) {
+  if (is_enum ? is_copied_into_enum(type, name, member)
+              : is_function && is_generated(type, name, member)) {
     return false;
   }
   return is_behaviour(member) || PyCallable_Check(member.ptr()) != 0;
