@@ -9,4 +9,8 @@ of them is down, the page ends before it. At the end of a large range this costs
 on one core 154 s. Every answer was right. No job got `Unavailable` or began again, and no round took a node for silent. Two causes of such symptoms were found apart:
 [a lost order](bug-a-lost-order-is-never-sent-again.md) and [a missing spill file](bug-a-missing-spill-file-hung-its-job.md).
 
-The job of 5.1 GiB under a limit of 4 was not run again. That figure includes what the node has freed and not yet returned, which counts against its own budget.
+A second try put eight nodes in two cells on four cores, each node with all its processes on one core, and ran 40 jobs that regroup 1.5 million records. That took 22 s, and 46 s with all links
+sharing 600 Mbit/s. Again every answer was right, no job began again or moved, no round took a node for silent, and the largest node had 520 MiB of 700. Links a hundred times slower
+[do make nodes seem silent](hang-30-slow-links-between-nodes.md).
+
+The job of 5.1 GiB under a limit of 4 was not run at that size again. That figure includes what the node has freed and not yet returned, which counts against its own budget.

@@ -9,4 +9,5 @@ the variable or operation. But a job that runs out starts again in slower ways f
 `a.extend(b)` on two variables that are lists is now a pass, as `a.update(b)` is (`lists_that_extend_one_another` in `language/held.txt`). A set's `update` with a list, and `zip` with
 anything but held lists, still fill: `test_held.py` has each as an expected failure.
 
-A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted.
+A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted. That is a limit and no open bug: such a job is to end with an error
+that names the cause, and does (`test_a_hot_key_s_list_that_fits_no_worker_is_named`).

@@ -12,4 +12,4 @@ Test: `Replicas.ALeaseOutlastsATimeInWhichItCouldNotBeRenewed`.
 
 - A node that is cut off from a working log for two minutes still loses its lease, and its job gets `SnapshotExpired`. The others cannot tell it from a dead one.
 - A kept result lives in its node's memory. The handle from `submit` runs the job again at the same snapshot if the node goes first (`tests/system/test_long_reads.py`). Picking it up by id after a
-  restart gets an error that says so. Keeping results on disk was not attempted.
+  restart gets an error that says so, which the same file tests. Keeping results on disk was not attempted.

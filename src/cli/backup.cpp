@@ -57,7 +57,7 @@ std::string page_name(const Json& table, size_t part, size_t page) {
 }
 
 // The records between two of the table's cuts. Returns the list of their pages.
-Json save_part(ApiClient& client, const fs::path& folder, const Json& table, uint64_t snapshot,
+Json save_part(Uplink& link, ApiClient& client, const fs::path& folder, const Json& table, uint64_t snapshot,
                size_t part) {
   const Json& cuts = table.at("cuts");
   Json request = {{"id", table.at("id")},
@@ -68,7 +68,7 @@ Json save_part(ApiClient& client, const fs::path& folder, const Json& table, uin
       table_path(table.at("name"), fmt::format("export?snapshot={}", snapshot));
   Json pages = Json::array();
   while (true) {
-    HttpResponse page = client.send("POST", path, to_text(request), kJsonType);
+    HttpResponse page = link.send(client, path, to_text(request), kJsonType);
     const std::string file = page_name(table, part, pages.size());
     posix::replace_file(folder / file, page.body);
     pages.push_back({{"records", std::stoull(page.headers.at("chunkwise-records"))},
@@ -121,12 +121,13 @@ std::optional<std::string> save_tables(const Target& target, const fs::path& fol
     in_order.emplace(std::pair(known.contains(table.at("id")), table.at("cuts").size()), &table);
   }
   const uint64_t snapshot = backup.at("snapshot");
+  Uplink link;
   for (const auto& entry : in_order) {
     Json& table = *entry.second;
     std::vector<Json> parts(table.at("cuts").size() + 1);
     Result<> saved = capture([&] {
       in_parallel(target, parts.size(), [&](ApiClient& client, size_t part) {
-        parts[part] = save_part(client, folder, table, snapshot, part);
+        parts[part] = save_part(link, client, folder, table, snapshot, part);
       });
     });
     if (!saved && !table_ids(target.connect()->get("/v1/tables")).contains(table.at("id")))

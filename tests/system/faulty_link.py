@@ -48,6 +48,7 @@ class FaultyLink:
         self._server = socket.create_server(("127.0.0.1", 0))
         self._mark, self._caught, self._has_caught = None, None, threading.Event()
         self._clients = []
+        self.answer = lambda request: None  # Bytes that it gives go in the node's place.
         self.address = f"127.0.0.1:{self._server.getsockname()[1]}"
         self.db = chunkwise.Database(Transport(lambda: [self.address], cluster.token, None))
         threading.Thread(target=self._accept, daemon=True).start()
@@ -97,7 +98,10 @@ class FaultyLink:
                         self._mark, self._caught = None, Caught(client, request)
                         self._has_caught.set()
                         break
-                    node.sendall(request)
+                    if reply := self.answer(request):
+                        client.sendall(reply)
+                    else:
+                        node.sendall(request)
             node.shutdown(socket.SHUT_RDWR)
 
     @staticmethod

@@ -1,6 +1,9 @@
 """Scans of many ranges, and jobs that outlast a fault."""
 
+import pytest
 from ledgers import FIXED_RANGES
+
+import chunkwise
 
 
 def test_a_scan_of_many_small_ranges_takes_few_requests(start_cluster, monkeypatch):
@@ -31,3 +34,13 @@ def test_a_submitted_job_keeps_its_snapshot_when_every_node_restarts(start_clust
     cluster.up()
     assert job.result() == 3
     assert job.id != first
+
+
+def test_a_job_that_is_picked_up_after_its_node_s_restart_says_so(start_cluster):
+    cluster = start_cluster(1)
+    job = cluster.connect().create_table("t", {"n": "int"}, "n").submit(len)
+    assert job.result() == 0
+    cluster.command("down")
+    cluster.up()
+    with pytest.raises(chunkwise.InvalidInput, match=f"{job.id}.*restarted.*submit it again"):
+        cluster.connect().job(job.id)

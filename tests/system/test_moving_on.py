@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -147,6 +148,25 @@ def test_a_save_s_timeout_counts_the_wait_for_its_epoch(shared_cluster, numbers)
             table.save(
                 chunkwise.Source("def f(t):\n  while True: pass", "f"), to="never", timeout=5
             )
+
+
+def test_a_backup_takes_one_page_at_a_time_if_several_get_nowhere(start_cluster, tmp_path):
+    """It takes the 30 s for which a command keeps trying."""
+    cluster = start_cluster(1, **FIXED_RANGES)
+    Ledger(cluster.connect(), accounts=100, ranges=4).fill(range(100), 2)
+    body = json.dumps({"error": {"code": "Unavailable", "message": "busy"}}).encode()
+    asked = {}
+
+    def refuse_a_crowd(request):
+        if b"/export" not in request:
+            return None
+        now = asked[request.partition(b"\r\n\r\n")[2]] = time.monotonic()
+        if sum(now - then < 0.5 for then in list(asked.values())) > 1 or len(asked) == 1:
+            return b"HTTP/1.1 503 Busy\r\ncontent-length: %d\r\n\r\n%s" % (len(body), body)
+
+    with closing(FaultyLink(cluster, cluster.nodes[0]["address"])) as link:
+        link.answer = refuse_a_crowd
+        assert "saved 200 records" in link.command("backup", tmp_path / "backup")
 
 
 def test_a_command_outlasts_a_restart_of_every_node(start_cluster, tmp_path):

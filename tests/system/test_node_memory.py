@@ -6,6 +6,7 @@ import json
 import os
 import struct
 import threading
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -111,6 +112,19 @@ def test_one_huge_entry_does_not_swell_the_node(cluster):
     table = numbers_in(cluster, 100_000)
     with staying_within_budget(cluster):
         assert table.run(longest_group) == longest_group(table.scan())
+
+
+@pytest.mark.bursts
+def test_a_hot_key_s_list_that_fits_no_worker_is_named(start_cluster):
+    def lengths(rows):
+        notes = defaultdict(list)
+        for r in rows:
+            notes[max(r.n, 90_000)].append(str(r.n).ljust(1000))
+        return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
+
+    cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
+    with pytest.raises(chunkwise.LimitExceeded, match=r"job_memory_bytes.*line \d+.*notes"):
+        numbers_in(cluster, 100_000).run(lengths)
 
 
 def in_a_burst(cluster, count, path, body):

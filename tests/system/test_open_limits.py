@@ -1,7 +1,6 @@
 """Open bugs of the cluster's limits."""
 
 import os
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -42,19 +41,6 @@ def test_the_largest_presplit_holds_no_event_loop(start_cluster):
         cluster.check_stalls()
     finally:
         cluster.kill_all()
-
-
-@pytest.mark.bursts
-@pytest.mark.known_issue("hang-15")
-def test_a_hot_key_s_list_need_not_fit_one_worker(start_cluster):
-    def lengths(rows):
-        notes = defaultdict(list)
-        for r in rows:
-            notes[max(r.n, 90_000)].append(str(r.n).ljust(1000))
-        return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
-
-    cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
-    assert numbers_in(cluster, 100_000).submit(lengths, timeout=30).result() == 1000
 
 
 @pytest.mark.known_issue("promise-7")

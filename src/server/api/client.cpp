@@ -171,12 +171,14 @@ Task<HttpResponse> ApiClient::throw_if_in_vain(std::string label) {
 HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_change) {
   Time deadline = scheduler_.now() + patience_;
   size_t silent_nodes = 0;
+  size_t unanswered_attempts = 0;
   bool maybe_applied = false;
   const uint64_t call = secure_random_number() | 1;
   uint64_t attempts = 0;
   doubts_ = {};
   for (size_t unreached_in_a_row = 0;; current_ = (current_ + 1) % nodes_.size()) {
     request.headers[kAttemptHeader] = fmt::format("{}.{}", call, attempts++);
+    doubts_.ended_attempt = false;
     const Time sent = heard_at_ = scheduler_.now();
     Result<HttpResponse> response = try_once(request, silence);
     if (response) return response.take();
@@ -194,9 +196,8 @@ HttpResponse ApiClient::persist(HttpRequest request, Duration silence, bool is_c
     }
     maybe_applied |= unanswered;
     // Time that went to a node which then failed is not held against the others.
-    if (unanswered) {
-      const bool was_doubted = std::exchange(doubts_.ended_attempt, false);
-      const bool is_excused = !was_doubted && ++silent_nodes < nodes_.size();
+    if (unanswered && ++unanswered_attempts <= nodes_.size()) {
+      const bool is_excused = !doubts_.ended_attempt && ++silent_nodes < nodes_.size();
       deadline += (is_excused ? scheduler_.now() : heard_at_) - sent;
     }
 
