@@ -244,6 +244,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: found while those were fixed
 
+- [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)

@@ -57,8 +57,8 @@ std::string page_name(const Json& table, size_t part, size_t page) {
 }
 
 // The records between two of the table's cuts. Returns the list of their pages.
-Json save_part(Uplink& link, ApiClient& client, const fs::path& folder, const Json& table, uint64_t snapshot,
-               size_t part) {
+Json save_part(Uplink& link, ApiClient& client, const fs::path& folder, const Json& table,
+               uint64_t snapshot, size_t part) {
   const Json& cuts = table.at("cuts");
   Json request = {{"id", table.at("id")},
                   {"columns", table.at("columns").size()},

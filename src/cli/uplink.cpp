@@ -7,8 +7,10 @@
 namespace chunkwise {
 
 HttpResponse Uplink::send(ApiClient& client, const std::string& target, const Bytes& page,
-                  std::string_view type) {
-  const auto send_once = [&] { return capture([&] { return client.send("POST", target, page, type); }); };
+                          std::string_view type) {
+  const auto send_once = [&] {
+    return capture([&] { return client.send("POST", target, page, type); });
+  };
   if (!is_narrow_) {
     const std::shared_lock shared(turn_);
     Result<HttpResponse> sent = send_once();

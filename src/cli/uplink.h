@@ -1,5 +1,5 @@
-// Sends or fetches the pages of a load or backup from several threads at once, or one at a time if the link or the node
-// cannot take them together. Thread-safe.
+// Sends or fetches the pages of a load or backup from several threads at once, or one at a time if
+// the link or the node cannot take them together. Thread-safe.
 #pragma once
 
 #include <atomic>
@@ -12,7 +12,8 @@ namespace chunkwise {
 class Uplink {
  public:
   // Throws what ApiClient::send throws.
-  HttpResponse send(ApiClient& client, const std::string& target, const Bytes& page, std::string_view type);
+  HttpResponse send(ApiClient& client, const std::string& target, const Bytes& page,
+                    std::string_view type);
 
  private:
   std::shared_mutex turn_;

@@ -56,7 +56,8 @@ void keep_part(Rope& kept, ResultPart part, uint64_t most) {
 
 Error no_such_job_error(JobId job) {
   return {ErrorCode::kInvalidInput,
-          "you have no job {}; it may have been forgotten, or its node restarted; submit it again", to_text(job)};
+          "you have no job {}; it may have been forgotten, or its node restarted; submit it again",
+          to_text(job)};
 }
 
 JobBook::JobBook(Env& env, ClusterView& view, JobService& jobs, Access& access, AuditLog& audit,
