@@ -70,7 +70,9 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
                 columns = [(n, c) for n, c in columns if n != index or not _numbers_rows(n, c)]
         elif index["name"] is not None and index["name"] not in table.schema.names:
             numbers = range(index["start"], index["stop"], index["step"])
-            if len(numbers) != metadata.get("rows") and not _is_in_order(table, index, numbers):
+            if len(numbers) != metadata.get("rows") and not _is_in_order(
+                table, metadata, index, numbers
+            ):
                 raise InvalidInput(
                     f"the index {index['name']!r} is not stored with the rows, and may no longer "
                     "fit them; convert the frame with preserve_index=True, or after reset_index()"
@@ -80,20 +82,25 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
     return pyarrow.table([column for _, column in columns], [name for name, _ in columns])
 
 
-def _is_in_order(table: Any, index: Mapping[str, Any], numbers: range) -> bool:
+def _is_in_order(
+    table: Any, metadata: Mapping[str, Any], index: Mapping[str, Any], numbers: range
+) -> bool:
     """A range is kept in the metadata alone, which stays as it is when a table is sorted. Sorting
-    copies every column, so one that is still the frame's own memory shows that the two go together.
-    Failing that, only the frame that the table was made from can."""
+    copies every column, so numbers that are all still the frame's own memory show that the two go
+    together. Failing that, only the frame that the table was made from can."""
     pandas, pyarrow = sys.modules.get("pandas"), sys.modules["pyarrow"]
     if len(numbers) != len(table) or pandas is None:
         return False
     rows, wanted = pyarrow.table(table.columns, table.schema.names), pandas.Index(numbers)
-    own = _buffers_of_numbers(rows)
-    if len(numbers) < 2 or any(not each.is_mutable and each.parent is None for each in own):
+    converted = [column.get("field_name") for column in metadata.get("columns", ())]
+    own = _buffers_of_numbers(rows.select([n for n in rows.schema.names if n in converted]))
+    if len(numbers) < 2 or (
+        own and not any(each.is_mutable or each.parent is not None for each in own)
+    ):
         return True
 
-    def has_its_rows(frame: Any) -> bool | None:
-        """None for a frame of other columns, or with another index."""
+    def has_its_order(frame: Any) -> bool | None:
+        """None for a frame that has other rows, or cannot tell."""
         try:
             if frame.index.name != index["name"] or not frame.index.equals(wanted):
                 return None
@@ -101,17 +108,23 @@ def _is_in_order(table: Any, index: Mapping[str, Any], numbers: range) -> bool:
                 pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
                 for _ in range(2)
             )
-            if not made.cast(rows.schema).equals(rows):
-                return False
+            if not (cast := made.cast(rows.schema)).equals(rows):
+                return False if _rows_in_any_order(cast) == _rows_in_any_order(rows) else None
         except (AttributeError, KeyError, TypeError, ValueError, pyarrow.ArrowException):
             return None
-        # A frame that was made from the table has its rows too, but lends it no memory.
-        lent = _addresses(made) & _addresses(again)
-        return not lent or not lent.isdisjoint(_addresses(rows))
+        # A frame that was made from the table has its rows too, but has not lent it their memory.
+        lent = _memory_of(made) & _memory_of(again)
+        return True if not lent or not lent.isdisjoint(_memory_of(rows)) else None
 
     frames = [each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame)]
-    found = set(map(has_its_rows, frames))
-    return True in found and (bool(own) or False not in found)
+    return set(map(has_its_order, frames)) - {None} == {True}
+
+
+def _rows_in_any_order(table: Any) -> list[int]:
+    hashes = sys.modules["pandas"].util.hash_pandas_object(
+        table.to_pandas(ignore_metadata=True), index=False
+    )
+    return sorted(hashes.tolist())
 
 
 def _buffers_of_numbers(table: Any) -> list[Any]:
@@ -126,8 +139,8 @@ def _buffers_of_numbers(table: Any) -> list[Any]:
     ]
 
 
-def _addresses(table: Any) -> set[int]:
-    return {each.address for each in _buffers_of_numbers(table)}
+def _memory_of(table: Any) -> set[tuple[int, bool]]:
+    return {(each.address, each.is_mutable) for each in _buffers_of_numbers(table)}
 
 
 def _numbers_rows(name: str, column: Any) -> bool:

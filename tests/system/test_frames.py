@@ -238,3 +238,12 @@ def test_a_folder_further_up_gives_a_column_that_the_table_has(table, tmp_path):
     parquet.write_table(pyarrow.table({"id": [1]}), folder / "0.parquet")
     made.load(folder / "0.parquet")
     assert list(made.scan()) == [{"id": 1, "year": 2026, "at": NOON}]
+
+
+def test_memory_that_pandas_shares_after_a_sort_does_not_vouch_for_it(db):
+    frame = indexed(n=[30, 10, 20])
+    ranked = pyarrow.Table.from_pandas(frame).sort_by("n")
+    shown = ranked.to_pandas(split_blocks=True), ranked.to_pandas(types_mapper=pandas.ArrowDtype)
+    for source in ranked, ranked.append_column("twice", [shown[0]["n"] * 2]):
+        with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+            db.load(next(_names), source, "id")

@@ -217,3 +217,16 @@ def test_each_record_of_an_ordinary_file_loads(load, text, options, count):
 def test_a_header_in_quotes_below_an_export_is_no_record(load):
     text = '"id","a",b\n"k1","x","y"\n"id","b","a"\n"k2","y","x"\n'
     assert "line 3: this looks like a second header" in load(text, "--key id")
+
+
+@pytest.mark.parametrize(
+    "first, later",
+    [
+        ("Page views 2025", "Page views 2026"),
+        ("Page 1 Account 7", "Page 2 Account 8"),
+        ("Sales", "Sales (2026)"),
+    ],
+)
+def test_only_the_number_of_a_page_may_differ_in_a_title(load, first, later):
+    text = f"{first},\nmonth,n\nJan,5\n{later},\nmonth,n\nJan,7\n"
+    assert "line 4: this looks like the title of a second table" in load(text, "--key month")

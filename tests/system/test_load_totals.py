@@ -160,7 +160,14 @@ def test_totals_are_known_across_the_blocks_of_a_large_file(load):
 @pytest.mark.parametrize("total", ["Total,,11.5", "TOTAL EUR,all,11.5", ",,11.5"])
 @pytest.mark.parametrize(
     "below",
-    [",,\nPrinted by Ann,,\n", ",,\nAnn,,\nPage 1 of 1,,\n", "\nRows:,2,\n", "Printed by Ann,,\n"],
+    [
+        ",,\nPrinted by Ann,,\n",
+        ",,\nAnn,,\nPage 1 of 1,,\n",
+        "\nRows:,2,\n",
+        "Printed by Ann,,\n",
+        "\nAnn,,\nTotal records:,2,\n",
+        "\nAnn,,\nRows:,2,\n",
+    ],
 )
 def test_the_advice_for_remarks_leaves_out_the_totals_too(load, total, below):
     options = KEYLESS
@@ -187,6 +194,10 @@ def test_lines_go_with_skip_and_load(load):
         ("day,shop,n\n2026-01-01,A,5.33\n2026-01-02,B,14.66\n2026-01-31,Total,20.00\n", 4),
         ("city,shop,n\nBonn,Total,12\nBonn,A,5\nBonn,B,7\nUlm,Total,13\nUlm,C,4\nUlm,D,9\n", 2),
         ("city,shop,n\nBonn,A,5\nBonn,B,7\nBonn,,12\nUlm,C,4\nUlm,D,9\nUlm,,13\n,,25\n", 8),
+        ("a,b,n\nN,x,5\nN,y,7\nN,NULL,12\nS,x,4\nS,NULL,4\nNULL,NULL,16\n", 7),
+        ("a,b,n\nN,Total,5\nN,x,5\nS,Total,13\nS,x,4\nS,y,9\n", 2),
+        ("a,b,n\nTotal,Total,25\nN,Total,12\nN,x,5\nN,y,7\nS,Total,13\nS,x,4\nS,y,9\n", 2),
+        ("shop,a,b\nA,1,5\nB,3,9\nAll,4,14\nSource: ERP,,\n", 4),
         ("id,shop,n\nx,A,5\ny,Total,2\nz,B,4\nz,Total,11\n", 5),
     ],
 )
@@ -198,3 +209,21 @@ def test_the_margins_of_pandas_are_totals(load):
     text = "shop,jan,feb,All\nA,5,1,6\nB,6,3,9\nAll,11,4,15\n"
     assert "line 4: this looks like a row of totals" in load(text, KEYLESS)
     assert load(text, KEYLESS + " --totals skip") == [("A", 5, 1, 6), ("B", 6, 3, 9)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "coupon,order,n\nSAVE,1,2\nSAVE,2,3\nSAVE,3,1\n,4,6\nSAVE,5,5\n,6,4\n",
+        "debit,credit\n200,\n100,\n,10\n10,\n,20\n200,\n,10\n,20\n",
+    ],
+)
+def test_a_record_without_its_first_field_is_no_row_of_totals(load, text):
+    loaded = load(text, KEYLESS)
+    assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
+
+
+@pytest.mark.known_issue("file-26")
+def test_totals_without_a_word_above_their_rows(load):
+    loaded = load("a,b,n\n,,25\nN,,12\nN,x,5\nN,y,7\nS,,13\nS,x,4\nS,y,9\n", KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 4

@@ -254,6 +254,17 @@ def test_errors_of_32_bits_that_nearly_cancel_do_not_show_64():
         chunkwise.model(trained)
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_small_tenths_in_32_bits_are_scored_alike(seed):
+    rng = numpy.random.default_rng(seed)
+    rows = numpy.column_stack([rng.integers(18, 80, 300), rng.normal(0, 0.2, 300).round(1)])
+    rows, target = rows.astype("float32"), rows @ [0.05, 5] + rng.normal(size=300)
+    steps = scaling.StandardScaler(), WITH_MISSING["xgboost regressor"]()
+    trained = pipeline.make_pipeline(*steps).fit(rows, target)
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
 @pytest.mark.known_issue("wrong-22")
 def test_a_model_that_was_trained_on_a_sparse_matrix():
     rows, labels = sample(1, False)

@@ -13,8 +13,6 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMostTitles = 50;
-constexpr std::array<std::string_view, 7> kPageWords = {"page",   "seite", "blatt", "pagina",
-                                                        "página", "sida",  "strona"};
 
 bool is_marked_as_text(std::string_view field) {
   return field.starts_with("=\"");
@@ -50,19 +48,34 @@ bool is_label(std::string_view field) {
   return trim(field).ends_with(':');
 }
 
+// Whether a number that follows `text` counts pages, as after "Page" or "Page 2 of".
+bool announces_a_page(std::string_view text) {
+  const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
+  const auto end = std::find_if(text.rbegin(), text.rend(), is_letter);
+  const auto start = std::find_if_not(end, text.rend(), is_letter);
+  const std::string word = fold_name({start.base(), end.base()});
+  if (among(word, {"of", "von", "de", "di", "van"}))
+    return announces_a_page({text.begin(), start.base()});
+  return among(word, {"page", "pg", "pag", "seite", "side", "sida", "pagina", "página", "strona"});
+}
+
 // Any other number, such as a year or an account's, tells one table from another.
-bool differ_in_page(Fields one, const std::vector<std::string>& other) {
-  if (!std::ranges::equal(one, other, is_same_but_for_numbers, bare, bare)) return false;
-  std::string before;  // The first difference.
-  for (size_t i = 0; i < one.size(); ++i) {
-    const std::string_view text = bare(one[i]);
-    const auto end = std::ranges::mismatch(text, bare(other[i])).in1;
-    before.append(text.begin(), end);
-    if (text != bare(other[i])) break;
+bool differ_in_page(Fields fields, const std::vector<std::string>& title) {
+  if (!std::ranges::equal(fields, title, is_same_but_for_numbers, bare, bare)) return false;
+  std::string before;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    before += ' ';
+    for (std::string_view one = bare(fields[i]), other = bare(title[i]); !one.empty();) {
+      if (is_digit(one[0])) {
+        if (take_digits(one) != take_digits(other) && !announces_a_page(before)) return false;
+        continue;
+      }
+      before += one[0];
+      one.remove_prefix(1);
+      other.remove_prefix(1);
+    }
   }
-  absl::AsciiStrToLower(&before);
-  return std::ranges::any_of(kPageWords,
-                             [&](auto word) { return before.find(word) != before.npos; });
+  return true;
 }
 
 }  // namespace
@@ -179,7 +192,11 @@ bool LaterHeaders::is_a_title_again(Fields filled) const {
     if (std::ranges::equal(filled, title.fields, {}, bare, bare)) return true;
     if (title.is_like_a_record || header_.fields.size() < 2) return false;
     // As in "Sales (continued)".
-    if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) return true;
+    if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) {
+      const std::string_view added = bare(filled[0]).substr(title.fields[0].size());
+      const std::string_view words(added.begin(), std::ranges::find_if(added, is_digit));
+      return words == added || announces_a_page(words);
+    }
     return differ_in_page(filled, title.fields);
   });
 }

@@ -15,6 +15,7 @@ namespace chunkwise {
 namespace {
 
 constexpr BlockSize kAnyBlock = {4 << 20, SIZE_MAX};
+constexpr size_t kMostRemarks = 5;
 constexpr size_t kMostNamed = 5;  // Rows in a note.
 
 uint64_t line_at(std::string_view text, size_t position, char newline) {
@@ -135,9 +136,11 @@ void RowFile::name_members(Survey& survey, ColumnNames& names) {
 bool RowFile::are_totals_named() const {
   if (options_.totals_lines.empty()) return false;
   bool any = false;
+  bool is_apart = false;  // As remarks are, from the table.
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
-      any |= is_named_as_totals(row.line) && holds_sums(row);
+      is_apart = is_named_as_totals(row.line) && (is_apart || row.after_blank);
+      any |= is_named_as_totals(row.line) && !is_apart && holds_sums(row);
     });
   });
   return any;
@@ -234,16 +237,19 @@ void RowFile::read(const TextBlock& block, const LineSink& sink) const {
 }
 
 uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) const {
-  uint64_t last_line = 0;
+  uint64_t last_line = UINT64_MAX;
   if (block.is_last) {
     const std::string blanks = fmt::format("\r\n\t \"{}", header_.dialect.delimiter);
     const char newline = header_.dialect.newline;
     std::string_view text = block.text;
-    do {
+    for (size_t remarks = 0; !text.empty();) {
       text = text.substr(0, text.find_last_not_of(blanks) + 1);
       last_line = block.first_line + line_at(text, text.size(), newline);
-      text = text.substr(0, text.rfind(newline) + 1);
-    } while (is_named_as_totals(last_line) && !text.empty());
+      const size_t start = text.rfind(newline) + 1;
+      const bool is_lone = text.find(header_.dialect.delimiter, start) == text.npos;
+      if (!is_named_as_totals(last_line) && (!is_lone || ++remarks > kMostRemarks)) break;
+      text = text.substr(0, start);
+    }
   }
   uint64_t headers = 0;
   LaterHeaders::Above above;
@@ -257,7 +263,7 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
     if (row.line == header_.line) return;
     if (is_named_as_totals(row.line)) return sink(row, false);
     if (later_headers_.is_left_out(row, above)) return void(++headers);
-    sink(row, row.line == last_line);
+    sink(row, row.line >= last_line);
   });
   if (block.is_last) LaterHeaders::finish(above, options_.totals_lines);
   return headers;

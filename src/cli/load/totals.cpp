@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "base/text.h"
 #include "cli/load/names.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr size_t kLongestLabel = 80;
 constexpr size_t kMostStarts = 64;
 constexpr uint64_t kTermsBeyondChance = 6;
+constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance.
 constexpr size_t kMostLinesNamed = 30;
 // A report rounds each row, and its total apart.
 constexpr double kRoundingShare = 1e-3;
@@ -92,6 +94,12 @@ std::pair<Label, size_t> find_label(Fields fields, bool is_last) {
   return {is_last && fields[0] == "All" ? Label::kAlone : Label::kNone, 0};
 }
 
+// A lone text, or one such as "Rows:" with its value.
+bool is_remark(Fields fields) {
+  if (trim(fields[0]).ends_with(':')) return label_in(fields[0]) == Label::kNone;
+  return is_word(fields[0]) && std::ranges::all_of(fields.subspan(1), is_blank);
+}
+
 size_t hash_of(std::string_view field) {
   return std::hash<std::string_view>()(trim(field));
 }
@@ -112,14 +120,15 @@ bool may_be_totals(const CsvRow& row, bool is_last) {
   const Fields fields = row.fields;
   if (fields.size() < 2 || row.is_exported()) return false;
   if (find_label(fields, is_last).first != Label::kNone) return true;
-  return (is_last ? !is_value(fields[0]) : fields[0].empty()) &&
-         std::ranges::any_of(fields, is_blank) && std::ranges::any_of(fields, is_number) &&
+  return is_last && !is_value(fields[0]) && std::ranges::any_of(fields, is_absent) &&
+         std::ranges::any_of(fields, is_number) &&
          std::ranges::all_of(fields.subspan(1),
                              [](auto f) { return is_absent(f) || is_number(f); });
 }
 
 bool holds_sums(const CsvRow& row) {
-  return !row.after_blank && std::ranges::any_of(row.fields, is_number) && may_be_totals(row, true);
+  return !is_remark(row.fields) && std::ranges::any_of(row.fields, is_number) &&
+         may_be_totals(row, true);
 }
 
 TotalsFinder::TotalsFinder(size_t width, const LoadOptions& options, Verdict verdict)
@@ -131,36 +140,44 @@ TotalsFinder::TotalsFinder(size_t width, const LoadOptions& options, Verdict ver
       habits_(width) {}
 
 void TotalsFinder::add(const CsvRow& row, bool is_last) {
+  is_below_totals_ &= is_remark(row.fields);
+  if (is_below_totals_) {
+    if (may_be_totals(row, is_last)) verdict_(row, false);
+    return remarks_.push_back(row.line);
+  }
+  remarks_.clear();
   if (!may_be_totals(row, is_last)) {
-    is_below_totals_ &=
-        is_word(row.fields[0]) && std::ranges::all_of(row.fields.subspan(1), is_blank);
-    if (is_below_totals_) return remarks_.push_back(row.line);
-    remarks_.clear();
     learn(row.fields);
     return add_up(row.fields);
   }
-  const bool has_label = find_label(row.fields, is_last).first != Label::kNone;
-  if (has_label && ++labels_ == 2) check_for_group_headings();
-  if (has_label && records_ == 0 && first_.line == 0 && !is_last) {
-    first_ = {{row.fields.begin(), row.fields.end()}, row.line};
-    add_up(row.fields);
-  } else if (!settle(row, is_last)) {
-    return add_up(row.fields);
+  check_heading();
+  const bool is_first = records_ == 0 && first_.line == 0 && !is_last;
+  if (is_first) first_ = {{row.fields.begin(), row.fields.end()}, row.line};
+  const bool is_totals = !is_first && settle(row, is_last);
+  if (!is_totals) add_up(row.fields);
+  if (first_.line != 0 && labelled_.size() < kHeadingsTried) {
+    labelled_.push_back(row.line);
+    heading_ = {{row.fields.begin(), row.fields.end()}, row.line};
+    heading_start_ = sums_;
   }
+  if (!is_first && !is_totals) return;
   starts_.push_back(sums_);
   if (starts_.size() > kMostStarts) starts_.erase(starts_.begin() + 2);
 }
 
-void TotalsFinder::check_for_group_headings() {
-  if (first_.line == 0 || records_ < 2) return;
-  const std::vector<std::string_view> fields(first_.fields.begin(), first_.fields.end());
-  Suspect first = describe({fields, first_.line}, false);
-  compare(fields, starts_[1], first);
-  heads_groups_ = first.match == Match::kExact && first.terms > 1;
+void TotalsFinder::check_heading() {
+  const SampledRow heading = std::exchange(heading_, {});
+  if (heading.line == 0) return;
+  const std::vector<std::string_view> fields(heading.fields.begin(), heading.fields.end());
+  Suspect row = describe({fields, heading.line}, false);
+  row.has_own_text &= !row.is_alone;  // That is the group's name.
+  compare(fields, heading_start_, row);
+  heads_groups_ |= row.match == Match::kExact && row.terms > 1;
 }
 
 void TotalsFinder::finish() {
   if (first_.line != 0) {
+    if (labelled_.size() > 1) check_heading();
     const std::vector<std::string_view> fields(first_.fields.begin(), first_.fields.end());
     starts_ = {starts_[1]};
     settle({fields, first_.line}, false);
@@ -172,6 +189,7 @@ void TotalsFinder::finish() {
   if (unsure == suspects_.end() && remarks_.empty() && (skip_ || suspects_.empty())) return;
   std::set<uint64_t> lines = named_;
   lines.insert(remarks_.begin(), remarks_.end());
+  if (heads_groups_) lines.insert(labelled_.begin(), labelled_.end());
   for (const Suspect& row : suspects_ | std::views::take(kMostLinesNamed)) {
     lines.insert(row.line);
   }
@@ -238,8 +256,7 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   const bool is_suspect = is_totals || records_ == 0 || is_in_doubt(suspect);
   if (!is_totals && !suspect.label_place) learn(row.fields);
   if (is_suspect) suspects_.push_back(std::move(suspect));
-  is_below_totals_ = is_totals && row.line != first_.line;
-  if (row.line != first_.line) remarks_.clear();
+  is_below_totals_ = is_totals;
   verdict_(row, is_totals);
   return is_totals;
 }
@@ -249,7 +266,6 @@ TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) co
   const auto [label, label_place] = find_label(fields, is_last);
   Suspect suspect{
       .line = row.line, .label = fmt::format("{:.60}", label_of(fields)), .is_last = is_last};
-  suspect.is_nameless = is_last && fields[0].empty();
   if (label != Label::kNone && label_place < habits_.size()) {
     suspect.label_place = label_place;
     suspect.is_alone = label == Label::kAlone;
@@ -270,6 +286,8 @@ TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) co
       suspect.has_own_text |= hash_of(field) != habits_[place].last_hash;
     }
   }
+  suspect.is_nameless =
+      is_last && is_absent(fields[0]) && (habits_[0].has_words || suspect.gaps.size() > 1);
   return suspect;
 }
 
@@ -281,7 +299,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   const uint64_t least_terms = likely && (is_unlike || (row.is_alone && row.leads)) ? 1 : 2;
   const bool may_be_rounded = likely || (row.is_alone && row.is_last);
   const bool is_outer = (row.is_last || row.line == first_.line) &&
-                        (is_unlike || row.is_nameless) && !row.has_own_text;
+                        (is_unlike || row.is_nameless || row.leads) && !row.has_own_text;
   Match best = Match::kNone;
   size_t sums = 0;
   size_t progressions = 0;  // Of those. 1, 2, 3 may be counting.

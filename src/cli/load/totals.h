@@ -11,7 +11,7 @@
 
 namespace chunkwise {
 
-// Cheap, and needs no other row. `is_last` is for the last row that --totals does not name.
+// Cheap, and needs no other row. `is_last` is for a row that only remarks may follow.
 bool may_be_totals(const CsvRow& row, bool is_last);
 
 // Whether a row that --totals names is more than a remark below the table.
@@ -70,7 +70,7 @@ class TotalsFinder {
 
   void add_up(Fields fields);
   void learn(Fields fields);
-  void check_for_group_headings();
+  void check_heading();
   bool settle(const CsvRow& row, bool is_last);
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;
@@ -89,11 +89,13 @@ class TotalsFinder {
   SampledRow first_;        // It may be the total of the rows below.
   bool is_closed_ = false;  // That row or the last adds up, so the file is one that has totals.
   uint64_t adding_up_ = 0;
-  bool heads_groups_ = false;  // The first row is the total of those up to the next label.
-  uint64_t labels_ = 0;
-  bool has_namesake_ = false;  // A record has the bare word.
+  bool heads_groups_ = false;       // Such a row is the total of those up to the next.
+  std::vector<uint64_t> labelled_;  // The first few lines with labels, if the file begins with one.
+  SampledRow heading_;              // The latest of them,
+  Sums heading_start_;              // and the sums there.
+  bool has_namesake_ = false;       // A record has the bare word.
   std::vector<Suspect> suspects_;
-  bool is_below_totals_ = false;   // With only lone words between,
+  bool is_below_totals_ = false;   // With only remarks between,
   std::vector<uint64_t> remarks_;  // which are on these lines.
 };
 
