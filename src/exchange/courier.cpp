@@ -60,7 +60,7 @@ Error Courier::silent(NodeId node) {
   return {ErrorCode::kUnreachable, "node {} is silent", node};
 }
 
-Task<> Courier::pause(NodeId to, Tries& tries, Duration patience, Error error) {
+Task<> Courier::pause(NodeId to, NodeId culprit, Tries& tries, Duration patience, Error error) {
   const ErrorCode code = error.code();
   if (code < ErrorCode::kTimeout) throw error;
   CW_PROBE("exchange.call_retried");
@@ -71,7 +71,7 @@ Task<> Courier::pause(NodeId to, Tries& tries, Duration patience, Error error) {
   // A full queue drains, so it does not use up the patience.
   if (!tries.failing_since || code == ErrorCode::kOverloaded) tries.failing_since = env_.now();
   if (env_.now() - *tries.failing_since >= (seems_down(to) ? patience : patience_))
-    throw lost_on(to, error.what());
+    throw lost_on(to, error.what()).blaming(culprit);
   if (code == ErrorCode::kUnreachable) is_down_(hop_to(to), Time{});
   co_await env_.sleep(tries.backoff);
   tries.backoff = std::min(2 * tries.backoff, 4 * check_interval());

@@ -28,7 +28,10 @@ class Courier {
   template <class Body>
   Task<typename Body::Reply> call(NodeId to, Body body) {
     const Letter<Body> letter{to, std::move(body)};
-    const Duration patience = patience_for(letter.body);
+    const Inventory* job = job_of(letter.body);
+    const Duration patience = job != nullptr ? patience_for(*job) : patience_;
+    // A job cannot do without its driver's node, but it can without one that does not reach it.
+    const NodeId culprit = job != nullptr && job->space.driver == to ? view_.self() : to;
     Watch watch;
     for (Tries tries; true;) {
       const NodeId hop = hop_to(to);
@@ -40,8 +43,8 @@ class Courier {
         done = co_await reply.next_within(check_interval());
       }
       if (done && done->result.ok()) co_return done->result.take();
-      if (!done && hop == to) throw lost_on(to, "it is silent");
-      co_await pause(to, tries, patience, done ? done->result.error() : silent(hop));
+      if (!done && hop == to) throw lost_on(to, "it is silent").blaming(culprit);
+      co_await pause(to, culprit, tries, patience, done ? done->result.error() : silent(hop));
     }
   }
 
@@ -118,15 +121,15 @@ class Courier {
     return std::clamp(Duration(job.age_nanoseconds), 2 * check_interval(), patience_);
   }
   template <class Body>
-  Duration patience_for(const Body& body) const {
+  static const Inventory* job_of(const Body& body) {
     if constexpr (requires { body.letters; }) {
-      return body.letters.empty() ? patience_ : patience_for(body.letters.front().body);
+      return body.letters.empty() ? nullptr : job_of(body.letters.front().body);
     } else if constexpr (requires { body.step; }) {
-      return patience_for(body.step.inventory);
+      return &body.step.inventory;
     } else if constexpr (requires { body.inventory; }) {
-      return patience_for(body.inventory);
+      return &body.inventory;
     } else {
-      return patience_;
+      return nullptr;
     }
   }
 
@@ -134,7 +137,7 @@ class Courier {
   const Address& address_of(NodeId node) const;
   bool is_lost(Watch& watch) const;
   static Error silent(NodeId node);
-  Task<> pause(NodeId to, Tries& tries, Duration patience, Error error);
+  Task<> pause(NodeId to, NodeId culprit, Tries& tries, Duration patience, Error error);
 
   Env& env_;
   const ClusterView& view_;

@@ -159,6 +159,26 @@ TEST(Exchange, SurvivesAnyOneBrokenLink) {
   EXPECT_GT(started_again, 10);
 }
 
+TEST(Exchange, SurvivesABrokenLinkOfADriverThatIsAloneInItsCell) {
+  constexpr size_t kDriver = 6;
+  uint64_t started_again = 0;
+  for (uint64_t seed = 0; seed < 15; ++seed) {
+    SCOPED_TRACE(seed);
+    const size_t other = 1 + (seed % (kDriver - 1));
+    Regrouping job({.seed = seed, .nodes = kDriver + 1, .cell_size = 3});
+    job.one_part = true;
+    const Address driver = job.cluster.machine(kDriver).address();
+    const Layout& layout = job.cluster.layout();
+    ASSERT_EQ(layout.cells().at(layout.node_at(driver)->cell).size(), 1);
+    job.cluster.simulator.cut(job.cluster.machine(other).address(), driver);
+    job.cluster.simulator.cut(driver, job.cluster.machine(other).address());
+    job.check(job.cluster.wait(job.cluster.start(kDriver, {}, {.timeout = 5min})));
+    EXPECT_LE(job.attempts, 2);
+    started_again += job.attempts > 1 ? 1 : 0;
+  }
+  EXPECT_GT(started_again, 0);
+}
+
 TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
   uint64_t started_again = 0;
   for (uint64_t seed = 0; seed < 24; ++seed) {

@@ -66,6 +66,7 @@ class Regrouping {
 
   JobCluster cluster;
   bool whole_keys = false;
+  bool one_part = false;
   bool copies = false;  // The regrouped records are written and gathered once more.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
@@ -165,6 +166,7 @@ class Regrouping {
 
   Task<ScratchId> gather(JobLink& link, Schema schema, std::vector<Said> all) const {
     GatherRequest request{.schema = std::move(schema), .position = 1, .whole_keys = whole_keys};
+    request.one_part = one_part;
     int64_t position = 0;
     for (Said& said : all) {
       if (!said.run) continue;
