@@ -51,8 +51,12 @@ bool Ballot::won(bool overdue) const {
   if (votes.has_sound_majority()) return true;
   if (!votes.has_quorum()) return false;
   if (!trial_) return true;
-  return (silent().empty() || overdue) && !heard(Verdict::kLogIsAhead) &&
-         !heard(Verdict::kMarkIsAhead);
+  // A seed outside the log may have seen what an operator has given up.
+  const bool lacks_entries = std::ranges::any_of(answers_, [&](const auto& each) {
+    return each.second && each.second->verdict == Verdict::kMarkIsAhead &&
+           (!votes.has_trusted_majority() || std::ranges::count(voters_, each.first) > 0);
+  });
+  return (silent().empty() || overdue) && !heard(Verdict::kLogIsAhead) && !lacks_entries;
 }
 
 std::string Ballot::describe(const Address& address) const {

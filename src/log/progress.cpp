@@ -69,15 +69,15 @@ void Progress::back_up(const Mismatch& mismatch, const LeaderView& view) {
   sent_ = snapshot.stamp.epoch;
 }
 
-std::optional<Body> Progress::next_message(const LeaderView& view) {
+std::optional<Body> Progress::next_message(const LeaderView& view, Epoch last) {
   if (transfer_ && transfer_->part_due) return next_part(view);
   if (!transfer_ && sent_ < view.log.base()) {
     sent_ = view.log.base();
     probing_ = probe_due_ = true;
   }
-  if (!probing_ && sent_ < view.log.last() &&
+  if (!probing_ && sent_ < last &&
       view.log.bytes_between(synced_, sent_) < kWindowMessages * view.settings.message_bytes) {
-    return next_entries(view);
+    return next_entries(view, last);
   }
   const bool has_news = !probing_ && view.committed > sent_committed_;
   if (probe_due_ || view.round > sent_round_ || has_news) {
@@ -95,9 +95,10 @@ SnapshotPart Progress::next_part(const LeaderView& view) {
   return {transfer.stamp, transfer.offset, transfer.bytes.size(), std::move(bytes)};
 }
 
-Append Progress::next_entries(const LeaderView& view) {
+Append Progress::next_entries(const LeaderView& view, Epoch last) {
   Append append = make_append(view.log.stamp_at(sent_), view);
   append.entries = view.log.copy_from(sent_.next(), view.settings.message_bytes);
+  append.entries.resize(std::min<size_t>(append.entries.size(), last.value - sent_.value));
   sent_ = append.entries.back().stamp.epoch;
   arrives_by_ = arrival_time(view.log.bytes_between(synced_, sent_), view);
   return append;

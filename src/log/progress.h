@@ -32,7 +32,8 @@ class Progress {
 
   void receive(const Report& report, const LeaderView& view);
   // Call until it returns none.
-  std::optional<Body> next_message(const LeaderView& view);
+  // It sends no entry after `last`.
+  std::optional<Body> next_message(const LeaderView& view, Epoch last);
 
  private:
   struct Transfer {
@@ -48,7 +49,7 @@ class Progress {
   void follow_transfer(const Report& report, const LeaderView& view);
   void back_up(const Mismatch& mismatch, const LeaderView& view);
   SnapshotPart next_part(const LeaderView& view);
-  Append next_entries(const LeaderView& view);
+  Append next_entries(const LeaderView& view, Epoch last);
   Stamp heartbeat_anchor(const LeaderView& view) const;
   Append make_append(Stamp previous, const LeaderView& view);
 

@@ -33,8 +33,9 @@ class Tally {
   }
 
   bool has_sound_majority() const { return sound_ >= majority(); }
+  bool has_trusted_majority() const { return sound_ + trusted_ >= majority(); }
   bool has_quorum() const {
-    return sound_ + trusted_ >= majority() ||
+    return has_trusted_majority() ||
            (heard_ == voters_ && sound_ + trusted_ + doubtful_ >= wide_quorum());
   }
 

@@ -142,7 +142,10 @@ void Raft::replicate() {
   // Reads that arrive during one round share the next.
   if (leadership_->round_wanted && confirmed_round() == leadership_->round) start_round();
   for (auto& [address, progress] : leadership_->followers) {
-    while (std::optional<Body> body = progress.next_message(view())) {
+    // After a power cut, so few voters would wait for ever for what only a learner had.
+    const bool may_be_ahead =
+        log_.membership().is_voter(address) || !needs_witnesses(log_.membership());
+    while (auto body = progress.next_message(view(), may_be_ahead ? log_.last() : synced_)) {
       send(address, std::move(*body));
     }
     if (address == leadership_->heir && !leadership_->heir_told && committed_ == log_.last() &&

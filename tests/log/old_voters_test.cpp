@@ -187,6 +187,27 @@ TEST(OldVoters, EmptiedSeedsDoNotVouchForAFounder) {
   expect_one_history(log, 2);
 }
 
+TEST(OldVoters, APowerCutDuringAWriteLeavesNoLearnerAheadOfItsVoter) {
+  LogCluster log(1, 1, 1);
+  log.simulator.run_on(log.node(0),
+                       log.member(0).set_voters({log.addresses[0]}, log.node(0).env().now() + 1min,
+                                                {log.addresses[1]}));
+  for (int cut = 0; cut < 10; ++cut) {
+    log.write(fmt::format("kept {}", cut));
+    log.simulator.run_for(1s);
+    SimNode& voter = log.node(0);
+    const DiskFaults usual = std::exchange(voter.disk_faults(), {.min_delay = 1s, .max_delay = 1s});
+    log.simulator.spawn_on(voter, [&voter]() -> Task<> {
+      co_await attempt(voter.program<LogNode>().client.propose("cut", voter.env().now() + 1s));
+    });
+    log.simulator.run_for(100ms);
+    voter.reboot();
+    voter.disk_faults() = usual;
+    start(log, 0);
+    ASSERT_TRUE(log.simulator.run_until([&] { return log.leader().has_value(); }, 20s));
+  }
+}
+
 // The second voter knows the third only as a learner, and neither of the two has it as a seed.
 TEST(OldVoters, TwoVotersWaitForALearnerThatMayHaveBeenPromoted) {
   LogCluster log(1, 2, 1);
