@@ -264,6 +264,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
+- [On two nodes, a power cut under writes stopped the log for good](bug-a-power-cut-left-the-learner-ahead.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
 - [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)

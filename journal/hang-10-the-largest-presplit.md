@@ -16,7 +16,8 @@ A flat profile showed no one cause. One with callers did:
 
 The trim plan was also quadratic in the ranges that a node lacks.
 
-The other table's calls now all succeed: the slowest of a run took 3 to 4 s in five runs and 9 s in one, with three nodes on four cores of a machine at two to three times its load. The longest turn was 0.2 to 0.3 s.
+The other table's calls now succeed: the slowest of a run took 3 to 4 s in five runs and 9 s in one, with three nodes on four cores of a machine at two to three times its load. The longest turn was 0.2 to 0.3 s.
+With three other clusters on those four cores, some calls still timed out after 10 s, and a node of 1 GiB reached 1.1.
 `test_the_largest_presplit_fails_no_other_tables_calls` shows it.
 
 **Left.** A presplit is applied, sent and saved in the manifest in one turn each. Every delivery still moves each replica's epoch on, and every heartbeat visits each. Replicas would have to share one epoch, and the layout be applied in steps.

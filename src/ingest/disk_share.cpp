@@ -3,7 +3,7 @@
 namespace chunkwise {
 
 Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
-                          std::string writer) {
+                          std::string writer, bool only_deletes) {
   const TableInfo* info = layout.table(table);
   if (info == nullptr || !layout.users().has_quota(writer) ||
       !layout.users().has_quota(info->creator)) {
@@ -23,14 +23,15 @@ Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& st
   }
   // A disk that hangs must not hold up writes that other nodes can store.
   auto space = co_await within(100ms, attempt(env.disk().space()));
-  if (!space || !*space || (*space)->total_bytes == 0 || taken <= (*space)->free_bytes) co_return;
+  if (!space || !*space || (*space)->total_bytes == 0) co_return;
+  if (taken <= (*space)->free_bytes * (only_deletes ? 3 : 1)) co_return;
   // Otherwise something else has filled this disk, and another node may take the write.
   const bool is_their_doing = taken >= (*space)->total_bytes / 3;
   throw Error(
       is_their_doing ? ErrorCode::kLimitExceeded : ErrorCode::kUnavailable,
       "the tables that {} has made take {} MiB on {}, which is more than its disk has free; "
-      "delete records, drop a table, add nodes, or have an administrator make the table",
-      creator, taken >> 20, env.address());
+      "{}drop a table, add nodes, or have an administrator make the table",
+      creator, taken >> 20, env.address(), only_deletes ? "" : "delete records, ");
 }
 
 }  // namespace chunkwise

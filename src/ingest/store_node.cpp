@@ -213,10 +213,9 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
   co_await parts_->wait_until_joined(deadline);
   if (request.batch.empty()) co_return (co_await parts_->log.read_index(deadline)).epoch;
   const auto rows = std::views::iota(size_t{0}, request.batch.size());
-  if (!std::ranges::all_of(rows, [&](size_t row) { return request.batch.is_delete(row); })) {
-    co_await require_disk_share(parts_->env, view().layout(), replicas(), request.table,
-                                request.user);
-  }
+  co_await require_disk_share(
+      parts_->env, view().layout(), replicas(), request.table, request.user,
+      std::ranges::all_of(rows, [&](size_t row) { return request.batch.is_delete(row); }));
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
   co_return co_await parts_->on_two_logs(
       parts_->intake.write(request.id, {request.table, std::move(batch)}, std::move(request.user),
@@ -227,7 +226,7 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
                              Time deadline, bool deletes, std::string user) {
   co_await parts_->wait_until_joined(deadline);
-  if (!deletes) co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user);
+  co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user, deletes);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, deletes,
                                 std::move(user));
 }

@@ -102,6 +102,14 @@ def test_a_user_without_rights_cannot_fill_every_disk_with_loads(cluster):
     write_megabytes(kept, 2, 10)
 
 
+def test_a_user_without_rights_cannot_fill_every_disk_with_deletes(cluster):
+    with chunkwise.connect(cluster.folder, token=cluster.connect().users.add("ann")) as ann:
+        table = ann.create_table("own", {"key": "bytes"}, "key")
+        with pytest.raises(chunkwise.Error, match="the tables that ann has made"):
+            for _ in range(300):
+                table.delete([os.urandom(2000) for _ in range(100)], timeout=5)
+
+
 def test_one_full_disk_is_not_seen_by_an_analyst(cluster):
     with chunkwise.connect(cluster.folder, token=cluster.connect().users.add("ann")) as ann:
         table = ann.create_table("own", {"id": "int", "s": "bytes"}, "id")
@@ -129,7 +137,7 @@ def test_a_user_over_the_share_may_delete_and_repeat_a_batch(cluster):
         table.load([{"id": i, "s": os.urandom(5000)} for i in range(400)])
     node = cluster.nodes[0]["dir"]
     with open(Path(node, "foreign"), "wb") as foreign:
-        os.posix_fallocate(foreign.fileno(), 0, shutil.disk_usage(node).free - (1 << 20))
+        os.posix_fallocate(foreign.fileno(), 0, shutil.disk_usage(node).free - (1700 << 10))
     assert "the tables that ann has made" in post("write", [{"id": -2}])["error"]["message"]
     assert post("write", [{"id": -1}], "writer=5&sequence=1") == first
     assert post("delete", [[-1]]).get("records") == 1
