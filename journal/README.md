@@ -279,6 +279,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
+- [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
 - [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)

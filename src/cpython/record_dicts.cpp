@@ -30,6 +30,28 @@ Py_hash_t hash_by_key(PyObject* object) {
   return key ? PyObject_Hash(key.ptr()) : -1;
 }
 
+void set_key(py::handle record, const py::tuple& names) {
+  static const py::handle kKeys = py::dict().release();
+  reinterpret_cast<RecordDict*>(record.ptr())->key = kKeys.attr("setdefault")(names, names).ptr();
+}
+
+PyObject* reduce_with_key(PyObject* object, PyObject* /*unused*/) {
+  return guarded([&] {
+    const py::handle names = reinterpret_cast<RecordDict*>(object)->key;
+    const py::object entries =
+        py::handle(reinterpret_cast<PyObject*>(&PyDict_Type)).attr("items")(py::handle(object));
+    return py::make_tuple(record_dict_type(), py::tuple(), names ? names : py::handle(Py_None),
+                          py::none(), py::iter(entries));
+  });
+}
+
+PyObject* restore_key(PyObject* object, PyObject* names) {
+  return guarded([&] {
+    set_key(object, py::reinterpret_borrow<py::object>(names));
+    return py::none();
+  });
+}
+
 PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
   PyObject* const own = PyObject_GenericGetAttr(object, name);
   PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
@@ -146,7 +168,10 @@ void let_dict_take_records() {
 }  // namespace
 
 py::handle record_dict_type() {
+  static PyMethodDef methods[] = {
+      {"__reduce__", reduce_with_key, METH_NOARGS}, {"__setstate__", restore_key, METH_O}, {}};
   static PyType_Slot slots[] = {
+      {Py_tp_methods, methods},
       {Py_tp_getattro, reinterpret_cast<void*>(get_entry_as_attribute)},
       {Py_tp_hash, reinterpret_cast<void*>(hash_by_key)},
       {Py_tp_richcompare, reinterpret_cast<void*>(PyDict_Type.tp_richcompare)},
@@ -162,14 +187,12 @@ py::handle record_dict_type() {
 }
 
 py::object make_record_dict(py::handle fields, const Schema& schema) {
-  static const py::handle kKeys = py::dict().release();
   py::list names;
   for (const ColumnIndex column : schema.key) {
     names.append(schema.columns[column].name);
   }
-  const py::tuple key = names;
   py::object made = record_dict_type()(fields);
-  reinterpret_cast<RecordDict*>(made.ptr())->key = kKeys.attr("setdefault")(key, key).ptr();
+  set_key(made, names);
   return made;
 }
 

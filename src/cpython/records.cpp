@@ -339,8 +339,9 @@ PyObject* describe_record(PyObject* object) {
 }
 
 PyObject* reduce_record(PyObject* object, PyObject* /*unused*/) {
-  return guarded(
-      [&] { return py::make_tuple(record_dict_type(), py::make_tuple(as_dict(object))); });
+  return guarded([&] {
+    return make_record_dict(as_dict(object), as_record(object).state->schema).attr("__reduce__")();
+  });
 }
 
 PyObject* copy_record(PyObject* object, PyObject* /*memo*/) {

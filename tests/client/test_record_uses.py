@@ -208,6 +208,20 @@ def test_a_record_is_itself_after_pickling(txns, monkeypatch):
     assert txns.run(lambda rows, others: pickled(others), others=txns) == expected
 
 
+def test_a_record_keeps_its_hash_through_pickles_and_their_copies(txns, monkeypatch):
+    def job(rows):
+        thawed = [pickle.loads(pickle.dumps(t)) for t in rows]
+        again = [
+            *map(copy.copy, thawed),
+            *copy.deepcopy(thawed),
+            *pickle.loads(pickle.dumps(thawed)),
+        ]
+        return len({*rows, *thawed, *again}), again
+
+    monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
+    assert txns.run(job) == job(list(txns.scan()))
+
+
 def test_scanned_records_can_be_sent(txns):
     def job(rows, some):
         return [(t.n, t["id"]) for t in some], len(set(some)), some
