@@ -19,3 +19,4 @@ It now has every range, as steps from one id to the next. That is at most 2 byte
 `test_a_missing_write_stops_no_range_between_its_keys` shows it with 600 ranges.
 
 **Left.** A range that splits or merges after the write, and then needs that chunk again after a restart, goes by the hull. Lists of keys would survive splits, but are many times larger.
+`test_a_missing_write_stops_no_range_that_has_split_since` is its expected failure.

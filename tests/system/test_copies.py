@@ -88,14 +88,7 @@ def test_the_last_node_of_a_rack_is_drained_while_writes_go_on(start_cluster):
     assert table.run(COUNT) == len(written)
 
 
-@pytest.mark.parametrize("ranges", [6, 600])
-def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
-    cluster = start_cluster(3, flush_interval="1h", merge_after="1h", **SMALL)
-    cluster.stall_limit = 1  # This is about what can be read.
-    cluster.connect().create_table("t", {"id": "int"}, "id")
-    rows = [{"id": number} for number in range(ranges)]
-    assert post(cluster, f"/v1/tables/t/presplit?ranges={ranges}", rows)[1] == {"ranges": ranges}
-    cluster.connect().table("t").write(rows)
+def write_to_three_new_nodes(cluster, rows):
     grow(cluster, 3)
     # A write goes to its own node and to the next two by id.
     fourth = cluster.status()["nodes"][3]["address"]
@@ -107,13 +100,41 @@ def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
 
     def write_to_new_nodes_alone():
         before = intake_of_holders()
-        table.write(rows[::2])
+        table.write(rows)
         return intake_of_holders() == before
 
     wait_until(write_to_new_nodes_alone, what="a write that only the new nodes hold")
+
+
+def get_from_the_first_three_nodes(cluster, key):
     cluster.kill_all()
     with contextlib.ExitStack() as running:
         for node in range(3):
             running.enter_context(started(cluster, node))
         wait_until(lambda: "is serving" in cluster.command("status", check=False).stdout)
-        assert connect_through(cluster, 0).table("t").get(1, timeout=10) is not None
+        return connect_through(cluster, 0).table("t").get(key, timeout=10)
+
+
+@pytest.mark.parametrize("ranges", [6, 600])
+def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
+    cluster = start_cluster(3, flush_interval="1h", merge_after="1h", **SMALL)
+    cluster.stall_limit = 1  # This is about what can be read.
+    cluster.connect().create_table("t", {"id": "int"}, "id")
+    rows = [{"id": number} for number in range(ranges)]
+    assert post(cluster, f"/v1/tables/t/presplit?ranges={ranges}", rows)[1] == {"ranges": ranges}
+    cluster.connect().table("t").write(rows)
+    write_to_three_new_nodes(cluster, rows[::2])
+    assert get_from_the_first_three_nodes(cluster, 1) is not None
+
+
+@pytest.mark.known_issue("hang-11", race=True)
+def test_a_missing_write_stops_no_range_that_has_split_since(start_cluster):
+    cluster = start_cluster(3, flush_interval="1h", merge_after="1h", range_bytes="64K", **SMALL)
+    cluster.connect().create_table("t", {"id": "int"}, "id")
+    rows = [{"id": number} for number in (0, 100_000, 200_000)]
+    assert post(cluster, "/v1/tables/t/presplit?ranges=3", rows)[1] == {"ranges": 3}
+    cluster.connect().table("t").write(rows)
+    write_to_three_new_nodes(cluster, rows[::2])
+    connect_through(cluster, 0).table("t").write([{"id": 100_001 + n} for n in range(10_000)])
+    wait_until(lambda: cluster.status()["tables"][0]["ranges"] > 3, what="a split")
+    assert get_from_the_first_three_nodes(cluster, 100_000) is not None
