@@ -23,7 +23,7 @@ The tests of the kernel's walls had used that way in. They now set `guard_jobs=f
 
 ## Changes that reached the same user's next job
 
-Audit hooks, codecs' error handlers, `sys.set...`, a built-in class's dict, a renamed key, a held lock, an abstract class's cache and the state of `random` all did. The check
+Codecs' error handlers, `sys.set...`, a built-in class's dict, a renamed key, a held lock, an abstract class's cache and the state of `random` all did. The check
 [between jobs](reusing-drivers.md) now covers keys, built-in classes and the few objects whose state is in C. Functions that set state in C end the driver, and the caches are emptied.
 A fresh process for each job would need no list, but a small job then takes 23 ms in place of 4. Test: `ExecutorTest` in `tests/worker`.
 
