@@ -29,3 +29,10 @@ would hold some while it waited for more.
 
 **Six exceptions of 20 MiB of control characters** took a node of 1 GiB to 1.9. Each reached the node unannounced, and its JSON, of 240 MiB, was built in one string that doubled as it grew. A driver now
 announces a long outcome, and waits its turn as a large result does. Texts are escaped in pieces, a `repr` result's too, and the traceback shares the message's. The peak is 409 MiB, and 444 at the largest message that such a node takes.
+
+## Writes that are read back at once
+
+The same 32 writes, each followed by three reads of its record, took nodes to 433 to 596 MiB (three runs): the write buffer was encoded for the readers beside its flush. A large encoding now waits
+for the merges' quarter too, for at most 5 s, as a disk may hang. Four runs then gave 358 to 496.
+
+**That is left open**, as an expected failure that depends on a race. The margin is thin, and the encoded layers that readers hold are still counted by nobody.

@@ -37,6 +37,9 @@ std::vector<Layer> with_own_mappings(std::vector<Layer> layers) {
 
 // Its input as records, its output by column, and that joined.
 constexpr uint64_t kCopiesInMerge = 3;
+// Only a large encoding for readers waits for other merges, and not for ever: the disk may hang.
+constexpr uint64_t kMemoryPerWaitingByte = 8;
+constexpr Duration kReadersPatience = 5s;
 
 uint64_t memory_to_merge(std::span<const HeldLayer> layers, uint64_t piece_bytes) {
   uint64_t all = 0;
@@ -236,7 +239,14 @@ bool Upkeep::encodes_aside(const Replica& replica) const {
 Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
   if (!encodes_aside(replica)) co_return;
   const auto turn = co_await replica.encode_turn_.acquire();
-  if (replica.recent_.covers(through) || !encodes_aside(replica)) co_return;
+  const auto is_due = [&] { return !replica.recent_.covers(through) && encodes_aside(replica); };
+  if (!is_due()) co_return;
+  std::optional<Semaphore::Permit> room;
+  if (const uint64_t bytes = kCopiesInMerge * replica.recent_.extent().bytes;
+      bytes > store_.env_.memory().limit() / kMemoryPerWaitingByte) {
+    room = co_await within(kReadersPatience, merge_memory_.acquire(bytes));
+    if (!is_due()) co_return;
+  }
   co_await take_step(replica, replica.recent_.plan_encoding());
 }
 

@@ -48,7 +48,7 @@ class Upkeep {
   Signal compaction_wanted_;
   Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
-  Semaphore merge_memory_;  // In bytes. Reads never wait for it, as its holders wait for the disk.
+  Semaphore merge_memory_;  // In bytes.
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;

@@ -184,6 +184,22 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
     assert [record.id for record in table.scan(["id"])] == list(range(batches))
 
 
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hang-8", race=True)
+def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(start_cluster):
+    cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
+    cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    data = os.urandom(14 << 20)
+
+    def write_and_read(number):
+        with cluster.connect() as db:
+            db.table("t").write([{"id": number, "data": data}], timeout=300)
+            assert all(db.table("t").get(number).data == data for _ in range(3))
+
+    with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
+        list(pool.map(write_and_read, range(32)))
+
+
 @pytest.mark.bursts
 def test_a_batch_that_can_never_fit_is_refused(cluster):
     table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
