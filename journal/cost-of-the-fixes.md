@@ -5,8 +5,10 @@ of an AMD EPYC that ran nothing else. The two builds ran in turn, three times ea
 
 | build | jobs a second, median | range |
 |---|--:|--:|
-| 4de5d71, release 0.2 | 482.0 | 479.4 to 485.7 |
-| 3ae30cc | 469.5 | 461.2 to 472.6 |
+| 4de5d71, release 0.2 | 485.1 | 481.2 to 494.5 |
+| d8a85d9 | 460.6 | 454.8 to 465.4 |
 
-That is 2.6% less. The 11 answers that the run checks were exact, and each of those jobs stayed parallel and native. All 177 jobs of the workload and the wide
-set keep their answers, and none stopped being parallel.
+That is 5% less. The 11 answers that the run checks were exact, and each of those jobs stayed parallel and native.
+
+Halfway, at 3ae30cc, it was 2.6% less (469.5 against 482.0). At that commit all 177 jobs of the workload and the wide
+set kept their answers, and none had stopped being parallel.
