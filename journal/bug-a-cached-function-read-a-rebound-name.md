@@ -6,7 +6,7 @@
 
 **Cause.** The test of purity counted the statements that bind a name, and not how often they run. It also overlooked results that a handler had cached while the name was still unbound.
 
-**Fix.** The one binding must be in the name's own scope, and in no loop. If the function has a `try`, the binding must also come before it.
+**Fix.** The one binding must be in the name's own scope, and in no loop. If the function has a `try` or a `with`, the binding must also come before it.
 
 **Tests.** `near/names.txt`.
 

@@ -8,7 +8,7 @@ datetime, or a list and a tuple. And in native code `([1], 2) in d.items()` was 
 **Cause.** A sort keeps only its best if any two keys can be compared. That test took all times for one family, and any objects or sequences for comparable if their parts were. A view of
 items was searched like a list.
 
-**Fix.** Such parts must be of one kind and one class, which has an order. A view of items looks the key up.
+**Fix.** Such parts must be of one kind and one class, which has an order. Only the first may be a Decimal, since a NaN raises (a tester found that). A view of items looks the key up.
 
 **Tests.** `near/top_k.txt` and `near/types.txt`.
 

@@ -22,6 +22,7 @@ from typing import Any
 from . import support
 from .scopes import UNDEFINED, Scope
 from .sources import Definition, find_function
+from .support import is_named_tuple
 from .values import Verbatim, import_expression, is_literal, is_standard
 
 _DECORATORS = {
@@ -134,13 +135,10 @@ def _identity(scope: Scope, name: str) -> Any:
 def hooks_for(kind: type) -> list[tuple[type, str]]:
     """The analyst's methods that Python calls when it makes such a class."""
     hooks = [(base, "__init_subclass__") for base in kind.__mro__[1:]]
+    hooks += [(base, "__init__") for base in kind.__mro__[1:] if issubclass(base, enum.Enum)]
     for meta in inspect.getmro(type(kind)):
         hooks += [(meta, name) for name in ("__new__", "__init__", "__prepare__", "__setattr__")]
     return [(o, name) for o, name in hooks if name in vars(o) and not is_standard(o.__module__)]
-
-
-def is_named_tuple(kind: type) -> bool:
-    return kind.__bases__[:1] == (tuple,) and "_fields" in vars(kind) and "_make" in vars(kind)
 
 
 class Outline:

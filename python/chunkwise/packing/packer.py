@@ -66,16 +66,10 @@ class Packer:
         self.definitions: list[tuple[Global, Any]] = []  # Functions and classes.
         self.bound: dict[Global, Variable] = {}
         self.sent: list[tuple[Snippet, Scope, str]] = []  # Each with its module.
-        self.standard: dict[
-            Global, None
-        ] = {}  # What it uses of the library. A name may be empty.
-        self.whole_modules: list[
-            ModuleType
-        ] = []  # Used otherwise than as `module.name`.
+        self.standard: dict[Global, None] = {}  # What it uses of the library. A name may be empty.
+        self.whole_modules: list[ModuleType] = []  # Used otherwise than as `module.name`.
         self.whole_standard: set[str] = set()  # Likewise, of the library.
-        self._places: dict[
-            int, Global
-        ] = {}  # By the id of a definition or shared value.
+        self._places: dict[int, Global] = {}  # By the id of a definition or shared value.
         self._unfinished: set[int] = set()
         self._claims: dict[Global, Variable] = {}  # What is bound, or is about to be.
         self._assigned: set[Global] = set()
@@ -94,10 +88,7 @@ class Packer:
     def entry_point(self, function: Callable[..., Any]) -> str:
         place = self.define(function)
         if place and place.module == self.home and place.name.isidentifier():
-            if (
-                place.name == getattr(function, "__name__", "")
-                or "lambda" in place.name
-            ):
+            if place.name == getattr(function, "__name__", "") or "lambda" in place.name:
                 return place.name
         place = Global(self.home, getattr(function, "__name__", "?"))
         if getattr(sys.modules.get(self.home), place.name, None) is not function:
@@ -122,9 +113,7 @@ class Packer:
         for _, definition in self.definitions:
             self.values.aliases.leave_namespaces(definition)
         self.values.refuse_detached()
-        copies = collections.Counter(
-            variable.identity for variable in self.bound.values()
-        )
+        copies = collections.Counter(variable.identity for variable in self.bound.values())
         for identity, name in self._rebound.items():
             if copies[identity] > 1:
                 raise InvalidInput(
@@ -132,15 +121,9 @@ class Packer:
                     "sent together; pass it as a parameter"
                 )
         if self._checks:
-            self.units.add_independent(
-                foreign_checks.MODULE, self._checks.module_text()
-            )
-            statement = (
-                f"{foreign_checks.ALIAS} = {import_expression(foreign_checks.MODULE)}"
-            )
-            for module in dict.fromkeys(
-                [self.home, *(module for _, _, module in self.sent)]
-            ):
+            self.units.add_independent(foreign_checks.MODULE, self._checks.module_text())
+            statement = f"{foreign_checks.ALIAS} = {import_expression(foreign_checks.MODULE)}"
+            for module in dict.fromkeys([self.home, *(module for _, _, module in self.sent)]):
                 self.units.add_independent(module, statement)
         return self.units.to_json()
 
@@ -192,16 +175,12 @@ class Packer:
 
         def send() -> None:
             with _blaming(user):
-                listed = ", ".join(
-                    [self.values.write(each, self.home) for each in arguments]
-                )
+                listed = ", ".join([self.values.write(each, self.home) for each in arguments])
             self.units.add_statement(self.home, f"{function}({listed})")
 
         self._soon(send)
 
-    def bind(
-        self, place: Global, variable: Variable, user: Snippet | None = None
-    ) -> None:
+    def bind(self, place: Global, variable: Variable, user: Snippet | None = None) -> None:
         if place in self.bound:
             return
         self.bound[place] = variable
@@ -263,14 +242,10 @@ class Packer:
         scope = Scope(function.__globals__, [function])
         with self._working_on(function):
             edits = self._edits(function, definition, scope, module)
-        name = (
-            getattr(definition.node, "name", None) or self.new_global("", "lambda").name
-        )
+        name = getattr(definition.node, "name", None) or self.new_global("", "lambda").name
         snippet = snippets.cut_function(definition, name, scope.outer_names, edits)
         with self._sending(function, name, snippet, scope, module) as place:
-            self.units.add_definition(
-                place.module, snippet, runs_code=bool(scope.early)
-            )
+            self.units.add_definition(place.module, snippet, runs_code=bool(scope.early))
         self._send_uses(snippet, scope, place.module)
         self._send_state(function, definition)
 
@@ -285,12 +260,8 @@ class Packer:
             module = self.home if is_standard(kind.__module__) else kind.__module__
             scope = scope or Scope(getattr(sys.modules.get(module), "__dict__", {}), [])
             module = scope.namespace.get("__name__") or module
-            early = functools.partial(
-                self._early, scope=scope, module=module, kind=kind
-            )
-            outline = classes.Outline(
-                kind, {method.member for method in methods}, early
-            )
+            early = functools.partial(self._early, scope=scope, module=module, kind=kind)
+            outline = classes.Outline(kind, {method.member for method in methods}, early)
             parts = tuple(
                 (
                     m.definition,
@@ -304,26 +275,16 @@ class Packer:
         name = kind.__name__
         if not name.isidentifier() or keyword.iskeyword(name):
             name = self.new_global("", "class").name
-        header = (
-            f"class {name}({outline.arguments}):"
-            if outline.arguments
-            else f"class {name}:"
-        )
+        header = f"class {name}({outline.arguments}):" if outline.arguments else f"class {name}:"
         outer = scope.outer_names
         snippet = snippets.cut_class(header, outline.statements, parts, outer)
         with self._sending(kind, name, snippet, scope, module) as place:
             if hooks:
-                self.units.add_statement(
-                    self.home, f"_hooks = {SUPPORT}.take_hooks(*{taken})"
-                )
+                self.units.add_statement(self.home, f"_hooks = {SUPPORT}.take_hooks(*{taken})")
             self.units.add_definition(place.module, snippet, runs_code=True)
             for finisher, renews in finishers:
-                call = (
-                    f"{expression_for(Global(module, finisher), place.module)}({name})"
-                )
-                self.units.add_statement(
-                    place.module, f"{name} = {call}" if renews else call
-                )
+                call = f"{expression_for(Global(module, finisher), place.module)}({name})"
+                self.units.add_statement(place.module, f"{name} = {call}" if renews else call)
             if hooks:
                 self.units.add_statement(self.home, f"{SUPPORT}.return_hooks(_hooks)")
         self._place_methods(kind, methods)
@@ -332,9 +293,7 @@ class Packer:
         self._send_uses(snippet, scope, place.module)
         for method in methods:
             self._send_state(method.function, method.definition)
-        for constant in (
-            kind.__members__.values() if issubclass(kind, enum.Enum) else ()
-        ):
+        for constant in kind.__members__.values() if issubclass(kind, enum.Enum) else ():
             for entry in support.attributes_of_member(constant).items():
                 self.call(
                     f"{SUPPORT}.assign",
@@ -348,33 +307,22 @@ class Packer:
     def _place_methods(self, kind: type, methods: list[classes.Method]) -> None:
         owner = self._places[id(kind)]
         made = [
-            name
-            for name, member in vars(kind).items()
-            if support.is_made_with(kind, name, member)
+            name for name, member in vars(kind).items() if support.is_made_with(kind, name, member)
         ]
         for name in (*made, *(method.member for method in methods)):
             place = Global(owner.module, f"{owner.name}.__dict__[{name!r}]")
-            if (
-                vars(kind)[name].__class__ is not FunctionType
-                or vars(kind)[name].__name__ == name
-            ):
+            if vars(kind)[name].__class__ is not FunctionType or vars(kind)[name].__name__ == name:
                 self._places.setdefault(id(vars(kind)[name]), place)
         for method in methods:
             path = f"{owner.name}.__dict__[{method.member!r}].{method.part}".rstrip(".")
             place = self._places[id(method.function)] = Global(owner.module, path)
             self.definitions.append((place, method.function))
 
-    def _early(
-        self, value: Any, scope: Scope, module: str, kind: type | None = None
-    ) -> str:
+    def _early(self, value: Any, scope: Scope, module: str, kind: type | None = None) -> str:
         """A literal or a name, for a value that is needed when a definition runs."""
         if is_literal(value):
             return ascii(value)
-        name = (
-            getattr(value, "__name__", "")
-            if isinstance(value, type | FunctionType)
-            else ""
-        )
+        name = getattr(value, "__name__", "") if isinstance(value, type | FunctionType) else ""
         is_hidden = kind and (
             name in vars(kind) or name in getattr(kind, "__dataclass_fields__", ())
         )
@@ -383,9 +331,7 @@ class Packer:
             place = self.new_global(module, "given")
             self.units.add_statement(module, f"{place.name} = {expression}")
             self._assigned.add(place)
-            name, scope.extra[place.name] = place.name, Verbatim(
-                expression_for(place, "")
-            )
+            name, scope.extra[place.name] = place.name, Verbatim(expression_for(place, ""))
         scope.early.append(name)
         return name
 
@@ -398,25 +344,17 @@ class Packer:
         kind: type | None = None,
     ) -> tuple[Edit, ...]:
         edits: list[Edit] = []
-        given = dict(enumerate(function.__defaults__ or ())) | (
-            function.__kwdefaults__ or {}
-        )
+        given = dict(enumerate(function.__defaults__ or ())) | (function.__kwdefaults__ or {})
         for key, node in snippets.defaults_of(definition.node):
             value = given.get(key)
-            if not (
-                isinstance(node, ast.Constant) and _same_literal(node.value, value)
-            ):
+            if not (isinstance(node, ast.Constant) and _same_literal(node.value, value)):
                 with _blaming(f"a default of {function.__qualname__}"):
                     edits.append((node, self._early(value, scope, module, kind)))
-        edits += snippets.absolute_imports(
-            definition.node, function.__globals__.get("__package__")
-        )
+        edits += snippets.absolute_imports(definition.node, function.__globals__.get("__package__"))
         if self._checks:
             body: Any = definition.node.body
             parts = body if isinstance(body, list) else [body]
-            edits += self._checks.edits(
-                parts, definition.file.lines, definition.file.name
-            )
+            edits += self._checks.edits(parts, definition.file.lines, definition.file.name)
         return *edits, *edit_totals(definition, self.totals)
 
     def _send_state(self, function: FunctionType, definition: Definition) -> None:
@@ -451,9 +389,7 @@ class Packer:
         modules = [module]
         if scope.outer_names:  # Closures that share a variable belong together.
             cells = {used[n].identity for n in scope.outer_names if n in used}
-            modules[:0] = [
-                p.module for p, v in self.bound.items() if v.identity in cells
-            ]
+            modules[:0] = [p.module for p, v in self.bound.items() if v.identity in cells]
         for module in modules:
             if all(self._is_free(Global(module, n), v, scope) for n, v in used.items()):
                 break
@@ -465,16 +401,12 @@ class Packer:
         for each in filter(used.__contains__, scope.early):
             if Global(module, each) not in self._assigned:
                 self._assign(Global(module, each), used[each].value)
-        self._rebound.update(
-            {used[n].identity: n for n in snippet.rebound if n in used}
-        )
+        self._rebound.update({used[n].identity: n for n in snippet.rebound if n in used})
 
         place, own = Global(module, name), Variable(value, id(value))
         if self._is_free(place, own, scope) and place not in self._assigned:
             yield place
-            self.bound.setdefault(
-                place, self._claims.setdefault(place, used.get(name, own))
-            )
+            self.bound.setdefault(place, self._claims.setdefault(place, used.get(name, own)))
             self._assigned.add(place)
         else:  # The name has another meaning by now, as after a decorator.
             kept, taken = self.new_global(module, "kept").name, place in self._assigned
@@ -484,9 +416,7 @@ class Packer:
             self._borrowed.add(place)
             place = self.new_global(module, name.strip("_"))
             self.units.add_statement(module, f"{place.name} = {name}")
-            self.units.add_statement(
-                module, f"{name} = {kept}" if taken else f"del {name}"
-            )
+            self.units.add_statement(module, f"{name} = {kept}" if taken else f"del {name}")
         self._places[id(value)] = place
         self.definitions.append((place, value))
 
@@ -503,18 +433,12 @@ class Packer:
 
     def _is_free(self, place: Global, variable: Variable, scope: Scope) -> bool:
         """Whether giving the name this meaning leaves the rest of the module as it was."""
-        taken = (
-            self._claims.get(place)
-            or self.bound.get(place)
-            or scope.look_up_global(place.name)
-        )
+        taken = self._claims.get(place) or self.bound.get(place) or scope.look_up_global(place.name)
         if taken is None:
             is_global = variable.identity == (id(scope.namespace), place.name)
             return is_global or not hasattr(builtins, place.name)
         is_fixed = callable(taken.value) or isinstance(taken.value, ModuleType)
-        return (
-            is_fixed and taken.value is variable.value
-        ) or taken.identity == variable.identity
+        return (is_fixed and taken.value is variable.value) or taken.identity == variable.identity
 
     def _assign(self, place: Global, value: Any) -> None:
         if value is UNDEFINED or place in self._assigned:
@@ -526,22 +450,16 @@ class Packer:
         else:
             expression = self.values.write(value, place.module)
         if expression != place.name and place not in self._assigned:
-            independent = (
-                self._uses_of_job == uses_before and place not in self._borrowed
-            )
+            independent = self._uses_of_job == uses_before and place not in self._borrowed
             independent &= not isinstance(value, Verbatim)
-            add = (
-                self.units.add_independent if independent else self.units.add_statement
-            )
+            add = self.units.add_independent if independent else self.units.add_statement
             add(
                 place.module,
                 _standard_import(value, place.name) or f"{place.name} = {expression}",
             )
         self._assigned.add(place)
 
-    def _follow_modules(
-        self, snippet: Snippet, scope: Scope, values: dict[str, Any]
-    ) -> None:
+    def _follow_modules(self, snippet: Snippet, scope: Scope, values: dict[str, Any]) -> None:
         """Sends the members of the analyst's modules that are reached as `module.name`."""
         meanings = list(values.items())  # A name may have several.
         for module_name, member, alias in snippet.imports:
@@ -557,9 +475,7 @@ class Packer:
                     meanings.append((top, sys.modules[top]))
                     self._follow(sys.modules[top], rest, snippet)
         for (root, *path), (name, value) in itertools.product(snippet.paths, meanings):
-            if root == name and isinstance(
-                found := self._follow(value, path, snippet), ModuleType
-            ):
+            if root == name and isinstance(found := self._follow(value, path, snippet), ModuleType):
                 self.add_module(found)
 
     def _follow(self, value: Any, path: list[str], user: Snippet) -> Any:
@@ -567,19 +483,12 @@ class Packer:
             if not isinstance(value, ModuleType):
                 return None
             if name not in vars(value):
-                return (
-                    value
-                    if name == "__dict__" or "__getattr__" in vars(value)
-                    else None
-                )
+                return value if name == "__dict__" or "__getattr__" in vars(value) else None
             module, value = value, vars(value)[name]
             if not is_standard(module.__name__):
                 variable = Variable(value, (id(vars(module)), name))
                 self.bind(Global(module.__name__, name), variable, user)
-            elif (
-                isinstance(value, ModuleType)
-                and value.__name__ == f"{module.__name__}.{name}"
-            ):
+            elif isinstance(value, ModuleType) and value.__name__ == f"{module.__name__}.{name}":
                 self.units.add_independent(self.home, import_expression(value.__name__))
             else:
                 self.use_standard(Global(module.__name__, name))
@@ -596,23 +505,13 @@ def _blaming(user: str) -> Iterator[None]:
 
 def _refuse_unloaded(package: ModuleType, member: str) -> None:
     name = f"{package.__name__}.{member}"
-    if (
-        "__path__" in vars(package)
-        and member not in vars(package)
-        and not is_standard(name)
-    ):
+    if "__path__" in vars(package) and member not in vars(package) and not is_standard(name):
         if importlib.util.find_spec(name):
-            raise Refused(
-                f"the job imports {name}, which is not loaded here; import it first"
-            )
+            raise Refused(f"the job imports {name}, which is not loaded here; import it first")
 
 
 def _variables(snippet: Snippet, scope: Scope) -> dict[str, Variable]:
-    return {
-        name: found
-        for name in snippet.names
-        if (found := scope.look_up(name)) is not None
-    }
+    return {name: found for name in snippet.names if (found := scope.look_up(name)) is not None}
 
 
 def _module_of(function: FunctionType) -> str | None:
@@ -624,15 +523,12 @@ def _same_literal(written: Any, value: Any) -> bool:
 
 
 def _is_context_manager(value: Any) -> bool:
-    return (
-        isinstance(value, FunctionType)
-        and value.__code__.co_qualname == _CONTEXT_MANAGER
-    )
+    return isinstance(value, FunctionType) and value.__code__.co_qualname == _CONTEXT_MANAGER
 
 
 def _is_generated_class(kind: type) -> bool:
     """Some makers of classes leave their own module's name on them."""
-    is_made = classes.is_named_tuple(kind) or "__dataclass_fields__" in vars(kind)
+    is_made = support.is_named_tuple(kind) or "__dataclass_fields__" in vars(kind)
     in_maker = kind.__module__ in ("types", "abc") and kind.__flags__ & _HEAP_TYPE
     return bool(is_made or in_maker) and standard_global(kind) is None
 

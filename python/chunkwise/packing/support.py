@@ -44,13 +44,11 @@ _BOOKKEEPING = frozenset(
     """__module__ __dict__ __weakref__ __doc__ __annotations__ __annotate__ __annotate_func__
     __annotations_cache__ __firstlineno__ __static_attributes__ __slotnames__ __slots__ _abc_impl
     __abstractmethods__ __dataclass_fields__ __dataclass_params__ __orig_bases__ __type_params__
-    __protocol_attrs__ __non_callable_proto_members__ __classdictcell__ _fields _field_defaults
+    __protocol_attrs__ __non_callable_proto_members__ __classdictcell__
     __readonly_keys__ __mutable_keys__""".split()
 )
 _GENERATORS = {"collections", "dataclasses", "enum", "functools", "reprlib", "typing"}
-_GENERATED = (
-    "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
-)
+_GENERATED = "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
 DATACLASS_OPTIONS = "init", "repr", "eq", "order", "unsafe_hash", "frozen"
 FIELD_OPTIONS = (
     "default",
@@ -65,9 +63,7 @@ FIELD_OPTIONS = (
 
 def is_generated(member: Any) -> bool:
     """Whether dataclass, namedtuple or the like wrote this method."""
-    function = (
-        getattr(member, "__func__", member) if isinstance(member, _HOLDING) else member
-    )
+    function = getattr(member, "__func__", member) if isinstance(member, _HOLDING) else member
     if not isinstance(function, types.FunctionType):
         return False
     module = function.__globals__.get("__name__", "")
@@ -86,16 +82,24 @@ def is_made_with(kind: Any, name: str, member: Any) -> bool:
         copied = "repr str format reduce_ex or and xor ror rand rxor invert new new_member".split()
         inherited = getattr(kind.__bases__[-1], name, None)
         is_copy = name.strip("_") in copied and (member is inherited or "new" in name)
-        return (
-            is_copy
-            or not name.startswith("__")
-            or "_from_" in function.__code__.co_name
-        )
+        return is_copy or not name.startswith("__") or "_from_" in function.__code__.co_name
     if "." not in function.__qualname__:  # The library's own helpers are private.
         return bool(function.__code__.co_name.startswith("_"))
-    is_maker = "__dataclass_fields__" in vars(kind) or "_fields" in vars(kind)
+    is_maker = "__dataclass_fields__" in vars(kind) or is_named_tuple(kind)
     is_own = is_maker and name in (function.__name__, "__replace__")
     return is_own or function.__module__ == "typing"
+
+
+def is_named_tuple(kind: type) -> bool:
+    return kind.__bases__[:1] == (tuple,) and "_fields" in vars(kind) and "_make" in vars(kind)
+
+
+def _is_kept_by_enum(kind: Any, name: str) -> bool:
+    if name in ("_generate_next_value_", "__init__"):  # They make members, so a base needs them.
+        return bool(kind.__members__)
+    if name[0] == name[-1] == "_" and name[1:2] != "_":
+        return name not in ("_missing_", "_numeric_repr_")
+    return name in kind.__members__ or name in ("__new__", "__new_member__", "__reduce_ex__")
 
 
 def members_of(kind: Any) -> dict[str, Any]:
@@ -104,28 +108,13 @@ def members_of(kind: Any) -> dict[str, Any]:
     for name, member in vars(kind).items():
         if name in _BOOKKEEPING or is_made_with(kind, name, member):
             continue
-        if (
-            isinstance(member, types.MemberDescriptorType)
-            and member.__objclass__ is kind
-        ):
+        if isinstance(member, types.MemberDescriptorType) and member.__objclass__ is kind:
             continue
-        if (
-            name in vars(kind).get("_fields", ())
-            and type(member).__name__ == "_tuplegetter"
-        ):
+        is_field = type(member).__name__ == "_tuplegetter" and name in vars(kind).get("_fields", ())
+        if is_named_tuple(kind) and (is_field or name in ("_fields", "_field_defaults")):
             continue
-        if isinstance(kind, enum.EnumType):
-            reserved = (
-                name[0] == name[-1] == "_" and name[1:2] != "_" and name != "_missing_"
-            )
-            for_members = name in ("__new__", "__new_member__", "__init__")
-            if (
-                reserved
-                or for_members
-                or name in kind.__members__
-                or name == "__reduce_ex__"
-            ):
-                continue
+        if isinstance(kind, enum.EnumType) and _is_kept_by_enum(kind, name):
+            continue
         members[name] = member
     return members
 
@@ -141,19 +130,13 @@ def aliases_of(kind: Any) -> dict[Any, Any]:
     if issubclass(kind, enum.Flag):  # It remembers the combinations that were made.
         return {v: m for v, m in found if type(v) is not int or 0 <= v != m._value_}
     members = kind.__members__
-    return {
-        v: m for v, m in found if members.get(m._name_) is not m or v not in [m._value_]
-    }
+    return {v: m for v, m in found if members.get(m._name_) is not m or v not in [m._value_]}
 
 
 def attributes_of_function(function: Any) -> dict[str, Any]:
     own = "__module__ __name__ __qualname__ __doc__ __annotations__ __annotate__ __type_params__"
-    own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(
-        function
-    )
-    return {
-        name: value for name, value in vars(function).items() if name not in own.split()
-    }
+    own += " cache_parameters register dispatch registry _clear_cache" * is_wrapper(function)
+    return {name: value for name, value in vars(function).items() if name not in own.split()}
 
 
 def is_wrapper(function: Any) -> bool:
@@ -169,15 +152,11 @@ def fields_of(kind: type) -> list[Any]:
 
 
 class Description:
-    def __init__(
-        self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x
-    ) -> None:
+    def __init__(self, definitions: list[Any], plain: Callable[[Any], Any] = lambda x: x) -> None:
         """`plain` gives what is sent in place of a value."""
         self.facts: dict[str, str] = {}
         self._plain = plain
-        self._definitions = {
-            id(each): number for number, each in enumerate(definitions)
-        }
+        self._definitions = {id(each): number for number, each in enumerate(definitions)}
         self._seen: dict[int, tuple[int, Any]] = {}
         self._unnumbered: list[Any] = []  # Such as the objects in sets.
 
@@ -209,9 +188,7 @@ class Description:
         members = members_of(kind)
         for name, member in members.items():
             self.add(f"{title}.{name}", member)
-        self.add(
-            f"class {title}", (type(kind), kind.__bases__, vars(kind).get("__slots__"))
-        )
+        self.add(f"class {title}", (type(kind), kind.__bases__, vars(kind).get("__slots__")))
         if isinstance(kind, enum.EnumType):
             for name, each in kind.__members__.items():  # type: ignore[var-annotated]
                 parts = each._name_, each._value_, attributes_of_member(each)
@@ -223,9 +200,7 @@ class Description:
             )
             self.add(f"the members of {title}", [each._name_ for each in kind])  # type: ignore
             return
-        made = [
-            name for name in _GENERATED if name in vars(kind) and name not in members
-        ]
+        made = [name for name in _GENERATED if name in vars(kind) and name not in members]
         self.add(f"the generated methods of {title}", made)
         if "_fields" in vars(kind) and issubclass(kind, tuple):
             self.add(
@@ -233,9 +208,7 @@ class Description:
                 (vars(kind)["_fields"], kind.__new__.__defaults__ or ()),
             )
         if options := vars(kind).get("__dataclass_params__"):
-            self.add(
-                f"dataclass {title}", [getattr(options, n) for n in DATACLASS_OPTIONS]
-            )
+            self.add(f"dataclass {title}", [getattr(options, n) for n in DATACLASS_OPTIONS])
             for field in fields_of(kind):
                 state = [getattr(field, name) for name in (*FIELD_OPTIONS, "metadata")]
                 self.add(f"field {title}.{field.name}", state)
@@ -250,9 +223,7 @@ class Description:
     def _text(self, value: Any, numbered: bool) -> str:
         kind = type(value)
         if kind in _ATOMS:
-            return (
-                hex(value) if kind is int and value.bit_length() > 64 else ascii(value)
-            )
+            return hex(value) if kind is int and value.bit_length() > 64 else ascii(value)
         if id(value) in self._definitions:
             return f"<definition {self._definitions[id(value)]}>"
         if (plain := self._plain(value)) is not value:
@@ -261,26 +232,17 @@ class Description:
             return value.__name__
         if isinstance(value, enum.Enum):
             return f"{self._text(kind, False)}.{value._name_}"
-        if kind is functools.partial and isinstance(
-            value.func, kind
-        ):  # Python may merge the two.
+        if kind is functools.partial and isinstance(value.func, kind):  # Python may merge the two.
             inner = value.func
-            merged = kind(
-                inner.func, *inner.args, *value.args, **inner.keywords | value.keywords
-            )
+            merged = kind(inner.func, *inner.args, *value.args, **inner.keywords | value.keywords)
             return self._text(merged, numbered)
         if isinstance(value, _HOLDING):
             parts = [getattr(value, name, None) for name in _HOLDERS]
             parts = [part for part in parts if part is not None]
             if id(kind) in self._definitions:
-                parts += [
-                    entry for entry in _state_of(value) if not entry[0].startswith("__")
-                ]
+                parts += [entry for entry in _state_of(value) if not entry[0].startswith("__")]
             return f"{kind.__name__}({self._items(parts, False)})"
-        if (
-            isinstance(value, types.MethodType)
-            and id(value.__func__) in self._definitions
-        ):
+        if isinstance(value, types.MethodType) and id(value.__func__) in self._definitions:
             return f"method({self._items([value.__func__, value.__self__], numbered)})"
         is_own = id(kind) in self._definitions
         if not is_own and (callable(value) or kind.__module__ in ("typing", "types")):
@@ -316,9 +278,7 @@ class Description:
                 return self._items(list(base.__iter__(value)), numbered)
         for base in set, frozenset:
             if isinstance(value, base):
-                return ", ".join(
-                    sorted([self._text(each, False) for each in base.__iter__(value)])
-                )
+                return ", ".join(sorted([self._text(each, False) for each in base.__iter__(value)]))
         for base in int, float, decimal.Decimal:
             if isinstance(value, base):
                 return str(base.__repr__(value))
@@ -326,9 +286,7 @@ class Description:
 
     def _items(self, values: list[Any], numbered: bool) -> str:
         kinds = set(map(type, values))
-        if kinds <= _ATOMS and (
-            int not in kinds or kinds == {int} and _are_small(values)
-        ):
+        if kinds <= _ATOMS and (int not in kinds or kinds == {int} and _are_small(values)):
             return ascii(values)[1:-1]
         return ", ".join([self._text(value, numbered) for value in values])
 
@@ -355,10 +313,7 @@ def _state_of(value: Any) -> list[Any]:
 
 def labels_of(value: Any) -> dict[str, Any]:
     """What a definition has that no analysis depends on. It is set after rebuilding."""
-    labels = {
-        n: getattr(value, n)
-        for n in ("__name__", "__qualname__", "__module__", "__doc__")
-    }
+    labels = {n: getattr(value, n) for n in ("__name__", "__qualname__", "__module__", "__doc__")}
     if not isinstance(labels["__doc__"], str | None):
         del labels["__doc__"]
     if isinstance(value, abc.ABCMeta):
@@ -410,9 +365,7 @@ def add_aliases(kind: Any, aliases: dict[Any, Any]) -> None:
     kind._value2member_map_.update(aliases)
 
 
-def set_loggers(
-    settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int
-) -> None:
+def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int) -> None:
     logging = __import__("logging")
     for name, state in settings.items():
         logger = logging.getLogger(name)
@@ -477,9 +430,7 @@ def config_parser(kind: Any, settings: dict[str, Any]) -> Any:
 
 def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
     """What they did for a new class has been done in the client, and is sent as state."""
-    taken = [
-        (owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)
-    ]
+    taken = [(owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)]
     for owner, name, _ in taken:
         type.__delattr__(owner, name)
     return taken
@@ -494,12 +445,8 @@ def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
 # the layout of its sets. The driver's pickler uses what follows. The client has its own `original`,
 # `fill_copy`, `laid_out`, `fill_set` and `Record` (results.py).
 
-originals: dict[
-    int, Callable[[], Any]
-] = {}  # By id. Each gives a recipe for pickle, or None.
-parts: dict[
-    int, Callable[[], Any]
-] = {}  # What those hold. Each gives a persistent id, or None.
+originals: dict[int, Callable[[], Any]] = {}  # By id. Each gives a recipe for pickle, or None.
+parts: dict[int, Callable[[], Any]] = {}  # What those hold. Each gives a persistent id, or None.
 hashes_texts_alike = False
 
 
@@ -544,9 +491,7 @@ def _home_of(value: Any) -> str:
         return ""
     bases = (value if isinstance(value, type) else type(value)).__mro__
     modules = [base.__module__ for base in bases]
-    return next(
-        name for name in modules if name.partition(".")[0] in sys.stdlib_module_names
-    )
+    return next(name for name in modules if name.partition(".")[0] in sys.stdlib_module_names)
 
 
 class _Watch(Description):
@@ -557,9 +502,7 @@ class _Watch(Description):
         self._definitions, self._numbers = sent._definitions, sent._seen
         self._opened: set[int] = set()
         self._kept: dict[int, Any] = {}  # So that no other object gets such an id.
-        self.modules: set[
-            str
-        ] = set()  # Of the library's objects in the last that was looked at.
+        self.modules: set[str] = set()  # Of the library's objects in the last that was looked at.
 
     def _contents(self, value: Any, numbered: bool) -> str:
         base: Any
@@ -600,9 +543,7 @@ class _Watch(Description):
         if not isinstance(value, type | types.FunctionType | types.ModuleType):
             with contextlib.suppress(Exception):
                 parts = value.__reduce_ex__(4)[1:]
-                return [
-                    list(part) if isinstance(part, Iterator) else part for part in parts
-                ]
+                return [list(part) if isinstance(part, Iterator) else part for part in parts]
         return [self._id_of(value)]
 
     def _id_of(self, value: Any) -> int:
@@ -615,18 +556,14 @@ class Originals:
 
     def __init__(self, sent: Description, digest: str) -> None:
         self.objects: dict[str, Any] = {}
-        self.modules: dict[
-            str, set[str]
-        ] = {}  # By name, those that a copy of it would need.
+        self.modules: dict[str, set[str]] = {}  # By name, those that a copy of it would need.
         self._watch = _Watch(sent)
         self._states: dict[int, tuple[Any, str, set[int]]] = {}
         met = [each for _, each in sent._seen.values()] + sent._unnumbered
         kinds = set(filter(is_individual, set(map(type, met))))
         if not kinds:
             return
-        compared, rest = len(sent._seen), hashlib.blake2b(
-            digest.encode(), digest_size=6
-        )
+        compared, rest = len(sent._seen), hashlib.blake2b(digest.encode(), digest_size=6)
         for each in sent._unnumbered:  # It grows meanwhile.
             if id(each) not in sent._seen:
                 rest.update(sent.summary(each, True).encode())
@@ -676,9 +613,7 @@ def _watch_originals(sent: Originals, returnable: set[str]) -> None:
             parts[id(value)] = functools.partial(id_of, value, name)
 
 
-scanned_columns: set[
-    tuple[str, ...]
-] = set()  # Of the tables of which records have been sent.
+scanned_columns: set[tuple[str, ...]] = set()  # Of the tables of which records have been sent.
 
 
 def _note_scanned(sent: Description) -> None:
@@ -705,29 +640,19 @@ def prepare(text: str) -> dict[str, Any]:
 
 
 def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str | None:
-    if expected[
-        "context"
-    ]:  # Only in the driver, as a worker is given the context of each pass.
+    if expected["context"]:  # Only in the driver, as a worker is given the context of each pass.
         decimal.setcontext(_find(*expected["context"]))
     definitions = [_find(*place) for place in expected["definitions"]]
     for number, (definition, labels) in enumerate(zip(definitions, expected["labels"])):
         _label(definition, labels)
         if labels["__module__"] in expected["modules"]:  # A result can name it there.
-            vars(sys.modules[labels["__module__"]])[
-                expected["names"][number]
-            ] = definition
-    for number in expected[
-        "subclasses"
-    ]:  # This puts it last among the subclasses of its bases.
-        type.__setattr__(
-            definitions[number], "__bases__", definitions[number].__bases__
-        )
+            vars(sys.modules[labels["__module__"]])[expected["names"][number]] = definition
+    for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
+        type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for number, calls, results in expected["caches"]:
         cached, description = definitions[number], Description(definitions)
         for (arguments, keywords), result in zip(_find(*calls), results):
-            with contextlib.redirect_stdout(
-                io.StringIO()
-            ):  # The client has seen that already.
+            with contextlib.redirect_stdout(io.StringIO()):  # The client has seen that already.
                 again = cached(*arguments, **keywords)
             if description.summary(again) != result:
                 name = cached.__qualname__
@@ -764,6 +689,4 @@ def _label(definition: Any, labels: dict[str, Any]) -> None:
     store: Any = type.__setattr__ if isinstance(definition, type) else setattr
     for name, label in labels.items():
         if getattr(definition, name, None) != label:
-            store(
-                definition, name, frozenset(label) if isinstance(label, list) else label
-            )
+            store(definition, name, frozenset(label) if isinstance(label, list) else label)

@@ -198,24 +198,26 @@ bool are_ordered_alike(const Program& program, const Object& left, const Object&
   return left.index == right.index && (type.kind == ClassKind::kNamedTuple || type.order);
 }
 
-// Whether comparing two such values cannot raise, whichever of their parts tie.
-bool always_compares(const Terms& terms, const Abstract& value, int depth = 0) {
+// Whether comparing two such values cannot raise, whichever of their parts tie. A Decimal NaN
+// raises, and the fold sees every value only of the part that `leads`.
+bool always_compares(const Terms& terms, const Abstract& value, int depth = 0, bool leads = true) {
   constexpr int kMaxDepth = 4;
   const Heap& heap = terms.heap();
   if (value.objects.empty()) {
     // The fold itself compares every scalar.
     return depth == 0 ||
-           std::ranges::any_of(
-               std::array{kNumbers | kDecimal, kStr, kBytes, kTimedelta, kinds_of(Kind::kTimestamp),
-                          kinds_of(Kind::kDatetime), kinds_of(Kind::kDate)},
-               [&](Kinds family) { return value.only(family); });
+           std::ranges::any_of(std::array{leads ? kNumbers | kDecimal : kNumbers, kStr, kBytes,
+                                          kTimedelta, kinds_of(Kind::kTimestamp),
+                                          kinds_of(Kind::kDatetime), kinds_of(Kind::kDate)},
+                               [&](Kinds family) { return value.only(family); });
   }
   const auto compares_at = [&](const Value* key) {
     Abstract items;
     for (const uint32_t id : value.objects) {
       items.merge(heap.item(heap[id], key));
     }
-    return always_compares(terms, items, depth + 1);
+    return always_compares(terms, items, depth + 1,
+                           leads && key != nullptr && *key == Value::integer(0));
   };
   return depth < kMaxDepth && value.kinds == 0 &&
          std::ranges::all_of(

@@ -108,20 +108,26 @@ void Lowerer::class_pattern(const Node& node, const Operand& subject, const Jump
   } else if (positional.size() > fields.size()) {
     throw Unsupported{"a class pattern with too many parts"};
   }
-  // A missing attribute means no match, which is left to the driver.
+  // All are read before any is matched. A missing one means no match, which is left to the driver.
+  std::vector<std::pair<const Node*, Operand>> parts;
+  Names names;
   const auto part = [&](const Node& inner, const std::string& name) {
+    if (!names.insert(name).second) throw Unsupported{"two patterns on the attribute " + name};
     if (!fields.contains(name) && !py::hasattr(type.object, name.c_str())) {
       throw Unsupported{"a pattern on the attribute " + name};
     }
     Operand value;
     stop_on("builtins.AttributeError", [&] { value = attribute(subject, name, &inner); });
-    pattern(inner, value, mismatch, captures);
+    parts.emplace_back(&inner, std::move(value));
   };
   for (size_t i = 0; i < std::min(positional.size(), fields.size()); ++i) {
     part(*positional[i], fields[i].cast<std::string>());
   }
   for (size_t i = 0; i < node.words("kwd_attrs").size(); ++i) {
     part(*node.list("kwd_patterns")[i], node.words("kwd_attrs")[i]);
+  }
+  for (const auto& [inner, value] : parts) {
+    pattern(*inner, value, mismatch, captures);
   }
 }
 

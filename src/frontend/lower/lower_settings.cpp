@@ -150,19 +150,22 @@ void Lowerer::read_settings_directly() {
     for_each_instruction(program_.functions[function].body, [&](Instruction& read) {
       if (read.op != Op::kGetAttribute) return;
       const auto [classes, rest] = flow.of(function, read.arguments[0]);
-      const auto is_enum = [&](uint32_t type) {
-        return program_.classes[type].kind == ClassKind::kEnum;
+      const auto may_be = [&](ClassKind kind) {
+        return std::ranges::any_of(
+            classes, [&](uint32_t type) { return program_.classes[type].kind == kind; });
       };
-      if (rest.other || std::ranges::any_of(classes, is_enum)) return;
+      if (rest.other || may_be(ClassKind::kEnum)) return;
       const auto source = census.source(classes, read.name);
       Instruction direct{.op = Op::kLoad};
       if (const auto* maker = std::get_if<Instruction>(&source)) {
         direct = *maker;
       } else if (const auto* value = std::get_if<Value>(&source)) {
+        // A named tuple's field can also be reached without its name, and changed.
+        const bool is_watched = (value->kind() == Kind::kList || value->kind() == Kind::kDict) &&
+                                !may_be(ClassKind::kNamedTuple);
         const bool copies_will_do =
             is_scalar(*value) || (std::ranges::all_of(value->items(), is_scalar) &&
-                                  (value->kind() == Kind::kTuple || value->kind() == Kind::kList ||
-                                   value->kind() == Kind::kDict) &&
+                                  (value->kind() == Kind::kTuple || is_watched) &&
                                   attribute_is_only_looked_at(program_, read.name));
         if (!copies_will_do && !copies.contains({classes, read.name})) return;
         const auto [copy, added] = copies.try_emplace({classes, read.name}, origins_.size());

@@ -56,6 +56,9 @@ Arguments Lowerer::arguments_of(const Node& call) {
                                     : expression(given);
     if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
     if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
+    if (std::ranges::find_first_of(value.names, arguments.names) != value.names.end()) {
+      throw Unsupported{"a keyword that is given twice"};
+    }
     arguments.names.insert(arguments.names.end(), value.names.begin(), value.names.end());
     arguments.values.insert(arguments.values.end(), value.items.begin(), value.items.end());
   }

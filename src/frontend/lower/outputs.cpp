@@ -107,7 +107,8 @@ Operand Lowerer::call_output(const py::object& output, const py::object& method,
   }
   Operand argument = arguments.positional.front();
   if (is_csv_writer(output)) {
-    argument = call_live(library_object("builtins.tuple"), arguments);
+    stop_on("builtins.TypeError",  // The writer has an error of its own for that.
+            [&] { argument = call_live(library_object("builtins.tuple"), arguments); });
   } else if (is_dict_writer(output)) {
     argument = emit(Op::kCallMethod, {argument}, "copy");
   }

@@ -131,6 +131,7 @@ class Purity {
                is_fixed(node, owner, value_of_free_name(live, node.word("id"), owner == nullptr));
       }
       case Syntax::kTry:
+      case Syntax::kWith:
         return catches_ = true;
       case Syntax::kImport:
       case Syntax::kImportFrom:
