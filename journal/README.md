@@ -263,6 +263,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A node that was alone in its cell kept no copies of its audit record](bug-a-lone-node-kept-no-audit-copies.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
+- [A named tuple's list was frozen before the loop](bug-a-named-tuples-list-was-frozen.md)
 - [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
 - [On two nodes, a power cut under writes stopped the log for good](bug-a-power-cut-left-the-learner-ahead.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
@@ -280,6 +281,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
 - [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
+- [A class's attributes were taken for Python's own](bug-attributes-taken-for-pythons-own.md)
 - [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
 - [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
 - [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
@@ -293,6 +295,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Three drains that never ended](bug-drains-that-never-ended.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
 - [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
+- [Patterns, keywords and rows that should have raised](bug-errors-that-the-lowering-passed-over.md)
 - [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
 - [Folds hid the exceptions of the Decimal context](bug-folds-hid-the-decimal-contexts-traps.md)
 - [A job's handlers saw errors that CPython does not raise](bug-handlers-that-saw-another-error.md)

@@ -10,4 +10,4 @@
 
 **Tests.** The `borrowed_` cases of `tests/client/state.txt`.
 
-**Cost.** The 600 jobs of `tests/unseen` kept their modes and engines.
+**Cost.** The 600 jobs of `tests/unseen` kept their modes and engines. The first fix refused a generic named tuple from Python 3.12, whose hook is wrapped; a tester found that.

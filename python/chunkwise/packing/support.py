@@ -84,7 +84,7 @@ def is_made_with(kind: Any, name: str, member: Any) -> bool:
         is_copy = name.strip("_") in copied and (member is inherited or "new" in name)
         return is_copy or not name.startswith("__") or "_from_" in function.__code__.co_name
     if "." not in function.__qualname__:  # The library's own helpers are private.
-        return bool(function.__code__.co_name.startswith("_"))
+        return "_" in (function.__code__.co_name[0], function.__name__[0])
     is_maker = "__dataclass_fields__" in vars(kind) or is_named_tuple(kind)
     is_own = is_maker and name in (function.__name__, "__replace__")
     return is_own or function.__module__ == "typing"
