@@ -12,3 +12,15 @@ That is 5% less. The 11 answers that the run checks were exact, and each of thos
 
 Halfway, at 3ae30cc, it was 2.6% less (469.5 against 482.0). At that commit all 177 jobs of the workload and the wide
 set kept their answers, and none had stopped being parallel.
+
+## Loops that stopped being parallel
+
+An independent tester (a model) found four kinds that release 0.2 ran rightly and in parallel. Each fix turns away more than its bug needs. The times are of
+single runs on a million records, with three shared cores.
+
+| job | 0.2 | 321d992 |
+|---|--:|--:|
+| a class with a special method that has a default, such as `__repr__(self, indent=0)` | 0.023 s | 0.24 s |
+| `Country(t.country)` for an enum with `_missing_` | 0.025 s | 1.2 s |
+| `plain_dict \| a_defaultdict` | 0.036 s | 0.56 s |
+| `a_frozenset & d.keys()` | 0.27 s | 0.46 s |

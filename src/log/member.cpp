@@ -85,9 +85,7 @@ class LogMember::Impl {
   }
 
   Task<> wait_for_copy(Epoch epoch) {
-    while (is_leader() && raft_->all_learners_lack(epoch)) {
-      co_await changed_.wait();
-    }
+    return wait_while_lacking([this, epoch] { return raft_->all_learners_lack(epoch); });
   }
 
   Task<> hand_over() {
@@ -333,13 +331,28 @@ class LogMember::Impl {
     return stamp.epoch <= applied_.epoch && raft_->log().contains(stamp);
   }
 
+  bool has_applied_after(Term term) const {
+    const raft::EntryLog& log = raft_->log();
+    return log.position().term > term &&
+           (applied_.epoch == log.last() || applied_.epoch >= log.reign_start(log.last()));
+  }
+
+  // A lone voter that promotes a silent learner stops leading, with the epoch still on one disk.
+  // Then only an entry of a later term shows that another has it.
+  Task<> wait_while_lacking(std::function<bool()> lacks) {
+    if (!is_leader()) co_return;
+    const Term term = leading_;
+    while (is_leader() ? lacks() : !has_applied_after(term)) {
+      co_await changed_.wait();
+    }
+  }
+
   // A lone voter's learner may have to go on from its copy of the log. So its node must not hear of
   // an epoch that the copy lacks, or its replicas and its landmark would be of another history.
   Task<Answer> tell(Address node, Task<Answer> answering) {
     Answer answer = co_await answering;
-    while (!answer.missing && is_leader() && raft_->learner_lacks(node, answer.reply.stamp.epoch)) {
-      co_await changed_.wait();
-    }
+    const auto lacks = [&] { return raft_->learner_lacks(node, answer.reply.stamp.epoch); };
+    if (!answer.missing && is_leader() && lacks()) co_await wait_while_lacking(lacks);
     co_return answer;
   }
 

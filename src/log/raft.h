@@ -70,7 +70,8 @@ class Raft {
   // Once confirmed_round has reached the result, it was still the leader after this call.
   uint64_t request_round();
   uint64_t confirmed_round() const;
-  // Whether it is the only voter, and this learner has yet to sync `epoch`.
+  // Whether it committed `epoch` as the only voter, and this learner has yet to sync it. A
+  // promotion that has only been appended makes no difference.
   bool learner_lacks(const Address& learner, Epoch epoch) const;
   // The same, if it has learners and none has.
   bool all_learners_lack(Epoch epoch) const;
@@ -173,7 +174,7 @@ class Raft {
   bool in_touch(const Address& address) const;
   bool is_fit(const Address& address) const;
   bool set_learners(const std::vector<Address>& seated);
-  bool remove_voter(const std::vector<Address>& voters);
+  bool remove_voter(const std::vector<Address>& voters, const std::vector<Address>& learners);
   bool promote_learner(const std::vector<Address>& voters);
   bool change_voters(std::vector<Seat> seats);
 

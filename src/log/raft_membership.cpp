@@ -32,13 +32,13 @@ bool Raft::is_fit(const Address& address) const {
 bool Raft::learner_lacks(const Address& learner, Epoch epoch) const {
   const auto found = leadership_->followers.find(learner);
   return found != leadership_->followers.end() && found->second.synced() < epoch &&
-         log_.membership().voters().size() == 1;
+         (log_.membership().voters().size() == 1 || all_learners_lack(epoch));
 }
 
 bool Raft::all_learners_lack(Epoch epoch) const {
   return !leadership_->followers.empty() &&
          std::ranges::all_of(leadership_->followers,
-                             [&](const auto& each) { return learner_lacks(each.first, epoch); });
+                             [&](const auto& each) { return each.second.synced() < epoch; });
 }
 
 bool Raft::steer(const std::vector<Address>& voters, const std::vector<Address>& learners) {
@@ -47,7 +47,8 @@ bool Raft::steer(const std::vector<Address>& voters, const std::vector<Address>&
   if (!established() || handing_over() || log_.membership().epoch > committed_) return false;
   std::vector<Address> seated = voters;
   seated.insert(seated.end(), learners.begin(), learners.end());
-  if (set_learners(seated) || remove_voter(voters) || promote_learner(voters)) return false;
+  if (set_learners(seated) || remove_voter(voters, learners) || promote_learner(voters))
+    return false;
   const std::vector<Address> current = log_.membership().voters();
   const bool all_vote =
       std::ranges::all_of(voters, [&](const Address& voter) { return among(current, voter); });
@@ -69,8 +70,9 @@ bool Raft::set_learners(const std::vector<Address>& seated) {
   return changed;
 }
 
-// A voter goes only after its replacement has come, and one that is no help goes first.
-bool Raft::remove_voter(const std::vector<Address>& voters) {
+// A voter goes only after its replacement has come, and one that is no help goes first. One that is
+// to stay as a learner keeps its seat, since a lone voter's changes wait only for those seated.
+bool Raft::remove_voter(const std::vector<Address>& voters, const std::vector<Address>& learners) {
   std::vector<Address> unwanted = log_.membership().voters();
   if (unwanted.size() <= voters.size()) return false;
   std::erase_if(unwanted,
@@ -79,7 +81,12 @@ bool Raft::remove_voter(const std::vector<Address>& voters) {
   const Address& leaving =
       *std::ranges::min_element(unwanted, {}, [&](const Address& each) { return is_fit(each); });
   std::vector<Seat> seats = log_.membership().seats;
-  std::erase_if(seats, [&](const Seat& seat) { return seat.address == leaving; });
+  const auto seat = std::ranges::find(seats, leaving, &Seat::address);
+  if (among(learners, leaving)) {
+    seat->voter = false;
+  } else {
+    seats.erase(seat);
+  }
   return change_voters(std::move(seats));
 }
 

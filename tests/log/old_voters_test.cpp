@@ -208,6 +208,48 @@ TEST(OldVoters, APowerCutDuringAWriteLeavesNoLearnerAheadOfItsVoter) {
   }
 }
 
+// Changes wait for the learner's copy, so a moment without a learner would let them through.
+TEST(OldVoters, AVoteMovesBetweenTwoNodesWithoutLeavingOneAlone) {
+  LogCluster log(1, 1, 1);
+  const auto give_vote = [&](size_t leader, size_t voter) {
+    return attempt(log.member(leader).set_voters(
+        {log.addresses[voter]}, log.node(leader).env().now() + 1min, {log.addresses[1 - voter]}));
+  };
+  log.simulator.run_on(log.node(0), give_vote(0, 0));
+  log.simulator.run_on(log.node(0), give_vote(0, 1));
+  ASSERT_TRUE(log.simulator.run_until([&] { return log.member(1).is_leader(); }, 20s));
+  log.simulator.spawn_on(log.node(1), [&]() -> Task<> { co_await give_vote(1, 1); });
+  EXPECT_FALSE(
+      log.simulator.run_until([&] { return log.member(1).status().seats.size() < 2; }, 20s));
+  EXPECT_THAT(log.member(1).voters(), testing::ElementsAre(log.addresses[1]));
+  log.write("kept");
+}
+
+TEST(OldVoters, APromotionThatTheLearnerNeverHearsOfIsNoCopy) {
+  LogCluster log(1, 1, 1);
+  SimNode& voter = log.node(0);
+  LogMember& member = log.member(0);
+  log.simulator.run_on(
+      voter, member.set_voters({log.addresses[0]}, voter.env().now() + 1min, {log.addresses[1]}));
+  log.simulator.run_for(1s);
+  log.simulator.partition({log.addresses[1]});
+  bool is_copied = false;
+  log.simulator.spawn_on(voter, [&]() -> Task<> {
+    co_await voter.program<LogNode>().client.propose("alone", voter.env().now() + 1s);
+    TaskGroup promoting;
+    promoting.spawn([&]() -> Task<> {
+      co_await attempt(member.set_voters(log.addresses, voter.env().now() + 1min));
+    });
+    co_await member.wait_for_copy(member.status().applied.epoch);
+    is_copied = true;
+  });
+  log.simulator.run_for(20s);
+  ASSERT_FALSE(member.is_leader());
+  EXPECT_FALSE(is_copied);
+  log.simulator.heal();
+  EXPECT_TRUE(log.simulator.run_until([&] { return is_copied; }, 20s));
+}
+
 // The second voter knows the third only as a learner, and neither of the two has it as a seed.
 TEST(OldVoters, TwoVotersWaitForALearnerThatMayHaveBeenPromoted) {
   LogCluster log(1, 2, 1);
