@@ -311,6 +311,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
+- [On two nodes, a write was acknowledged on one log while the voters changed](bug-one-log-while-the-voters-changed.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
 - [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)

@@ -148,18 +148,10 @@ def standard_global(value: Any) -> Global | None:
     owner = getattr(value, "__self__", None)
     module = getattr(value, "__module__", None)
     if owner is not None and not isinstance(owner, ModuleType):
-        module = type(
-            owner
-        ).__module__  # Such as random.random, a method of a hidden object.
-    if (
-        not isinstance(name, str)
-        or not isinstance(module, str)
-        or not is_standard(module)
-    ):
+        module = type(owner).__module__  # Such as random.random, a method of a hidden object.
+    if not isinstance(name, str) or not isinstance(module, str) or not is_standard(module):
         return None
-    if isinstance(value, FunctionType) and not is_standard(
-        value.__globals__.get("__name__")
-    ):
+    if isinstance(value, FunctionType) and not is_standard(value.__globals__.get("__name__")):
         return None  # The analyst's wrapper, which has taken the name.
     public = module.removeprefix("_py_").lstrip("_").partition("._")[0]
     for candidate in (public, module):
@@ -175,14 +167,8 @@ def _changeable_globals(_modules: int) -> tuple[dict[int, Global], list[Any]]:
     places, held = {}, []
     loaded = [name for name in list(sys.modules) if is_standard(name)]
     for module in sorted(loaded, key=lambda name: (name.startswith("_"), len(name))):
-        for name, value in list(
-            getattr(sys.modules.get(module), "__dict__", {}).items()
-        ):
-            if (
-                type(value) in _SETTINGS
-                and name[:2] != "__"
-                and id(value) not in places
-            ):
+        for name, value in list(getattr(sys.modules.get(module), "__dict__", {}).items()):
+            if type(value) in _SETTINGS and name[:2] != "__" and id(value) not in places:
                 if not is_harmless(f"{module}.{name}"):
                     places[id(value)] = Global(module, name)
                     held.append(value)
@@ -200,16 +186,10 @@ def _settings_of(parser: Any) -> dict[str, Any]:
     for name, value in vars(parser).items():
         usual = new.get(name, dataclasses.MISSING)
         is_usual = type(value) is type(usual) and (
-            value == usual
-            or getattr(value, "__dict__", 0) == getattr(usual, "__dict__", 1)
+            value == usual or getattr(value, "__dict__", 0) == getattr(usual, "__dict__", 1)
         )
-        if (
-            name in ("_prefixes", "_comments", "_allow_unnamed_section")
-            and not is_usual
-        ):
-            raise Refused(
-                f"a ConfigParser's {name} cannot be sent; pass a dict of its sections"
-            )
+        if name in ("_prefixes", "_comments", "_allow_unnamed_section") and not is_usual:
+            raise Refused(f"a ConfigParser's {name} cannot be sent; pass a dict of its sections")
         if not is_usual and name not in ("_proxies", "_converters"):
             settings[name] = value
     return settings
@@ -220,9 +200,7 @@ def _order_beneath(ordered: Any) -> list[int] | None:
     places = {id(key): n for n, key in enumerate(collections.OrderedDict.keys(ordered))}
     order = [places.get(id(key), -1) for key in dict.keys(ordered)]
     if -1 in order:
-        raise Refused(
-            "an OrderedDict that was changed through dict's methods cannot be sent"
-        )
+        raise Refused("an OrderedDict that was changed through dict's methods cannot be sent")
     return None if order == sorted(order) else order
 
 
@@ -232,15 +210,11 @@ class ValueWriter:
         self.repeated: set[int] = set()
         self.aliases = Aliases()
         self.has_foreign = False  # It has written a value of NumPy or pandas.
-        self.context: Global | None = (
-            None  # Holds the current Decimal context, if that is sent.
-        )
+        self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self._linker = linker
         self._shared = shared
         self._of_the_library, _ = _changeable_globals(len(sys.modules))
-        self._seen: dict[
-            int, Any
-        ] = {}  # Holding the objects keeps their ids from being reused.
+        self._seen: dict[int, Any] = {}  # Holding the objects keeps their ids from being reused.
         self._open: set[int] = set()
 
     def write(self, value: Any, module: str) -> str:
@@ -256,9 +230,7 @@ class ValueWriter:
             return str(value.text)
         if value is sum:  # The cluster has one for each version of Python.
             return f"{SUPPORT}.sum"
-        if (
-            value is datetime.timezone.utc
-        ):  # Two times would share it, and be packed twice.
+        if value is datetime.timezone.utc:  # Two times would share it, and be packed twice.
             return f"{self.write(kind, module)}.utc"
         if kind in weakref.ProxyTypes:  # It would pass for what it refers to.
             refuse_weak(kind)
@@ -306,14 +278,8 @@ class ValueWriter:
     def build(self, value: Any, module: str) -> str:
         """An expression for a new object like `value`."""
         if id(value) in self._open:
-            raise InvalidInput(
-                f"a {type(value).__name__} that holds itself cannot be sent"
-            )
-        if (
-            id(value) in self._seen
-            and not isinstance(value, enum.Enum)
-            and value is not _EMPTY
-        ):
+            raise InvalidInput(f"a {type(value).__name__} that holds itself cannot be sent")
+        if id(value) in self._seen and not isinstance(value, enum.Enum) and value is not _EMPTY:
             self.repeated.add(id(value))
             return "None"  # This packing is done again.
         self._seen[id(value)] = value
@@ -331,10 +297,7 @@ class ValueWriter:
         if kind is tuple:
             return f"({self._items(value, module)})"
         if kind is dict:
-            pairs = (
-                f"{self.write(k, module)}: {self.write(v, module)}"
-                for k, v in value.items()
-            )
+            pairs = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in value.items())
             return f"{{{', '.join(pairs)}}}"
         if kind in (set, frozenset):
             if layout := unusual_layout(value):
@@ -363,16 +326,12 @@ class ValueWriter:
             return f"{self.write(value.__self__, module)}.{value.__name__}"
         if isinstance(value, type) and value in (type(None), type(...)):
             return self._call(type, [value()], module)
-        if isinstance(value, FunctionType) and is_standard(
-            value.__globals__.get("__name__")
-        ):
+        if isinstance(value, FunctionType) and is_standard(value.__globals__.get("__name__")):
             owner = value.__globals__.get(value.__qualname__.partition(".")[0])
             if isinstance(owner, type) and vars(owner).get(value.__name__) is value:
                 return f"{self.write(owner, module)}.__dict__[{value.__name__!r}]"
         if isinstance(value, FunctionType | type):
-            raise InvalidInput(
-                f"{value!r} has no name by which the cluster could find it"
-            )
+            raise InvalidInput(f"{value!r} has no name by which the cluster could find it")
         since = self.aliases.clock
         expression = self._reduced(value, module)
         self.aliases.leave_unwritten(value, since)
@@ -383,9 +342,7 @@ class ValueWriter:
         kind = type(value)
         is_property = isinstance(value, property) and kind.__init__ is property.__init__
         if is_property or kind in (enum.property, types.DynamicClassAttribute):
-            return self._call(
-                kind, [value.fget, value.fset, value.fdel, value.__doc__], module
-            )
+            return self._call(kind, [value.fget, value.fset, value.fdel, value.__doc__], module)
         if kind in (classmethod, staticmethod):
             return self._call(kind, [value.__func__], module)
         if kind is functools.cached_property:
@@ -407,9 +364,7 @@ class ValueWriter:
             return self._call(kind, [value.__name__], module)
         if kind is dataclasses.Field:
             given = {name: getattr(value, name) for name in support.FIELD_OPTIONS}
-            given = {
-                name: v for name, v in given.items() if v is not dataclasses.MISSING
-            }
+            given = {name: v for name, v in given.items() if v is not dataclasses.MISSING}
             given["metadata"] = viewed(value.metadata) if value.metadata else None
             return f"{self.write(dataclasses.field, module)}(**{self.write(given, module)})"
         if value is dataclasses.MISSING:
@@ -426,22 +381,16 @@ class ValueWriter:
         """By the recipe that the object gives to pickle and copy."""
         kind = type(value)
         refuse_weak(kind)
-        if not self._linker.define(
-            kind
-        ):  # First, as it refuses the classes of other packages.
+        if not self._linker.define(kind):  # First, as it refuses the classes of other packages.
             self._linker.use_standard(Global(kind.__module__, kind.__name__))
         reduce = copyreg.dispatch_table.get(kind)
         try:
             recipe = reduce(value) if reduce else value.__reduce_ex__(4)
         except TypeError as error:
-            raise Refused(
-                f"a {kind.__qualname__} cannot be sent to the cluster"
-            ) from error
+            raise Refused(f"a {kind.__qualname__} cannot be sent to the cluster") from error
         if isinstance(recipe, str):
             if not is_standard(kind.__module__):
-                raise Refused(
-                    f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster"
-                )
+                raise Refused(f"{recipe}, a {kind.__qualname__}, cannot be sent to the cluster")
             home = "builtins" if hasattr(builtins, recipe) else kind.__module__
             return f"{import_expression(home)}.{recipe}"
         function, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
@@ -462,17 +411,11 @@ class ValueWriter:
             list(items or ()),
             list(pairs or ()),
         ]
-        expression = (
-            f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
-        )
-        if isinstance(value, collections.OrderedDict) and (
-            order := _order_beneath(value)
-        ):
+        expression = f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
+        if isinstance(value, collections.OrderedDict) and (order := _order_beneath(value)):
             expression = f"{SUPPORT}.order_beneath({expression}, {order})"
         if kind.__dictoffset__ and id(own := support.dict_of(value)) in self._shared:
-            if not isinstance(
-                value, types.SimpleNamespace
-            ):  # Its dict cannot be replaced.
+            if not isinstance(value, types.SimpleNamespace):  # Its dict cannot be replaced.
                 return f"{SUPPORT}.with_dict({expression}, {self.write(own, module)})"
             self.aliases.leave(own, "a SimpleNamespace")
         return expression
