@@ -197,6 +197,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
 - hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
 - hole-30: [A token that was being revoked made a new one](hole-30-a-revoked-token-made-a-new-one.md)
+- hole-30: [Deletes can fill a small disk](hole-30-deletes-past-the-share.md)
 
 ## Bugs: crashes and hangs
 

@@ -15,16 +15,14 @@ from ledgers import connect_through
 from local_cluster import wait_until
 
 
-@pytest.fixture
-def cluster(start_cluster, tmp_path):
-    """Each node's folder is a file system of 24 MiB."""
-    cluster = start_cluster(3, flush_interval="2s", snapshot_retention="1s")
+@contextlib.contextmanager
+def on_small_disks(cluster, tmp_path, size):
     cluster.command("down")
     with contextlib.ExitStack() as mounts:
         for number, node in enumerate(cluster.nodes):
             copy = shutil.copytree(node["dir"], tmp_path / str(number))
             if subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", "size=24m", "tmpfs", node["dir"]]
+                ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", node["dir"]]
             ).returncode:
                 pytest.skip("this user cannot mount a small file system")
             mounts.callback(subprocess.run, ["umount", "--lazy", node["dir"]], check=True)
@@ -32,6 +30,14 @@ def cluster(start_cluster, tmp_path):
         cluster.up()
         yield cluster
         cluster.command("down")
+
+
+@pytest.fixture
+def cluster(start_cluster, tmp_path):
+    """Each node's folder is a file system of 24 MiB."""
+    cluster = start_cluster(3, flush_interval="2s", snapshot_retention="1s")
+    with on_small_disks(cluster, tmp_path, "24m"):
+        yield cluster
 
 
 def write_megabytes(table, count, timeout):
@@ -108,6 +114,20 @@ def test_a_user_without_rights_cannot_fill_every_disk_with_deletes(cluster):
         with pytest.raises(chunkwise.Error, match="the tables that ann has made"):
             for _ in range(300):
                 table.delete([os.urandom(2000) for _ in range(100)], timeout=5)
+
+
+@pytest.mark.bursts(checks_its_own_stalls=True)
+@pytest.mark.known_issue("hole-30", race=True)
+def test_a_user_s_deletes_leave_room_for_an_administrator(start_cluster, tmp_path):
+    with on_small_disks(start_cluster(1), tmp_path, "400m") as cluster:
+        db = cluster.connect()
+        kept = db.create_table("kept", {"id": "int", "s": "bytes"}, "id")
+        with chunkwise.connect(cluster.folder, token=db.users.add("ann")) as ann:
+            table = ann.create_table("own", {"key": "bytes"}, "key")
+            for _ in range(400):
+                with contextlib.suppress(chunkwise.Error):
+                    table.delete([os.urandom(1000) for _ in range(2000)], timeout=2)
+                kept.write([{"id": 1, "s": os.urandom(100_000)}], timeout=5)
 
 
 def test_one_full_disk_is_not_seen_by_an_analyst(cluster):
