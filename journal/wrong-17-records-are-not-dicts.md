@@ -12,13 +12,18 @@ Test: `tests/client/test_record_uses.py`, with over 40 uses in three kinds of lo
 
 ## A second table's records
 
-They are named tuples, as documented, and programs unpack them, while a local run gets `scan`'s dicts. They now also act as those wherever a tuple would raise or say no:
-a subscript by name, a dict's methods, `in` with a column's name, `isinstance`, `match`, `==` with a dict, their text and their JSON. A job that changes one, or is sent scanned records of that table, which hash otherwise,
-starts again as plain Python on a list of real dicts.
+They are named tuples, as documented, and programs unpack them, while a local run gets `scan`'s dicts. The first fix let them act as dicts wherever a tuple would raise or say no.
+That left a mixture: `[a[name] for name in a]` went through the values, and a set of them did not find an equal record of the job's table.
+
+Now a use that only a dict allows shows which kind the job is written for, and it starts again on a list of real dicts, in which every use agrees. Those uses are a subscript that no tuple takes, a dict's methods, `|`, a change,
+`in` with a column's name, `==` with an equal dict, hashing the records of two tables that have the same columns, and being sent scanned records of that table.
+`isinstance`, `match`, their text and their JSON show nothing of the kind, as programs that unpack them do those too, so for those they pose as dicts.
 
 That is all in the slots of the class (`cpython/second_records.h`). Methods in its source were only reasoned about: a class with any makes the splitter lose track of its objects, in every job.
-A piece leaves a subscript by name or a method to the driver, so such loops are right but not parallel. Native code took `in`, `==`, `isinstance` and `Counter(a)` as a tuple's, and now asks the class.
 
-**Still open.** Going through one gives its values, `in` finds them too, it is a tuple for `isinstance`, and it hashes as one. `list(a)` cannot give both the values, which programs of the release rely on, and the names.
+**Still open, and no fix is possible.** In a job with no such use, going through a record gives its values, `in` finds them, and it is a tuple for `isinstance`. The release promises `[1, "cd"]` for `list(a)`, and a run on `scan`'s dicts gives
+`["id", "home"]`. One program cannot get both, and a refusal would end programs such as `writer.writerow(a)`.
 
-Test: `tests/system/test_second_records.py`. Jobs that use attributes pay nothing in pieces, and two comparisons of names for each that the driver reads.
+Test: `tests/system/test_second_records.py`.
+
+**Cost.** Jobs that use attributes pay nothing in pieces, and two comparisons of names for each that the driver reads. A job that uses the records as dicts, which raised in the release, runs twice up to that use and holds the table in the driver. Its other loops are still passes.

@@ -19,6 +19,9 @@ class ClassBuilder {
       definitions_.classes[index].attr("__qualname__") = program_.classes[index].qualified_name;
       if (program_.classes[index].is_of_second_table()) {
         make_second_record_class(definitions_.classes[index], false);
+        if (definitions_.records != nullptr) {
+          watch_hashes(*definitions_.records, definitions_.classes[index], false);
+        }
       }
     }
     return definitions_.classes[index];

@@ -66,8 +66,8 @@ bool is_any_record(py::handle object) {
 
 // Anything but a record is left as it is.
 py::object as_dict(py::handle object) {
-  if (!is_any_record(object)) return py::reinterpret_borrow<py::object>(object);
-  return py::dict() | object;
+  if (is_second_record_class(py::type::handle_of(object))) return fields_of_second_record(object);
+  return is_table_record(object) ? py::dict() | object : py::reinterpret_borrow<py::object>(object);
 }
 
 py::object wrap_encoder(const py::object& encode) {
@@ -114,7 +114,7 @@ bool meets_record(PyObject* method, PyObject* self) {
 }
 
 py::object dict_for(PyObject* method, py::handle record) {
-  py::object fields = as_dict(record);
+  py::object fields = py::dict() | record;
   const auto is = [&](const char* name) {
     return PyUnicode_CompareWithASCIIString(PyDescr_NAME(method), name) == 0;
   };

@@ -1,6 +1,8 @@
 #include "cpython/second_records.h"
 
 #include <algorithm>
+#include <map>
+#include <span>
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
@@ -18,54 +20,46 @@ py::tuple columns_of(PyObject* record) {
   return py::type::handle_of(record).attr("_fields");
 }
 
-py::dict fields_of(PyObject* record) {
-  py::dict fields;
-  for (Py_ssize_t i = 0; const py::handle name : columns_of(record)) {
-    if (i < Py_SIZE(record)) fields[name] = py::handle(PyTuple_GET_ITEM(record, i++));
-  }
-  return fields;
-}
-
 bool is_second_record(PyObject* object) {
   return is_second_record_class(py::type::handle_of(object));
 }
 
-// Anything but a record is left as it is.
-py::object as_dict(PyObject* object) {
-  if (is_second_record(object)) return fields_of(object);
-  return is_table_record(object) ? fields_of_record(object)
-                                 : py::reinterpret_borrow<py::object>(object);
+// The job uses the record as only a dict can be used.
+[[noreturn]] void need_dicts(bool in_driver) {
+  if (!in_driver) throw NotPlainData("a record that is used as a mapping");
+  PySys_Audit(kSecondRecordAsDictEvent, nullptr);
+  if (PyErr_Occurred() == nullptr) PyErr_SetString(PyExc_TypeError, "a named tuple is no dict");
+  throw py::error_already_set();
 }
 
-// The analysis does not follow these uses.
 template <bool kInDriver>
-py::dict read_as_dict(PyObject* record) {
-  if (!kInDriver) throw NotPlainData("a record that is used as a mapping");
-  return fields_of(record);
+PyObject* use_as_dict(PyObject* /*record*/, PyObject* /*more*/) {
+  return guarded([]() -> py::object { need_dicts(kInDriver); });
+}
+
+// As in `for name in a: a[name]`, which has been given a value for a name.
+bool is_own_field(PyObject* record, PyObject* key) {
+  const std::span fields(PySequence_Fast_ITEMS(record), Py_SIZE(record));
+  return std::ranges::count(fields, key) > 0;
 }
 
 template <bool kInDriver>
 PyObject* subscript(PyObject* record, PyObject* key) {
-  if (!PyUnicode_Check(key)) return PyTuple_Type.tp_as_mapping->mp_subscript(record, key);
-  return guarded(
-      [&] { return checked(PyObject_GetItem(read_as_dict<kInDriver>(record).ptr(), key)); });
+  PyObject* const item = PyTuple_Type.tp_as_mapping->mp_subscript(record, key);
+  if (item != nullptr || (PyLong_Check(key) && !is_own_field(record, key))) return item;
+  PyErr_Clear();
+  return use_as_dict<kInDriver>(record, key);
 }
 
 template <bool kInDriver>
-PyObject* refuse_change(PyObject* record, PyObject* /*more*/) {
-  return guarded([&]() -> py::object {
-    read_as_dict<kInDriver>(record);
-    PySys_Audit(kSecondRecordChangeEvent, nullptr);
-    if (PyErr_Occurred() != nullptr) throw py::error_already_set();
-    refuse_record_change();
-  });
-}
-
 int contains(PyObject* record, PyObject* item) {
-  const auto is_column = py::reinterpret_steal<py::object>(guarded(
-      [&] { return py::bool_(PyUnicode_Check(item) && columns_of(record).contains(item)); }));
-  if (!is_column) return -1;
-  return is_column.ptr() == Py_True ? 1 : PyTuple_Type.tp_as_sequence->sq_contains(record, item);
+  const int is_value = PyTuple_Type.tp_as_sequence->sq_contains(record, item);
+  if (is_value != 0 || !PyUnicode_Check(item)) return is_value;
+  const auto checked_name = py::reinterpret_steal<py::object>(guarded([&] {
+    if (columns_of(record).contains(py::handle(item))) need_dicts(kInDriver);
+    return py::none();
+  }));
+  return checked_name ? 0 : -1;
 }
 
 // Pickle's own recipe would be checked against `__class__`.
@@ -73,7 +67,7 @@ PyObject* reduce(PyObject* record, PyObject* /*protocol*/) {
   was_copied = true;
   return guarded([&] {
     if (copies_are_real)
-      return py::make_tuple(record_dict_type(), py::make_tuple(fields_of(record)));
+      return py::make_tuple(record_dict_type(), py::make_tuple(fields_of_second_record(record)));
     return py::make_tuple(py::type::handle_of(record), py::tuple(py::iter(record)));
   });
 }
@@ -86,31 +80,26 @@ PyObject* attribute(PyObject* record, PyObject* name) {
   if (is(reducer.ml_name)) return PyCFunction_New(&reducer, record);
   PyObject* const own = PyObject_GenericGetAttr(record, name);
   if (own != nullptr || PyErr_ExceptionMatches(PyExc_AttributeError) == 0) return own;
-  if (std::ranges::any_of(kChangingMethods, is)) {
-    return PyErr_Clear(), refuse_change<kInDriver>(record, nullptr);
+  if (std::ranges::none_of(kChangingMethods, is) && std::ranges::none_of(kReadingMethods, is)) {
+    return nullptr;
   }
-  if (std::ranges::none_of(kReadingMethods, is)) return nullptr;
   PyErr_Clear();
-  return guarded([&] { return py::getattr(read_as_dict<kInDriver>(record), name); });
+  return use_as_dict<kInDriver>(record, name);
 }
 
+template <bool kInDriver>
 PyObject* compare(PyObject* record, PyObject* other, int op) {
   if ((op != Py_EQ && op != Py_NE) || !(PyDict_Check(other) || is_table_record(other))) {
     return PyTuple_Type.tp_richcompare(record, other, op);
   }
-  return guarded([&] { return checked(PyObject_RichCompare(fields_of(record).ptr(), other, op)); });
-}
-
-template <bool kInDriver>
-PyObject* merge(PyObject* left, PyObject* right) {
   return guarded([&] {
-    read_as_dict<kInDriver>(is_second_record(left) ? left : right);
-    return as_dict(left) | as_dict(right);
+    if (fields_of_second_record(record).equal(py::handle(other))) need_dicts(kInDriver);
+    return py::bool_(op == Py_NE);
   });
 }
 
 PyObject* describe_as_dict(PyObject* record) {
-  return guarded([&] { return py::repr(fields_of(record)); });
+  return guarded([&] { return py::repr(fields_of_second_record(record)); });
 }
 
 template <bool kInDriver>
@@ -118,10 +107,41 @@ void set_slots(PyTypeObject& type) {
   type.tp_getattro = attribute<kInDriver>;
   type.tp_as_mapping->mp_subscript = subscript<kInDriver>;
   type.tp_as_mapping->mp_ass_subscript = [](PyObject* record, PyObject* key, PyObject*) {
-    return refuse_change<kInDriver>(record, key), -1;
+    return use_as_dict<kInDriver>(record, key), -1;
   };
-  type.tp_as_number->nb_or = merge<kInDriver>;
-  type.tp_as_number->nb_inplace_or = refuse_change<kInDriver>;
+  type.tp_as_number->nb_or = use_as_dict<kInDriver>;
+  type.tp_as_sequence->sq_contains = contains<kInDriver>;
+  type.tp_richcompare = compare<kInDriver>;
+}
+
+// A class whose records may equal those of other classes, and hash otherwise.
+struct Twin {
+  py::object type;  // So that no other gets its address.
+  hashfunc hash = nullptr;
+  std::vector<const Twin*> others;
+  bool in_driver = false;
+  bool was_hashed = false;
+};
+
+Twin& twin_of(py::handle type) {
+  static auto& twins = *new std::map<PyObject*, Twin>;
+  return twins[type.ptr()];
+}
+
+Py_hash_t hash_twin(PyObject* record) {
+  Twin& twin = twin_of(py::type::handle_of(record));
+  twin.was_hashed = true;
+  if (std::ranges::none_of(twin.others, &Twin::was_hashed)) return twin.hash(record);
+  return guarded([&]() -> py::object { need_dicts(twin.in_driver); }), -1;
+}
+
+void watch_twin(py::handle type, py::handle other, bool in_driver) {
+  Twin& twin = twin_of(type);
+  twin.others.push_back(&twin_of(other));
+  if (twin.type) return;
+  twin.type = py::reinterpret_borrow<py::object>(type);
+  twin.hash = std::exchange(reinterpret_cast<PyTypeObject*>(type.ptr())->tp_hash, hash_twin);
+  twin.in_driver = in_driver;
 }
 
 // `%` takes any tuple for its arguments. Where that fails, a record is the one argument.
@@ -132,14 +152,14 @@ void let_formats_take_records() {
     if (text != nullptr || !is_second_record(given) || PyErr_ExceptionMatches(PyExc_TypeError) == 0)
       return text;
     PyErr_Clear();
-    return guarded([&] { return checked(kPlain(format, fields_of(given).ptr())); });
+    return guarded([&] { return checked(kPlain(format, fields_of_second_record(given).ptr())); });
   };
 }
 
 // Null if it holds no record.
 py::object replaced(py::handle value, std::vector<PyObject*>& path) {
   PyObject* const raw = value.ptr();
-  if (is_second_record(raw)) return fields_of(raw);
+  if (is_second_record(raw)) return fields_of_second_record(raw);
   const bool is_dict = PyDict_Check(raw);
   if (!(is_dict || PyList_Check(raw) || PyTuple_Check(raw)) || path.size() > kDeepestSearch ||
       std::ranges::count(path, raw) > 0) {
@@ -164,12 +184,27 @@ py::object replaced(py::handle value, std::vector<PyObject*>& path) {
 void make_second_record_class(py::handle named_tuple, bool in_driver) {
   auto& type = *reinterpret_cast<PyTypeObject*>(named_tuple.ptr());
   in_driver ? set_slots<true>(type) : set_slots<false>(type);
-  type.tp_as_sequence->sq_contains = contains;
-  type.tp_richcompare = compare;
   type.tp_repr = describe_as_dict;
   type.tp_flags |= Py_TPFLAGS_MAPPING;
   PyType_Modified(&type);
   if (!std::exchange(any_class_made, true)) let_formats_take_records();
+}
+
+void watch_hashes(const RecordClass& first, py::handle named_tuple, bool in_driver) {
+  const py::tuple names = named_tuple.attr("_fields");
+  const auto is_named = [&](const Column& column) { return names.contains(column.name); };
+  const std::vector<Column>& columns = first.schema().columns;
+  if (columns.size() != names.size() || !std::ranges::all_of(columns, is_named)) return;
+  watch_twin(first.type(), named_tuple, in_driver);
+  watch_twin(named_tuple, first.type(), in_driver);
+}
+
+py::dict fields_of_second_record(py::handle record) {
+  py::dict fields;
+  for (Py_ssize_t i = 0; const py::handle name : columns_of(record.ptr())) {
+    if (i < Py_SIZE(record.ptr())) fields[name] = py::handle(PyTuple_GET_ITEM(record.ptr(), i++));
+  }
+  return fields;
 }
 
 bool is_second_record_class(py::handle type) {

@@ -1,19 +1,28 @@
-// A second table's records are named tuples, while a local run has the dicts of `scan`. So they act
-// as those wherever a tuple would not: `a["home"]`, `a.get`, `"home" in a`, `isinstance`, `match`,
-// `==` with a dict, and their text. All of that is in the class's slots, so that the splitter finds
-// the members of a plain named tuple.
+// A second table's records are named tuples, while a local run has the dicts of `scan`. A use that
+// only a dict allows, such as `a["home"]`, `a.get` or `"home" in a`, shows that the job is written
+// for those: it starts again with real ones. For `isinstance`, `match` and their text, which show
+// nothing of the kind, they pose as dicts. All of that is in the class's slots, so that the
+// splitter finds the members of a plain named tuple.
 #pragma once
 
 #include <pybind11/pybind11.h>
+
+#include "cpython/records.h"
 
 namespace chunkwise {
 
 namespace py = pybind11;
 
-inline constexpr const char* kSecondRecordChangeEvent = "chunkwise.second_record_change";
+inline constexpr const char* kSecondRecordAsDictEvent = "chunkwise.second_record_as_dict";
 
-// In a piece, reading one as a dict leaves the record to the driver.
+// In a piece, using one as a dict leaves the record to the driver.
 void make_second_record_class(py::handle named_tuple, bool in_driver);
+
+// If the job's table has the same columns, its records may equal these, which hash otherwise. So
+// hashing both kinds is a use as a dict too.
+void watch_hashes(const RecordClass& first, py::handle named_tuple, bool in_driver);
+
+py::dict fields_of_second_record(py::handle record);
 
 bool is_second_record_class(py::handle type);
 bool has_second_record_classes();  // In this process, so far.

@@ -94,6 +94,7 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
   const py::module_ names = py::module_::import(module.c_str());
   const py::object type = names.attr(class_name(table).c_str());
   make_second_record_class(type, true);
+  watch_hashes(home.records, type, true);
   // So that the job's own pickles find the class by its qualified name.
   py::handle(PyModule_GetDict(names.ptr()))[kSecondTablesFile] = names;
   const py::object generator = names.attr(generator_name(table).c_str());
@@ -103,18 +104,18 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
     return generator(iterator_over(open_stream(opened.lock()->context)));
   };
   py::object object = NativeType<Table>::make({.iterate = iterate});
-  // Each loop makes its own tuples, which such a job could tell apart.
-  const std::optional<RareFeature>& feature = current_run().rare_feature;
   // A named tuple hashes by all its fields, and an equal record of the client's by its key.
   const py::object sent = from_support("scanned_columns");
   if (sent && sent.contains(type.attr("_fields"))) require_second_tables_as_dicts();
-  if (feature && feature->has_real_dicts) {
+  if (has_second_tables_as_dicts()) {
     py::list records;
     for (const py::handle record : object) {
-      records.append(make_record_dict(record, table.schema));
+      records.append(make_record_dict(fields_of_second_record(record), table.schema));
     }
     return records;
   }
+  // Each loop makes its own tuples, which such a job could tell apart.
+  const std::optional<RareFeature>& feature = current_run().rare_feature;
   return feature && feature->sees_identity ? Table::as_list(object) : object;
 }
 

@@ -67,6 +67,12 @@ str([a])
 json.dumps(a)
 json.dumps({"of": [a]}, indent=1)
 dict.get(a, "home")
+[(name, a[name]) for name in a]
+(list(a), a.get("id"))
+("ab" in a, "home" in a)
+(isinstance(a, tuple), a["id"])
+([*a], a == {"id": a.id, "home": "ab"})
+(a == (a.id, "ab"), len(a.keys()))
 copy.copy(a).pop("home")
 """.strip().splitlines()
 AS_TUPLES = "a[0], a[-1], a[:1], tuple(a), a._asdict(), a._replace(id=0)[:], 'ab' in a, a < (9,)"
@@ -152,6 +158,45 @@ def test_they_find_scanned_records_in_a_set(accounts):
 
     known = set(accounts.scan(start=3))
     assert accounts.run(job, accounts=accounts, known=known) == [0, 1, 2]
+
+
+TWINS = [
+    "old = set(accounts)\n    return sum(t in old for t in rows)",
+    "old = {a: a.id for a in accounts}\n    return [old.get(t) for t in rows]",
+    "new = set(rows)\n    return sum(a in new for a in accounts)",
+    "return len(set(rows) - set(accounts)), len({*rows, *accounts})",
+    "c = collections.Counter(rows)\n    c.update(accounts)\n    return len(c)",
+]
+
+
+@pytest.mark.parametrize("accounts", [100, 32000], ids=["held", "sent"], indirect=True)
+def test_they_find_equal_records_of_the_jobs_table_in_a_set(accounts):
+    rows = list(accounts.scan())
+    texts = [f"def job(rows, accounts):\n    {body}" for body in TWINS]
+    assert not [text for text in texts if not agree(accounts, HEAD + text, rows)]
+
+
+@pytest.mark.parametrize("accounts", [32000], indirect=True)
+def test_a_job_that_takes_them_for_dicts_keeps_its_other_passes(accounts):
+    def job(rows, accounts):
+        homes = {a["id"]: a["home"] for a in accounts}
+        return sum(homes[t.id] == "ab" for t in rows)
+
+    submitted = accounts.submit(job, {"accounts": accounts})
+    assert submitted.result() == 500
+    assert submitted.receipt["passes"][-1]["mode"] == "parallel"
+
+
+@pytest.mark.parametrize("accounts", [100], indirect=True)
+def test_showing_one_or_asking_its_class_leaves_it_a_tuple(accounts):
+    text = """
+import json, pprint
+def job(rows, accounts):
+    a = accounts[1]
+    print(a, pprint.pformat(a), json.dumps(a), isinstance(a, str), a == {}, "gh" in a)
+    return len(set(accounts)), [(id, home) for id, home in accounts][1]
+"""
+    assert accounts.run(chunkwise.Source(text, "job"), accounts=accounts) == (1500, (1, "cd"))
 
 
 @pytest.mark.known_issue("wrong-17")

@@ -90,7 +90,7 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
     const auto text = [&](int i) { return text_of(PyTuple_GET_ITEM(arguments, i)); };
     return for_python([&]() -> py::object { refuse_at(text(0), text(1)); }), -1;
   }
-  if (name == kSecondRecordChangeEvent) {
+  if (name == kSecondRecordAsDictEvent) {
     const auto noted = py::reinterpret_steal<py::object>(
         for_python([]() -> py::object { return require_second_tables_as_dicts(), py::none(); }));
     return noted ? 0 : -1;

@@ -187,18 +187,18 @@ std::optional<RareFeature> first_rare_feature(const JobSource& source, const Nam
 
 std::optional<RareFeature> find_rare_feature(const JobSource& source, const Names& banned) {
   std::optional<RareFeature> found = first_rare_feature(source, banned);
-  if (banned.contains(kRealDicts)) {
-    if (!found) found = {"it needs a second table's records to be real dicts"};
-    found->has_real_dicts = true;
-  }
   if (!banned.contains(kRecordCopies)) return found;
   if (!found) found = {"it changes a copy of a record, for which dict(t) would be faster"};
   found->copies_records = true;
   return found;
 }
 
+bool has_second_tables_as_dicts() {
+  return current_run().banned.contains(kRealDicts);
+}
+
 void require_second_tables_as_dicts() {
-  if (!current_run().banned.contains(kRealDicts)) give_up_model(kRealDicts);
+  if (!has_second_tables_as_dicts()) give_up_model(kRealDicts);
 }
 
 void note_change_to_record() {

@@ -15,7 +15,6 @@ struct RareFeature {
   // Each record must then be one object, however often it is read, and the source has no hooks.
   bool sees_identity = false;
   bool copies_records = false;  // A record may not serve as its own copy.
-  bool has_real_dicts = false;  // A second table is a list of them.
 };
 
 // `banned` is what earlier runs of the job gave up.
@@ -28,7 +27,9 @@ void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity)
 // The running job changes a record. Throws ModelUnfaithful if that may be meant for a copy.
 void note_change_to_record();
 
-// Throws ModelUnfaithful unless this run has them.
+// Whether each second table is a list of real dicts in this run.
+bool has_second_tables_as_dicts();
+// Throws ModelUnfaithful unless it is.
 void require_second_tables_as_dicts();
 
 // Workers have a standard library of their own, so a job that has patched one of the classes that

@@ -269,7 +269,7 @@ bool contains(Machine& machine, Cell container, Cell item) {
   if (container.tag == Tag::kIterator) give_up();
   if (machine.is_second_record(container) && item.tag == Tag::kStr &&
       std::ranges::count(machine.class_of(container).fields, text_of(item)) > 0) {
-    return true;
+    give_up();
   }
   return std::ranges::any_of(items_of(machine, container),
                              [&](Cell other) { return same_item(machine, other, item); });
