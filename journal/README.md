@@ -186,6 +186,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
 - file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
 - file-25: [Reports whose totals, remarks or second tables loaded](file-25-reports-whose-totals-loaded.md)
+- file-26: [Totals without a word, and ruled lines](file-26-totals-without-a-word.md)
+- file-27: [A survey's questions loaded, and skipping dropped a record](file-27-second-headers-and-titles.md)
 
 ## Bugs: security
 

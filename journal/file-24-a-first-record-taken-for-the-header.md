@@ -6,6 +6,8 @@ With no key to name it, the first row was the header unless it held a number. No
 A list of likely column names was rejected as one more guess. A word above numbers shows no header if it comes again further down, or if it is in lower case beside a capitalised word like those below, as in `Bob,absent,excused`.
 `Name,age` above `Ann,5` is written the same way, and so stops too.
 
-**Still open:** `Ann,Unknown` above `Bob,5` differs from `Name,Score` only in what the words mean. Stopping there would stop nearly every file that has a header. It has an expected failure.
+A row whose words above numbers all say that there is no value, such as `Unknown` or `TBD`, stops the load too. That list only ever stops a load, and leaves out words that do name columns, such as `Absent`.
+
+**Still open:** `Ann,Retired` above `Bob,5` differs from `Name,Score` only in what the words mean. Stopping there would stop nearly every file that has a header. It has an expected failure.
 
 `test_a_first_record_is_not_taken_for_the_header` in `tests/system/test_load_headers.py` shows it. The price is that `Name,City` above `Ann,Paris` needs `--header-line 1` for a new table without a key.

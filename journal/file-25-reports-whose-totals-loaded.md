@@ -17,9 +17,7 @@ The same tester found sound files that were refused: records below a title such 
 
 **Undone.** Taking any row of only numbers and gaps for possible totals, wherever it is. A second tester found that this refused 1% of plain files of small numbers, and it made the first reading of such a file five times as long.
 
-**Still open, as file-26.** So totals without a word are known only in the last row, and load if they come first, as a `ROLLUP` with nulls first has them. Ruled lines such as `,,-----` load too.
-
-**Not changed.** `Bob,,` just above a repeated header still stops the load, since the title `June,,` looks the same. `--second-header skip` leaves out a record that equals the file's title, as it says.
+[A stronger test](file-26-totals-without-a-word.md) came later, as did [the rules for `Bob,,` above a repeated header](file-27-second-headers-and-titles.md).
 
 **Tests.** `test_load_totals.py`, `test_load_headers.py`, `test_load_columns.py` and `test_frames.py` in `tests/system`.
 

@@ -157,8 +157,10 @@ class CommandLine {
         ->allow_extra_args(false)
         ->check(CLI::IsMember({"skip", "load"}) | CLI::Range(int64_t{1}, INT64_MAX, "LINES"));
     load.add_option("--second-header", load_.second_header,
-                    "Skip a row of units and repeated titles, or load rows that look like a header")
-        ->check(CLI::IsMember({"skip", "load"}));
+                    "Skip a row of units or repeated titles, or load rows that look like a header")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->check(CLI::IsMember({"skip", "skip-titles", "load"}));
   }
 
   CLI::App& add_job_command(const std::string& name, const std::string& help, bool explain) {

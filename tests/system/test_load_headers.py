@@ -140,7 +140,13 @@ def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
 
 @pytest.mark.parametrize(
     "text",
-    ["Ann,unknown\nBob,5\nCy,6\n", "Bob,absent,excused\nAnn,5,6\n", "Ann,Late\nBob,5\nCy,Late\n"],
+    [
+        "Ann,unknown\nBob,5\nCy,6\n",
+        "Ann,Unknown\nBob,5\nCy,6\n",
+        "A1,Not available\nB2,5\n",
+        "Bob,absent,excused\nAnn,5,6\n",
+        "Ann,Late\nBob,5\nCy,Late\n",
+    ],
 )
 def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
     assert "line 1: this looks like a record" in load(text, KEYLESS)
@@ -150,7 +156,7 @@ def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
 
 @pytest.mark.known_issue("file-24")
 def test_a_first_record_that_is_written_like_a_header_is_not_lost(load):
-    loaded = load("Ann,Unknown\nBob,5\nCy,6\n", KEYLESS)
+    loaded = load("Ann,Retired\nBob,5\nCy,6\n", KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == 3
 
 
@@ -159,7 +165,97 @@ def test_a_title_that_no_header_follows_may_be_a_record(load):
         text = "May,\nshop,n\nInn,5\nMay,\n" + rest
         assert "line 4: this looks like the file's title" in load(text, "--key shop")
         assert ("May", None) in load(text, "--key shop --second-header load")
-        assert ("May", None) not in load(text, "--key shop --second-header skip")
+        assert ("May", None) not in load(text, "--key shop --second-header skip-titles")
+        assert "titles left out: line 4" in load.said
+
+
+def test_skipping_a_row_of_units_drops_no_record_that_equals_a_title(load):
+    text = "May,\nshop,n\n,(kg)\nInn,5\nMay,\nBar,6\n"
+    assert "line 5: this looks like the file's title" in load(
+        text, "--key shop --second-header skip"
+    )
+    assert len(load(text, "--key shop --second-header skip,load")) == 3
+    assert len(load(text, "--key shop --second-header skip,skip-titles")) == 2
+    text = "Total,11\nshop,n\nA,5\nB,6\nTotal,11\n"
+    assert "line 5: " in load(text, "--key shop --header-line 2 --second-header skip")
+
+
+def test_skipping_titles_drops_no_first_record(load):
+    text = "May,,\nshop,a,b\nInn,shut,shut\nMay,,\nBar,5,6\n"
+    assert "line 3: " in load(text, "--key shop --second-header skip-titles")
+    assert len(load(text, "--key shop --second-header skip-titles,load")) == 2
+
+
+def test_a_record_that_equals_the_title_below_it_is_not_lost(load):
+    text = "May,\nshop,n\nInn,5\nMay,\nMay,\nshop,n\nBar,6\n"
+    assert "line 4: this looks like the file's title" in load(text, "--key shop")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "Ann,Bonn,1\nEve,,\nDan,Ulm,4\nBob,,\n{}Cy,Rome,2\n",
+        "Ann,Bonn,1\nBob,,\n{}Eve,,\nCy,Rome,2\n",
+        "Ann,Bonn,1\n{}Dan,Ulm,4\nBob,,\n{}Cy,Rome,2\n",
+        "A9,Bonn,1\nA10,,\n{}A11,Rome,2\n",
+        "Bob,Bonn,1\nBob,,\n{}Cy,Rome,2\n",
+    ],
+)
+def test_a_record_of_one_field_may_end_a_joined_file(load, rows):
+    header = "name,city,n\n"
+    loaded = load(header + rows.replace("{}", header), KEYLESS)
+    assert isinstance(loaded, list) and len(loaded) == rows.count("\n"), loaded
+
+
+@pytest.mark.parametrize(
+    "above",
+    ["June,,\nIn euros,,\n", "Eve,,\nDan,Ulm,4\n\nJune,,\n"],
+)
+def test_records_of_one_field_hide_no_title(load, above):
+    header = "name,city,n\n"
+    assert "looks like the title" in load(
+        f"{header}Ann,Bonn,1\n{above}{header}Cy,Rome,2\n", KEYLESS
+    )
+
+
+@pytest.mark.parametrize("has_ids", [False, True])
+@pytest.mark.parametrize(
+    "questions, answers",
+    [
+        ("Response ID,Your name,Your age", "R_1a,Ann,33\nR_2b,Bob,41\n"),
+        ("Respondent,Your name,Your age", "R_1a,Ann,33\nR_2b,Bob,41\n"),
+        ("Respondent,What is your name?,Colour", "1,Ann,red\n2,Bob,blue\n"),
+        ("Respondent,What is your name?,Which colour? Pick one", "a,Ann,red\nb,Bob,blue\n"),
+    ],
+)
+def test_the_questions_of_a_survey_are_no_record(load, questions, answers, has_ids):
+    header = "ResponseId,Q1,Q2\n"
+    ids = ",".join(f'"{{""ImportId"":""QID{n}""}}"' for n in range(3)) + "\n"
+    text = f"{header}{questions}\n{ids * has_ids}{answers}"
+    assert "line 2: this looks like a second header" in load(text, "--key ResponseId")
+    plain = load(header + answers, "--key ResponseId")
+    assert load(text, "--key ResponseId --second-header skip") == plain and len(plain) == 2
+
+
+def test_further_rows_of_a_header_are_neither_loaded_nor_dropped_unasked(load):
+    text = "id,t,v\nno,degrees,volts\n,mean,least\n1,5,6\n"
+    assert "line 3: this looks like a third row" in load(text, "--key id --second-header skip")
+    assert load(text, "--key id --second-header skip --totals 3") == [(1, 5, 6)]
+    text = "Respondent,Colours,,Age\n,Red,Blue,Response\n101,Red,,young\n102,,Blue,old\n"
+    assert "line 2: this looks like a second header" in load(text, KEYLESS)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,ask,reply\nintro,How are you?,Fine\nend,See you?,Yes\nmid,Say more,No\n",
+        "id,name,role\nroot,Root,admin\nu1,Ann,clerk\nu2,Bob,clerk\n",
+        'id,a,b\n"{""x"":1}","{""y"":1}","{""z"":1}"\n"{""x"":2}","{""y"":1}","{""z"":1}"\n',
+    ],
+)
+def test_a_first_record_with_one_odd_field_is_no_second_header(load, text):
+    loaded = load(text, "--key id")
+    assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 """No row of totals loads unasked, and no record is left out as one."""
 
+import random
 import re
 
 import pytest
@@ -223,7 +224,63 @@ def test_a_record_without_its_first_field_is_no_row_of_totals(load, text):
     assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
 
 
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize(
+    "rows, lines",
+    [
+        (",,25 N,,12 N,x,5 N,y,7 S,,13 S,x,4 S,y,9", "2,3,6"),
+        ("NULL,NULL,25 N,NULL,12 N,x,5 N,y,7 S,NULL,13 S,x,4 S,y,9", "2,3,6"),
+        ("N,x,5 N,y,7 N,,12 S,x,4 S,y,9 S,,13 W,x,3 W,y,8 W,,11", "4,7,10"),
+        (",,88.25 N,x,50.5 S,y,30.25 W,z,7.5", "2"),
+        ("2025,,710 2025,1,333 2025,2,377 2026,,95 2026,1,41 2026,2,54", "2,5"),
+    ],
+)
+def test_totals_without_a_word(load, rows, lines, options):
+    text = "a,b,n\n" + rows.replace(" ", "\n")
+    said = load(text, options)
+    assert "this looks like a row of totals" in said and f"--totals {lines}," in said
+    count = len(rows.split())
+    assert len(load(text, f"{KEYLESS} --totals {lines}")) == count - len(lines.split(","))
+    assert len(load(text, f"{KEYLESS} --totals load")) == count
+
+
+def test_a_total_without_a_word_above_a_large_file(load):
+    rows = "".join(f"s{i},{i % 97}\n" for i in range(50_000))
+    total = sum(i % 97 for i in range(50_000))
+    assert "line 2: this looks like" in load(f"shop,n\n,{total}\n{rows}", KEYLESS)
+    assert len(load(f"shop,n\n,{total + 1}\n{rows}", KEYLESS)) == 50_001
+
+
+def test_plain_files_of_small_numbers_and_gaps_load(load):
+    def plain(rng):
+        rows = [
+            f"{rng.choice(['x', 'y', 'z', ''] if 0 < i < 11 else 'xyz')},{rng.randint(1, 9)},"
+            f"{rng.choice([1, 2, 3, 5, ''] if 0 < i < 11 else [1, 2])}\n"
+            for i in range(12)
+        ]
+        return "shop,n,m\n" + "".join(rows)
+
+    loaded = load([plain(random.Random(seed)) for seed in range(500)], KEYLESS)
+    assert isinstance(loaded, list) and len(loaded) == 6000, loaded
+
+
+@pytest.mark.parametrize("line", [",,-----", "----,----,------", "=========", ",,─────"])
+def test_a_ruled_line_is_no_record_unasked(load, line):
+    header, *rows = SHOPS.splitlines()
+    for parts in [header, line, *rows], [header, rows[0], line, rows[1]], [header, *rows, line]:
+        text = "\n".join(parts)
+        assert f"line {parts.index(line) + 1}: this looks like a ruled" in load(text, KEYLESS)
+        assert load(text, KEYLESS + " --totals skip") == RECORDS
+    assert load(f"{SHOPS}{line}\n,,11.5\n{line}\n", KEYLESS + " --totals skip") == RECORDS
+
+
+def test_dashes_may_be_a_records_values(load):
+    assert len(load(SHOPS + "Pub,---,---\n-,-,-\n", KEYLESS)) == 4
+    assert len(load(SHOPS + ",,-----\n", KEYLESS + " --totals load")) == 3
+    assert len(load("mark\nA\n---\n", "--key mark")) == 2
+
+
 @pytest.mark.known_issue("file-26")
-def test_totals_without_a_word_above_their_rows(load):
-    loaded = load("a,b,n\n,,25\nN,,12\nN,x,5\nN,y,7\nS,,13\nS,x,4\nS,y,9\n", KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 4
+def test_totals_without_a_word_of_a_few_small_numbers(load):
+    loaded = load("a,b,n\nN,,15\nN,x,6\nN,y,9\nS,,6\nS,x,6\n", KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 3

@@ -72,7 +72,7 @@ class RowEnds {
 }  // namespace
 
 void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, BlockSize size,
-                     const std::function<void(TextBlock)>& take) {
+                     const std::function<bool(TextBlock)>& take) {
   Bytes text;
   file.read(text);
   // Titles need not be well-formed, and they are in the first part.
@@ -99,10 +99,10 @@ void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, Bl
     const uint64_t lines = ends.take_lines();
     const bool carries = format == TextFormat::kDelimited && end == row_end;
     Bytes last_rows = carries ? text.substr(row_starts[rows % row_starts.size()]) : "";
-    take({std::exchange(text, std::move(rest)), std::exchange(line, line + lines), lines, false,
-          std::exchange(rows_before, std::move(last_rows))});
     rows = row_end = 0;
     row_starts = {};
+    return take({std::exchange(text, std::move(rest)), std::exchange(line, line + lines), lines,
+                 false, std::exchange(rows_before, std::move(last_rows))});
   };
   do {
     // So that the last row is in the last block.
@@ -110,14 +110,14 @@ void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, Bl
     while (ends.next(text)) {
       row_starts[rows % row_starts.size()] = std::exchange(row_end, ends.position());
       const bool full = ++rows >= size.rows || row_end >= size.bytes;
-      if (full && row_end + blank_end < text.size()) cut(row_end);
+      if (full && row_end + blank_end < text.size() && !cut(row_end)) return;
     }
     if (text.size() - row_end > kMostRowBytes) {
       // If a quote is out of place, the parser will say where.
       if (format == TextFormat::kJsonArray || ends.position() <= row_end) {
         throw Error(ErrorCode::kInvalidInput, "a record has over {} MiB", kMostRowBytes >> 20);
       }
-      cut(ends.position());
+      if (!cut(ends.position())) return;
     }
     text.reserve(size.bytes + size.bytes / 4);
   } while (file.read(text));

@@ -25,8 +25,8 @@ struct BlockSize {
   size_t rows = 0;
 };
 
-// What is above the table is in no block.
+// What is above the table is in no block. `take` returns whether to go on.
 void cut_into_blocks(TextFile& file, TextFormat format, const Header& header, BlockSize size,
-                     const std::function<void(TextBlock)>& take);
+                     const std::function<bool(TextBlock)>& take);
 
 }  // namespace chunkwise

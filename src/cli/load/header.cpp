@@ -216,12 +216,21 @@ bool has_index_of_pandas(const Candidate& header) {
          header.below[0].fields[0] == "0";
 }
 
+// Unlike "Absent" or "Pending", these name no column of numbers.
+bool says_there_is_no_value(std::string_view field) {
+  return among(fold_name(field),
+               {"unknown", "none", "null", "nil", "na", "tbd", "tba", "notavailable",
+                "notapplicable", "notknown", "notgiven", "notstated", "nodata", "undisclosed",
+                "unbekannt", "inconnu", "desconocido", "onbekend"});
+}
+
 // Whether its words above numbers may stand for numbers, as in "Ann,absent" above "Bob,5". A name
 // comes once, and is written like the other names.
 bool has_words_for_values(const Candidate& header) {
   const std::vector<std::string>& fields = header.row->fields;
   bool has_proper_names = false;
   bool has_other_case = false;
+  bool names_numbers = false;
   for (size_t place = 0; place < header.width; ++place) {
     const std::string& field = fields[place];
     if (!is_word(field)) continue;
@@ -235,8 +244,9 @@ bool has_words_for_values(const Candidate& header) {
     };
     if (std::ranges::any_of(header.below, has_it_too)) return true;
     has_other_case |= !is_lower_case(field);
+    names_numbers |= !says_there_is_no_value(field);
   }
-  return has_proper_names && !has_other_case;
+  return !names_numbers || (has_proper_names && !has_other_case);
 }
 
 // Where no name shows the header, it must differ from the rows below, or it may be one of them.
@@ -516,7 +526,7 @@ class HeaderFinder {
     header.is_named = best.is_named || options_.header_line != 0 ||
                       (!has_no_header() && !best.below.empty() && is_in_lower_case(*best.row) &&
                        !is_in_lower_case(best.below[0]));
-    header.first_row = best.below.empty() ? 0 : best.below[0].line;
+    header.first_rows.assign(best.below.begin(), best.below.end());
     header.dialect.one_column = best.width == 1;
     if (options_.quotes.empty() && best.width > 1 && !has_quoted_names(header)) {
       header.dialect.width = best.width;

@@ -25,10 +25,10 @@ struct Header {
   std::vector<Title> titles;
 
   // What tells a record from another header.
-  bool is_named = false;             // The key, known names or its lower case showed it.
-  uint64_t first_row = 0;            // The line of the row below it.
-  std::vector<size_t> value_places;  // The columns that begin with numbers or dates.
-  std::vector<size_t> digit_places;  // Those, and the ones with codes such as A17.
+  bool is_named = false;               // The key, known names or its lower case showed it.
+  std::vector<SampledRow> first_rows;  // Below it.
+  std::vector<size_t> value_places;    // The columns that begin with numbers or dates.
+  std::vector<size_t> digit_places;    // Those, and the ones with codes such as A17.
 };
 
 // `start` is the file's first whole lines. Throws kInvalidInput.

@@ -13,6 +13,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMostTitles = 50;
+constexpr size_t kMostSecondHeaders = 4;
+constexpr size_t kMostLinesNamed = 5;
 
 bool is_marked_as_text(std::string_view field) {
   return field.starts_with("=\"");
@@ -48,6 +50,14 @@ bool is_label(std::string_view field) {
   return trim(field).ends_with(':');
 }
 
+bool is_question(std::string_view field) {
+  return field.find('?') != field.npos && trim(field).find(' ') != field.npos;
+}
+
+bool lacks_digits(std::string_view field) {
+  return std::ranges::none_of(field, is_digit);
+}
+
 // Whether a number that follows `text` counts pages, as after "Page" or "Page 2 of".
 bool announces_a_page(std::string_view text) {
   const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
@@ -80,8 +90,28 @@ bool differ_in_page(Fields fields, const std::vector<std::string>& title) {
 
 }  // namespace
 
-LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, std::string option)
-    : header_(std::move(header)), option_(std::move(option)) {
+void LaterHeaders::Findings::leave_out(uint64_t line) {
+  ++left_out;
+  if (first_left_out.size() < kMostLinesNamed) first_left_out.push_back(line);
+}
+
+void LaterHeaders::Findings::merge(const Findings& later) {
+  std::ranges::for_each(later.first_left_out, [this](uint64_t line) { leave_out(line); });
+  left_out += later.left_out - later.first_left_out.size();
+  if (doubtful_line == 0) doubtful_line = later.doubtful_line;
+  shows_no_titles |= later.shows_no_titles;
+}
+
+void LaterHeaders::Findings::check() const {
+  if (doubtful_line != 0 && !shows_no_titles) refuse_second_title(doubtful_line);
+}
+
+LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key,
+                           const std::set<std::string>& option)
+    : header_(std::move(header)),
+      skips_header_(option.contains("skip")),
+      skips_titles_(option.contains("skip-titles")),
+      loads_all_(option.contains("load")) {
   auto& titles = header_.titles;
   if (titles.size() > kMostTitles) titles.erase(titles.begin(), titles.end() - kMostTitles);
   std::ranges::transform(key, std::back_inserter(key_), fold_name);
@@ -91,11 +121,34 @@ LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key, s
     names_.add(heading);
     if (std::ranges::count(key_, fold_name(heading)) > 0) key_places_.push_back(place);
   }
+  find_second_header();
 }
 
-bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
+// A survey's export has its questions there, and then a row of JSON about each.
+void LaterHeaders::find_second_header() {
+  const auto is_of_json = [](const SampledRow& row) {
+    return std::ranges::all_of(row.fields, [](auto& field) { return field.starts_with("{\""); });
+  };
+  const std::span<const SampledRow> rows = header_.first_rows;
+  for (size_t i = 0; i < std::min(rows.size(), kMostSecondHeaders); ++i) {
+    const std::vector<std::string_view> fields(rows[i].fields.begin(), rows[i].fields.end());
+    const std::span<const SampledRow> below = rows.subspan(i + 1);
+    if (is_ruled(fields) || is_repeat(fields)) continue;
+    const bool describes = fields.size() > 1 && is_of_json(rows[i]) && !below.empty() &&
+                           std::ranges::none_of(below.first(1), is_of_json) &&
+                           !std::ranges::any_of(rows.first(i), is_of_json);
+    if (!describes && !continues_header(fields, below) &&
+        (i > 0 || !begins_a_table({fields, rows[i].line, rows[i].after_blank}))) {
+      return;
+    }
+    if (sure_lines_ == second_lines_.size() && (describes || sure_lines_ == 0)) ++sure_lines_;
+    second_lines_.push_back(rows[i].line);
+  }
+}
+
+bool LaterHeaders::is_left_out(const CsvRow& row, Above& above, Findings& findings) const {
   if (row.is_exported()) {
-    if (option_ != "load" && row.quoted[0] != 0 && is_quoted_header(row.fields)) {
+    if (!loads_all_ && row.quoted[0] != 0 && is_quoted_header(row.fields)) {
       if (is_repeat(row.fields)) return true;
       refuse_second_header();
     }
@@ -103,45 +156,82 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above) const {
     return false;
   }
   if (is_repeat(row.fields)) {
-    const Above last = std::exchange(above, {});
-    if (last.shaped_line == 0 || last.rows_since >= std::max<size_t>(header_.titles.size(), 1)) {
-      return true;
-    }
-    refuse_second_title(last.shaped_line);
-  }
-  const Fields filled = up_to_last_filled(row.fields);
-  ++above.rows_since;
-  if (is_a_title_again(filled)) {
-    if (option_ == "skip" || !could_be_a_record(row.fields)) return true;
-    if (option_ == "load") return false;
-    if (above.title_line == 0) above.title_line = row.line;
+    check_title_of_repeat(std::exchange(above, {}), findings);
     return true;
   }
-  if (option_ == "load") return false;
-  note_remark(row, above);
-  if (has_shape_of_title(filled)) {
-    const auto is_like_it = [&](const Title& title) {
-      return std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare);
-    };
-    if (!could_be_a_record(row.fields) && std::ranges::any_of(header_.titles, is_like_it))
-      refuse_second_title(row.line);
-    above.shaped_line = row.line;
-    above.rows_since = 0;
-  } else {
-    refuse_lone_title(above);
-    above.shaped_line = above.rows_since = 0;
+  if (is_a_title_again(up_to_last_filled(row.fields))) {
+    ++above.rows_since;
+    if (skips_titles_ || !could_be_a_record(row.fields)) return true;
+    if (loads_all_) return false;
+    if (above.titles++ == 0) above.title_line = row.line;
+    return true;
   }
-  const bool is_first = row.line == header_.first_row;
-  if (is_first && (continues_header(row.fields) || begins_a_table(row))) {
-    if (option_ == "skip") return true;
+  const auto second = std::ranges::find(second_lines_, row.line);
+  const bool is_second = second != second_lines_.end();
+  const bool is_sure = std::cmp_less(second - second_lines_.begin(), sure_lines_);
+  if (is_second && is_sure && skips_header_) return true;
+  if (loads_all_ || (header_.fields.size() > 1 && is_ruled(row.fields))) return false;
+  note_remark(row, above);
+  note_shape(row, above, findings);
+  if (is_second && is_sure) {
     throw Error(ErrorCode::kInvalidInput,
                 "this looks like a second header or a row of units; say --second-header skip to "
                 "leave it out, --header-line {} if it is the header, or --second-header load if "
                 "it is a record",
                 row.line);
   }
+  if (is_second) {
+    throw Error(ErrorCode::kInvalidInput,
+                "this looks like a third row of the header; say --totals {} to leave it out, or "
+                "--second-header skip,load if it is a record",
+                row.line);
+  }
   if (begins_a_table(row)) refuse_second_header();
   return false;
+}
+
+void LaterHeaders::check_title_of_repeat(const Above& above, Findings& findings) const {
+  if (above.titles > header_.titles.size()) refuse_lone_title(above);
+  if (above.shaped_line == 0 || above.rows_since >= std::max<size_t>(header_.titles.size(), 1)) {
+    findings.shows_no_titles |= above.rows_since > 0;
+    return;
+  }
+  if (!header_.titles.empty() || !above.is_like_a_record) refuse_second_title(above.shaped_line);
+  if (findings.doubtful_line == 0) findings.doubtful_line = above.shaped_line;
+}
+
+void LaterHeaders::note_shape(const CsvRow& row, Above& above, Findings& findings) const {
+  const Fields filled = up_to_last_filled(row.fields);
+  if (!has_shape_of_title(filled) || is_like_the_first_records(row)) {
+    refuse_lone_title(above);
+    findings.shows_no_titles |= above.shaped_line != 0 && above.is_like_a_record;
+    above.shaped_line = 0;
+    above.rows_since = 1;
+    return;
+  }
+  const auto is_like_it = [&](const Title& title) {
+    return std::ranges::equal(filled, title.fields, is_same_but_for_numbers, bare, bare);
+  };
+  if (!could_be_a_record(row.fields) && std::ranges::any_of(header_.titles, is_like_it))
+    refuse_second_title(row.line);
+  above.shaped_line = row.line;
+  above.is_like_a_record = could_be_a_record(row.fields) && !row.after_blank;
+  above.rows_since = 0;
+}
+
+// As "A17,," is below "A9,Bonn,5", if no title is like it.
+bool LaterHeaders::is_like_the_first_records(const CsvRow& row) const {
+  const Fields filled = up_to_last_filled(row.fields);
+  if (filled.size() != 1 || row.after_blank || !could_be_a_record(row.fields)) return false;
+  const auto begins_alike = [&](const auto& other) {
+    return !other.fields.empty() && is_same_but_for_numbers(bare(filled[0]), bare(other.fields[0]));
+  };
+  const auto is_such_a_record = [&](const SampledRow& other) {
+    return other.line < row.line && begins_alike(other) &&
+           !std::ranges::all_of(std::span(other.fields).subspan(1), is_blank);
+  };
+  return std::ranges::none_of(header_.titles, begins_alike) &&
+         std::ranges::any_of(header_.first_rows, is_such_a_record);
 }
 
 // A blank line sets nothing apart where every row has one.
@@ -182,8 +272,8 @@ void LaterHeaders::refuse_lone_title(const Above& above) {
   if (above.title_line == 0) return;
   throw LineError(above.title_line,
                   "this looks like the file's title again, but no header follows it; say "
-                  "--second-header skip to leave such rows out, or --second-header load if they "
-                  "are records");
+                  "--second-header skip-titles to leave such rows out, or --second-header load if "
+                  "they are records");
 }
 
 bool LaterHeaders::is_a_title_again(Fields filled) const {
@@ -231,7 +321,7 @@ bool LaterHeaders::is_repeat(Fields fields) const {
 }
 
 // One word among numbers is an odd value. It takes more to make a row of units.
-bool LaterHeaders::continues_header(Fields fields) const {
+bool LaterHeaders::continues_header(Fields fields, std::span<const SampledRow> below) const {
   if (std::ranges::any_of(fields, is_value) || std::ranges::any_of(fields, is_marked_as_text)) {
     return false;
   }
@@ -245,7 +335,27 @@ bool LaterHeaders::continues_header(Fields fields) const {
   };
   const bool lacks_key =
       key_places_.empty() ? is_empty(0) : std::ranges::any_of(key_places_, is_empty);
-  return signs > (lacks_key || !header_.is_named ? 0U : 1U);
+  if (signs > (lacks_key || !header_.is_named ? 0U : 1U)) return true;
+  const auto is_in = [](const std::vector<size_t>& places, size_t place) {
+    return std::ranges::count(places, place) > 0;
+  };
+  for (size_t place = 0; place < std::min(fields.size(), header_.fields.size()); ++place) {
+    if (!is_word(fields[place])) continue;
+    // Names for the parts of a column, as of a question with several answers.
+    if (is_blank(header_.fields[place]) && is_empty(0) && is_in(header_.value_places, 0))
+      return true;
+    const auto share_it = [&](auto is_such) {
+      return std::ranges::count_if(below, [&](const SampledRow& row) {
+        return place < row.fields.size() && is_such(row.fields[place]);
+      });
+    };
+    const bool lacks_code = (place == 0 || is_in(key_places_, place)) &&
+                            lacks_digits(fields[place]) && is_in(header_.digit_places, place) &&
+                            !is_in(header_.value_places, place) && share_it(lacks_digits) <= 1;
+    const bool asks = is_question(fields[place]) && below.size() > 1 && share_it(is_question) == 0;
+    signs += lacks_code || asks ? 1 : 0;
+  }
+  return signs > 1;
 }
 
 bool LaterHeaders::begins_a_table(const CsvRow& row) const {

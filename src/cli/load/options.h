@@ -24,11 +24,11 @@ struct LoadOptions {
   std::string delimiter;
   std::string quotes;  // "standard" or "none".
   std::string encoding;
-  std::string decimal_mark;         // "point" or "comma".
-  std::string dates;                // "dmy" or "mdy".
-  std::string totals;               // "skip" or "load".
-  std::set<uint64_t> totals_lines;  // Rows to leave out, whatever they hold.
-  std::string second_header;        // "skip" or "load".
+  std::string decimal_mark;             // "point" or "comma".
+  std::string dates;                    // "dmy" or "mdy".
+  std::string totals;                   // "skip" or "load".
+  std::set<uint64_t> totals_lines;      // Rows to leave out, whatever they hold.
+  std::set<std::string> second_header;  // Of "skip", "skip-titles" and "load".
 };
 
 }  // namespace chunkwise

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "cli/load/bare_totals.h"
 #include "cli/load/spellings.h"
 #include "cli/load/totals.h"
 #include "server/api/json_records.h"
@@ -15,6 +16,7 @@ namespace chunkwise {
 namespace {
 
 constexpr BlockSize kAnyBlock = {4 << 20, SIZE_MAX};
+constexpr BlockSize kFewRows = {1 << 20, 1000};
 constexpr size_t kMostRemarks = 5;
 constexpr size_t kMostNamed = 5;  // Rows in a note.
 
@@ -73,13 +75,21 @@ RowFile::RowFile(std::filesystem::path path, const LoadOptions& options,
 }
 
 void RowFile::for_each_block(BlockSize size, const std::function<void(TextBlock)>& take) const {
+  read_blocks(size, [&](TextBlock block) {
+    take(std::move(block));
+    return true;
+  });
+}
+
+void RowFile::read_blocks(BlockSize size, const std::function<bool(TextBlock)>& take) const {
   bool taking = false;
   try {
     TextFile file(path_, options_.encoding);
     cut_into_blocks(file, format_, header_, size, [&](TextBlock block) {
       taking = true;
-      take(std::move(block));
+      const bool goes_on = take(std::move(block));
       taking = false;
+      return goes_on;
     });
   } catch (const Error& error) {
     if (taking) throw;
@@ -98,7 +108,8 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
   }
   const auto add_row = cells_for(add);
   survey.headers = read_rows(block, [&](const CsvRow& row, bool is_last) {
-    const bool is_suspect = options_.totals != "load" && may_be_totals(row, is_last);
+    const bool is_suspect =
+        options_.totals != "load" && (may_be_totals(row, is_last) || is_ruled_line(row));
     if (!is_suspect && !is_named_as_totals(row.line)) return add_row(row);
     survey.lacks_rows = true;
   });
@@ -106,12 +117,18 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
 }
 
 void RowFile::settle(Survey& survey, ColumnNames& names) {
+  try {
+    survey.headers.check();
+  } catch (const Error& error) {
+    throw blame(error);
+  }
   if (survey.lacks_rows) find_totals(survey);
   for (const uint64_t line : options_.totals_lines) {
     if (std::ranges::binary_search(totals_, line)) continue;
     throw blame(LineError(line, "--totals names it, but no row of the table starts here"));
   }
-  if (format_ != TextFormat::kDelimited) name_members(survey, names);
+  if (format_ != TextFormat::kDelimited) return name_members(survey, names);
+  if (options_.totals != "load" && header_.dialect.exported.empty()) check_for_bare_totals(survey);
 }
 
 void RowFile::name_members(Survey& survey, ColumnNames& names) {
@@ -146,6 +163,10 @@ bool RowFile::are_totals_named() const {
   return any;
 }
 
+bool RowFile::is_ruled_line(const CsvRow& row) const {
+  return columns_.size() > 1 && !row.is_exported() && is_ruled(row.fields);
+}
+
 // On one thread, since a total is known by the sum of the rows above it.
 void RowFile::find_totals(Survey& survey) {
   const LineSink add = [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); };
@@ -158,11 +179,16 @@ void RowFile::find_totals(Survey& survey) {
   };
   const bool looks = !options_.totals.empty() || !are_totals_named();
   TotalsFinder finder(columns_.size(), options_, take);
+  std::vector<uint64_t> ruled;
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     try {
       read_rows(block, [&](const CsvRow& row, bool is_last) {
         if (is_named_as_totals(row.line)) return take(row, true);
         if (options_.totals == "load") return;
+        if (is_ruled_line(row)) {
+          ruled.push_back(row.line);
+          return take(row, true);
+        }
         if (looks) return finder.add(row, is_last);
         if (may_be_totals(row, is_last)) take(row, false);
       });
@@ -172,6 +198,44 @@ void RowFile::find_totals(Survey& survey) {
     }
   });
   std::ranges::sort(totals_);
+  if (ruled.empty() || options_.totals == "skip") return;
+  const std::set<uint64_t>& named = options_.totals_lines;
+  throw blame(LineError(
+      ruled[0], fmt::format("this looks like a ruled line; say --totals {} to leave such lines "
+                            "out, or --totals {} if they are records",
+                            named.empty() ? "skip" : lines_to_give(named, ruled, false),
+                            option_to_load(named))));
+}
+
+void RowFile::check_for_bare_totals(const Survey& survey) const {
+  std::vector<size_t> places;
+  for (size_t place = 0; place < columns_.size(); ++place) {
+    const ColumnSurvey* const column = survey.find(columns_[place]);
+    if (column == nullptr || column->blanks == 0 || column->values == 0) continue;
+    const bool has_amounts = (column->fits(Reading::kPoint) && column->has_fraction[0]) ||
+                             (column->fits(Reading::kComma) && column->has_fraction[1]);
+    if (!has_amounts) places.push_back(place);
+  }
+  if (places.empty()) return;
+  const auto is_left_out = [&](uint64_t line) { return std::ranges::binary_search(totals_, line); };
+  BareTotalsFinder finder(columns_.size(), places);
+  bool at_end = false;
+  read_blocks(kFewRows, [&](const TextBlock& block) {
+    read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
+      if (!is_left_out(row.line) || !may_be_totals(row, false)) finder.add(row);
+    });
+    at_end = block.is_last;
+    return finder.wants_more();
+  });
+  std::vector<uint64_t> lines = finder.lines(at_end);
+  if (std::ranges::all_of(lines, is_left_out)) return;
+  const uint64_t first = *std::ranges::find_if_not(lines, is_left_out);
+  throw blame(LineError(
+      first, fmt::format("this looks like a row of totals, since it has a gap and holds the sum of "
+                         "the rows next to it; give the lines of all totals, as in --totals {}, or "
+                         "say --totals {} if all rows are records",
+                         lines_to_give(options_.totals_lines, lines, !at_end),
+                         option_to_load(options_.totals_lines))));
 }
 
 std::vector<std::string> RowFile::notes(const Survey& survey) const {
@@ -208,7 +272,12 @@ std::vector<std::string> RowFile::notes(const Survey& survey) const {
   }
   note(!renamed.empty(), fmt::format("read {}", fmt::join(renamed, ", ")));
   note(!ignored.empty(), fmt::format("columns left out: {}", fmt::join(ignored, ", ")));
-  note(survey.headers > 0, fmt::format("further headers and titles left out: {}", survey.headers));
+  std::vector<std::string> headers;
+  for (const uint64_t line : survey.headers.first_left_out) {
+    headers.push_back(fmt::format("line {}", line));
+  }
+  note(!headers.empty(),
+       "further headers and titles left out: " + listed(headers, survey.headers.left_out));
   note(!totals_.empty(), "rows of totals left out: " + listed(first_totals_, totals_.size()));
   return notes;
 }
@@ -236,7 +305,8 @@ void RowFile::read(const TextBlock& block, const LineSink& sink) const {
   });
 }
 
-uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) const {
+LaterHeaders::Findings RowFile::read_rows(const TextBlock& block,
+                                          const RowSinkInOrder& sink) const {
   uint64_t last_line = UINT64_MAX;
   if (block.is_last) {
     const std::string blanks = fmt::format("\r\n\t \"{}", header_.dialect.delimiter);
@@ -247,26 +317,31 @@ uint64_t RowFile::read_rows(const TextBlock& block, const RowSinkInOrder& sink) 
       last_line = block.first_line + line_at(text, text.size(), newline);
       const size_t start = text.rfind(newline) + 1;
       const bool is_lone = text.find(header_.dialect.delimiter, start) == text.npos;
-      if (!is_named_as_totals(last_line) && (!is_lone || ++remarks > kMostRemarks)) break;
+      std::string row(text.substr(start));
+      std::erase(row, header_.dialect.delimiter);
+      const std::array<std::string_view, 1> fields{row};
+      const bool is_passed = is_named_as_totals(last_line) || is_ruled(fields);
+      if (!is_passed && (!is_lone || ++remarks > kMostRemarks)) break;
       text = text.substr(0, start);
     }
   }
-  uint64_t headers = 0;
+  LaterHeaders::Findings before;
+  LaterHeaders::Findings findings;
   LaterHeaders::Above above;
   const uint64_t line_before =
       block.first_line - std::ranges::count(block.rows_before, header_.dialect.newline);
   read_csv_rows(block.rows_before, line_before, header_.dialect, [&](const CsvRow& row) {
     if (row.line != header_.line && !is_named_as_totals(row.line))
-      later_headers_.is_left_out(row, above);
+      later_headers_.is_left_out(row, above, before);
   });
   read_csv_rows(block.text, block.first_line, header_.dialect, [&](const CsvRow& row) {
     if (row.line == header_.line) return;
     if (is_named_as_totals(row.line)) return sink(row, false);
-    if (later_headers_.is_left_out(row, above)) return void(++headers);
+    if (later_headers_.is_left_out(row, above, findings)) return findings.leave_out(row.line);
     sink(row, row.line >= last_line);
   });
   if (block.is_last) LaterHeaders::finish(above, options_.totals_lines);
-  return headers;
+  return findings;
 }
 
 std::function<void(const CsvRow&)> RowFile::cells_for(const LineSink& sink) const {

@@ -36,14 +36,17 @@ class RowFile {
  private:
   using RowSinkInOrder = std::function<void(const CsvRow&, bool is_last)>;
 
-  // Returns how many headers it left out.
-  uint64_t read_rows(const TextBlock& block, const RowSinkInOrder& sink) const;
+  // Until `take` returns false.
+  void read_blocks(BlockSize size, const std::function<bool(TextBlock)>& take) const;
+  LaterHeaders::Findings read_rows(const TextBlock& block, const RowSinkInOrder& sink) const;
   // Makes cells of rows.
   std::function<void(const CsvRow&)> cells_for(const LineSink& sink) const;
   void read_json(const TextBlock& block, const LineSink& sink) const;
   void name_members(Survey& survey, ColumnNames& names);
   bool are_totals_named() const;
+  bool is_ruled_line(const CsvRow& row) const;
   void find_totals(Survey& survey);
+  void check_for_bare_totals(const Survey& survey) const;
   bool is_named_as_totals(uint64_t line) const { return options_.totals_lines.contains(line); }
 
   std::filesystem::path path_;

@@ -149,6 +149,23 @@ bool is_absent(std::string_view field) {
   return field.empty() || is_missing_marker(field);
 }
 
+bool is_ruled(std::span<const std::string_view> fields) {
+  constexpr size_t kLeastStrokes = 3;
+  bool has_line = false;
+  for (std::string_view field : fields) {
+    size_t strokes = 0;
+    while (!field.empty()) {
+      const bool is_drawn = field.starts_with("─") || field.starts_with("═");
+      const bool is_stroke = is_drawn || among(field.substr(0, 1), {"-", "=", "_"});
+      if (!is_stroke && !among(field.substr(0, 1), {" ", "+", ":", "\""})) return false;
+      strokes += is_stroke ? 1 : 0;
+      field.remove_prefix(is_drawn ? std::string_view("─").size() : 1);
+    }
+    has_line |= strokes >= kLeastStrokes;
+  }
+  return has_line;
+}
+
 bool is_same_but_for_numbers(std::string_view one, std::string_view other) {
   while (!one.empty() && !other.empty()) {
     if (is_digit(one[0]) && is_digit(other[0])) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -48,6 +49,9 @@ bool is_absent(std::string_view field);  // Blank, or a marker such as N/A.
 bool is_date(std::string_view field);    // Perhaps with a time.
 bool is_value(std::string_view field);   // A number or a date, spelled in any way.
 bool is_word(std::string_view field);    // None of these.
+
+// Whether a row is only a line, such as ",,-----" or "====+====".
+bool is_ruled(std::span<const std::string_view> fields);
 
 // As are "Page 9" and "Page 10".
 bool is_same_but_for_numbers(std::string_view one, std::string_view other);

@@ -232,7 +232,7 @@ void Survey::merge(Survey later) {
   lines += later.lines;
   last_line = std::max(last_line, later.last_line);
   bytes += later.bytes;
-  headers += later.headers;
+  headers.merge(later.headers);
   lacks_rows |= later.lacks_rows;
   key = later.key;
   for (size_t place = 0; place < later.columns.size(); ++place) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <set>
 
+#include "cli/load/later_headers.h"
 #include "cli/load/spellings.h"
 #include "server/api/cells.h"
 
@@ -95,7 +96,7 @@ struct Survey {
   uint64_t lines = 0;
   uint64_t last_line = 0;  // Of a row.
   uint64_t bytes = 0;
-  uint64_t headers = 0;     // Below the first.
+  LaterHeaders::Findings headers;
   bool lacks_rows = false;  // That may be totals.
   std::vector<ColumnSurvey> columns;
   // Of the cells in `key`, from every `stride`th row or so.

@@ -61,14 +61,6 @@ Label label_in(std::string_view field) {
   return Label::kNone;
 }
 
-std::optional<double> number_in(std::string_view field, size_t mark) {
-  std::string scratch;
-  const auto number = read_number(trim(field), mark == 0 ? '.' : ',', scratch);
-  double value = 0;
-  if (number) std::from_chars(number->plain.begin(), number->plain.end(), value);
-  return number && std::isfinite(value) ? std::optional(value) : std::nullopt;
-}
-
 bool is_number(std::string_view field) {
   return number_in(field, 0) || number_in(field, 1);
 }
@@ -109,6 +101,28 @@ bool is_near(double one, double other, double share) {
 }
 
 }  // namespace
+
+std::optional<double> number_in(std::string_view field, size_t mark) {
+  std::string scratch;
+  const auto number = read_number(trim(field), mark == 0 ? '.' : ',', scratch);
+  double value = 0;
+  if (number) std::from_chars(number->plain.begin(), number->plain.end(), value);
+  return number && std::isfinite(value) ? std::optional(value) : std::nullopt;
+}
+
+std::string lines_to_give(const std::set<uint64_t>& named, std::span<const uint64_t> found,
+                          bool has_more) {
+  std::set<uint64_t> lines = named;
+  for (const uint64_t line : found | std::views::take(kMostLinesNamed)) {
+    lines.insert(line);
+  }
+  return fmt::format("{}{}", fmt::join(lines, ","),
+                     has_more || found.size() > kMostLinesNamed ? ",..." : "");
+}
+
+std::string option_to_load(const std::set<uint64_t>& named) {
+  return named.empty() ? "load" : fmt::format("load,{}", fmt::join(named, ","));
+}
 
 std::string_view label_of(Fields fields) {
   const auto [label, place] = find_label(fields, true);
@@ -190,14 +204,10 @@ void TotalsFinder::finish() {
   std::set<uint64_t> lines = named_;
   lines.insert(remarks_.begin(), remarks_.end());
   if (heads_groups_) lines.insert(labelled_.begin(), labelled_.end());
-  for (const Suspect& row : suspects_ | std::views::take(kMostLinesNamed)) {
-    lines.insert(row.line);
-  }
+  std::vector<uint64_t> found;
+  std::ranges::transform(suspects_, std::back_inserter(found), &Suspect::line);
   std::string advice =
-      fmt::format("give the lines of all totals, as in --totals {}{}", fmt::join(lines, ","),
-                  suspects_.size() > kMostLinesNamed ? ",..." : "");
-  const std::string to_load =
-      named_.empty() ? "load" : fmt::format("load,{}", fmt::join(named_, ","));
+      "give the lines of all totals, as in --totals " + lines_to_give(lines, found, false);
   const Suspect& row = unsure == suspects_.end() ? suspects_[0] : *unsure;
   std::string_view doubt;
   if (unsure == suspects_.end()) {
@@ -213,7 +223,7 @@ void TotalsFinder::finish() {
   }
   throw LineError(row.line, fmt::format("this looks like a row of totals (\"{}\"){}; {}, or say "
                                         "--totals {} if all rows are records",
-                                        row.label, doubt, advice, to_load));
+                                        row.label, doubt, advice, option_to_load(named_)));
 }
 
 void TotalsFinder::add_up(Fields fields) {

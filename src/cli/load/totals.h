@@ -99,6 +99,14 @@ class TotalsFinder {
   std::vector<uint64_t> remarks_;  // which are on these lines.
 };
 
+// Under a point as the decimal mark if `mark` is 0, and otherwise under a comma.
+std::optional<double> number_in(std::string_view field, size_t mark);
+
+// What a message tells the user to give --totals, who has `named` some lines already.
+std::string lines_to_give(const std::set<uint64_t>& named, std::span<const uint64_t> found,
+                          bool has_more);
+std::string option_to_load(const std::set<uint64_t>& named);
+
 // The field by which a person would know the row.
 std::string_view label_of(Fields fields);
 

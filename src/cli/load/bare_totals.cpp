@@ -1,0 +1,161 @@
+#include "cli/load/bare_totals.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "base/text.h"
+#include "cli/load/spellings.h"
+#include "cli/load/totals.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr size_t kMostPlaces = 8;
+constexpr uint64_t kRowsSeen = 10'000;
+constexpr double kFloatShare = 1e-11;
+
+// Evidence, in bits. journal/file-26-totals-without-a-word.md has the trial that set these.
+constexpr double kEnough = 9;
+constexpr double kForAnotherSum = 2;
+constexpr double kForAnotherTerm = 1.5;
+constexpr double kAgainstAMiss = 4;
+constexpr double kMostForTwoTerms = 6;   // One price on a list may be the sum of two others.
+constexpr double kMostBesideOthers = 4;  // Those may be averages, or a record's own numbers.
+
+// 300 is hit as easily as 3, and 12.50 as 125.
+double bits_in(std::string_view field) {
+  double units = 0;
+  for (const char c : field.substr(0, field.find_last_of("123456789") + 1)) {
+    if (is_digit(c)) units = 10 * units + (c - '0');
+  }
+  return std::log2(std::max(units, 1.0));
+}
+
+bool is_near(double one, double other) {
+  return std::abs(one - other) <= std::abs(one) * kFloatShare;
+}
+
+}  // namespace
+
+BareTotalsFinder::BareTotalsFinder(size_t width, const std::vector<size_t>& places)
+    : width_(width) {
+  for (const size_t place : places | std::views::take(kMostPlaces)) {
+    gaps_.push_back({.place = place, .group = Sums(2 * width), .all = Sums(2 * width)});
+  }
+}
+
+void BareTotalsFinder::add(const CsvRow& row) {
+  ++rows_seen_;
+  if (row.fields.size() < width_) return;
+  Terms terms(2 * width_);
+  for (size_t i = 0; i < terms.size(); ++i) {
+    const std::string_view field = row.fields[i / 2];
+    if (const auto number = number_in(field, i % 2)) terms[i] = {*number, bits_in(field)};
+  }
+  if (std::ranges::count(terms, 0.0, &Term::value) == std::ssize(terms)) return;
+  for (Gap& gap : gaps_) {
+    if (is_absent(row.fields[gap.place])) {
+      if (rows_ == 0) gap.first = terms;
+      gap.first_is_outer |= rows_ == 1 && !gap.first.empty();
+      add_total(gap, terms, row.line);
+      continue;
+    }
+    gap.groups += gap.group_rows++ == 0 ? 1 : 0;
+    for (size_t i = 0; i < terms.size(); ++i) {
+      const double value = terms[i].value;
+      if (value == 0) continue;
+      for (Sum* sum : {&gap.group[i], &gap.all[i]}) {
+        *sum = {sum->value + value, value, sum->terms + 1, sum->has_negative || value < 0};
+      }
+    }
+  }
+  std::erase_if(gaps_, [](const Gap& gap) { return gap.is_lost(); });
+  ++rows_;
+}
+
+// Of several totals in a row, the one next to the group is its own. The others are outer ones.
+void BareTotalsFinder::add_total(Gap& gap, const Terms& terms, uint64_t line) {
+  if (gap.group_rows > 0) {
+    if (!gap.first.empty()) gap.above.weigh(gap.latest, gap.group, gap.block);
+    gap.below.weigh(terms, gap.group, {line});
+    std::ranges::fill(gap.group, Sum());
+    gap.group_rows = 0;
+    gap.block.clear();
+  } else if (!gap.below.lines.empty() && gap.below.lines.back() == gap.block.back()) {
+    gap.below.lines.push_back(line);
+  }
+  gap.latest = terms;
+  gap.block.push_back(line);
+}
+
+bool BareTotalsFinder::wants_more() const {
+  // A first row that exceeds so many others may be the total of them all.
+  const auto may_yet_add_up = [](const Gap& gap) {
+    for (size_t i = 0; i < gap.first.size() && !gap.above.holds(); ++i) {
+      const Sum& sum = gap.all[i];
+      if (sum.terms > kRowsSeen / 2 && !sum.has_negative && gap.first[i].value > sum.value)
+        return true;
+    }
+    return false;
+  };
+  return rows_seen_ < kRowsSeen ? !gaps_.empty() : std::ranges::any_of(gaps_, may_yet_add_up);
+}
+
+std::vector<uint64_t> BareTotalsFinder::lines(bool at_end) const {
+  for (Gap gap : gaps_) {
+    if (at_end && !gap.first.empty() && gap.group_rows > 0)
+      gap.above.weigh(gap.latest, gap.group, gap.block);
+    // An outer total may be of only some of the groups, so one that misses says nothing.
+    const auto weigh_outer = [&](Case& side, const Terms& total) {
+      Case more = side;
+      more.weigh(total, gap.all, {});
+      if (at_end && gap.groups > 1 && more.misses == side.misses) side = more;
+    };
+    if (gap.first_is_outer) weigh_outer(gap.above, gap.first);
+    if (gap.group_rows == 0 && gap.block.size() > 1) weigh_outer(gap.below, gap.latest);
+    if (gap.above.holds()) return gap.above.lines;
+    if (gap.below.holds()) return gap.below.lines;
+  }
+  return {};
+}
+
+void BareTotalsFinder::Case::weigh(const Terms& total, const Sums& group,
+                                   const std::vector<uint64_t>& at) {
+  size_t sums = 0;
+  size_t others = 0;  // Columns whose numbers are no sums, nor the group's own, as a year is.
+  double best = 0;
+  for (size_t place = 0; place < total.size(); place += 2) {
+    const auto adds_up = [&](size_t i) {
+      return total[i].value != 0 && is_near(total[i].value, group[i].value);
+    };
+    const size_t i = adds_up(place + 1) || total[place].value == 0 ? place + 1 : place;
+    const Sum& sum = group[i];
+    if (!adds_up(i)) {
+      others += total[i].value != 0 && sum.terms > 0 && total[i].value != sum.last ? 1 : 0;
+      continue;
+    }
+    ++sums;
+    // Records often repeat a price, and twice that is no rarer.
+    if (is_near(sum.value, sum.last * static_cast<double>(sum.terms))) continue;
+    const uint64_t more_terms = sum.has_negative ? 0 : std::min<uint64_t>(sum.terms - 2, 4);
+    const double own = sum.terms == 2 ? std::min(total[i].bits, kMostForTwoTerms) : total[i].bits;
+    best = std::max(best, own + kForAnotherTerm * static_cast<double>(more_terms));
+  }
+  if (sums == 0) return void(++misses);
+  if (best > 0 && others == 0) best += kForAnotherSum * static_cast<double>(sums - 1);
+  if (others >= sums) best = std::min(best, kMostBesideOthers);
+  ++matches;
+  if (best > 0) bits += best + (bits > 0 ? kForAnotherSum : 0);
+  std::ranges::copy(at, std::back_inserter(lines));
+}
+
+bool BareTotalsFinder::Case::holds() const {
+  return matches > misses && bits - kAgainstAMiss * static_cast<double>(misses) >= kEnough;
+}
+
+bool BareTotalsFinder::Case::is_lost() const {
+  return misses > matches + 3;
+}
+
+}  // namespace chunkwise
