@@ -147,6 +147,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
 - wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
 - wrong-18: [`--param` still gave words another type than the job's](wrong-18-more-words-of-another-type.md)
+- wrong-18: [`--param` refused numbers beside JSON](wrong-18-numbers-beside-json.md)
 - wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
 - wrong-18: [`--param` missed columns that the job reached indirectly](wrong-18-words-that-reach-a-column-indirectly.md)
 - wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)

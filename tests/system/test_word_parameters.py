@@ -1,5 +1,6 @@
 """However a word of `--param` reaches a column, the job gets the value that was meant."""
 
+import json
 from datetime import UTC, datetime
 from decimal import Decimal
 
@@ -17,13 +18,16 @@ RECORDS = [
     for i in range(6)
 ]
 HEAD = """
-import bisect, dataclasses, functools, heapq, itertools, json, math, operator, statistics
+import bisect, copy, dataclasses, functools, heapq, itertools, json, math, operator, re
+import statistics, types, urllib.parse
 from collections import Counter, defaultdict, namedtuple
 from datetime import date
 from decimal import Decimal
 COLUMN = {column!r}
 Week = namedtuple("Week", "week price")
 def day(r): return r["at"].strftime("%F")
+def doc(r): return json.dumps(dict(r, price=None, at=None, ids=[0, r["id"]], year="2024"))
+def spread(members): return types.SimpleNamespace(**members)
 def same(value): return value
 def cells(t):
     for r in t: yield r["id"], r[COLUMN]
@@ -40,7 +44,7 @@ class Child(Row):
 class Bag:
     def __init__(self, r): self.cells = {{r["mcc"], r["id"]}}
     def __contains__(self, value): return value in self.cells
-    def __getattr__(self, name): return min(self.cells, key=str)
+    def __getattr__(self, name): return max(self.cells, key=str)
 def f(t, p):
     {body}
 """
@@ -98,11 +102,30 @@ OTHERS = [
     ("return [r['mcc'] for r in itertools.islice(t, p)]", 2),
     ("return heapq.nlargest(p, (r['mcc'] for r in t))", 2),
     ("return {'limit': p, 'codes': [r['mcc'] for r in t]}", 10),
+    ("return sum(json.loads(r['mcc']) == p for r in t)", 5411),
+    ("return [p, f'{p}', p + 1, sum(json.loads(doc(r))['id'] == p for r in t)]", 2),
+    ("return sum(json.loads(doc(r)).get('score') != p for r in t)", 0.3),
+    ("return sum(p in json.loads(doc(r))['ids'] for r in t)", 2),
+    ("return sum(json.loads(doc(r))['ids'][p] for r in t)", 1),
+    ("return sum(urllib.parse.urlparse(f'//h:{r.get(\"id\")}').port == p for r in t)", 2),
+    ("return [re.match('(.)(.)', r['mcc'])[p] for r in t]", 1),
+    ("return sum(re.search('1', r['mcc']).start() == p for r in t)", 2),
+    ("return sum(r['mcc'].encode()[0] == p for r in t)", 53),
+    ("return sum(r['mcc'].isalnum() == p for r in t)", True),
+    ("return functools.reduce(lambda n, r: n + len(r['mcc']), t, 0) == p", 24),
 ]
 IN_DOUBT = [
     ("return sum(p in r.values() for r in t)", "5411"),
     ("return sum(r['mcc'] == p or r['id'] == p for r in t)", "5411"),
-    ("return sum(json.loads(r['mcc']) == p for r in t)", "5411"),
+    ("return sum(json.loads(doc(r))['mcc'] == p for r in t)", "5411"),
+    ("return sum(json.loads(doc(r))['mcc'] != p for r in t)", "1.10"),
+    ("return sum(json.loads(doc(r))['mcc'] in p for r in t)", "5411,5812"),
+    ("return sum(json.loads(doc(r))['mcc'] in {p} for r in t)", "5411"),
+    ("return Counter(json.loads(doc(r))['mcc'] for r in t)[p]", "5411"),
+    ("return sum(json.loads(doc(r), object_hook=spread).year == p for r in t)", "2024"),
+    ("return sum(json.loads(doc(r))['mcc'] == copy.deepcopy(p) for r in t)", "5411"),
+    ("return sum(type(p)(json.loads(doc(r))['id']) == p == json.loads('1') for r in t)", "1"),
+    ("try: return sum(json.loads(doc(r))['mcc'] == p for r in t)\n    except: return 0", "5411"),
     ("return sum(r['price'] <= p or r['score'] <= p for r in t)", "13.33"),
     ("return functools.reduce(lambda a, r: r[COLUMN], t) + json.loads('0') <= p", "13.33"),
     ("return sum({'mcc': p}.items() <= r.items() for r in t)", "5411"),
@@ -155,3 +178,17 @@ def test_a_word_with_two_readings_is_refused(run, body, word):
 def test_another_word_may_name_the_column(run, column, word, count):
     text = "def f(t, column, p): return sum(getattr(r, column) == p for r in t)"
     assert run(text, f"column={column}", f"p={word}").stdout == f"{count}\n"
+
+
+def test_a_word_beside_json_is_a_plain_number_in_the_result(
+    shared_cluster, db, table, tmp_path, run
+):
+    text = HEAD.format(
+        column="mcc", body="return [(r['id'], p[0]) for r in t if json.loads(doc(r))['id'] in p]"
+    )
+    assert run(text, "p=1,2").stdout == "[(1, 1), (2, 1)]\n"
+    name = table(COLUMNS, ["id"], RECORDS).name
+    line = ["run", f"{tmp_path}/job.py:f", "--table", name, "--param=p=1,2"]
+    assert json.loads(shared_cluster.command(*line, "--json").stdout) == [[1, 1], [2, 1]]
+    shared_cluster.command(*line, f"--save-as={name}_saved", "--columns=id,p", "--key=id,p")
+    assert list(db.table(f"{name}_saved").scan()) == [{"id": 1, "p": 1}, {"id": 2, "p": 1}]

@@ -11,6 +11,7 @@
 #include "driver/result/flat_result.h"
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
+#include "driver/words/watched_number.h"
 
 namespace chunkwise {
 namespace {
@@ -77,6 +78,7 @@ std::optional<ColumnType> column_type_of(Kind kind) {
 // Dates and other times are stored as a write from the client stores them.
 Value storable(py::handle field) {
   Value value = scalar_to_value(field);
+  if (!value.bound()) value = scalar_to_value(words::unwatched(field));
   if (value.bound() && column_type_of(value.kind())) return value;
   if (value.kind() == Kind::kNone) return value;
   const py::object datetime = library_object("datetime.datetime");

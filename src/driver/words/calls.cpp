@@ -70,7 +70,10 @@ Possible Calls::attribute(const Node& place, const Possible& object, const std::
   if (!own.empty()) return own;
   const Possible bound = method(place, object, name);
   if (!is_of_library) return bound;
-  if (among(name, {"year", "month", "week", "day", "days", "hour", "minute", "second", "seconds"}))
+  const bool may_be_a_time = !object.has(kUnsure) || object.has(kTime | kOther);
+  if (among(name,
+            {"year", "month", "week", "day", "days", "hour", "minute", "second", "seconds"}) &&
+      may_be_a_time)
     return {kInt};
   if (among(name, {"inf", "nan"})) return {.constants = {"#" + name}};
   return bound | Heap::anything_in(object);

@@ -333,15 +333,19 @@ LibraryCall::Result LibraryCall::making_scalar() {
   if (is({"Decimal", "Fraction"})) heap_.use_as(kDecimal, arguments_[0]);
   if (is({"Decimal", "Fraction", "quantize"}) || (is({"sqrt", "ln", "exp"}) && self_.has(kDecimal)))
     return Possible{kDecimal};
-  if (is({"int", "len", "ord", "hash", "range", "randint", "randrange", "floor", "ceil", "trunc",
-          "weekday", "isoweekday", "isocalendar", "toordinal", "crc32"})) {
+  if (is({"int",   "len",     "ord",   "hash",    "range",      "randint",     "randrange",
+          "floor", "ceil",    "trunc", "weekday", "isoweekday", "isocalendar", "toordinal",
+          "crc32", "adler32", "start", "end",     "span",       "bit_length",  "from_bytes"})) {
     return Possible{kInt};
   }
-  if (is({"float", "fsum", "fmean", "sqrt", "exp", "log", "log2", "log10", "log1p", "hypot", "dist",
-          "fabs", "sin", "cos", "radians", "total_seconds", "timestamp", "random", "uniform"})) {
+  if (is({"float",   "fsum",          "fmean",     "sqrt",   "exp",     "log",  "log2",
+          "log10",   "log1p",         "hypot",     "dist",   "fabs",    "sin",  "cos",
+          "radians", "total_seconds", "timestamp", "random", "uniform", "ratio"})) {
     return Possible{kFloat};
   }
-  if (is({"bool", "isinstance", "any", "all", "isclose", "isnan"})) return Possible{kBool};
+  if (is({"bool", "isinstance", "any", "all", "isclose", "isnan", "isalpha", "isalnum", "isupper",
+          "islower", "isspace", "isnumeric", "isdecimal", "isascii"}))
+    return Possible{kBool};
   if (is({"datetime", "strptime", "fromtimestamp", "combine"})) return Possible{kTime};
   if (is({"fromisoformat"})) return Possible{kTime | kOther};
   if (is({"date", "time", "timedelta", "UUID", "ip_address", "encode", "bytes", "Random"}))

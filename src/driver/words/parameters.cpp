@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "driver/words/flow.h"
+#include "driver/words/watched_number.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -182,14 +183,25 @@ class Word {
     return types.contains(ColumnType::kDecimal) ? attempt("decimal.Decimal", value) : value;
   }
 
-  [[noreturn]] void refuse(std::string_view why) const {
-    throw Error(ErrorCode::kInvalidInput,
-                "{0}={1} {2}; write \"{0}='{1}'\" for text, or another Python literal, or declare "
-                "the parameter as `{0}: str` or `{0}: int`",
-                name_, text_of(text_), why);
+  [[noreturn]] void refuse(std::string_view why) const { throw refusal(why); }
+
+  // `value` is what it reads as, or an item of that.
+  py::object watched(py::handle value, std::string_view why) const {
+    if (!value || (!PyLong_CheckExact(value.ptr()) && !PyFloat_CheckExact(value.ptr())))
+      refuse(why);
+    py::set texts(library_object("re.findall")("[^, ]+", text_));
+    texts.add(text_);
+    return watched_number(value, texts, refusal(why));
   }
 
  private:
+  Error refusal(std::string_view why) const {
+    return Error(ErrorCode::kInvalidInput,
+                 "{0}={1} {2}; write \"{0}='{1}'\" for text, or another Python literal, or declare "
+                 "the parameter as `{0}: str` or `{0}: int`",
+                 name_, text_of(text_), why);
+  }
+
   std::string name_;
   py::object text_;
   py::object literal_;  // Null if it spells none.
@@ -198,8 +210,8 @@ class Word {
 // Reads a word by what it meets in the job.
 class Reading {
  public:
-  Reading(const Word& word, Hints hints)
-      : word_(word), other_(word.other_kinds()), hints_(std::move(hints)) {
+  Reading(const Word& word, Hints hints, bool can_watch)
+      : word_(word), other_(word.other_kinds()), hints_(std::move(hints)), can_watch_(can_watch) {
     if (hints_.is_spelt && word.is_respelt() && !surely(other_, kText))
       hints_.meetings.push_back({kText, true});
   }
@@ -245,11 +257,17 @@ class Reading {
 
   py::object as_tuple() const {
     if (!hints_.is_searched && surely(kText, 0)) return word_.as(ColumnType::kStr);
-    if (matches(kText)) word_.refuse("holds no text, and is searched for it");
+    constexpr std::string_view kWhy = "holds no text, and is searched for it";
+    if (matches(kText) && !can_watch()) word_.refuse(kWhy);
     if (!hints_.is_searched && !is_blind()) word_.refuse("reads as a tuple, but is not used so");
     if (word_.is_inexact() && meets(kDecimal))
       word_.refuse("holds floats, but may be compared with decimals");
-    return word_.guess();
+    if (!matches(kText)) return word_.guess();
+    py::list items;
+    for (const py::handle item : word_.guess()) {
+      items.append(word_.watched(item, kWhy));
+    }
+    return py::tuple(items);
   }
 
   py::object as_number() const {
@@ -264,10 +282,19 @@ class Reading {
     return word_.as(ColumnType::kInt);
   }
 
+  // Code that is not followed may well make numbers of text, as `json.loads` does.
+  bool can_watch() const {
+    return can_watch_ && !any([](const Meeting& m) {
+             return m.is_equality && (m.kinds & (kText | kUnsure)) == kText;
+           });
+  }
+
   py::object as_guessed() const {
     if (word_.is_literal()) {
-      if (matches(kText)) word_.refuse("reads as no text, but may be looked for among texts");
-      return word_.is_number() ? as_number() : word_.guess();
+      if (!matches(kText)) return word_.is_number() ? as_number() : word_.guess();
+      constexpr std::string_view kWhy = "reads as no text, but may be looked for among texts";
+      if (!can_watch() || !word_.is_number()) word_.refuse(kWhy);
+      return word_.watched(as_number(), kWhy);
     }
     if (other_ == kBool || (word_.is_nearly_literal() && matches(kNumber)))
       word_.refuse("reads as text, but may not be meant so");
@@ -279,6 +306,7 @@ class Reading {
   const Word& word_;
   Kinds other_;
   Hints hints_;
+  bool can_watch_;
 };
 
 // `parameter` is an inspect.Parameter, or None.
@@ -300,7 +328,7 @@ py::object read_word(const std::string& name, const Word& word, const py::object
   if (of_default.contains(ColumnType::kDecimal)) {
     if (py::object value = word.as_declared(of_default)) return value;
   }
-  Reading reading(word, hints_for(name, entry, source, schema));
+  Reading reading(word, hints_for(name, entry, source, schema), can_watch_numbers(source));
   const py::object given_default = py::getattr(parameter, "default", py::none());
   // A default of infinity often stands for no limit on a count, so a float asks for no float.
   if (!of_default.empty()) {

@@ -122,7 +122,7 @@ Possible Heap::tuple(const Node& maker, const std::string& role,
 
 Possible Heap::items(const Possible& iterable) {
   hints.is_searched |= iterable.has(kWord) && !iterable.has(kUnsure);
-  Possible all{iterable.all_kinds()};
+  Possible all{iterable.all_kinds() | (iterable.has(kOther) ? kInt : 0)};
   if (iterable.has(kUnsure)) all.boxes = iterable.boxes;
   for (Box* box : iterable.boxes) {
     all.add(box->is_dict ? box->keys : values(Possible::of(*box)));
@@ -173,7 +173,7 @@ Possible Heap::subscript(const Possible& collection, const Possible& key) {
                           : Possible{is_class(*box) ? kUnsure | box->items.kinds : kInt});
   }
   compare(key, keys, true);
-  return entry(collection, key);
+  return entry(collection, key) | Possible{collection.has(kOther) ? kInt : 0};  // Of bytes.
 }
 
 void Heap::store(const Possible& collection, const Possible& key, const Possible& value) {
