@@ -34,7 +34,8 @@ Duration progress_interval(const Layout& layout, const ClusterSettings& settings
 }
 
 Heartbeats::Heartbeats(Env& env, ClusterView& view, MemberLink& members, PeerHealth& health,
-                       const ClusterSettings& settings, std::function<NodeReport()> make_report)
+                       const ClusterSettings& settings,
+                       std::function<Task<NodeReport>()> make_report)
     : env_(env),
       view_(view),
       members_(members),
@@ -52,7 +53,7 @@ Task<> Heartbeats::beat_forever() {
   for (Time next; true; co_await env_.sleep_until(next)) {
     next = env_.now() + settings_.heartbeat_interval;
     if (!view_.self()) continue;
-    Heartbeat beat{make_report_()};
+    Heartbeat beat{co_await make_report_()};
     news_.shorten(beat.report);
     const std::vector<Address> relays = health_.relays();
     auto answer =

@@ -38,7 +38,7 @@ Duration progress_interval(const Layout& layout, const ClusterSettings& settings
 class Heartbeats {
  public:
   Heartbeats(Env& env, ClusterView& view, MemberLink& members, PeerHealth& health,
-             const ClusterSettings& settings, std::function<NodeReport()> make_report);
+             const ClusterSettings& settings, std::function<Task<NodeReport>()> make_report);
 
   // The node has applied every epoch through this one.
   void note_progress(NodeId node, Epoch epoch);
@@ -63,7 +63,7 @@ class Heartbeats {
   MemberLink& members_;
   PeerHealth& health_;
   const ClusterSettings& settings_;
-  std::function<NodeReport()> make_report_;
+  std::function<Task<NodeReport>()> make_report_;
   ReplicaNews news_;
 
   // As a relay.

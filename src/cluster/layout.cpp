@@ -99,8 +99,8 @@ size_t Layout::count_in(TableId table) const {
   return starts == nullptr ? 0 : starts->size();
 }
 
-const std::set<RangeId>& Layout::ids_on(NodeId node) const {
-  static const std::set<RangeId> none;
+const absl::btree_set<RangeId>& Layout::ids_on(NodeId node) const {
+  static const absl::btree_set<RangeId> none;
   const auto* held = find_in(held_, node);
   return held == nullptr ? none : *held;
 }
@@ -141,6 +141,9 @@ void Layout::apply(const LayoutChange& change) {
            });
   };
   if (std::ranges::any_of(change.ranges, changes_cell)) spans_version_ = change.epoch;
+  for (TableId id : change.removed_tables) {
+    starts_[id].clear();  // Quicker than one by one.
+  }
   for (RangeId id : change.removed_ranges) {
     remove_range(id);
   }
@@ -192,26 +195,27 @@ void Layout::remove_node(NodeId id) {
 
 void Layout::add_range(const Range& range) {
   // Many at once come with rising ids and keys.
-  std::map<Key, RangeId>& starts = starts_[range.table];
+  auto& starts = starts_[range.table];
   const size_t before = ranges_.size() + starts.size();
   ranges_.emplace_hint(ranges_.end(), range.id, range);
   starts.emplace_hint(starts.end(), range.keys.begin, range.id);
   CW_CHECK(ranges_.size() + starts.size() == before + 2);
   for (const Holder& holder : range.holders) {
-    std::set<RangeId>& held = held_[holder.node];
+    auto& held = held_[holder.node];
     held.insert(held.end(), range.id);
   }
   if (range.parked_after) parked_.insert(range.id);
 }
 
 void Layout::remove_range(RangeId id) {
-  const Range& range = ranges_.at(id);
+  const auto removed = ranges_.extract(id);
+  CW_CHECK(!removed.empty());
+  const Range& range = removed.mapped();
   starts_.at(range.table).erase(range.keys.begin);
   for (const Holder& holder : range.holders) {
     held_.at(holder.node).erase(id);
   }
   parked_.erase(id);
-  ranges_.erase(id);
 }
 
 }  // namespace chunkwise

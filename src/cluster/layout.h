@@ -3,6 +3,9 @@
 // Not thread-safe; pointers into it last until the next change, so never across a co_await.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -157,7 +160,7 @@ class Layout {
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
   size_t count_in(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
-  const std::set<RangeId>& ids_on(NodeId node) const;
+  const absl::btree_set<RangeId>& ids_on(NodeId node) const;
   size_t count_on(NodeId node) const { return ids_on(node).size(); }
   const std::set<RangeId>& parked() const { return parked_; }
   // That of its first holder. Its holders are normally all in one cell.
@@ -186,8 +189,8 @@ class Layout {
   // Indexes of the above.
   std::map<Address, NodeId> addresses_;
   std::map<CellId, std::vector<NodeId>> cells_;
-  std::map<TableId, std::map<Key, RangeId>> starts_;
-  std::map<NodeId, std::set<RangeId>> held_;
+  std::map<TableId, absl::btree_map<Key, RangeId>> starts_;
+  std::map<NodeId, absl::btree_set<RangeId>> held_;
   std::set<RangeId> parked_;
   std::set<NodeId> dedicated_;
 };

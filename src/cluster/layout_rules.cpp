@@ -18,6 +18,7 @@ const TableInfo& require_table(const Layout& layout, TableId id) {
 
 std::vector<KeyInterval> cut_up(const KeyInterval& whole, const std::vector<Key>& cuts) {
   std::vector<KeyInterval> parts{whole};
+  parts.reserve(cuts.size() + 1);
   for (const Key& cut : cuts) {
     if (cut == parts.back().begin || !parts.back().contains(cut)) {
       throw Error(ErrorCode::kInvalidInput, "cuts must rise, and lie inside what they cut");
@@ -43,9 +44,12 @@ std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
   std::vector<KeyInterval> parts = cut_up({}, cuts);
   auto holders = spread_ranges(rules.layout, parts.size(), avoid, rules.layout.ranges().size());
   std::vector<Range> ranges;
+  ranges.reserve(parts.size());
   for (size_t index = 0; index < parts.size(); ++index) {
     rules.ids.range = rules.ids.range.next();
-    Range& range = ranges.emplace_back(rules.ids.range, table, parts[index], rules.epoch);
+    Range& range =
+        ranges.emplace_back(rules.ids.range, table, std::move(parts[index]), rules.epoch);
+    range.holders.reserve(holders[index].size());
     for (NodeId node : holders[index]) {
       range.holders.push_back({node, rules.epoch, Epoch{rules.epoch.value - 1}});
     }

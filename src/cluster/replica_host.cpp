@@ -9,12 +9,22 @@ namespace {
 
 // One takes about 10 µs.
 constexpr size_t kRangesInOneTurn = 1024;
+constexpr size_t kReportsInOneTurn = 8 * kRangesInOneTurn;
 // A request takes many turns, and must not wait for one of those in each.
 constexpr Duration kPauseInSettling = 30ms;
 
 void extend(std::vector<KeyInterval>& rising, const KeyInterval& next) {
   if (rising.empty() || rising.back().end != next.begin) return rising.push_back(next);
   rising.back().end = next.end;
+}
+
+KeySet gaps_between(std::span<const ReplicaPtr> replicas, const KeyInterval& keys) {
+  if (replicas.size() == 1 && replicas.front()->keys().contains(keys)) return {};
+  KeySet gaps(keys);
+  for (const ReplicaPtr& replica : replicas) {
+    gaps = gaps.subtract(replica->keys());
+  }
+  return gaps;
 }
 
 }  // namespace
@@ -46,6 +56,7 @@ ReplicaHost::ReplicaHost(Env& env, ClusterView& view, ReplicaStore& store,
 void ReplicaHost::note(const LayoutChange* change) {
   if (change != nullptr) {
     tables_changed_ |= !change->tables.empty() || !change->removed_tables.empty();
+    tables_removed_ |= !change->removed_tables.empty();
     for (const RangeId id : change->removed_ranges) {
       if (view_.layout().range(id) == nullptr) read_seconds_.erase(id);
     }
@@ -54,7 +65,7 @@ void ReplicaHost::note(const LayoutChange* change) {
     }
     return;
   }
-  tables_changed_ = true;
+  tables_changed_ = tables_removed_ = true;
   std::erase_if(read_seconds_,
                 [&](const auto& entry) { return !view_.layout().range(entry.first); });
   for (const Range* range : view_.layout().ranges_on(view_.self())) {
@@ -74,7 +85,7 @@ void ReplicaHost::unsettle(const Replica& replica) {
 void ReplicaHost::follow_view() {
   expire_reservations();
   unsettled_.merge(std::exchange(unmerged_, {}));
-  if (std::exchange(followed_trim_, view_.trim()) != view_.trim()) {
+  if (std::exchange(followed_trim_, view_.trim()) != view_.trim() && all_complete_ < view_.trim()) {
     for (const auto& [start, held] : in_use_) {
       if (held.replica->complete() < view_.trim()) unsettle(*held.replica);
     }
@@ -89,7 +100,8 @@ void ReplicaHost::settle_some() {
   std::vector<const Range*> ranges;
   while (!unsettled_.empty() && ranges.size() < kRangesInOneTurn) {
     // The newest first, so that a new table does not wait for another's presplit.
-    const RangeId id = unsettled_.extract(std::prev(unsettled_.end())).value();
+    const RangeId id = *unsettled_.rbegin();
+    unsettled_.erase(id);
     if (const Range* range = view_.layout().range(id)) ranges.push_back(range);
   }
   reconcile(ranges);
@@ -106,14 +118,12 @@ Task<> ReplicaHost::settle_forever() {
 
 void ReplicaHost::reconcile(TableId table, const KeyInterval& keys) {
   expire_reservations();
-  tables_changed_ |= view_.layout().table(table) == nullptr;
+  if (view_.layout().table(table) == nullptr) tables_changed_ = tables_removed_ = true;
   reconcile(view_.layout().ranges_in(table, keys));
 }
 
 void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
   const Layout& layout = view_.layout();
-  all_complete_ = {};
-  all_keys_.reset();
   if (std::exchange(tables_changed_, false)) follow_tables();
   Candidates candidates;
   TableKeys::Intervals intervals;
@@ -122,11 +132,14 @@ void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
     intervals[range->table].push_back(range->keys);
   }
   const TableKeys keys(std::move(intervals));
-  std::vector<ReplicaPtr> overlapping;
-  std::ranges::copy_if(store_.replicas(), std::back_inserter(overlapping),
-                       [&](const ReplicaPtr& replica) {
-                         return keys.of(replica->label().table).overlaps(replica->keys());
-                       });
+  const std::vector<ReplicaPtr> overlapping = stored_in(keys);
+  TableKeys::Intervals spans;
+  for (const ReplicaPtr& replica : overlapping) {
+    spans[replica->label().table].push_back(replica->keys());
+    if (replica->damaged()) all_keys_.reset();
+  }
+  const TableKeys affected = keys.unite(TableKeys(std::move(spans)));
+  const TableKeys served = serving(affected);
   for (const ReplicaPtr& replica : overlapping) {
     share_out(replica, keys.of(replica->label().table), candidates);
   }
@@ -140,7 +153,42 @@ void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
       read_seconds_.erase(id);
     }
   }
+  if (serving(affected) != served) all_keys_.reset();
   changed_.wake_all();
+}
+
+TableKeys ReplicaHost::serving(const TableKeys& keys) const {
+  TableKeys::Intervals found;
+  for (const auto& [table, set] : keys.tables()) {
+    for (const KeyInterval& interval : set.intervals()) {
+      for (auto at = first_from(table, interval.begin);
+           at != in_use_.end() && at->first.first == table &&
+           at->second.replica->keys().overlaps(interval);
+           ++at) {
+        if (!at->second.reserved) extend(found[table], at->second.replica->keys());
+      }
+    }
+  }
+  return TableKeys(std::move(found));
+}
+
+std::vector<ReplicaPtr> ReplicaHost::stored_in(const TableKeys& keys) const {
+  std::vector<ReplicaPtr> found;
+  // Only those in use have an index.
+  if (in_use_.size() != store_.replicas().size()) {
+    std::ranges::copy_if(store_.replicas(), std::back_inserter(found),
+                         [&](const ReplicaPtr& replica) {
+                           return keys.of(replica->label().table).overlaps(replica->keys());
+                         });
+    return found;
+  }
+  for (const auto& [table, set] : keys.tables()) {
+    for (const KeyInterval& interval : set.intervals()) {
+      std::ranges::move(in_use_in(table, interval), std::back_inserter(found));
+    }
+  }
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  return found;
 }
 
 // Cuts out its parts in the ranges of `candidates`, whose keys are `listed`, and lists or drops
@@ -151,12 +199,12 @@ void ReplicaHost::share_out(ReplicaPtr replica, const KeySet& listed, Candidates
   const auto used = in_use_.find({table, replica->keys().begin});
   if (used != in_use_.end() && used->second.replica == replica) {
     reserved = used->second.reserved;
-    in_use_.erase(used);
+    take_out_of_use(*replica);
   }
   const auto place = [&](ReplicaPtr part, const Range& range) {
     const auto parts = candidates.find(range.id);
     if (parts == candidates.end()) {
-      if (reserved) in_use_[{table, part->keys().begin}] = {part, *reserved};
+      if (reserved) put_in_use({std::move(part), *reserved});
     } else if (wants(range)) {
       parts->second.push_back(std::move(part));
     } else {
@@ -202,17 +250,23 @@ const Range* ReplicaHost::first_wanted(TableId table, const KeyInterval& keys) c
 
 void ReplicaHost::follow_tables() {
   const auto is_gone = [&](TableId table) { return view_.layout().table(table) == nullptr; };
-  absl::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
-  store_.drop_if([&](const Replica& replica) { return is_gone(replica.label().table); });
+  if (std::exchange(tables_removed_, false)) {
+    all_keys_.reset();
+    store_.drop_if([&](const Replica& replica) { return is_gone(replica.label().table); });
+    absl::erase_if(by_range_, [](const auto& entry) { return entry.second->retired(); });
+    absl::erase_if(apart_, [&](const auto& entry) { return is_gone(entry.first.first); });
+    absl::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
+  }
   std::map<TableId, Expiries> expiries;
   for (const auto& [id, table] : view_.layout().tables()) {
     if (!table.expiries.empty()) expiries.emplace(id, table.expiries);
-    if (table.schema.version > 1) widen(table);
+    widen(table);
   }
   store_.set_expiries(std::move(expiries));
 }
 
 void ReplicaHost::widen(const TableInfo& table) {
+  if (table.schema.version == 1) return;
   for (const ReplicaPtr& replica : store_.replicas()) {
     if (replica->label().table == table.id) replica->set_schema(table.schema);
   }
@@ -281,7 +335,7 @@ void ReplicaHost::merge_neighbours(const Range& range) {
       continue;
     }
     CW_PROBE("cluster.replica_merged");
-    in_use_.erase({range.table, right->keys().begin});
+    take_out_of_use(*right);
     left = store_.merge(left, right, range.id);
     use(left, range);
   }
@@ -290,31 +344,93 @@ void ReplicaHost::merge_neighbours(const Range& range) {
 void ReplicaHost::use(ReplicaPtr replica, const Range& range) {
   replica->set_schema(
       view_.layout().table(range.table)->schema);  // A peer's copy may lack columns.
-  Held& held = in_use_[{range.table, replica->keys().begin}];
   const RangeId whole_of = replica->keys() == range.keys ? range.id : RangeId{};
-  held = {std::move(replica), range.holder(view_.self()) == nullptr, whole_of};
+  put_in_use({std::move(replica), range.holder(view_.self()) == nullptr, whole_of});
+}
+
+// In place of any that starts where it does.
+void ReplicaHost::put_in_use(Held held) {
+  const Replica& replica = *held.replica;
+  all_complete_ = std::min(all_complete_, replica.complete());
+  Held& place = in_use_[{replica.label().table, replica.keys().begin}];
+  if (place.replica) place.replica->leave_step();
+  set_apart(held.replica);
+  by_range_.erase(place.whole_of);
+  if (held.whole_of) by_range_[held.whole_of] = held.replica;
+  place = std::move(held);
+}
+
+void ReplicaHost::take_out_of_use(const Replica& replica) {
+  const auto used = in_use_.find({replica.label().table, replica.keys().begin});
+  used->second.replica->leave_step();
+  apart_.erase(used->first);
+  by_range_.erase(used->second.whole_of);
+  in_use_.erase(used);
+}
+
+void ReplicaHost::set_apart(const ReplicaPtr& replica) {
+  replica->leave_step();
+  apart_[{replica->label().table, replica->keys().begin}] = replica;
+}
+
+// It passes over those that lie inside an interval of `keys` without looking at each.
+bool ReplicaHost::has_all_in_step(const TableKeys& keys) const {
+  for (auto at = in_use_.begin(); at != in_use_.end();) {
+    const TableId table = at->first.first;
+    const Replica& replica = *at->second.replica;
+    const KeyInterval* around = keys.around(table, replica.keys());
+    if (around == nullptr && replica.is_in_step()) return false;
+    ++at;
+    if (around == nullptr) continue;
+    const auto after =
+        in_use_.lower_bound(around->end ? Start{table, *around->end} : Start{table.next(), {}});
+    if (at != after) at = std::prev(after);
+  }
+  return true;
+}
+
+ReplicaHost::InUse::const_iterator ReplicaHost::first_from(TableId table, const Key& key) const {
+  const auto after = in_use_.upper_bound({table, key});
+  if (after == in_use_.begin()) return after;
+  const auto last = std::prev(after);
+  return last->first.first == table && last->second.replica->keys().contains(key) ? last : after;
+}
+
+std::vector<ReplicaPtr> ReplicaHost::touched_by(TableId table, const Change& change) const {
+  if (const auto* segment = std::get_if<SegmentPtr>(&change.content)) {
+    return in_use_in(table, (*segment)->label().keys);
+  }
+  const WriteBatch& batch = *std::get<std::shared_ptr<const WriteBatch>>(change.content);
+  std::vector<ReplicaPtr> found;
+  for (size_t row = 0; row < batch.size();) {
+    const auto at = first_from(table, {Bytes(batch.key(row))});
+    if (at == in_use_.end() || at->first.first != table) break;
+    const KeyInterval& keys = at->second.replica->keys();
+    if (batch.overlaps(keys)) found.push_back(at->second.replica);
+    row = keys.end ? batch.lower_bound(*keys.end) : batch.size();
+  }
+  return found;
 }
 
 std::vector<ReplicaPtr> ReplicaHost::replicas_in(TableId table, const KeyInterval& keys) const {
+  std::vector<ReplicaPtr> found = in_use_in(table, keys);
+  std::erase_if(found, std::mem_fn(&Replica::damaged));
+  return found;
+}
+
+std::vector<ReplicaPtr> ReplicaHost::in_use_in(TableId table, const KeyInterval& keys) const {
   std::vector<ReplicaPtr> found;
-  auto at = in_use_.upper_bound({table, keys.begin});
-  if (at != in_use_.begin() && std::prev(at)->first.first == table) --at;
-  for (; at != in_use_.end() && at->first.first == table; ++at) {
+  for (auto at = first_from(table, keys.begin); at != in_use_.end() && at->first.first == table;
+       ++at) {
     const ReplicaPtr& replica = at->second.replica;
     if (keys.end && *keys.end <= replica->keys().begin) break;
-    if (replica->keys().overlaps(keys) && !replica->damaged()) found.push_back(replica);
+    if (replica->keys().overlaps(keys)) found.push_back(replica);
   }
   return found;
 }
 
 KeySet ReplicaHost::missing(TableId table, const KeyInterval& keys) const {
-  const std::vector<ReplicaPtr> replicas = replicas_in(table, keys);
-  if (replicas.size() == 1 && replicas.front()->keys().contains(keys)) return {};
-  KeySet gaps(keys);
-  for (const ReplicaPtr& replica : replicas) {
-    gaps = gaps.subtract(replica->keys());
-  }
-  return gaps;
+  return gaps_between(replicas_in(table, keys), keys);
 }
 
 ReplicaHost::Position ReplicaHost::current() const {
@@ -351,48 +467,51 @@ ReplicaHost::Position ReplicaHost::lagging(
 void ReplicaHost::apply(const TableKeys& keys, Epoch after, Epoch through,
                         const std::map<TableId, std::vector<Change>>& changes,
                         std::span<const Gap> gaps) {
-  // A load may have many parts for each of many replicas, so they are dealt out first.
   std::map<const Replica*, std::vector<Change>> dealt;
-  std::set<TableId> loaded;
-  const auto is_part = [](const Change& each) {
-    return std::holds_alternative<SegmentPtr>(each.content);
-  };
   for (const auto& [table, all] : changes) {
-    if (std::ranges::none_of(all, is_part)) continue;
-    loaded.insert(table);
     for (const Change& change : all) {
-      const KeyInterval span =
-          is_part(change) ? std::get<SegmentPtr>(change.content)->label().keys : KeyInterval{};
-      for (const ReplicaPtr& replica : replicas_in(table, span)) {
-        if (change.touches(replica->keys())) dealt[replica.get()].push_back(change);
+      for (const ReplicaPtr& replica : touched_by(table, change)) {
+        if (replica->is_in_step()) set_apart(replica);
+        dealt[replica.get()].push_back(change);
       }
     }
   }
   std::map<const Replica*, Epoch> stops;
   for (const Gap& gap : gaps) {
     for (const ReplicaPtr& replica : replicas_in(gap.table, gap.keys)) {
-      if (gap.epoch > replica->complete()) stops.try_emplace(replica.get(), gap.epoch.previous());
+      if (gap.epoch <= replica->complete()) continue;
+      if (replica->is_in_step()) set_apart(replica);
+      stops.try_emplace(replica.get(), gap.epoch.previous());
     }
   }
-  Epoch all_complete = kLastEpoch;
-  for (const auto& [start, held] : in_use_) {
-    const TableId table = start.first;
-    Replica& replica = *held.replica;
-    const absl::Cleanup note = [&] { all_complete = std::min(all_complete, replica.complete()); };
-    if (replica.complete() < after || replica.complete() >= through || replica.damaged() ||
-        !keys.contains(table, replica.keys())) {
-      continue;
+  const bool continues_pace = after <= *pace_;
+  const TableKeys none;
+  const bool sets_pace = *pace_ < through && has_all_in_step(continues_pace ? keys : none);
+  if (sets_pace) {
+    *pace_ = through;
+  } else if (continues_pace && *pace_ < through) {
+    for (const ReplicaPtr& replica : stored_in(keys)) {
+      if (replica->is_in_step()) set_apart(replica);
     }
-    const auto stop = stops.find(&replica);
-    const Epoch reached = stop == stops.end() ? through : stop->second;
-    std::span<const Change> own;
-    if (auto found = changes.find(table); found != changes.end()) {
-      const std::vector<Change>& all = loaded.contains(table) ? dealt[&replica] : found->second;
-      own = {all.begin(), std::ranges::upper_bound(all, reached, {}, &Change::epoch)};
-    }
-    replica.apply(after, reached, own);
   }
-  all_complete_ = all_complete;
+  all_complete_ = *pace_;
+  absl::erase_if(apart_, [&](const auto& entry) {
+    Replica& replica = *entry.second;
+    const bool is_given = keys.contains(entry.first.first, replica.keys());
+    if (is_given && replica.complete() >= after && replica.complete() < through &&
+        !replica.damaged()) {
+      const auto stop = stops.find(&replica);
+      const Epoch reached = stop == stops.end() ? through : stop->second;
+      const std::vector<Change>& own = dealt[&replica];
+      replica.apply(after, reached,
+                    {own.begin(), std::ranges::upper_bound(own, reached, {}, &Change::epoch)});
+    }
+    all_complete_ = std::min(all_complete_, replica.complete());
+    if (sets_pace && is_given && replica.complete() == through && !replica.damaged()) {
+      replica.keep_step_with(pace_);
+    }
+    return replica.is_in_step();
+  });
   changed_.wake_all();
 }
 
@@ -467,7 +586,7 @@ void ReplicaHost::report_whole(RangeId range, std::span<const ReplicaPtr> replic
     synced = std::min(synced, replica->synced());
     bytes += replica->bytes();
     blocked = blocked || unavailable_at(replica->complete().next()) != nullptr;
-    following = following && replica->complete() >= view_.epoch();
+    following = following && replica->complete() >= report.epoch;
   }
   if (blocked || report.disk_failing || view_.layout().parked().contains(range)) {
     report.behind[range] = synced;
@@ -481,37 +600,40 @@ void ReplicaHost::report_whole(RangeId range, std::span<const ReplicaPtr> replic
   }
 }
 
-NodeReport ReplicaHost::report() const {
-  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), cannot_sync()};
+void ReplicaHost::report_range(RangeId id, NodeReport& report) const {
   // Nearly every range is one replica, and searching for each by its keys would take long.
-  std::vector<std::pair<RangeId, const ReplicaPtr*>> single;
-  single.reserve(in_use_.size());
-  for (const auto& [start, held] : in_use_) {
-    single.emplace_back(held.whole_of, &held.replica);
+  if (const auto whole = by_range_.find(id);
+      whole != by_range_.end() && !whole->second->damaged()) {
+    return report_whole(id, {&whole->second, 1}, report);
   }
-  std::ranges::sort(single, {}, [](const auto& each) { return each.first; });
-  auto next = single.begin();
-  const std::set<RangeId>& given = view_.layout().ids_on(view_.self());
-  for (const RangeId id : given) {
-    next = std::find_if(next, single.end(), [&](const auto& each) { return each.first >= id; });
-    if (next != single.end() && next->first == id && !(*next->second)->damaged()) {
-      report_whole(id, {next->second, 1}, report);
-    } else if (const Range& range = *view_.layout().range(id);
-               missing(range.table, range.keys).empty()) {
-      report_whole(id, replicas_in(range.table, range.keys), report);
-    } else {
-      report.behind[id] = {};
-    }
-  }
-  report.has_all = report.replicas.size() == given.size();
-  // Copies that it will never finish must not hold the trim epoch.
-  if (report.disk_failing) return report;
+  const Range& range = *view_.layout().range(id);
+  const std::vector<ReplicaPtr> replicas = replicas_in(range.table, range.keys);
+  if (gaps_between(replicas, range.keys).empty()) return report_whole(id, replicas, report);
+  report.behind[id] = {};
+}
+
+Task<NodeReport> ReplicaHost::report() const {
+  NodeReport report{view_.self(), view_.incarnation(), view_.epoch(), view_.epoch(), cannot_sync()};
   for (const auto& [id, reservation] : reservations_) {
+    // Copies that it will never finish must not hold the trim epoch.
+    if (report.disk_failing) break;
     const Range* range = view_.layout().range(id);
     if (range == nullptr || range->parked_after || env_.now() > reservation.holds_until) continue;
     report.synced = std::min(report.synced, synced(*range, reservation.since));
   }
-  return report;
+  // Ranges that replace others meanwhile have higher ids, so no keys are passed over.
+  size_t count = 0;
+  for (RangeId last; true; co_await env_.yield()) {
+    const auto& given = view_.layout().ids_on(report.node);
+    auto next = given.upper_bound(last);
+    for (const size_t end = count + kReportsInOneTurn; next != given.end() && count < end;
+         ++count) {
+      report_range(last = *next++, report);
+    }
+    if (next == given.end()) break;
+  }
+  report.has_all = report.replicas.size() == count;
+  co_return report;
 }
 
 Task<> ReplicaHost::sync_forever() {

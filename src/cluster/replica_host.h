@@ -8,6 +8,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "cluster/census.h"
 #include "cluster/cluster_view.h"
@@ -82,7 +83,9 @@ class ReplicaHost {
 
   // Counts time that a job spent on these keys, for the balancer.
   void note_read(TableId table, const KeyInterval& keys, Duration time);
-  NodeReport report() const;
+  // With many ranges it takes several turns, and may also name ranges that are newer than its
+  // epoch.
+  Task<NodeReport> report() const;
 
   // The last sync failed, or some operation on the disk hangs.
   bool cannot_sync() const;
@@ -102,12 +105,15 @@ class ReplicaHost {
     RangeId whole_of;  // A range that has, or had, exactly its keys, if that is known.
   };
 
+  using Start = std::pair<TableId, Key>;
+  using InUse = absl::btree_map<Start, Held>;
   using Candidates = std::map<RangeId, std::vector<ReplicaPtr>>;
 
   void note(const LayoutChange* change);
   void unsettle(const Replica& replica);
   void settle_some();
   void reconcile(std::span<const Range* const> ranges);
+  std::vector<ReplicaPtr> stored_in(const TableKeys& keys) const;
   void share_out(ReplicaPtr replica, const KeySet& listed, Candidates& candidates);
   const Range* first_wanted(TableId table, const KeyInterval& keys) const;
   void expire_reservations();
@@ -116,7 +122,18 @@ class ReplicaHost {
   void settle(const Range& range, std::vector<ReplicaPtr> candidates);
   void merge_neighbours(const Range& range);
   void use(ReplicaPtr replica, const Range& range);
+  void put_in_use(Held held);
+  void take_out_of_use(const Replica& replica);
+  std::vector<ReplicaPtr> in_use_in(TableId table, const KeyInterval& keys) const;
+  // The first that ends after `key`, or is of a later table.
+  InUse::const_iterator first_from(TableId table, const Key& key) const;
+  std::vector<ReplicaPtr> touched_by(TableId table, const Change& change) const;
+  // The keys of those that overlap `keys` and are not reserved.
+  TableKeys serving(const TableKeys& keys) const;
+  void set_apart(const ReplicaPtr& replica);
+  bool has_all_in_step(const TableKeys& keys) const;
   Epoch synced(const Range& range, Epoch if_missing) const;
+  void report_range(RangeId id, NodeReport& report) const;
   // `replicas` make up the range.
   void report_whole(RangeId range, std::span<const ReplicaPtr> replicas, NodeReport& report) const;
 
@@ -131,18 +148,24 @@ class ReplicaHost {
   ReplicaStore& store_;
   const ClusterSettings& settings_;
 
-  absl::btree_map<std::pair<TableId, Key>, Held> in_use_;
-  // These two spare each delivery a search of all replicas. A reconcile forgets them.
-  Epoch all_complete_;                         // Every replica in use has reached it.
+  InUse in_use_;
+  // Most of them keep step with this epoch. A delivery visits only those that it writes to, and
+  // the sound ones that are apart.
+  std::shared_ptr<Epoch> pace_ = std::make_shared<Epoch>();
+  absl::btree_map<Start, ReplicaPtr> apart_;
+  absl::btree_map<RangeId, ReplicaPtr> by_range_;  // Those of them that have a `whole_of`.
+  // These two spare each delivery a search of all replicas.
+  Epoch all_complete_;                         // Every sound replica in use has reached it.
   mutable std::optional<TableKeys> all_keys_;  // Of those that are not reserved.
   std::map<RangeId, Reservation> reservations_;
   std::set<RangeId> incomplete_;
   std::map<RangeId, double> read_seconds_;
   std::map<Epoch, std::vector<NodeId>> unavailable_;
-  std::set<RangeId> unsettled_;  // To be looked at.
-  std::set<RangeId> unmerged_;   // Likewise, once their replicas may have reached one epoch.
+  absl::btree_set<RangeId> unsettled_;  // To be looked at.
+  absl::btree_set<RangeId> unmerged_;   // Likewise, once their replicas may have reached one epoch.
   Signal more_to_settle_;
   bool tables_changed_ = false;
+  bool tables_removed_ = false;
   bool disk_failing_ = false;
   bool sync_wanted_ = false;
   Epoch followed_trim_;

@@ -16,10 +16,11 @@ const KeySet& TableKeys::of(TableId table) const {
   return found == tables_.end() ? none : found->second;
 }
 
-bool TableKeys::contains(TableId table, const KeyInterval& keys) const {
+const KeyInterval* TableKeys::around(TableId table, const KeyInterval& keys) const {
   const std::vector<KeyInterval>& intervals = of(table).intervals();
   auto after = std::ranges::upper_bound(intervals, keys.begin, {}, &KeyInterval::begin);
-  return after != intervals.begin() && std::prev(after)->contains(keys);
+  return after != intervals.begin() && std::prev(after)->contains(keys) ? &*std::prev(after)
+                                                                        : nullptr;
 }
 
 bool TableKeys::contains(const TableKeys& other) const {

@@ -18,11 +18,14 @@ class TableKeys {
   bool empty() const { return tables_.empty(); }
   const std::map<TableId, KeySet>& tables() const { return tables_; }
   const KeySet& of(TableId table) const;
-  bool contains(TableId table, const KeyInterval& keys) const;
+  // The interval that contains `keys`, if one does.
+  const KeyInterval* around(TableId table, const KeyInterval& keys) const;
+  bool contains(TableId table, const KeyInterval& keys) const { return around(table, keys); }
   bool contains(const TableKeys& other) const;
   bool overlaps(const std::map<TableId, KeyInterval>& bounds) const;
   TableKeys unite(const TableKeys& other) const;
 
+  bool operator==(const TableKeys&) const = default;
   CW_FIELDS(tables_)
 
  private:

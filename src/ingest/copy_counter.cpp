@@ -5,6 +5,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kRangesInOneTurn = 8192;
+
 std::vector<NodeId> those_present(std::span<const NodeId> nodes, const ChunkKeeper::Roll& roll) {
   std::vector<NodeId> present;
   std::ranges::copy_if(nodes, std::back_inserter(present),
@@ -73,9 +75,17 @@ Task<uint64_t> CopyCounter::count_short_ranges() {
     }
   });
   const TableKeys at_risk(std::move(intervals));
-  co_return std::ranges::count_if(layout.ranges() | std::views::values, [&](const Range& range) {
-    return at_risk.of(range.table).overlaps(range.keys) || are_too_few(whole_copies(range, roll));
-  });
+  uint64_t count = 0;
+  size_t seen = 0;
+  for (auto next = layout.ranges().begin(); next != layout.ranges().end();) {
+    const Range& range = next++->second;
+    count += at_risk.of(range.table).overlaps(range.keys) || are_too_few(whole_copies(range, roll));
+    if (++seen % kRangesInOneTurn != 0) continue;
+    const RangeId last = range.id;
+    co_await env_.yield();
+    next = layout.ranges().upper_bound(last);
+  }
+  co_return count;
 }
 
 Task<std::string> CopyCounter::why_not_stop(Address address) {

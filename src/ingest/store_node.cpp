@@ -35,12 +35,12 @@ struct StoreNode::Parts {
                  host.damage_found(), node.settings.ingest),
           copier(node.env, node.view, node.log, *node.store, host, node.settings.cluster),
           heartbeats(node.env, node.view, node.members, node.health, node.settings.cluster,
-                     [this, &node] {
-                       NodeReport report = host.report();
+                     [this, &node]() -> Task<NodeReport> {
+                       NodeReport report = co_await host.report();
                        report.disk_failing = disk.failing();
                        report.chunks = holder.vouched();
                        report.may_leave = node.view.is_drained() && !node.has_jobs();
-                       return report;
+                       co_return report;
                      }),
           relay(node.env, node.view, node.fetcher, node.offers, heartbeats, node.settings.ingest),
           subscriber(node.env,

@@ -29,10 +29,19 @@ std::vector<const Range*> ranges_in_cell(const ClusterView& view, TableId table)
   std::vector<const Range*> ranges;
   const auto nodes = layout.cells().find(view.cell());
   if (nodes == layout.cells().end()) return ranges;
+  size_t copies = 0;
   for (const NodeId node : nodes->second) {
-    std::ranges::copy_if(layout.count_in(table) < layout.count_on(node) ? layout.ranges_in(table)
-                                                                        : layout.ranges_on(node),
-                         std::back_inserter(ranges), [&](const Range* range) {
+    copies += layout.count_on(node);
+  }
+  if (layout.count_in(table) <= copies) {
+    ranges = layout.ranges_in(table);
+    std::erase_if(ranges,
+                  [&](const Range* range) { return view.home_of(*range).cell != view.cell(); });
+    return ranges;
+  }
+  for (const NodeId node : nodes->second) {
+    std::ranges::copy_if(layout.ranges_on(node), std::back_inserter(ranges),
+                         [&](const Range* range) {
                            return range->table == table && view.home_of(*range).id == node;
                          });
   }
@@ -85,6 +94,10 @@ void CellCatalog::follow_layout() {
 
 Task<> CellCatalog::prepare(Epoch snapshot) {
   follow_layout();
+  if (!catalog_ && order_.size() >= kManyRanges) {
+    co_await context_.env.yield();
+    follow_layout();
+  }
   const Time now = context_.env.now();
   if (now >= next_look_) {
     next_look_ = now + kLookInterval;
@@ -112,6 +125,7 @@ Task<> CellCatalog::prepare(Epoch snapshot) {
   if (now < wait_until_ && !fetches_.empty()) co_await until(wait_until_, fetches_.join());
   if (std::exchange(has_new_outlines_, false)) catalog_.reset();
   if (catalog_ || order_.size() < kManyRanges) co_return;
+  co_await context_.env.yield();
   get();
   co_await context_.env.yield();
 }

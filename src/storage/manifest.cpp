@@ -23,9 +23,17 @@ void Manifest::add(Manifest other) {
   strays.merge(other.strays);
 }
 
-Bytes Manifest::to_file() const {
-  const Bytes body = encode(kManifestFormat) + encode(*this);
-  return body + encode(checksum(body));
+Bytes Manifest::to_file() && {
+  std::map<TableId, SharedSchema> schemas;
+  for (SavedReplica& replica : replicas) {
+    ReplicaLabel& label = replica.label;
+    if (std::exchange(schemas[label.table], label.schema) == label.schema) label.schema = {};
+  }
+  Bytes file;
+  Encoder encoder(file);
+  encoder(kManifestFormat, *this);
+  encoder(checksum(file));
+  return file;
 }
 
 Manifest Manifest::from_file(std::string_view bytes) {
@@ -47,7 +55,14 @@ Manifest Manifest::from_file(std::string_view bytes) {
         "chunkwise that wrote it",
         format, kManifestFormat);
   }
-  return decode<Manifest>(body.substr(sizeof(uint32_t)));
+  auto manifest = decode<Manifest>(body.substr(sizeof(uint32_t)));
+  std::map<TableId, SharedSchema> schemas;
+  for (SavedReplica& replica : manifest.replicas) {
+    ReplicaLabel& label = replica.label;
+    if (label.schema->columns.empty()) label.schema = schemas[label.table];
+    schemas[label.table] = label.schema;
+  }
+  return manifest;
 }
 
 }  // namespace chunkwise

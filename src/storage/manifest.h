@@ -31,7 +31,8 @@ struct Manifest {
   std::set<FileId> files() const;
   void add(Manifest other);
 
-  Bytes to_file() const;
+  // A replica whose schema is that of its table's previous one is written with no columns.
+  Bytes to_file() &&;
   // Throws kCorrupt, or kInvalidInput for a format that this build cannot read.
   static Manifest from_file(std::string_view bytes);
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kName = "manifest";
 constexpr const char* kAsideName = "manifest-unread";
+constexpr size_t kManyReplicas = 4096;
 
 Task<Result<std::optional<Bytes>>> read_whole(Env& env, const char* name) {
   return reread(env, [&env, name] { return env.disk().read(name); });
@@ -56,11 +57,21 @@ Task<ManifestFile::Loaded> ManifestFile::load() {
   co_return loaded;
 }
 
-Task<> ManifestFile::save(const Manifest& manifest) {
-  Bytes file = manifest.to_file();
+Task<> ManifestFile::save(Manifest manifest) {
+  const bool has_strays = !manifest.strays.empty();
+  const bool is_long = manifest.replicas.size() > kManyReplicas;
+  auto make_file = [owned = std::move(manifest)]() mutable {
+    return std::exchange(owned, {}).to_file();
+  };
+  Bytes file;
+  if (is_long) {
+    file = co_await env_.offload(std::move(make_file), Haste::kWrite);
+  } else {
+    file = make_file();
+  }
   checksum_ = checksum(file);
   co_await env_.disk().replace(kName, std::move(file));
-  if (aside_ == Aside::kRead || (aside_ == Aside::kUnreadable && manifest.strays.empty())) {
+  if (aside_ == Aside::kRead || (aside_ == Aside::kUnreadable && !has_strays)) {
     aside_ = Aside::kNone;
     std::ignore = env_.disk().remove(kAsideName);
   }

@@ -19,7 +19,7 @@ class ManifestFile {
   // Throws kDiskFailure, and kInvalidInput for another cluster's or an unknown format.
   Task<Loaded> load();
   // One at a time. Throws kDiskFailure.
-  Task<> save(const Manifest& manifest);
+  Task<> save(Manifest manifest);
   bool exists() const { return checksum_.has_value(); }
   // Whether the disk still has what was last loaded or saved. Not during a save.
   Task<bool> is_intact();

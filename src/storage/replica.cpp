@@ -37,7 +37,7 @@ uint64_t Replica::memory_bytes() const {
 }
 
 Epoch Replica::flushed() const {
-  Epoch epoch = recent_.empty() ? complete_ : recent_.batches().front().epoch.previous();
+  Epoch epoch = recent_.empty() ? complete() : recent_.batches().front().epoch.previous();
   for (const HeldLayer& held : layers_) {
     if (held.in_memory()) epoch = std::min(epoch, held.layer.after);
   }
@@ -46,6 +46,7 @@ Epoch Replica::flushed() const {
 
 void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes) {
   if (retired()) throw Error(ErrorCode::kStale, "range {} is no longer held here", label_.range);
+  leave_step();
   if (after > complete_) {
     throw Error(ErrorCode::kStale, "range {} is complete through epoch {} and cannot skip to {}",
                 label_.range, complete_, after);
@@ -69,6 +70,21 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
   if (is_written) store_->upkeep_->notice_writes(*this);
 }
 
+void Replica::keep_step_with(std::shared_ptr<const Epoch> pace) {
+  CW_CHECK(*pace == complete() && !retired() && !damaged_);
+  pace_ = std::move(pace);
+}
+
+void Replica::leave_step() {
+  complete_ = complete();
+  pace_.reset();
+}
+
+void Replica::retire() {
+  leave_step();
+  store_ = nullptr;
+}
+
 void Replica::push_layer(Layer layer, FileId file) {
   layer.keys = layer.keys.intersect(keys());
   if (layer.keys.empty()) return;
@@ -78,13 +94,13 @@ void Replica::push_layer(Layer layer, FileId file) {
 }
 
 void Replica::set_schema(const Schema& schema) {
-  if (schema.version <= label_.schema.version) return;
-  const std::vector<Column>& columns = label_.schema.columns;
-  CW_CHECK(schema.key == label_.schema.key && schema.columns.size() >= columns.size());
+  if (schema.version <= label_.schema->version) return;
+  const std::vector<Column>& columns = label_.schema->columns;
+  CW_CHECK(schema.key == label_.schema->key && schema.columns.size() >= columns.size());
   for (size_t i = 0; i < schema.columns.size(); ++i) {
     CW_CHECK(i < columns.size() ? schema.columns[i] == columns[i] : schema.columns[i].nullable);
   }
-  label_.schema = schema;
+  label_.schema = retired() ? schema : store_->share(label_.table, schema);
 }
 
 View Replica::view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read) {
@@ -118,12 +134,12 @@ Time Replica::now() const {
 
 View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
   check_sound();
-  View view{label_.table, label_.schema, label_.keys, snapshot};
+  View view{label_.table, *label_.schema, label_.keys, snapshot};
   view.require(keys);
   view.keys = keys;
-  if (snapshot > complete_) {
+  if (snapshot > complete()) {
     throw Error(ErrorCode::kStale, "range {} is complete here only through epoch {}, not {}",
-                label_.range, complete_, snapshot);
+                label_.range, complete(), snapshot);
   }
   if (snapshot < oldest_snapshot_) {
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
@@ -141,7 +157,7 @@ View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
 ReplicaState Replica::export_state() {
   check_sound();
   seal();
-  ReplicaState state{label_, complete_, oldest_snapshot_};
+  ReplicaState state{label_, complete(), oldest_snapshot_};
   for (const HeldLayer& held : layers_) {
     state.layers.push_back(held.layer);
   }
@@ -152,7 +168,7 @@ std::optional<Key> Replica::choose_cut() {
   // Many would hold up the node's thread, and a cut need not be exact.
   constexpr uint64_t kFewBytes = 1 << 20;
   if (recent_.extent().bytes <= kFewBytes) seal();
-  auto cut = capture([&] { return chunkwise::choose_cut(label_.schema, layers_); });
+  auto cut = capture([&] { return chunkwise::choose_cut(*label_.schema, layers_); });
   if (shows_damage(cut)) mark_damaged(cut.error());
   return damaged_ || !cut ? std::nullopt : cut.take();
 }
@@ -164,17 +180,18 @@ void Replica::check_sound() const {
 void Replica::mark_damaged(const Error& cause) {
   if (!damaged_) spdlog::warn("the copy of range {} is lost: {}", label_.range, cause.what());
   damaged_ = true;
+  leave_step();
   // They will never be flushed, and would count against the node's memory.
   ++seals_;
   recent_.drop_first(recent_.batches().size());
 }
 
 MergeRules Replica::merge_rules(size_t first) const {
-  MergeRules rules{label_.table, label_.schema, label_.keys, {.compress = false}};
+  MergeRules rules{label_.table, *label_.schema, label_.keys, {.compress = false}};
   rules.bottom = first == 0;
   if (store_ != nullptr) {
     rules.options.block_records = store_->settings_.block_records;
-    rules.horizon = std::min(store_->retention_, complete_);
+    rules.horizon = std::min(store_->retention_, complete());
     const auto expiries = store_->expiries_.find(label_.table);
     if (expiries != store_->expiries_.end()) rules.expiries = expiries->second;
   }

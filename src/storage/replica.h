@@ -7,13 +7,14 @@
 
 #include "io/sync.h"
 #include "storage/recent_writes.h"
+#include "storage/shared_schema.h"
 
 namespace chunkwise {
 
 struct ReplicaLabel {
   TableId table;
   RangeId range;  // The store only remembers it.
-  Schema schema;
+  SharedSchema schema;
   KeyInterval keys;
 
   CW_FIELDS(table, range, schema, keys)
@@ -40,7 +41,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   const KeyInterval& keys() const { return label_.keys; }
 
   // It has every write through this epoch.
-  Epoch complete() const { return complete_; }
+  Epoch complete() const { return pace_ ? *pace_ : complete_; }
   // It, or the replicas that it was made from, will come back from a crash complete through this.
   Epoch synced() const { return synced_; }
   Epoch oldest_snapshot() const { return oldest_snapshot_; }
@@ -57,6 +58,13 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // keys, and epochs that it already has, are ignored. Throws kStale if `after` is above
   // `complete()` or it is retired.
   void apply(Epoch after, Epoch through, std::span<const Change> changes);
+
+  // From now on it is complete through whatever `*pace` becomes, which spares each delivery a visit
+  // to every replica. Raise that only over epochs with no write to its keys. This ends with `apply`
+  // or `leave_step`, or when it is retired or damaged.
+  void keep_step_with(std::shared_ptr<const Epoch> pace);
+  void leave_step();
+  bool is_in_step() const { return pace_ != nullptr; }
 
   // For a newer version of the schema, which may only add columns that allow None.
   void set_schema(const Schema& schema);
@@ -78,6 +86,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   friend class ReplicaStore;
   friend class Upkeep;
 
+  void retire();
   void check_sound() const;
   void mark_damaged(const Error& cause);
   // It takes only what is inside its keys.
@@ -103,7 +112,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   ReplicaStore* store_;
   ReplicaLabel label_;
-  Epoch complete_;
+  Epoch complete_;  // Unless it has a pace.
+  std::shared_ptr<const Epoch> pace_;
   Epoch synced_;
   Epoch oldest_snapshot_;
   bool damaged_ = false;

@@ -9,6 +9,11 @@
 #include "storage/upkeep.h"
 
 namespace chunkwise {
+namespace {
+
+constexpr size_t kReplicasInOneTurn = 16'384;
+
+}  // namespace
 
 void StorageSettings::declare(Settings& settings) {
   settings.add("block_records", block_records, "Records in one block of a segment.", 1);
@@ -27,7 +32,7 @@ ReplicaStore::ReplicaStore(Env& env, StorageSettings settings)
 
 ReplicaStore::~ReplicaStore() {
   for (const ReplicaPtr& replica : replicas_) {
-    replica->store_ = nullptr;
+    replica->retire();
   }
 }
 
@@ -94,7 +99,14 @@ std::shared_ptr<const WriteBatch> ReplicaStore::count(std::shared_ptr<const Writ
           }};
 }
 
+SharedSchema ReplicaStore::share(TableId table, const Schema& schema) {
+  SharedSchema& shared = schemas_[table];
+  if (&*shared != &schema && *shared != schema) shared = schema;
+  return shared;
+}
+
 ReplicaPtr ReplicaStore::create(ReplicaLabel label, Epoch complete) {
+  label.schema = share(label.table, *label.schema);
   return replicas_.emplace_back(std::make_shared<Replica>(*this, std::move(label), complete));
 }
 
@@ -102,13 +114,13 @@ ReplicaPtr ReplicaStore::succeed(std::span<const ReplicaPtr> parents, RangeId ra
                                  KeyInterval keys) {
   const Replica& first = *parents.front();
   const ReplicaPtr heir =
-      create({first.label_.table, range, first.label_.schema, std::move(keys)}, first.complete_);
+      create({first.label_.table, range, first.label_.schema, std::move(keys)}, first.complete());
   heir->synced_ = first.synced_;
   size_t depth = 0;
   for (const ReplicaPtr& parent : parents) {
     CW_CHECK(!parent->retired() && parent->label_.table == first.label_.table &&
-             parent->complete_ == first.complete_);
-    heir->set_schema(parent->label_.schema);
+             parent->complete() == first.complete());
+    heir->set_schema(*parent->label_.schema);
     heir->synced_ = std::min(heir->synced_, parent->synced_);
     heir->oldest_snapshot_ = std::max(heir->oldest_snapshot_, parent->oldest_snapshot_);
     if (parent->memory_bytes() > 0) unflushed_.insert(heir.get());
@@ -126,7 +138,7 @@ ReplicaPtr ReplicaStore::succeed(std::span<const ReplicaPtr> parents, RangeId ra
       ++next;
     }
   }
-  upkeep_->notice_files();
+  if (!heir->layers_.empty()) upkeep_->notice_files();
   return heir;
 }
 
@@ -154,7 +166,7 @@ ReplicaPtr ReplicaStore::merge(ReplicaPtr left, ReplicaPtr right, RangeId range)
 }
 
 void ReplicaStore::drop(const ReplicaPtr& replica) {
-  replica->store_ = nullptr;
+  replica->retire();
   unflushed_.erase(replica.get());
   // From the end, where the rest of one that is being cut into many is.
   const auto found = std::ranges::find(replicas_.rbegin(), replicas_.rend(), replica);
@@ -163,10 +175,11 @@ void ReplicaStore::drop(const ReplicaPtr& replica) {
 
 void ReplicaStore::drop_if(const std::function<bool(const Replica&)>& is_unwanted) {
   std::erase_if(replicas_, [&](const ReplicaPtr& replica) {
-    if (is_unwanted(*replica)) replica->store_ = nullptr;
+    if (is_unwanted(*replica)) replica->retire();
     if (replica->retired()) unflushed_.erase(replica.get());
     return replica->retired();
   });
+  schemas_.clear();  // Their tables may have gone.
 }
 
 Task<ReplicaPtr> ReplicaStore::install(ReplicaState state, Fetch fetch) {
@@ -231,29 +244,34 @@ Task<> ReplicaStore::save() {
   if (saves_done_ >= ticket) co_return;
   const uint64_t covered = saves_asked_;
 
+  // The set of replicas is that of this moment. Each has an epoch of its own, so it may be
+  // described later, even once it is retired.
   Manifest manifest{env_.cluster_id()};
-  std::vector<ReplicaPtr> described;
-  for (const ReplicaPtr& replica : replicas_) {
+  const std::vector<ReplicaPtr> replicas = replicas_;
+  remnants_.add_to(manifest);
+  manifest.replicas.reserve(manifest.replicas.size() + replicas.size());
+  std::vector<std::pair<Replica*, Epoch>> described;
+  for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
+    if (++seen % kReplicasInOneTurn == 0) co_await env_.yield();
     if (replica->damaged_) {
       for (const HeldLayer& held : replica->layers_) {
         if (!held.in_memory()) manifest.strays.insert(held.file);
       }
       continue;
     }
-    described.push_back(replica);
-    manifest.replicas.push_back(describe(*replica));
+    described.emplace_back(replica.get(),
+                           manifest.replicas.emplace_back(describe(*replica)).complete);
   }
   for (const auto& [id, segment] : staged_) {
     manifest.staged.insert(manifest.staged.end(), id);
   }
-  remnants_.add_to(manifest);
   manifest.histories = newest_stamp_ ? std::vector{newest_stamp_()} : histories_;
   std::set<FileId> files = manifest.files();
   files_.keep(files);
-  co_await manifest_.save(manifest);
+  co_await manifest_.save(std::move(manifest));
 
-  for (size_t i = 0; i < described.size(); ++i) {
-    described[i]->synced_ = std::max(described[i]->synced_, manifest.replicas[i].complete);
+  for (const auto& [replica, complete] : described) {
+    replica->synced_ = std::max(replica->synced_, complete);
   }
   saves_done_ = covered;
   files_.keep_only(std::move(files));
@@ -266,14 +284,14 @@ Task<> ReplicaStore::sync() {
     const std::vector<ReplicaPtr> current = replicas_;
     std::vector<Task<>> flushes;
     for (const ReplicaPtr& replica : current) {
-      if (replica->flushed() < replica->complete_) flushes.push_back(upkeep_->flush(replica));
+      if (replica->flushed() < replica->complete()) flushes.push_back(upkeep_->flush(replica));
     }
     Result<> flushed = co_await attempt(when_all(std::move(flushes)));
     // On a full disk, it is this that frees the files of dropped replicas.
     co_await save();
     flushed.take();
     overtaken = std::ranges::any_of(current, [](const ReplicaPtr& replica) {
-      return replica->retired() && replica->synced_ < replica->complete_;
+      return replica->retired() && replica->synced_ < replica->complete();
     });
   }
 }

@@ -130,6 +130,8 @@ class ReplicaStore {
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);
+  // The copy that the table's other replicas have, if it is the same.
+  SharedSchema share(TableId table, const Schema& schema);
 
   Env& env_;
   StorageSettings settings_;
@@ -142,6 +144,7 @@ class ReplicaStore {
   std::vector<ReplicaPtr> replicas_;
   // Those of them that may have writes in memory.
   mutable absl::flat_hash_set<const Replica*> unflushed_;
+  std::map<TableId, SharedSchema> schemas_;
   std::map<FileId, SegmentPtr> staged_;
   // Other threads may be the last to hold a batch.
   std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();

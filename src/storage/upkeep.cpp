@@ -157,7 +157,7 @@ Task<> Upkeep::tend_mappings() {
 std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const StorageSettings& settings = store_.settings_;
   const Time now = store_.env_.now();
-  const Epoch horizon = std::min(store_.retention_, replica.complete_);
+  const Epoch horizon = std::min(store_.retention_, replica.complete());
   auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
   if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
@@ -223,7 +223,7 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
 
 // Keeps the layers of a replica that jobs are reading ready for the next one.
 Task<> Upkeep::tidy(ReplicaPtr replica) {
-  co_await encode_recent(*replica, replica->complete_);
+  co_await encode_recent(*replica, replica->complete());
   if (auto step = replica->recent_.plan_merge()) co_await take_step(*replica, std::move(*step));
   replica->tidying_ = false;
   if (is_active(*replica)) notice_writes(*replica);
@@ -260,7 +260,7 @@ Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
 }
 
 Task<> Upkeep::flush(ReplicaPtr replica) {
-  const Epoch epoch = replica->complete_;
+  const Epoch epoch = replica->complete();
   const auto turn = co_await replica->flush_turn_.acquire();
   const auto slot = co_await flush_slots_.acquire();
   while (is_active(*replica) && replica->flushed() < epoch) {

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
@@ -161,7 +163,20 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
   co_return response;
 }
 
-uint64_t ranges_wanted(const ApiCall& call) {
+// How many ranges the table may have, beside the others' and those that this node has asked for.
+uint64_t room_for_ranges(const ApiContext& context, TableId table) {
+  // As measured on the log's leader, which keeps the most about each.
+  constexpr uint64_t kBytesPerRange = 2048;
+  constexpr uint64_t kBytesPerReplica = 1536;
+  const Layout& layout = context.store.view().layout();
+  const uint64_t nodes = std::max<size_t>(1, layout.nodes().size());
+  const uint64_t most = context.env.memory().tight_bytes() /
+                        (kBytesPerRange + kBytesPerReplica * layout.copies() / nodes);
+  const uint64_t taken = layout.ranges().size() + context.ranges_asked_for;
+  return std::max(most, taken) - taken + layout.count_in(table);
+}
+
+uint64_t ranges_wanted(const ApiCall& call, TableId table) {
   if (const auto ranges = call.number("ranges")) return *ranges;
   const std::optional<uint64_t> bytes = call.number("bytes");
   if (!bytes) throw Error(ErrorCode::kInvalidInput, "give the parameter bytes or ranges");
@@ -171,7 +186,8 @@ uint64_t ranges_wanted(const ApiCall& call) {
   const uint64_t nodes = std::max<size_t>(1, call.context.store.view().layout().nodes().size());
   const uint64_t by_size = *bytes / std::max<uint64_t>(1, sizes.range_bytes / 2) + 1;
   const uint64_t even = (by_size + nodes - 1) / nodes * nodes;
-  return std::max(by_size, std::min(even, *bytes / std::max<uint64_t>(1, sizes.spread_bytes)));
+  const uint64_t spread = std::min(even, *bytes / std::max<uint64_t>(1, sizes.spread_bytes));
+  return std::min(std::max(by_size, spread), room_for_ranges(call.context, table));
 }
 
 // A cut moves back to where its leading key begins, unless that key fills much of the range before.
@@ -193,11 +209,27 @@ LoadId load_id(const ApiCall& call) {
 }
 
 Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const TableInfo& table) {
-  const uint64_t ranges = ranges_wanted(call);
+  const uint64_t ranges = ranges_wanted(call, table.id);
   std::vector<Key> cuts =
       co_await body.read(table.schema, Content::kKeys, [=](const Schema& schema, Operations keys) {
         return even_cuts(schema, as_deletes(schema, std::move(keys)), ranges);
       });
+  if (const uint64_t room = room_for_ranges(call.context, table.id);
+      !cuts.empty() && cuts.size() >= room) {
+    // A size only suggests how many.
+    if (!call.number("ranges")) {
+      cuts.clear();
+    } else if (!table.first_write) {
+      throw Error(ErrorCode::kLimitExceeded,
+                  "node_memory_bytes ({} MiB) leaves room for {} ranges of {}, not {}; ask for "
+                  "fewer, or raise it",
+                  call.context.env.memory().limit() >> 20, room, table.name, cuts.size() + 1);
+    }
+  }
+  call.context.ranges_asked_for += cuts.size();
+  const absl::Cleanup asked = [&call, count = cuts.size()] {
+    call.context.ranges_asked_for -= count;
+  };
   StoreNode& store = call.context.store;
   const Epoch epoch = co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
   co_await store.wait_for_second_log(epoch, call.deadline());

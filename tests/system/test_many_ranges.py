@@ -1,0 +1,77 @@
+"""The largest presplit, beside other tables and within the nodes' memory."""
+
+import contextlib
+import itertools
+import json
+import statistics
+from pathlib import Path
+
+import pytest
+from ledgers import FIXED_RANGES, transport_to
+from local_cluster import wait_until
+
+import chunkwise
+from chunkwise.transport import Request
+
+pytestmark = pytest.mark.bursts(checks_its_own_stalls=True)
+
+MOST = 100_000
+
+
+def presplit(cluster, table, ranges):
+    keys = json.dumps([[n] for n in range(ranges)]).encode()
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        path = f"/v1/tables/{table.name}/presplit"
+        transport.call(Request("POST", path, keys, {"ranges": ranges}), 60, 60)
+
+
+def test_the_ranges_of_a_wide_table_share_its_columns(start_cluster):
+    cluster = start_cluster(1, flush_interval="1s", node_memory_bytes="1G", **FIXED_RANGES)
+    columns = {"n": "int"} | {f"c{n}": "int?" for n in range(500)}
+    table = cluster.connect().create_table("t", columns, "n")
+    presplit(cluster, table, 20_000)
+    table.write([{"n": n, "c7": n} for n in (5, 19_999)])
+    manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
+    wait_until(lambda: manifest.exists() and manifest.stat().st_size > 20_000 * 40)
+    assert manifest.stat().st_size < 20_000 * 200
+    table.add_column("late", "str?")
+    table.write([{"n": 6, "late": "x"}])
+    cluster.command("down")
+    cluster.up()
+    records = cluster.connect().table("t").scan(["n", "c7", "late"])
+    expected = [(5, 5, None), (6, None, "x"), (19_999, 19_999, None)]
+    assert [(r.n, r.c7, r.late) for r in records] == expected
+
+
+def test_a_write_does_not_visit_the_ranges_of_other_tables(start_cluster):
+    cluster = start_cluster(1, flush_interval="1s", **FIXED_RANGES)
+    db = cluster.connect()
+    small = db.create_table("small", {"n": "int"}, "n")
+    loop = Path(f"/proc/{cluster.nodes[0]['pid']}/schedstat")
+
+    def seconds_per_write():
+        """Of the event loop's processor time."""
+        times = []
+        for n in range(41):
+            times.append(int(loop.read_text().split()[0]) / 1e9)
+            small.write([{"n": n}])
+            assert small.get(n).n == n
+        return statistics.median(b - a for a, b in itertools.pairwise(times))
+
+    alone = seconds_per_write()
+    presplit(cluster, db.create_table("large", {"n": "int"}, "n"), MOST)
+    manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
+    wait_until(lambda: manifest.exists() and manifest.stat().st_size > MOST * 60)
+    wait_until(lambda: seconds_per_write() < 2 * alone + 0.002, 20)
+
+
+def test_presplits_make_no_more_ranges_than_fit_the_memory(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES)
+    db = cluster.connect()
+    first, second, third = (db.create_table(name, {"n": "int"}, "n") for name in "abc")
+    presplit(cluster, first, 40_000)
+    with pytest.raises(chunkwise.LimitExceeded, match=r"node_memory_bytes \(256 MiB\).*not 40000"):
+        presplit(cluster, second, 40_000)
+    assert 10_000 < second.presplit([{"n": n} for n in range(40_000)], 1 << 60) < 15_000
+    third.load([{"n": n} for n in range(1000)])
+    assert third.run(len) == 1000
