@@ -217,7 +217,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
 - hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
 - hang-10: [Bursts of large messages hold the event loop](hang-10-stalls-under-bursts.md)
-- hang-10: [The largest presplit stopped every other table](hang-10-the-largest-presplit.md)
+- hang-10: [The turns that were still long](hang-10-the-largest-presplit.md)
 - hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
 - hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
 - hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)

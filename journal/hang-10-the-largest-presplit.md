@@ -1,24 +1,22 @@
-# The largest presplit stopped every other table
+## The turns that were still long
 
-Found by an independent tester (a model). It is open in part.
+The loop's samples were grouped by turn. With 200,000 ranges on each of three nodes, 560 turns in 20 s took over 25 ms.
 
-Two tables of 100,000 ranges each, on three nodes, held turns of 0.8 s on a busy machine, and another table's writes and jobs timed out after 10 s.
-
-A flat profile showed no one cause. One with callers did:
-
-| of the event loop's time | cause | fix |
+| longest | cause | fix |
 |--:|---|---|
-| 54% | each heartbeat searched for every range's replicas by key, three times | a replica remembers the range that it makes up |
-| 21% | for each 256 new ranges, a node listed all the others, and each split searched all replicas | it cuts only at those in hand, takes the newest first, and pauses between turns |
-| 8% | the heartbeat's news looked each range up | one pass over both lists |
-| 6% | compaction looked at every replica in one turn | it leaves out empty ones, and yields |
-| then 32% | each delivery summed every replica's memory, and searched all for those that lag and for their keys | all three are remembered |
+| 257 ms | the manifest was described, encoded and freed in one turn, with a schema for each replica | it is described in slices and encoded on another thread. Replicas share their table's schema, in memory and in the file |
+| 211 ms | each heartbeat looked at every range | in slices. Ranges that replace others meanwhile have higher ids, so none is missed |
+| 80 ms | every delivery moved each replica's epoch on | replicas that it does not write to share one epoch |
+| 140 ms | the log and each view applied the presplit in one turn | a few cuts spread the table, and ordinary splits make the rest, 8,192 at a time |
+| 147 ms | `status` counted the ranges that are short of copies | in slices |
 
-The trim plan was also quadratic in the ranges that a node lacks.
+Now 7 turns pass 25 ms, and none 50. The other table's slowest write took 0.2 s and its slowest job 0.3 s, against 2.0 and 1.6. It got through three times as many.
 
-The other table's calls now succeed: the slowest of a run took 3 to 4 s in five runs and 9 s in one, with three nodes on four cores of a machine at two to three times its load. The longest turn was 0.2 to 0.3 s.
-With three other clusters on those four cores, some calls still timed out after 10 s, and a node of 1 GiB reached 1.1.
-`test_the_largest_presplit_fails_no_other_tables_calls` shows it.
+Nothing bounded the sum of presplits, and each range takes up to 3.5 KiB on a node. One that is given a size now makes no more ranges than fit 70% of `node_memory_bytes`, and one that asks for more by
+number is refused. Each node counts only the presplits that it has under way itself.
 
-**Left.** A presplit is applied, sent and saved in the manifest in one turn each. Every delivery still moves each replica's epoch on, and every heartbeat visits each. Replicas would have to share one epoch, and the layout be applied in steps.
-`test_the_largest_presplit_holds_no_event_loop` is the expected failure. Giving a presplit fewer ranges than it asks for was not done, as it takes back a documented limit.
+The tests are in `tests/system/test_many_ranges.py`.
+
+**Cost.** A presplit of over 8,192 cuts is no longer one change: if it fails, the table may have only some of them. Repeating it mends that. A node of 256 MiB takes 52,000 ranges.
+
+**Left.** Dropping a table of 100,000 ranges takes turns of 0.1 to 0.2 s, and so does planning a job on it. Both are one pass over ordered maps, which would have to be shared with another thread.

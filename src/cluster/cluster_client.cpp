@@ -6,6 +6,9 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kMaxCuts = 100'000;
+// Every node applies a change in one turn, at about a microsecond for each range.
+constexpr size_t kCutsAtOnce = 8192;
+constexpr size_t kFirstRangesPerNode = 8;
 
 std::vector<Key> checked_cuts(std::vector<Key> cuts) {
   if (cuts.size() > kMaxCuts) {
@@ -98,8 +101,46 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
 }
 
 Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
-  co_return co_await change(PresplitTable{table, checked_cuts(std::move(cuts)), nodes_to_avoid()},
-                            deadline);
+  cuts = checked_cuts(std::move(cuts));
+  const size_t spread = kFirstRangesPerNode * view_.layout().nodes().size();
+  if (cuts.size() <= std::max(kCutsAtOnce, spread)) {
+    co_return co_await change(PresplitTable{table, std::move(cuts), nodes_to_avoid()}, deadline);
+  }
+  // Neighbours share their holders anyway, so a few cuts spread it, and the others follow in steps.
+  std::vector<Key> first;
+  for (size_t index = 1; index < spread; ++index) {
+    first.push_back(cuts[index * cuts.size() / spread]);
+  }
+  Epoch epoch = co_await change(PresplitTable{table, std::move(first), nodes_to_avoid()}, deadline);
+  co_await reach(epoch, deadline);
+  const TableInfo* info = view_.layout().table(table);
+  if (info == nullptr || (info->first_write && info->first_write < epoch)) co_return epoch;
+  for (size_t done = 0; done < cuts.size();) {
+    const auto step = std::span(cuts).subspan(done, std::min(kCutsAtOnce, cuts.size() - done));
+    Result<> split = co_await attempt(split_at(table, step, deadline));
+    if (split || split.error().code() != ErrorCode::kStale) {
+      split.take();
+      done += step.size();
+    }
+    epoch = co_await refresh(deadline);
+  }
+  co_return epoch;
+}
+
+// Throws kStale if one of the ranges changes meanwhile.
+Task<> ClusterClient::split_at(TableId table, std::span<const Key> cuts, Time deadline) {
+  if (view_.layout().table(table) == nullptr) throw table_dropped_error();
+  std::map<RangeId, SplitRange> splits;
+  for (const Key& cut : cuts) {
+    const Range& range = view_.layout().range_at(table, cut);
+    if (cut == range.keys.begin) continue;
+    splits.try_emplace(range.id, range.id, range.version).first->second.cuts.push_back(cut);
+  }
+  std::vector<Task<CommandResult>> commands;
+  for (auto& [id, split] : splits) {
+    commands.push_back(submit(std::move(split), deadline));
+  }
+  co_await when_all(std::move(commands));
 }
 
 Task<> ClusterClient::add_column(TableId table, Column column, Time deadline) {

@@ -46,6 +46,7 @@ class ClusterClient {
                                DraftId draft = {});
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
+  // Thousands of cuts take several epochs, so a failure may leave only some of them made.
   Task<Epoch> presplit(TableId table, std::vector<Key> cuts, Time deadline);
   // The records that the table has read None in it.
   Task<> add_column(TableId table, Column column, Time deadline);
@@ -57,6 +58,7 @@ class ClusterClient {
 
  private:
   Task<Epoch> change(Command command, Time deadline);
+  Task<> split_at(TableId table, std::span<const Key> cuts, Time deadline);
   std::vector<NodeId> nodes_to_avoid() const;
 
   Env& env_;

@@ -11,7 +11,7 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kReplicasInOneTurn = 16'384;
+constexpr size_t kReplicasInOneTurn = 8192;
 
 }  // namespace
 
@@ -283,7 +283,8 @@ Task<> ReplicaStore::sync() {
   while (overtaken) {
     const std::vector<ReplicaPtr> current = replicas_;
     std::vector<Task<>> flushes;
-    for (const ReplicaPtr& replica : current) {
+    for (size_t seen = 0; const ReplicaPtr& replica : current) {
+      if (++seen % kReplicasInOneTurn == 0) co_await env_.yield();
       if (replica->flushed() < replica->complete()) flushes.push_back(upkeep_->flush(replica));
     }
     Result<> flushed = co_await attempt(when_all(std::move(flushes)));

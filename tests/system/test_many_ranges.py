@@ -25,15 +25,44 @@ def presplit(cluster, table, ranges):
         transport.call(Request("POST", path, keys, {"ranges": ranges}), 60, 60)
 
 
+def manifest_size_with(ranges, cluster, table):
+    """Writes until the node has made and saved most of that many replicas."""
+    manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
+
+    def size():
+        table.write([{"n": 6}])
+        return manifest.stat().st_size if manifest.exists() else 0
+
+    wait_until(lambda: size() > 60 * ranges)
+    return size()
+
+
+def test_the_largest_presplit_holds_no_event_loop(start_cluster):
+    cluster = start_cluster(1, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    assert table.presplit([{"n": n} for n in range(MOST)], total_bytes=1 << 60) == MOST
+    table.write([{"n": 1}], timeout=20)
+    cluster.check_stalls()
+
+
+def test_a_presplit_in_steps_spreads_evenly_and_leaves_a_written_table_alone(start_cluster):
+    cluster = start_cluster(4, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    for ranges in 12_000, 20_000:
+        assert table.presplit([{"n": n} for n in range(ranges)], total_bytes=1 << 60) == ranges
+    table.write([{"n": n} for n in range(0, 20_000, 100)])
+    assert table.presplit([{"n": n} for n in range(30_000)], total_bytes=1 << 60) == 20_000
+    assert all(abs(node["ranges"] - 15_000) < 100 for node in cluster.status()["nodes"])
+    assert table.run(len) == 200
+
+
 def test_the_ranges_of_a_wide_table_share_its_columns(start_cluster):
     cluster = start_cluster(1, flush_interval="1s", node_memory_bytes="1G", **FIXED_RANGES)
     columns = {"n": "int"} | {f"c{n}": "int?" for n in range(500)}
     table = cluster.connect().create_table("t", columns, "n")
     presplit(cluster, table, 20_000)
     table.write([{"n": n, "c7": n} for n in (5, 19_999)])
-    manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
-    wait_until(lambda: manifest.exists() and manifest.stat().st_size > 20_000 * 40)
-    assert manifest.stat().st_size < 20_000 * 200
+    assert manifest_size_with(20_000, cluster, table) < 20_000 * 200
     table.add_column("late", "str?")
     table.write([{"n": 6, "late": "x"}])
     cluster.command("down")
@@ -60,8 +89,7 @@ def test_a_write_does_not_visit_the_ranges_of_other_tables(start_cluster):
 
     alone = seconds_per_write()
     presplit(cluster, db.create_table("large", {"n": "int"}, "n"), MOST)
-    manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
-    wait_until(lambda: manifest.exists() and manifest.stat().st_size > MOST * 60)
+    manifest_size_with(MOST, cluster, small)
     wait_until(lambda: seconds_per_write() < 2 * alone + 0.002, 20)
 
 

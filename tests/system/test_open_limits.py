@@ -14,7 +14,7 @@ def total(rows):
 def numbers_in(cluster, count, ranges=1):
     table = cluster.connect().create_table("t", {"n": "int"}, "n")
     if ranges > 1:
-        table.presplit([{"n": n * count // ranges} for n in range(ranges)], total_bytes=1 << 60)
+        table.presplit([{"n": n} for n in range(ranges)], total_bytes=1 << 60)
     table.load({"n": n} for n in range(count))
     return table
 
@@ -31,13 +31,12 @@ def test_a_burst_of_large_writes_holds_no_event_loop(start_cluster):
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.known_issue("hang-10")
-def test_the_largest_presplit_holds_no_event_loop(start_cluster):
+@pytest.mark.known_issue("hang-10", race=True)
+def test_a_job_on_the_most_ranges_and_their_drop_hold_no_event_loop(start_cluster):
     cluster = start_cluster(1, **FIXED_RANGES)
-    table = cluster.connect().create_table("t", {"n": "int"}, "n")
     try:
-        table.presplit([{"n": n} for n in range(100_000)], total_bytes=1 << 60)
-        table.write([{"n": 1}], timeout=20)
+        assert numbers_in(cluster, 1, ranges=100_000).run(total) == 0
+        cluster.connect().drop_table("t")
         cluster.check_stalls()
     finally:
         cluster.kill_all()
