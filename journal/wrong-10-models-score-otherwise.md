@@ -27,14 +27,22 @@ Three scalers keep the type in an attribute. `StandardScaler` does not, and refu
 - A sum with lower bits than any likely 32-bit value has shows 64 bits. A short sum shows nothing: a frame of `float32` and `int64` columns has it too, and is scaled in 64 bits.
 
 These signs are statistical. A sweep of 14 models, five kinds of values and five kinds of frame had 82 of 1,050 pipelines score otherwise. With the signs above, none of its 700 behind a
-`StandardScaler` does, nor any of 15,000 random ones of 25 models. Checking each row under both arithmetics was considered: one row among millions would then end a job.
+`StandardScaler` does, nor any of 15,000 random ones of 25 models.
 
 ## Tests and cost
 
 `tests/system/test_models.py`: four scalers before five models, on whole, two-place and arbitrary values of both types, and the refusals.
 Each XGBoost tree costs three more dependent operations a record. On three cores of a busy machine, 200 trees on 500,000 records took 1.9 to 2.9 s, where they took 0.8 to 0.9.
 
-Some pipelines that were scored rightly now need `dtype`. Behind a plain `StandardScaler` on `float64`, the sweep had extra trees, `HuberRegressor` and liblinear on whole numbers, and scikit-learn's trees on skewed
-features. It is likelier with many training rows, whose sums show less, and usual behind a `RobustScaler` that does not centre.
-Of 453 small random pipelines on `float64` behind a plain `StandardScaler`, 36 need it (42 before the sums of cents were read), nearly all of them a few of scikit-learn's trees.
-Taking those for `float64` would be wrong for their `float32` twins, which show no sign either, so the refusal stays.
+## Pipelines that show no sign
+
+These were first refused until `dtype` was given, which hit 118 of 960 small random pipelines on `float64` that 0.2 scored rightly. Their `float32` twins show no sign either, so the choice moved to each row.
+It is scored in both types, and refused if they differ. That alone would end a large job at one row in some thousands, so a row with a long fraction that no 32-bit float holds gets the score of 64 bits, which is the library's for those very numbers.
+
+Of 1,920 such pipelines, each on over 2,000 rows, 50 on `float64` still meet a refusal. All are of whole numbers, and 45 are `HuberRegressor` or liblinear, whose twins are the same in every input. None on `float32` scores otherwise.
+If the rows were cast to `float32` for the training and the job passes the uncast ones, 88 get the library's scores for the uncast rows. A row that is scored in both types takes twice as long.
+
+## XGBoost after saving and loading
+
+A saved model does not keep its method, so one made by `exact` was read as if its splits lay on values, and taken for `float64` (3 of 120 in the sweep scored otherwise). Its trees now show the method:
+they note a leaf's weight before it is shrunk, and send missing values left.

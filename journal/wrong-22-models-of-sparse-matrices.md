@@ -1,11 +1,15 @@
 # Models whose library changed the training rows
 
 An independent tester (a model) found that `chunkwise.model` scores the training rows otherwise than the library if XGBoost got them as a sparse matrix, or LightGBM as an array of integers over 2**24.
-XGBoost takes absent zeros for missing values, and LightGBM rounds such an array to 32 bits.
+XGBoost takes absent zeros for missing values, and LightGBM rounds such an array to 32 bits. Neither model keeps that: each is byte for byte that of a dense `float64` twin.
 
-**No fix is possible from the model.** The saved booster of a sparse matrix is byte for byte that of a dense one with NaN for each zero. That of the integers is the same as that of their rounded values in 64 bits. Both twins are
-scored rightly, and are ordinary. The function agrees with the library on dense `float64` rows.
+**LightGBM** is fixed where its splits show it. The twin's values are rounded already, so rounding every row is right for both. The signs are that all splits are halves, and that the large ones lie between 32-bit floats, in no coarser steps, by 20 bits of evidence.
+Of 120 random models on such integers, 119 now agree on rows beside every split, and so do all 300 on `float64`. The one has few splits, all below 2**26.
 
-The same tester's `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model it leaves no sign.
+**XGBoost** is fixed for one-hot columns, which scikit-learn makes sparse by default. Their only split parts missing values from ones. The twin has no zeros there, so a zero is refused, with the advice to pass None.
+It takes two such features and no split just above a zero, since a dense flag may matter only when it is missing. All 150 random sparse models were refused at a zero, and none of 450 dense ones.
 
-`test_a_model_that_was_trained_on_a_sparse_matrix` in `tests/system/test_models.py` is the expected failure.
+**Still open.** A sparse matrix of other numbers has splits like those of dense columns with NaN, whose zeros are real. A `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model
+its only trace is a short sum, which `float64` readings in sixteenths have too, and their rows are alike as well.
+
+**Tests.** In `tests/system/test_models.py`: `test_lightgbm_on_integers_that_32_bits_do_not_hold`, `test_the_zeros_of_a_sparse_one_hot_matrix_are_refused`, and the expected failure `test_a_model_that_was_trained_on_a_sparse_matrix`.

@@ -139,6 +139,18 @@ def test_scalers_work_in_the_bits_of_the_training_data(name, dtype, kind):
         assert abs(library_scores(trained, rows) - ours).max() < 1e-6, scaler
 
 
+def count_refused(score, trained, rows):
+    """Each of the other rows must have the library's score."""
+    refused = 0
+    for row, theirs in zip(rows.tolist(), library_scores(trained, rows)):
+        try:
+            assert abs(score(row) - theirs) < 1e-6
+        except chunkwise.Refused as refusal:
+            assert 'dtype="float32"' in str(refusal)
+            refused += 1
+    return refused
+
+
 def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
     rows, labels = payments("any")
     rows = rows.astype("float32")
@@ -146,8 +158,7 @@ def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
     trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
     rows = numpy.repeat(rows[2000:2010], 2000, axis=0)
     rows[:, 2] = numpy.tile(numpy.linspace(1999.9, 2000.1, 2000), 10)
-    with pytest.raises(chunkwise.Refused, match='dtype="float32"'):
-        chunkwise.model(trained)
+    assert count_refused(chunkwise.model(trained), trained, rows) > 0
     for dtype in "float32", "float64":
         ours = list(map(chunkwise.model(trained, dtype=dtype), rows.tolist()))
         assert abs(library_scores(trained, rows.astype(dtype)) - ours).max() < 1e-6
@@ -175,13 +186,13 @@ def test_a_frame_of_32_bit_floats_is_scored_alike_or_refused(name, extra, kind):
     for scaler in scaling.StandardScaler(), scaling.RobustScaler(with_centering=False):
         trained = pipeline.make_pipeline(scaler, SHOW_LITTLE[name]()).fit(frame, target)
         try:
-            score = chunkwise.model(trained)
+            ours = list(map(chunkwise.model(trained), frame.values.tolist()))
         except chunkwise.Refused as refusal:
             if "fit it on float64" in str(refusal):
                 assert (name, extra) == ("ridge", "int8")
                 continue
             score = chunkwise.model(trained, dtype=numpy.asarray(frame).dtype.name)
-        ours = list(map(score, frame.values.tolist()))
+            ours = list(map(score, frame.values.tolist()))
         assert abs(library_scores(trained, frame) - ours).max() < 1e-6
 
 
@@ -248,10 +259,72 @@ def test_a_sum_of_cents_shows_64_bits(name):
 def test_errors_of_32_bits_that_nearly_cancel_do_not_show_64():
     rows = numpy.array([[0.1], [0.2], [-0.2], [0.0]] * 25 + [[0.1]], "float32")
     rows[:-1:4] *= numpy.resize([1, -1], (25, 1))  # Two tenths are left, 3e-9 too large.
-    steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(3, random_state=0)
+    steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(30, random_state=0)
     trained = pipeline.make_pipeline(*steps).fit(rows, rows[:, 0] > 0)
-    with pytest.raises(chunkwise.Refused, match="dtype"):
-        chunkwise.model(trained)
+    cuts = [tree.tree_.threshold[0] for tree in trained[-1].estimators_]
+    near = trained[0].inverse_transform(numpy.array(cuts)[:, None]).astype("float32")
+    rows = near + numpy.spacing(near) * numpy.arange(-9, 10, dtype="float32")
+    assert count_refused(chunkwise.model(trained), trained, rows.reshape(-1, 1)) > 0
+
+
+@pytest.mark.parametrize("name", SHOW_LITTLE)
+@pytest.mark.parametrize("seed", range(4))
+def test_a_pipeline_of_64_bits_that_does_not_show_it_needs_no_dtype(name, seed):
+    rng = numpy.random.default_rng(seed)
+    rows = rng.lognormal(4, 1, (5000, 2))
+    steps = scaling.StandardScaler(), SHOW_LITTLE[name]()
+    trained = pipeline.make_pipeline(*steps).fit(rows[:500], rows[:500, 0] > rows[:500, 1])
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+
+
+@pytest.mark.parametrize("method", ["exact", "hist"])
+@pytest.mark.parametrize("missing", [0, 0.1])
+def test_xgboost_that_was_saved_and_loaded(method, missing, tmp_path):
+    rng = numpy.random.default_rng(0)
+    rows = rng.uniform(0, 1, (3000, 1)).round(3).astype("float32")
+    labels = rows[:, 0] + rng.normal(0, 0.3, 3000) > 0.5
+    rows[rng.random(rows.shape) < missing] = math.nan
+    scaler = scaling.StandardScaler().fit(rows[:1000])
+    trained = xgboost.XGBClassifier(tree_method=method, **XGB)
+    trained.fit(scaler.transform(rows[:1000]), labels[:1000])
+    trained.get_booster().save_model(tmp_path / "model.json")
+    loaded = xgboost.XGBClassifier()
+    loaded._estimator_type = "classifier"  # XGBoost 2 looks for it, and scikit-learn 1.8 has none.
+    loaded.load_model(tmp_path / "model.json")
+    score = chunkwise.model(pipeline.make_pipeline(scaler, loaded))
+    refused = count_refused(score, pipeline.make_pipeline(scaler, trained), rows)
+    assert refused < (100 if method == "exact" else 1)
+
+
+@pytest.mark.parametrize("dtype", ["int64", "float64"])
+@pytest.mark.parametrize("low, high, step", [(17e8, 173e7, 1), (0, 1e9, 1), (19e3, 2e4, 86_400)])
+def test_lightgbm_on_integers_that_32_bits_do_not_hold(low, high, step, dtype):
+    rng = numpy.random.default_rng(0)
+    rows = numpy.column_stack([rng.integers(low, high, 3000) * step, rng.integers(0, 9, 3000)])
+    target = numpy.sin(3 * rows[:, 0] / rows[:, 0].std()) + rng.normal(size=3000)
+    trained = lightgbm.LGBMRegressor(**LGB).fit(rows.astype(dtype), target)
+    if step == 1 or dtype == "float64":
+        splits = trained.booster_.trees_to_dataframe().query("split_feature == 'Column_0'")
+        near = numpy.add.outer(splits.threshold.to_numpy(int), [-9, -1, 1, 9]).ravel()
+        rows = numpy.column_stack([near, near % 9])
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(trained.predict(rows.astype(dtype)) - ours).max() < 1e-6
+
+
+@pytest.mark.parametrize("method", ["exact", "hist"])
+def test_the_zeros_of_a_sparse_one_hot_matrix_are_refused(method):
+    numbers, labels = sample(1, False)
+    rows = numpy.column_stack([numbers[:, 0], numpy.eye(5)[numbers[:, 1].astype(int)]])
+    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
+    trained = xgboost.XGBClassifier(tree_method=method, **XGB).fit(matrix, labels)
+    score = chunkwise.model(trained)
+    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
+        score(rows[0].tolist())
+    ours = [score([value or None for value in row]) for row in rows.tolist()]
+    assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
+    ours = list(map(chunkwise.model(trained.fit(rows, labels)), rows.tolist()))
+    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -352,6 +425,28 @@ def test_a_job_scales_in_32_bits_as_native_code(table):
     job = txns.submit(lambda txns: [score([t.a, t.b, t.c]) for t in txns])
     assert abs(library_scores(trained, rows.astype("float32")) - job.result()).max() < 1e-6
     assert [each["engine"] for each in job.receipt["passes"]] == ["native"]
+
+
+def test_a_job_is_refused_only_at_a_row_that_depends_on_the_type(table):
+    rows, labels = payments("whole")
+    txns = table(
+        {"id": "int", "a": "float", "b": "float", "c": "float"},
+        "id",
+        [{"id": i, "a": a, "b": b, "c": c} for i, (a, b, c) in enumerate(rows.tolist())],
+    )
+
+    def scores(txns, score):
+        return [score([t.a, t.b, t.c]) for t in txns]
+
+    trees = pipeline.make_pipeline(scaling.StandardScaler(), SHOW_LITTLE["extra trees"]())
+    job = txns.submit(scores, {"score": chunkwise.model(trees.fit(rows, labels))})
+    assert abs(library_scores(trees, rows) - job.result()).max() < 1e-6
+    assert [(each["mode"], each["engine"]) for each in job.receipt["passes"]] == [
+        ("parallel", "native")
+    ]
+    huber = pipeline.make_pipeline(scaling.StandardScaler(), linear.HuberRegressor())
+    with pytest.raises(chunkwise.Refused, match="dtype"):
+        txns.run(scores, score=chunkwise.model(huber.fit(rows, rows.sum(axis=1))))
 
 
 def test_the_example_notebook_runs(monkeypatch, tmp_path):

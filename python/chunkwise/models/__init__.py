@@ -12,9 +12,9 @@ from typing import Any
 
 from ..errors import InvalidInput, Refused
 from . import from_lightgbm, from_sklearn, from_xgboost
-from .forest import Unsupported
+from .forest import Cuts, Unsupported
 from .precision import Scaling, is_single
-from .scoring import Score, scorer
+from .scoring import Score, in_either_type, scorer, without_zeros
 from .trial import are_alike, has_small_sums, try_out
 
 _READERS = {
@@ -51,10 +51,10 @@ def model(trained: Any, dtype: str | None = None) -> Score:
             predict = reading.predict if trained is last else from_sklearn.scores_of(trained)
             try_out(score, predict, reading, scalings, bool(single))
             if single is None and not are_alike(score, in_32, reading, scalings, centres):
-                raise Unsupported(
-                    "its scores depend on the type of its training data, which it does not show; "
-                    'pass dtype="float64", or dtype="float32" if numpy.asarray(X) has that type'
-                )
+                # Cuts on the training values themselves part the two types on any such row.
+                score = in_either_type(score, in_32, reading.cut_at is not Cuts.ON_SINGLES)
+            if reading.sparse_places:
+                score = without_zeros(score, list(reading.sparse_places))
     except Unsupported as reason:
         raise Refused(f"the model {type(last).__name__} cannot be used, because {reason}") from None
     return score

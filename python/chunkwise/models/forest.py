@@ -34,6 +34,8 @@ class Reading:
     weights: Sequence[float] = ()  # Of a linear model.
     has_single_weights: bool = False
     would_keep_single: Callable[[], bool] = bool  # Whether 32-bit rows give such weights.
+    sparse_places: Sequence[int] = ()  # Features whose zeros seem to have been left out.
+    rounds_rows: bool = False  # To 32 bits, but only if they have the type of its training data.
 
 
 class Unsupported(Exception):

@@ -21,7 +21,7 @@ def read(model: Any) -> Reading:
         raise Unsupported(f"it takes {model.missing} for a missing value")
     booster = model.get_booster() if is_estimator else model
     predict = scores_of(model) if is_estimator else booster.inplace_predict
-    is_exact = "grow_colmaker" in booster.save_config()
+    config = booster.save_config()
     if is_estimator and booster.attr("best_iteration") is not None:
         booster = booster[: booster.best_iteration + 1]
     learner = json.loads(booster.save_raw("json"))["learner"]
@@ -30,16 +30,51 @@ def read(model: Any) -> Reading:
         raise Unsupported(f"its booster is {kind}, not gbtree")
     if int(settings["num_class"]) > 1 or int(settings.get("num_target", 1)) > 1:
         raise Unsupported("it has several classes or outputs")
+    trees = learner["gradient_booster"]["model"]["trees"]
+    is_exact = "grow_colmaker" in config or (
+        '"tree_method":"auto"' in config and _look_exact(trees)
+    )
     cut_at = Cuts.BETWEEN_SINGLES if is_exact else Cuts.ON_SINGLES
     forest = Forest(int(settings["num_feature"]), cut_at, strict=True)
-    for tree in learner["gradient_booster"]["model"]["trees"]:
+    for tree in trees:
         _add_tree(forest, tree)
     link, start = _LINKS.get(objective, ""), to_float32(float(settings["base_score"].strip("[]")))
     if link == "logistic":
         start = -math.log(to_float32(to_float32(1 / start) - 1))
     elif link:
         start = math.log(start)
-    return forest.reading(to_float32(start), link, predict, adds_singles=True)
+    reading = forest.reading(to_float32(start), link, predict, adds_singles=True)
+    if not booster.feature_names:  # Those of a frame.
+        reading.sparse_places = _sparse_places(reading)
+    return reading
+
+
+def _look_exact(trees: list[dict[str, Any]]) -> bool:
+    """A saved model does not keep its method. `exact` notes a leaf's weight before it is shrunk,
+    and sends missing values left unless it has met some."""
+    nodes = [
+        (tree, node, left) for tree in trees for node, left in enumerate(tree["left_children"])
+    ]
+    splits = [tree["default_left"][node] for tree, node, left in nodes if left > 0]
+    return all(splits) or (
+        any(splits)
+        and any(
+            tree["base_weights"][node] != tree["split_conditions"][node]
+            for tree, node, left in nodes
+            if left < 0 < node
+        )
+    )
+
+
+def _sparse_places(reading: Reading) -> list[int]:
+    """Features whose only split parts missing values from ones, as a sparse one-hot column's does.
+    Dense flags and counts would have been split above their zeros."""
+    if any(cut in (0, 0.5, 1) for _, cut in reading.cuts):
+        return []
+    beyond_one = {to_float32(cut) for cut in (2.00001, 2.000001, -9.536743e-07)}
+    others = {feature for feature, cut in reading.cuts if cut not in beyond_one}
+    places = sorted({feature for feature, _ in reading.cuts} - others)
+    return places if len(places) > 1 else []  # A dense flag may matter only when it is missing.
 
 
 def _add_tree(forest: Forest, tree: dict[str, Any]) -> None:

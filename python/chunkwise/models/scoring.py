@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from ..errors import Refused
+
 Score = Callable[[Sequence[Any]], float]
 Margin = Callable[[list[float]], float]
 # For each feature: what is subtracted, what divides, what multiplies and what is added, in turn.
@@ -80,5 +82,47 @@ def scorer(
         if link == "exp32":
             return rounded(math.exp(z))
         return math.exp(z) if link == "exp" else z
+
+    return score
+
+
+def in_either_type(double: Score, single: Score, trusts_doubles: bool) -> Score:
+    """For a pipeline that does not show its type. If `trusts_doubles`, a row that no 32-bit floats
+    stand for gets the library's score for those very numbers."""
+
+    def score(features: Sequence[Any]) -> float:
+        found = double(features)
+        for value in features:
+            if trusts_doubles and value is not None and _needs_64_bits(float(value)):
+                return found
+        if abs(found - single(features)) > 5e-7:
+            raise Refused(
+                "the model's score for a row depends on the type of its training data, which it "
+                'does not show; pass dtype="float64" to chunkwise.model, or dtype="float32" if '
+                "numpy.asarray(X) has that type"
+            )
+        return found
+
+    return score
+
+
+def _needs_64_bits(value: float) -> bool:
+    """A short decimal may have been rounded to 32 bits for the training."""
+    return abs(value) < 1e30 and rounded(value) != value and round(value, 6) != value
+
+
+def without_zeros(inner: Score, places: list[int]) -> Score:
+    """For a model that took the zeros of a sparse matrix for missing values."""
+
+    def score(features: Sequence[Any]) -> float:
+        found = inner(features)
+        for place in places:
+            if features[place] is not None and float(features[place]) == 0.0:
+                raise Refused(
+                    f"the model only tells whether the feature at {place} is missing, as XGBoost "
+                    "does after training on a sparse matrix; pass None for all zeros that the "
+                    "matrix would leave out, or 1 for this zero if the matrix was dense"
+                )
+        return found
 
     return score
