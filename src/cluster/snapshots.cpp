@@ -5,15 +5,17 @@
 
 namespace chunkwise {
 
-Snapshots::Snapshots(Env& env, LogClient& log, ClusterClient& client, const ClusterView& view,
-                     const ClusterSettings& settings)
-    : env_(env), log_(log), client_(client), view_(view), settings_(settings) {
+Snapshots::Snapshots(Env& env, LogClient& log, LogMember& member, ClusterClient& client,
+                     const ClusterView& view, const ClusterSettings& settings)
+    : env_(env), log_(log), member_(member), client_(client), view_(view), settings_(settings) {
   tasks_.spawn(renew_forever());
 }
 
 Task<Snapshot> Snapshots::latest(Time deadline) {
   const Stamp stamp = co_await log_.read_index(deadline);
-  co_return pin(stamp, stamp.epoch);
+  Snapshot snapshot = pin(stamp, stamp.epoch);
+  co_await require_second_log(stamp.epoch, deadline);
+  co_return snapshot;
 }
 
 Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
@@ -28,7 +30,18 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
   // Unlike a new snapshot, this one may be about to expire.
   if (epoch < stamp.epoch) co_await renew(deadline);
   if (epoch < expired_below_) throw snapshot_expired_error(epoch, expired_below_);
+  co_await require_second_log(epoch, deadline);
   co_return snapshot;
+}
+
+// In a cluster of two, what was read would otherwise go back with the voter's disk.
+Task<> Snapshots::require_second_log(Epoch epoch, Time deadline) {
+  if (co_await until(deadline, member_.wait_for_copy(epoch))) co_return;
+  throw Error(
+      ErrorCode::kUnavailable,
+      "snapshot {} is in the commit log of {} alone, as no other node has saved its copy in "
+      "time; see `chunkwise status`",
+      epoch, log_.members().front());
 }
 
 void Snapshots::linger(const Snapshot& snapshot, Duration time) {

@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_client.h"
 #include "cluster/settings.h"
+#include "log/member.h"
 
 namespace chunkwise {
 
@@ -17,8 +18,8 @@ struct Snapshot {
 
 class Snapshots {
  public:
-  Snapshots(Env& env, LogClient& log, ClusterClient& client, const ClusterView& view,
-            const ClusterSettings& settings);
+  Snapshots(Env& env, LogClient& log, LogMember& member, ClusterClient& client,
+            const ClusterView& view, const ClusterSettings& settings);
 
   // Holds every write acknowledged before the call. The view may not have reached it yet. Throws
   // kUnavailable at the deadline.
@@ -34,12 +35,14 @@ class Snapshots {
   };
 
   Snapshot pin(Stamp stamp, Epoch epoch);
+  Task<> require_second_log(Epoch epoch, Time deadline);
   Task<> renew_forever();
   Task<> renew(Time deadline);
   void forget_unused();
 
   Env& env_;
   LogClient& log_;
+  LogMember& member_;
   ClusterClient& client_;
   const ClusterView& view_;
   const ClusterSettings& settings_;

@@ -92,7 +92,7 @@ struct StoreNode::Parts {
   PeerHealth health{env, view};
   LogRoute route{env, view, log, member, members, health, settings.cluster};
   ClusterClient client{env, log, view};
-  Snapshots snapshots{env, log, client, view, settings.cluster};
+  Snapshots snapshots{env, log, member, client, view, settings.cluster};
   Membership membership{env, {log, member, members, route, health, client, view}, settings.cluster};
   Overseer overseer{env, member, state, client, settings.cluster};
   LogAnnouncer announcer;
@@ -178,7 +178,7 @@ Task<Epoch> StoreNode::Parts::on_two_logs(Task<Epoch> commit, Time deadline) {
   throw Error(ErrorCode::kOutcomeUnknown,
               "the change is in the commit log of {} alone, as no other node has saved its copy in "
               "time; see `chunkwise status`",
-              env.address());
+              log.members().front());
 }
 
 Task<> StoreNode::wait_for_second_log(Epoch epoch, Time deadline) {

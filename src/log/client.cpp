@@ -22,7 +22,7 @@ constexpr int kLongestHold = 16;  // Election timeouts.
 
 // These do not wait behind commands.
 bool is_bare_read(const raft::Read& read) {
-  return !read.question;
+  return !read.question && !read.copied;
 }
 bool is_bare_read(const raft::Propose& /*propose*/) {
   return false;
@@ -136,6 +136,10 @@ class LogClient::Impl {
     co_return accept(std::move(*answer));
   }
 
+  Task<> wait_for_copy(Epoch epoch) {
+    accept(co_await ask(raft::Read{.seen = seen_, .copied = epoch}));
+  }
+
   Task<> verify(Stamp seen, Time deadline) {
     if (!seen.epoch || seen == seen_) co_return;
     auto answer = co_await until(deadline, ask(raft::Read{seen}));
@@ -145,7 +149,7 @@ class LogClient::Impl {
 
   Task<raft::PassedAnswer> pass_on(raft::Call call, bool may_detour, Time deadline) {
     const auto* read = std::get_if<raft::Read>(&call.request);
-    if (read != nullptr && !read->question && may_detour) {
+    if (read != nullptr && is_bare_read(*read) && may_detour) {
       auto shared = co_await attempt(read_index(deadline));
       if (!shared) throw failure_to_pass();
       const Stamp stamp = *shared;
@@ -391,6 +395,9 @@ Task<LogReply> LogClient::query(Bytes question, Time deadline) {
 
 Task<Stamp> LogClient::read_index(Time deadline) {
   return impl_->read_index(deadline);
+}
+Task<> LogClient::wait_for_copy(Epoch epoch) {
+  return impl_->wait_for_copy(epoch);
 }
 Task<> LogClient::verify(Stamp seen, Time deadline) {
   return impl_->verify(seen, deadline);

@@ -52,6 +52,9 @@ class LogClient {
   // in the same way, and halt the node if it fails.
   Task<> verify(Stamp seen, Time deadline);
 
+  // Has the leader do LogMember::wait_for_copy. Bound it with `until`.
+  Task<> wait_for_copy(Epoch epoch);
+
   // Call it before using anything that another node took from the log, with the stamp that it came
   // with. Afterwards seen() covers that stamp. It asks the log only if the leader has changed, and
   // throws as `verify` does if the stamp is of another history.

@@ -85,7 +85,12 @@ class LogMember::Impl {
   }
 
   Task<> wait_for_copy(Epoch epoch) {
-    return wait_while_lacking([this, epoch] { return raft_->all_learners_lack(epoch); });
+    if (is_leader()) {
+      co_await wait_while_lacking([this, epoch] { return raft_->all_learners_lack(epoch); });
+    } else if (referrer_ != nullptr && raft::Tally(referrer_->members().size()).needs_witnesses() &&
+               (!raft_ || std::min(applied_.epoch, raft_->synced()) < epoch)) {
+      co_await referrer_->wait_for_copy(epoch);
+    }
   }
 
   Task<> hand_over() {
@@ -394,6 +399,8 @@ class LogMember::Impl {
     Answer answer{{applied_}, applied_voters()};
     if (!has_applied(call.seen)) {
       answer.missing = call.seen;
+    } else if (call.copied) {
+      co_await wait_for_copy(call.copied);
     } else if (call.question) {
       try {
         if (screen_) screen_(*call.question);
@@ -420,7 +427,7 @@ class LogMember::Impl {
   StateMachine& machine_;
   std::vector<Address> seeds_;
   LogSettings settings_;
-  const LogClient* referrer_ = nullptr;
+  LogClient* referrer_ = nullptr;
 
   raft::Landmark landmark_{env_};
   Epoch data_held_;

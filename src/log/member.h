@@ -51,8 +51,8 @@ class LogMember {
   Stamp applied() const;
   // Waits until applied().epoch is at least `epoch`. Bound it with `until`.
   Task<> reach(Epoch epoch);
-  // A lone voter commits by itself. On one that has learners, this waits until one of them has
-  // synced `epoch`. Bound it with `until`.
+  // A lone voter commits by itself. If it has learners, this waits until one of them has synced
+  // `epoch`, which is committed. Any node may call it. Bound it with `until`.
   Task<> wait_for_copy(Epoch epoch);
   // The voters of the newest membership that it has; none on a node outside the log.
   std::vector<Address> voters() const;

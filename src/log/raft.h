@@ -28,6 +28,7 @@ class Raft {
   const EntryLog& log() const { return log_; }
   const HardState& state() const { return state_; }
   Epoch committed() const { return committed_; }
+  Epoch synced() const { return synced_; }
   const Address& leader() const { return leader_; }
   bool has_history() const { return has_history_; }
   // All but `applied`.

@@ -32,7 +32,8 @@ struct Read {
 
   Stamp seen;
   std::optional<Bytes> question;
-  CW_FIELDS(seen, question)
+  Epoch copied;  // The answer waits until a second member has synced this one.
+  CW_FIELDS(seen, question, copied)
 };
 
 // Any node answers: as soon as it knows of a leader in a term after `after`, or else after `wait`.
