@@ -93,14 +93,16 @@ class Reign {
 
   void plan_members(const Layout& layout, const balance::Survey& survey) {
     const std::vector<Address> current = store_.member().voters();
-    std::vector<Address> voters = balance::choose_voters(layout, survey, current);
-    std::vector<Address> learners = balance::choose_learners(layout, voters);
     // A learner may also be left over from a change that is no longer wanted.
     std::vector<Address> learning;
+    std::set<Address> out_of_touch;
     const LogStatus log = store_.member().status();
     for (const LogSeatStatus& seat : log.seats) {
       if (!seat.voter) learning.push_back(seat.address);
+      if (!seat.in_touch) out_of_touch.insert(seat.address);
     }
+    std::vector<Address> voters = balance::choose_voters(layout, survey, current, out_of_touch);
+    std::vector<Address> learners = balance::choose_learners(layout, voters);
     if (!std::ranges::is_permutation(voters, current) ||
         !std::ranges::is_permutation(learners, learning)) {
       member_change_.spawn(change_voters(std::move(voters), std::move(learners)));

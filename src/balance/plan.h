@@ -17,9 +17,11 @@ std::vector<Action> plan(const Layout& layout, const Survey& survey,
                          size_t max_commands = SIZE_MAX);
 
 // The wanted number of voters, across as many failure domains as can be. It
-// keeps those of `current` that it can, and drops none without a replacement.
+// keeps those of `current` that it can, and drops none without a replacement. Where there are to be
+// fewer, those that the log finds `out_of_touch` go before sound ones.
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
-                                   std::vector<Address> current);
+                                   std::vector<Address> current,
+                                   const std::set<Address>& out_of_touch = {});
 // A lone voter's disk must not be the only one with the log, so the other node keeps a copy.
 std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters);
 

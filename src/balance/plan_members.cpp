@@ -13,10 +13,10 @@ class Electorate {
   Electorate(const Layout& layout, const Survey& survey, std::vector<Address> voters)
       : layout_(layout), survey_(survey), voters_(std::move(voters)) {}
 
-  std::vector<Address> choose() {
+  std::vector<Address> choose(const std::set<Address>& out_of_touch) {
     const size_t wanted = wanted_size();
     while (voters_.size() > wanted) {
-      voters_.erase(worst_voter());
+      voters_.erase(worst_voter(out_of_touch));
     }
     for (const NodeInfo* spare = best_spare(); spare != nullptr; spare = best_spare()) {
       if (voters_.size() < wanted) {
@@ -71,10 +71,13 @@ class Electorate {
             sharing(&NodeInfo::domain, *node)};
   }
 
-  std::vector<Address>::iterator worst_voter() {
+  std::vector<Address>::iterator worst_voter(const std::set<Address>& out_of_touch = {}) {
     // Of equals the newest, which is the least likely to be the leader.
-    auto worst = std::ranges::max_element(voters_.rbegin(), voters_.rend(), {},
-                                          [&](const Address& voter) { return badness(voter); });
+    auto worst =
+        std::ranges::max_element(voters_.rbegin(), voters_.rend(), {}, [&](const Address& voter) {
+          const auto [unfit, in_domain] = badness(voter);
+          return std::tuple(unfit, out_of_touch.contains(voter), in_domain);
+        });
     return std::prev(worst.base());
   }
 
@@ -103,8 +106,9 @@ class Electorate {
 }  // namespace
 
 std::vector<Address> choose_voters(const Layout& layout, const Survey& survey,
-                                   std::vector<Address> current) {
-  return Electorate(layout, survey, std::move(current)).choose();
+                                   std::vector<Address> current,
+                                   const std::set<Address>& out_of_touch) {
+  return Electorate(layout, survey, std::move(current)).choose(out_of_touch);
 }
 
 std::vector<Address> choose_learners(const Layout& layout, std::span<const Address> voters) {

@@ -213,6 +213,27 @@ TEST_P(SeededBalancerTest, MuchReadKeysEndUpOnMoreNodes) {
   }
 }
 
+TEST(Balancer, ADrainJustAfterADeathLeavesThreeLiveVoters) {
+  for (const Address dead : {"n1", "n2", "n3"}) {
+    Simulator simulator{1};
+    for (int index = 0; index < 5; ++index) {
+      simulator.add_node(fmt::format("n{}", index),
+                         [=](Env& env) { return std::make_shared<BalancedNode>(env, index == 0); });
+    }
+    simulator.run_for(5s);
+    SimNode& node = simulator.node("n0");
+    StoreNode& store = node.program<BalancedNode>().store;
+    ASSERT_EQ(store.member().voters().size(), 5);
+    simulator.node(dead).kill();
+    simulator.run_for(1s);
+    const DrainNode drain{store.view().layout().node_at("n4")->id};
+    simulator.run_on(node, store.client().submit(drain, node.env().now() + 5s));
+    simulator.run_for(3s);
+    EXPECT_EQ(store.member().voters().size(), 3);
+    EXPECT_EQ(std::ranges::count(store.member().voters(), dead), 0) << dead;
+  }
+}
+
 // There is no spare, and every range has lost a copy.
 TEST(Balancer, ADeadNodeOfThreeHoldsWritesBackOnlyUntilItCountsAsLost) {
   Simulator simulator{1};
