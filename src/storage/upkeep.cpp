@@ -40,6 +40,8 @@ constexpr uint64_t kCopiesInMerge = 3;
 // Only a large encoding for readers waits for other merges, and not for ever: the disk may hang.
 constexpr uint64_t kMemoryPerWaitingByte = 8;
 constexpr Duration kReadersPatience = 5s;
+// A repair gives up on a seal that waits. That one goes on, and leaves little for the next attempt.
+constexpr uint64_t kMemoryPerSealedByte = 32;
 
 uint64_t memory_to_merge(std::span<const HeldLayer> layers, uint64_t piece_bytes) {
   uint64_t all = 0;
@@ -271,8 +273,11 @@ Task<> Upkeep::flush(ReplicaPtr replica) {
 }
 
 Task<> Upkeep::seal(ReplicaPtr replica) {
-  const auto room =
-      co_await merge_memory_.acquire(kCopiesInMerge * replica->recent_.extent().bytes);
+  std::optional<Semaphore::Permit> room;
+  if (const uint64_t bytes = kCopiesInMerge * replica->recent_.extent().bytes;
+      bytes > store_.env_.memory().limit() / kMemoryPerSealedByte) {
+    room = co_await merge_memory_.acquire(bytes);
+  }
   if (!is_active(*replica) || replica->recent_.empty()) co_return;
   const uint64_t seals = replica->seals_;
   const size_t count = replica->recent_.batches().size();

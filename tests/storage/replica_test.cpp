@@ -99,6 +99,24 @@ TEST_F(ReplicaTest, ARunningScanOutlivesCompactionAndThenTheSpaceIsFreed) {
   EXPECT_EQ(segment_files(), 0);
 }
 
+// A repair allows its source two seconds for this.
+TEST_F(ReplicaTest, ASmallSealDoesNotWaitForLongMerges) {
+  SimNode& node = simulator_.add_node("small", [](Env& env) {
+    env.memory().set_limit(1 << 20);
+    return std::make_shared<ReplicaStore>(env, StorageSettings{});
+  });
+  auto& small = node.program<ReplicaStore>();
+  simulator_.run_on(node, small.open());
+  replica_ = small.create({TableId{1}, RangeId{1}, schema_, {}}, {});
+  write(0, 20'000);
+  node.disk_faults().min_delay = node.disk_faults().max_delay = 1min;
+  simulator_.spawn_on(node, small.sync());
+  simulator_.run_for(1s);
+  replica_ = small.create({TableId{2}, RangeId{2}, schema_, {}}, {});
+  write(0, 10);
+  EXPECT_NO_THROW(simulator_.run_on(node, small.seal(replica_), 2s));
+}
+
 TEST_F(ReplicaTest, ASplitCopiesNothing) {
   write(0, 1000);
   settle();
