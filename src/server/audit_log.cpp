@@ -3,6 +3,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -15,6 +16,8 @@ namespace {
 
 using RotatingFile = spdlog::sinks::rotating_file_sink_st;
 
+constexpr const char* kOwnFile = "audit/events.jsonl";
+constexpr const char* kCopiesFile = "audit/copies.jsonl";
 constexpr Duration kFlushDelay = 250ms;
 constexpr Duration kRetryDelay = 1s;
 // After this long without a line written, only so many are kept.
@@ -121,7 +124,12 @@ class LineFile {
     spdlog::file_event_handlers events;
     events.after_open = [this](const std::string& /*name*/, std::FILE* stream) {
       stream_ = stream;
+      posix::sync_folder(path_.parent_path());
       if (ends_in_torn_line(path_)) std::ignore = std::fputc('\n', stream);
+    };
+    // Under its next name, nothing would sync it.
+    events.before_close = [](const std::string& /*name*/, std::FILE* stream) {
+      fdatasync(fileno(stream));
     };
     auto file = std::make_unique<RotatingFile>(path_, file_bytes_, kFiles - 1, false, events);
     file->set_pattern("%v");
@@ -142,8 +150,8 @@ class AuditLog::Files {
   Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
       : file_bytes_(total_bytes / kFiles),
         credentials_(std::move(credentials)),
-        own_(folder / "audit" / "events.jsonl", file_bytes_),
-        copies_(folder / "audit" / "copies.jsonl", file_bytes_) {}
+        own_(folder / kOwnFile, file_bytes_),
+        copies_(folder / kCopiesFile, file_bytes_) {}
 
   std::vector<std::string> format(const std::vector<Event>& events) {
     formatted_.clear();
@@ -246,6 +254,16 @@ AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem:
       }
     }
   });
+  // Apart again, so that a search does not wait for it.
+  tasks_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await written_.wait();
+      for (const char* name : {kOwnFile, kCopiesFile}) {
+        co_await attempt(env_.disk().sync(name));
+      }
+      co_await env_.sleep(kFlushDelay);
+    }
+  });
 }
 
 void AuditLog::add_job(JobSummary job, std::shared_ptr<const JobRequest> request) {
@@ -311,6 +329,7 @@ Task<bool> AuditLog::write() {
     unwritten_.pop_front();
     progressed_at_ = env_.now();
   }
+  if (written > 0) written_.notify();
   co_return written == count;
 }
 

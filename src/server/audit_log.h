@@ -55,6 +55,7 @@ class AuditLog {
   Semaphore writing_{1};
   Signal work_;
   Signal kept_;
+  Signal written_;
   Service service_;
   TaskGroup tasks_;
 };

@@ -1,5 +1,6 @@
 """The audit matches on an event's own fields, and names every table that a job touches."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -58,3 +59,30 @@ def test_a_node_that_is_alone_in_its_cell_has_copies(start_cluster):
     wait_until(
         lambda: sum(file.exists() and job.id in file.read_text() for file in copies) == 2, 20
     )
+
+
+# Beside each audit file, it keeps what a power cut would leave of it.
+KEEP_WHAT_IS_SYNCED = r"""
+#include <filesystem>
+#include <sys/syscall.h>
+#include <unistd.h>
+extern "C" int fdatasync(int file) {
+  namespace fs = std::filesystem;
+  const fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(file));
+  if (path.extension() == ".jsonl")
+    fs::copy(path, path.string() + ".synced", fs::copy_options::overwrite_existing);
+  return syscall(SYS_fdatasync, file);
+}
+"""
+
+
+def test_events_and_their_copies_outlive_a_power_cut(start_cluster, tmp_path, monkeypatch):
+    build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "sync.so"]
+    subprocess.run(build, input=KEEP_WHAT_IS_SYNCED, text=True, check=True)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(tmp_path / "sync.so"))
+        cluster = start_cluster(2)
+    connect_through(cluster, 0).create_table("ledger", {"id": "int"}, "id")
+    for node, name in zip(cluster.nodes, ["events", "copies"], strict=True):
+        synced = Path(node["dir"], "audit", f"{name}.jsonl.synced")
+        wait_until(lambda file=synced: file.exists() and "ledger" in file.read_text(), 20)
