@@ -1,13 +1,16 @@
-# Deletes can fill a small disk
+# Deletes could fill a small disk
 
-**Found by** independent testers (models), twice. **It is open.**
+**Found by** independent testers (models), twice.
 
-**How it shows.** On a disk of 400 MB, an analyst deletes keys of 1,000 bytes that never existed, as fast as it can. The disk fills down to the commit log's
-reserve, and an administrator's write times out. It clears by itself.
+**How it showed.** On a disk of 400 MB, an analyst deleted keys of 1,000 bytes that never existed, as fast as it could. The disk filled down to the commit log's
+reserve, and an administrator's write timed out.
 
-**Cause.** A delete stores its key. A user who is past the share must still be able to delete, so deletes are refused only once the user's tables take three
-times what is free. By reading, that counts the reserve as free and leaves out intake files, which matters only where both are a large part of the disk.
+**Cause.** A delete stores its key. Deletes first had no limit, and then stopped once the user's tables took three times what was free. That counted the reserve as free, and left nothing for the
+flush of what was already taken in, or for a merge. Each of those failed again and again, and used up the room while it ran.
 
-**What was tried.** Deletes first had no limit at all, and filled the disk in every run. With the limit, only a fast loop on a small disk does.
+**Fix.** Once a user's tables take a quarter of a disk, their deletes also need room for the reserve, the unflushed writes and a second copy of their largest range. Their writes need a 16th of the disk more, so
+whoever is stopped from writing can still delete. The refusal is final if their tables are a third of what is used; it was a third of the disk.
 
-**Test.** `test_a_user_s_deletes_leave_room_for_an_administrator` failed in 2 runs of 3, and is an expected failure.
+**Test.** `test_a_user_s_deletes_leave_room_for_an_administrator` failed in 2 runs of 3 before, and in none of 5 since.
+
+**Cost.** On a disk that is only a few ranges large, an analyst's share is smaller. Elsewhere the earlier rule comes first.

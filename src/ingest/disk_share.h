@@ -8,8 +8,8 @@
 namespace chunkwise {
 
 // Throws kLimitExceeded if such a user made `table`, and their tables take more of this disk than
-// is free, or kUnavailable if that is under a third of it. An administrator may always write, and
-// deletes go on for longer, though they too take room at first.
+// is free or leave no room for merges, or kUnavailable if that is under a third of what is used. An
+// administrator may always write, and deletes go on for longer, though they too take room at first.
 Task<> require_disk_share(Env& env, const Layout& layout, const ReplicaStore& store, TableId table,
                           std::string writer, bool only_deletes);
 

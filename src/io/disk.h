@@ -28,6 +28,7 @@ struct FileInfo {
 struct DiskSpace {
   uint64_t free_bytes = 0;
   uint64_t total_bytes = 0;
+  uint64_t kept_bytes = 0;  // What data must leave free.
 };
 
 class Disk {

@@ -117,7 +117,6 @@ def test_a_user_without_rights_cannot_fill_every_disk_with_deletes(cluster):
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.known_issue("hole-30", race=True)
 def test_a_user_s_deletes_leave_room_for_an_administrator(start_cluster, tmp_path):
     with on_small_disks(start_cluster(1), tmp_path, "400m") as cluster:
         db = cluster.connect()

@@ -224,7 +224,8 @@ std::vector<FileInfo> Folder::list(const std::string& folder) const {
 DiskSpace Folder::space() const {
   struct statvfs status{};
   if (fstatvfs(lock_.get(), &status) != 0) posix::fail("inspect", root_);
-  return {status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+  const uint64_t total = status.f_blocks * status.f_frsize;
+  return {status.f_bavail * status.f_frsize, total, Reserve::margin(total)};
 }
 
 // The root is never made again: a node whose folder has vanished must fail, not start afresh.
