@@ -1,6 +1,6 @@
 # On a slow link between nodes, a large write made healthy nodes seem silent
 
-Found by an independent tester (a model). It is open in part.
+Found by an independent tester (a model).
 
 **How it showed.** With 400 KB/s between three nodes, a write of 2 MB cost the log its leader again and again, and another table's writes and jobs failed after 10 s.
 
@@ -11,5 +11,13 @@ and the log had five elections where it had fourteen. Test: `Frames.OnASlowLinkA
 
 **Cost.** Two system calls for each large frame. On loopback the median write of 8 MB took 93 to 106 ms, and 101 to 116 ms before, in three runs each by turns.
 
-**Left.** The large write itself still fails. Calls that carry a chunk reckon with 50 MB/s, are given up after a few seconds, and are sent again behind the copy that is still queued.
-Their limits would have to follow progress, and a call that is given up would have to leave the queue. `tests/system/test_slow_links.py` is the expected failure.
+## The large write itself
+
+It still failed. Calls that carry records reckoned with 50 MB/s, were given up after a few seconds, and were sent again behind the copy that was still queued.
+
+**Fix.** The network adds up the time in which large messages move to or from each peer, and that time does not count against a call that carries records: storing, reading and delivering chunks, and copying replicas and the layout.
+A peer that stops is given up as soon as before. A holder also fetches a chunk only once, however often it is asked meanwhile.
+
+**Not taken.** For every call, this would let a busy link stretch the deadlines that callers pass as timeouts. Following each call's own bytes needs a message ahead of every large reply.
+
+**Test.** `tests/system/test_slow_links.py`. **Cost.** On a link that is busy half of the time, such a call to a peer whose disk hangs is given up after twice as long. Writes and deliveries ask another holder meanwhile, as before.

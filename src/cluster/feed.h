@@ -63,6 +63,7 @@ struct WholeLayout {
 
 struct ReadLayout {
   static constexpr std::string_view kMethod = "cluster.read_layout";
+  static constexpr bool kCarriesData = true;
   static constexpr bool kCancellable = true;
   using Reply = WholeLayout;
 

@@ -35,6 +35,7 @@ struct ReplicaCopier::OpenCopy {
 
 struct ReplicaCopier::ReadCopy {
   static constexpr std::string_view kMethod = "cluster.read_copy";
+  static constexpr bool kCarriesData = true;
   using Reply = Bytes;
 
   uint64_t id = 0;

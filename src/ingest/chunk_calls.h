@@ -62,6 +62,7 @@ inline bool takes_whole_chunks(const Layout& layout) {
 // Answered once the chunk is synced.
 struct StoreChunk {
   static constexpr std::string_view kMethod = "ingest.store_chunk";
+  static constexpr bool kCarriesData = true;
   using Reply = Incarnation;
 
   ChunkInfo info;
@@ -84,6 +85,7 @@ ChunkBatches cut_slices(const ChunkBatches& batches, const std::vector<uint32_t>
 // All of a chunk, or a piece of a load's part. Throws kStale if the node has no sound copy.
 struct ReadChunk {
   static constexpr std::string_view kMethod = "ingest.read_chunk";
+  static constexpr bool kCarriesData = true;
   using Reply = Bytes;
 
   ChunkId id;
@@ -95,6 +97,7 @@ struct ReadChunk {
 // For each chunk, the slices of its batches that are not skipped; none if the node lacks it.
 struct ReadSlices {
   static constexpr std::string_view kMethod = "ingest.read_slices";
+  static constexpr bool kCarriesData = true;
   static constexpr bool kCancellable = true;
   // Bytes are the whole chunk, as it is stored. A large chunk always comes so.
   using Part = std::variant<ChunkBatches, Bytes>;

@@ -1,5 +1,7 @@
 #include "ingest/chunk_holder.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/state.h"
@@ -219,6 +221,14 @@ Task<bool> ChunkHolder::has_part(ChunkId id) {
 
 Task<> ChunkHolder::obtain(CommittedChunk chunk) {
   const ChunkInfo& info = chunk.info;
+  // On a slow link, it is asked again while the first copy is on its way.
+  while (!obtaining_.insert(info.id).second) {
+    co_await obtained_.wait();
+  }
+  const absl::Cleanup done = [&] {
+    obtaining_.erase(info.id);
+    obtained_.wake_all();
+  };
   std::vector<NodeId> sources = info.holders;
   std::erase(sources, view_.self());
   std::ranges::partition(sources, [&](NodeId node) { return view_.is_suspect(node); });

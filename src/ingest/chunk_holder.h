@@ -82,6 +82,8 @@ class ChunkHolder {
   std::set<ChunkId> recovered_parts_;  // and those found at the start.
   uint64_t lost_parts_ = 0;
   std::set<ChunkId> disowned_;
+  std::set<ChunkId> obtaining_;
+  WaitList obtained_;
   Vouched heard_;
   std::deque<ChunkRef> unchecked_;  // Of those epochs.
   // Until its file has gone, a damaged part cannot be staged again.

@@ -15,6 +15,7 @@ namespace chunkwise {
 // or epochs, and kUnavailable if it cannot get their chunks.
 struct Pull {
   static constexpr std::string_view kMethod = "ingest.pull";
+  static constexpr bool kCarriesData = true;
   static constexpr bool kCancellable = true;
   using Reply = std::optional<Bytes>;  // A Delivery, squeezed.
 

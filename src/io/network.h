@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/fields.h"
+#include "io/clock.h"
 
 namespace chunkwise {
 
@@ -31,6 +32,8 @@ class Network {
   virtual const Address& address() const = 0;
   // False if too much is already queued for `to`. Never calls the receiver before it returns.
   virtual bool send(const Address& to, Bytes message) = 0;
+  // For how long, in all, large messages have been moving to or from `peer`.
+  virtual Duration transfer_time(const Address& /*peer*/) const { return {}; }
   virtual void set_receiver(Receiver* receiver) = 0;
 };
 

@@ -60,10 +60,15 @@ class Rpc::Impl final : public Network::Receiver {
   ~Impl() { network_.set_receiver(nullptr); }
 
   Task<Bytes> call(Address to, std::string_view method, Bytes request, Duration timeout,
-                   bool cancellable) {
+                   Manner manner) {
     require_fit(request, method);
     const uint64_t id = next_call_++;
-    Outgoing call{to, {scheduler_, scheduler_.now() + timeout}};
+    // A clock that stands still during transfers.
+    const auto clock = [&] {
+      return scheduler_.now() - (manner.carries_data ? network_.transfer_time(to) : Duration{});
+    };
+    const Time end = clock() + timeout;
+    Outgoing call{to};
     outgoing_.emplace(id, &call);
     MethodStatistics& counts = count_message(to, method, request);
     const uint64_t remote = to != network_.address() ? 1 : 0;
@@ -71,13 +76,16 @@ class Rpc::Impl final : public Network::Receiver {
     const absl::Cleanup forget = [&] {
       counts.calling -= remote;
       outgoing_.erase(id);
-      if (cancellable && !call.result) send(to, {Kind::kCancel, id}, {});
+      if (manner.cancellable && !call.result) send(to, {Kind::kCancel, id}, {});
     };
 
     if (!send(to, {Kind::kCall, id, std::string(method)}, std::move(request))) {
       throw Error(ErrorCode::kOverloaded, "too much is waiting to be sent to {}", to);
     }
-    if (!call.result) co_await call.timeout;
+    for (Duration left = timeout; !call.result;) {
+      co_await call.timeout.emplace(scheduler_, scheduler_.now() + left);
+      if ((left = end - clock()) <= Duration{}) break;
+    }
     if (!call.result) {
       throw Error(ErrorCode::kTimeout, "{} did not answer {} within {:.3g} s", to, method,
                   to_seconds(timeout));
@@ -144,12 +152,12 @@ class Rpc::Impl final : public Network::Receiver {
 
   struct Outgoing {
     const Address& to;
-    Scheduler::Sleep timeout;
+    std::optional<Scheduler::Sleep> timeout;
     std::optional<Result<Bytes>> result;
 
     void finish(Result<Bytes> outcome) {
       if (!result) result = std::move(outcome);
-      timeout.interrupt();
+      if (timeout) timeout->interrupt();
     }
     void fail(const Error& error) { finish(Result<Bytes>(std::make_exception_ptr(error))); }
   };
@@ -266,8 +274,8 @@ const RpcStatistics& Rpc::statistics() const {
 }
 
 Task<Bytes> Rpc::call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
-                            bool cancellable) {
-  return impl_->call(std::move(to), method, std::move(request), timeout, cancellable);
+                            Manner manner) {
+  return impl_->call(std::move(to), method, std::move(request), timeout, manner);
 }
 
 void Rpc::notify_bytes(const Address& to, std::string_view method, Bytes request) {

@@ -3,6 +3,7 @@
 //   struct Fetch {
 //     static constexpr std::string_view kMethod = "ingest.fetch";  // Stable: it is on the wire.
 //     static constexpr bool kCancellable = true;                   // Optional; see Service.
+//     static constexpr bool kCarriesData = true;                   // Optional; see Rpc::call.
 //     using Reply = Slice;                                         // Or Empty.
 //     Epoch epoch;
 //     CW_FIELDS(epoch)
@@ -56,11 +57,12 @@ class Rpc {
 
   // Throws the handler's Error with its code, kTimeout, kUnreachable (also when the peer does not
   // serve the method yet), kOverloaded (it did not run) or kLimitExceeded (too large). The
-  // arguments are copied before this returns. A call to oneself skips the network.
+  // arguments are copied before this returns. A call to oneself skips the network. If the request
+  // kCarriesData, the time in which large messages move to or from the peer does not count.
   template <class Request>
   Task<typename Request::Reply> call(const Address& to, const Request& request, Duration timeout) {
     return decode_reply<typename Request::Reply>(
-        call_bytes(to, Request::kMethod, encode(request), timeout, is_cancellable<Request>()));
+        call_bytes(to, Request::kMethod, encode(request), timeout, manner_of<Request>()));
   }
 
   // For a request that may be long, which is then encoded on another thread.
@@ -71,7 +73,7 @@ class Rpc {
     if (!bytes) bytes = co_await encode_long(request);
     request.reset();
     co_return co_await decode_reply<typename Request::Reply>(call_bytes(
-        std::move(to), Request::kMethod, std::move(*bytes), timeout, is_cancellable<Request>()));
+        std::move(to), Request::kMethod, std::move(*bytes), timeout, manner_of<Request>()));
   }
 
   // Sends at once, and wants no reply. It may be lost.
@@ -91,12 +93,21 @@ class Rpc {
   static constexpr bool is_cancellable() {
     return requires { requires Request::kCancellable; };
   }
+  struct Manner {
+    bool cancellable;
+    bool carries_data;
+  };
+  template <class Request>
+  static constexpr Manner manner_of() {
+    constexpr bool kCarriesData = requires { requires Request::kCarriesData; };
+    return {is_cancellable<Request>(), kCarriesData};
+  }
   template <class Reply>
   static Task<Reply> decode_reply(Task<Bytes> call) {
     co_return co_await decode_aside<Reply>(co_await call);
   }
   Task<Bytes> call_bytes(Address to, std::string_view method, Bytes request, Duration timeout,
-                         bool cancellable);
+                         Manner manner);
   void notify_bytes(const Address& to, std::string_view method, Bytes request);
   void add_method(std::string_view method, Handler handler, bool cancellable, Priority priority);
   void remove_method(std::string_view method);

@@ -32,7 +32,6 @@ def write_three_megabytes(folder):
         cluster.destroy()
 
 
-@pytest.mark.known_issue("hang-30", race=True)
 def test_a_write_that_the_link_can_carry_in_its_timeout_is_stored(tmp_path):
     if subprocess.run(["unshare", "-n", "sh", "-c", f"{LINK_UP} && {SLOW_DOWN}"]).returncode:
         pytest.skip("this user cannot make a slow network")

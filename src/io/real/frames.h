@@ -46,6 +46,8 @@ class FrameReader {
  public:
   explicit FrameReader(ClusterId cluster) : cluster_(cluster) {}
 
+  // Whether a message that takes many frames has begun.
+  bool has_large() const { return !partial_[1].empty() || !partial_[2].empty(); }
   // Consumes `input` up to the end of the next message, or all of it. Throws kCorrupt.
   std::optional<Bytes> read(std::string_view& input);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kOpenTimeout = 5s;
 // On a slow link, heartbeats would otherwise wait behind a large message until they are too late.
 constexpr Duration kQueuedTime = 40ms;
+// A transfer that stands still for longer is not moving.
+constexpr Duration kLongestStep = 1s;
 constexpr size_t kNonceBytes = 16;
 
 // Every release must be able to read this, so it never changes.
@@ -64,6 +66,19 @@ bool TcpNetwork::send(const Address& to, Bytes message) {
   route->used = true;
   route->has_output.notify();
   return route->outgoing.add(std::move(message));
+}
+
+Duration TcpNetwork::transfer_time(const Address& peer) const {
+  const auto found = transfers_.find(peer);
+  return found == transfers_.end() ? Duration{} : found->second.total;
+}
+
+// Only progress is counted, and no moment twice.
+void TcpNetwork::note_transfer(const Address& peer, Time since) {
+  const Time now = Scheduler::current().now();
+  Transfers& transfers = transfers_[peer];
+  transfers.total +=
+      now - std::max({since, now - kLongestStep, std::exchange(transfers.counted_until, now)});
 }
 
 TcpNetwork::Handle TcpNetwork::add_connection(const Address& peer) {
@@ -138,7 +153,9 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
   connection->tasks.spawn(retire_when_idle(*connection));
   FrameReader frames(cluster_);
   while (true) {
+    const Time began = Scheduler::current().now();
     std::string_view input = co_await connection->stream->peek();
+    if (frames.has_large()) note_transfer(connection->peer, began);
     const size_t size = input.size();
     connection->used = true;
     while (std::optional<Bytes> message = frames.read(input)) {
@@ -155,10 +172,13 @@ Task<> TcpNetwork::receive_forever(Handle connection) {
 
 Task<> TcpNetwork::send_forever(Connection& connection) {
   while (true) {
+    const bool has_large = connection.outgoing.has_large();
     Bytes frames = connection.outgoing.take(
-        connection.outgoing.has_large() ? connection.stream->queue_at_most(kQueuedTime) : SIZE_MAX);
+        has_large ? connection.stream->queue_at_most(kQueuedTime) : SIZE_MAX);
     if (!frames.empty()) {
+      const Time began = Scheduler::current().now();
       co_await connection.stream->write(std::move(frames));
+      if (has_large) note_transfer(connection.peer, began);
     } else if (connection.retired && !std::exchange(connection.said_goodbye, true)) {
       connection.outgoing.add({});
     } else if (connection.heard_goodbye) {

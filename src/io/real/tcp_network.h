@@ -28,6 +28,7 @@ class TcpNetwork final : public Network {
 
   const Address& address() const override { return address_; }
   bool send(const Address& to, Bytes message) override;
+  Duration transfer_time(const Address& peer) const override;
   void set_receiver(Receiver* receiver) override { receiver_ = receiver; }
 
  private:
@@ -43,6 +44,10 @@ class TcpNetwork final : public Network {
     bool heard_goodbye = false;
     TaskGroup tasks{Priority::kUrgent};
   };
+  struct Transfers {
+    Duration total{};
+    Time counted_until;
+  };
   using Handle = std::list<Connection>::iterator;
 
   Handle add_connection(const Address& peer);
@@ -50,7 +55,8 @@ class TcpNetwork final : public Network {
   Task<> open(Connection& connection);
   Task<Address> shake_hands(Stream& stream, bool dialled);
   Task<> receive_forever(Handle connection);
-  static Task<> send_forever(Connection& connection);
+  Task<> send_forever(Connection& connection);
+  void note_transfer(const Address& peer, Time since);
   Task<> retire_when_idle(Connection& connection);
   void retire(Connection& connection);
 
@@ -61,6 +67,7 @@ class TcpNetwork final : public Network {
   Duration idle_time_;
   Receiver* receiver_ = nullptr;
   std::map<Address, Connection*> routes_;
+  std::map<Address, Transfers> transfers_;
   std::map<std::string, Time> warned_;  // Of these causes, lately.
   std::list<Connection> connections_;
 };
