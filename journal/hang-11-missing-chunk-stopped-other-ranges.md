@@ -18,5 +18,6 @@ seem untouched, and would skip a write. A replica that stays stopped for five he
 It now has every range, as steps from one id to the next. That is at most 2 bytes for each record, and only a large batch of tiny, scattered records pays more than before.
 `test_a_missing_write_stops_no_range_between_its_keys` shows it with 600 ranges.
 
-**Left.** A range that splits or merges after the write, and then needs that chunk again after a restart, goes by the hull. Lists of keys would survive splits, but are many times larger.
-`test_a_missing_write_stops_no_range_that_has_split_since` is its expected failure.
+**Ranges that split or merged after the write** went by the hull at first. Lists of keys would survive that, but are many times larger, and mending every chunk's list at every split would be slow.
+The log keeps the layout's changes for as long as the chunks, so it now works out the list anew when a stopped replica asks for that one epoch: what has come only from untouched ranges is untouched. Nothing else pays for it.
+`StopsOnlyWhatHasComeFromItsRangesSince` and `test_a_missing_write_stops_no_range_that_has_split_since` show it.

@@ -47,6 +47,12 @@ Feed ClusterState::read_feed(const ReadFeed& request) const {
     described += chunk->info.described_bytes();
     if (bytes >= request.max_bytes || described >= kFeedBytes) through = chunk->epoch;
   }
+  // Replicas that wait for a chunk ask for its epoch alone.
+  if (!request.only.empty() && request.through == request.after.next()) {
+    for (CommittedChunk& chunk : feed.chunks) {
+      chunk.info.touched = chunk.info.touched.renewed(layout_, chunk.info.bounds, writes_.changes);
+    }
+  }
   if (!request.only.empty()) return feed;
   described = 0;
   for (auto change = first_after(writes_.changes, request.after);

@@ -31,19 +31,52 @@ std::vector<KeyInterval> TouchedRanges::within(const Layout& layout, TableId tab
   if (steps_.empty() || layout.version() < layout_version_ || layout.table(table) == nullptr) {
     return {bounds};
   }
+  const std::vector<RangeId> listed = ids();
+  std::vector<KeyInterval> parts;
+  for (const Range* range : layout.ranges_in(table, bounds)) {
+    if (range->id > newest_ || std::ranges::binary_search(listed, range->id)) {
+      parts.push_back(range->keys.intersect(bounds));
+    }
+  }
+  return parts;
+}
+
+TouchedRanges TouchedRanges::renewed(const Layout& layout,
+                                     const std::map<TableId, KeyInterval>& bounds,
+                                     const std::deque<LayoutChange>& changes) const {
+  if (steps_.empty() || layout.version() <= layout_version_ || layout.ranges().empty())
+    return *this;
+  const std::vector<RangeId> listed = ids();
+  std::set<RangeId> heirs;
+  const auto is_untouched = [&](RangeId id) {
+    return id > newest_ ? heirs.contains(id) : !std::ranges::binary_search(listed, id);
+  };
+  for (const LayoutChange& change : changes) {
+    // A range that had gone by then is not listed, whatever its keys.
+    if (change.epoch <= layout_version_ || change.removed_ranges.empty() ||
+        !std::ranges::all_of(change.removed_ranges, is_untouched)) {
+      continue;
+    }
+    std::ranges::transform(change.ranges, std::inserter(heirs, heirs.end()), &Range::id);
+  }
+  std::set<RangeId> touched;
+  for (const auto& [table, keys] : bounds) {
+    if (layout.table(table) == nullptr) continue;
+    for (const Range* range : layout.ranges_in(table, keys)) {
+      if (!is_untouched(range->id)) touched.insert(range->id);
+    }
+  }
+  return {layout, touched, layout.ranges().rbegin()->first};
+}
+
+std::vector<RangeId> TouchedRanges::ids() const {
   std::vector<RangeId> ids;
   RangeId last;
   for (const Step step : steps_) {
     last.value += step;
     if (step != kLongStep) ids.push_back(last);
   }
-  std::vector<KeyInterval> parts;
-  for (const Range* range : layout.ranges_in(table, bounds)) {
-    if (range->id > newest_ || std::ranges::binary_search(ids, range->id)) {
-      parts.push_back(range->keys.intersect(bounds));
-    }
-  }
-  return parts;
+  return ids;
 }
 
 }  // namespace chunkwise

@@ -2,6 +2,8 @@
 // chunk cannot be had, those others need not wait for it. A plain value.
 #pragma once
 
+#include <deque>
+
 #include "cluster/layout.h"
 
 namespace chunkwise {
@@ -18,6 +20,11 @@ class TouchedRanges {
   std::vector<KeyInterval> within(const Layout& layout, TableId table,
                                   const KeyInterval& bounds) const;
 
+  // The same for a newer layout, so that what is split or merged from untouched ranges is untouched
+  // too. `changes` are the last that led to it, in order.
+  TouchedRanges renewed(const Layout& layout, const std::map<TableId, KeyInterval>& bounds,
+                        const std::deque<LayoutChange>& changes) const;
+
   size_t described_bytes() const { return steps_.size() * sizeof(Step); }
 
   CW_FIELDS(layout_version_, newest_, steps_)
@@ -25,6 +32,8 @@ class TouchedRanges {
  private:
   using Step = uint16_t;
   static constexpr Step kLongStep = UINT16_MAX;  // It ends at no range.
+
+  std::vector<RangeId> ids() const;
 
   Epoch layout_version_;
   RangeId newest_;  // A range's id names the same keys for ever, and later ranges have higher ones.

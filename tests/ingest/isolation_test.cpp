@@ -148,6 +148,29 @@ TEST_F(ChunkOnDeadNodes, StopsNoRangeBetweenItsKeys) {
   }
 }
 
+TEST_F(ChunkOnDeadNodes, StopsOnlyWhatHasComeFromItsRangesSince) {
+  lose({{60, 2}, {302, 2}});
+  const auto commit = [&](Command command) {
+    on(0,
+       [&](StoreNode& store, Time deadline) { return store.client().submit(command, deadline); });
+  };
+  for (const int64_t cut : {50, 150, 120, 250}) {
+    const Range range = layout().range_at(table, key(cut));
+    commit(SplitRange{range.id, range.version, {key(cut)}});
+  }
+  for (const int64_t cut : {200, 300}) {
+    const Range left = layout().range_at(table, key(cut - 1));
+    const Range right = layout().range_at(table, key(cut));
+    commit(MergeRanges{left.id, left.version, right.id, right.version});
+  }
+  std::ranges::for_each(std::array{0, 1, 2}, [&](size_t index) { restart(index); });
+  EXPECT_EQ(read(1, lost, range_of(101)), (Pairs{{101, 1}}));
+  EXPECT_EQ(read(1, lost, range_of(201)), (Pairs{{201, 1}}));
+  for (const int64_t number : {60, 302}) {
+    EXPECT_EQ(error_of([&] { read(1, lost, range_of(number)); }).code(), ErrorCode::kTimeout);
+  }
+}
+
 TEST_F(ChunkOnDeadNodes, IsNotNeededWhileAPeerHasAppliedIt) {
   lose({{2, 2}});
   restart(1);

@@ -127,7 +127,6 @@ def test_a_missing_write_stops_no_range_between_its_keys(start_cluster, ranges):
     assert get_from_the_first_three_nodes(cluster, 1) is not None
 
 
-@pytest.mark.known_issue("hang-11", race=True)
 def test_a_missing_write_stops_no_range_that_has_split_since(start_cluster):
     cluster = start_cluster(3, flush_interval="1h", merge_after="1h", range_bytes="64K", **SMALL)
     cluster.connect().create_table("t", {"id": "int"}, "id")
