@@ -16,7 +16,7 @@ Nothing on a disk can say that the disk is old, and an emptied folder is just wh
 |---|---|
 | a node with no *other* seed refuses joiners | the first idea. It breaks `--seed db1` on every machine, which is common and which our own test of deployment did. And a machine image holds the configuration from before the seed was added, so the fork comes back |
 | a lone voter always waits after a reboot, unless it has `--alone` | the simplest command line would need an operator after each reboot |
-| a note beside the credentials that the cluster has grown | it goes back with a machine image, and often cannot be written |
+| a note beside the credentials that the cluster has grown | not by itself: it goes back with a machine image, and often cannot be written |
 | **no seeds means alone; any seed means that another node must vouch** | chosen. `--seed db1` everywhere still forms a cluster, and is safe even if the configuration goes back too |
 
 The price: one node that names itself as a seed waits after a reboot, until its disk is trusted. A new cluster whose founder is rebooted before any other
@@ -58,16 +58,30 @@ clusters from earlier releases and the flag on the wrong machine.
 - **Seeds that slept through the growth** would vouch for the founder in ignorance. A log of one or two voters now admits a node only if that node is a seed,
   or a seed that has joined is up, or none has joined (`cluster/admission.h`). I chose refusing the join over refusing the vote, which would leave data on
   three nodes and the log on one. To replace the dead half of a cluster of two, the new node must first be made a seed.
+- **A data folder and a seedless command line that go back together.** A node with seeds now leaves a file beside its credentials, before it can admit anybody. While that is there it needs a witness
+  after a reboot, whatever its disk says. It removes the file once it leads alone without seeds. It costs one sync at a node's first start.
 
 Tests: `tests/log/old_voters_test.cpp`, `tests/ingest/joining_test.cpp` and `tests/system/test_founding.py`.
 
-## What is left
+## What is left, and why no rule can tell
 
-Two starts have the bytes, arguments and silence of a legitimate one, so no rule on that machine can refuse them:
+A node acts on its disks, its arguments and what it hears. Two starts are the same in all three as a start that must serve:
 
-- A machine gets back both its disk and its seedless command line from when it was alone. That is a cluster of one after a reboot.
-- A machine gets fresh credentials, an empty folder and `--found` while its seeds are down. That is a first start.
+| the start | is the same as | which must serve because |
+|---|---|---|
+| a whole machine goes back to when it ran without seeds, and the others are down or cut off | a cluster of one after a power cut | a lone node comes back by itself |
+| a new copy of the credentials, an empty folder and `--found`, while the seeds are down | a first start | the founder serves before the others run, as documented |
 
-In both, no other node joins the second history, the first that meets it stops it, and its folder stays as it is.
+So a fix has to forbid the twin, or the history that leads to the fork:
+
+| forbid | what it would break |
+|---|---|
+| a lone node coming back by itself | every cluster of one would need an operator after each reboot, who could tell no more than the node |
+| growing a cluster that ever ran without seeds | growing from one node at all, and `up --nodes 3` on it |
+| keeping the credentials when it grows | every client at that moment; and those that kept the old ones would still reach the old machine |
+| serving from a command line with `--found` | the documented first start. A script that founds and then serves would repeat both steps |
+| serving before a seed has answered | the same, for whoever writes before the second node is up. Seeds that were emptied too would still answer |
+
+Each breaks common use to guard against putting back a whole machine, so none was taken. In both cases no other node joins the second history, the first that meets it stops it, a client that has seen the real one gets an error, and its folder stays as it is.
 
 The admission goes by heartbeats and by addresses. So it misses a seed that dies in the second before the cluster grows, or that is given by another name.

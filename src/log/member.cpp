@@ -35,6 +35,7 @@ class LogMember::Impl {
   void screen_questions(std::function<void(std::string_view)> screen) {
     screen_ = std::move(screen);
   }
+  void note_earlier_seeds() { had_seeds_ = true; }
   void note_data_held(Epoch through) { data_held_ = through; }
 
   std::vector<Address> voters() const {
@@ -113,7 +114,7 @@ class LogMember::Impl {
     raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
     raft_->set_landmark(landmark_.stamp());
     if (!seeds_.empty()) landmark_.set_seeded(true);
-    if (landmark_.seeded()) raft_->require_informed_witness();
+    if (landmark_.seeded() || had_seeds_) raft_->require_informed_witness();
     serve();
     tasks_.spawn(call_witnesses());
     tasks_.spawn(run());
@@ -431,6 +432,7 @@ class LogMember::Impl {
 
   raft::Landmark landmark_{env_};
   Epoch data_held_;
+  bool had_seeds_ = false;
   std::function<void(std::string_view)> screen_;
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;
@@ -464,6 +466,9 @@ void LogMember::refer_to(LogClient& client) {
 }
 void LogMember::screen_questions(std::function<void(std::string_view)> screen) {
   impl_->screen_questions(std::move(screen));
+}
+void LogMember::note_earlier_seeds() {
+  impl_->note_earlier_seeds();
 }
 void LogMember::note_data_held(Epoch through) {
   impl_->note_data_held(through);

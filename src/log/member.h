@@ -39,6 +39,9 @@ class LogMember {
   // While it leads, `screen` sees each question before the machine does, and may throw a refusal.
   void screen_questions(std::function<void(std::string_view)> screen);
 
+  // Something other than its disk shows that it has had seeds. Call it as soon as it is made.
+  void note_earlier_seeds();
+
   // The node holds data through this epoch of the log, which it tells those who ask.
   void note_data_held(Epoch through);
 

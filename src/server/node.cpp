@@ -72,7 +72,9 @@ class Node {
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {
     if (options.later_seeds) store_.expect_seeds(options.later_seeds);
-    tasks_.spawn(record_founding_once_joined(options.credentials));
+    const auto seeded = FoundingRecord::of_seeds(options.credentials, options.address);
+    if (seeded.exists()) store_.member().note_earlier_seeds();
+    tasks_.spawn(keep_records_once_joined(options));
   }
 
   Task<> run_until_stopped() {
@@ -84,10 +86,16 @@ class Node {
 
  private:
   // So that --found is spent on every machine that can keep the record, not only the founder's.
-  Task<> record_founding_once_joined(std::filesystem::path credentials) {
+  // One that has joined without seeds is known to be alone.
+  Task<> keep_records_once_joined(NodeOptions options) {
     co_await store_.ready();
-    co_await attempt(env_.offload([credentials] { return FoundingRecord(credentials).claim(); },
-                                  Haste::kUpkeep));
+    co_await attempt(env_.offload(
+        [options] {
+          if (options.seeds.empty())
+            FoundingRecord::of_seeds(options.credentials, options.address).remove();
+          return FoundingRecord(options.credentials).claim();
+        },
+        Haste::kUpkeep));
   }
 
   Task<Epoch> check_retention(TableInfo table, int64_t now) {
@@ -126,6 +134,10 @@ void run_node(const NodeOptions& options) {
     spdlog::warn(
         "this node's only seed is itself, so after a reboot it may wait for an operator. Give it "
         "other nodes as seeds, or none if it is to stay alone");
+  }
+  if (!options.seeds.empty()) {
+    std::ignore = capture(
+        [&] { return FoundingRecord::of_seeds(options.credentials, options.address).claim(); });
   }
   const FoundingRecord record(options.credentials);
   Result<bool> found = capture([&] { return options.found && record.claim(); });

@@ -161,22 +161,41 @@ def test_up_grows_one_node_after_a_reboot(start_cluster):
     assert ids(cluster.connect().table("t")) == list(range(10))
 
 
-@pytest.mark.known_issue("loss-10")
-def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path):
+@pytest.mark.parametrize(
+    "folders",
+    [["data0"], pytest.param(["data0", "keys0"], marks=pytest.mark.known_issue("loss-10"))],
+    ids=["data", "whole_machine"],
+)
+def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path, folders):
     nodes.start(0, [], "--found")
     nodes.wait_for_voters(1)
     nodes.kill(0)
-    shutil.copytree(tmp_path / "data0", tmp_path / "old")
+    for folder in folders:
+        shutil.copytree(tmp_path / folder, tmp_path / "old" / folder)
     for node in range(3):
         nodes.start(node, range(3))
     nodes.wait_for_voters(3)
     nodes.write()
     nodes.power_off(0, 1, 2)
-    shutil.rmtree(tmp_path / "data0")
-    (tmp_path / "old").rename(tmp_path / "data0")
+    for folder in folders:
+        shutil.rmtree(tmp_path / folder)
+        (tmp_path / "old" / folder).rename(tmp_path / folder)
     nodes.start(0, [])
     with pytest.raises(chunkwise.Unavailable):
         chunkwise.connect(nodes.addresses[0], timeout=15, **nodes.login)
+
+
+def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
+    nodes.start(0, [1], "--found")
+    nodes.write()
+    nodes.kill(0)
+    nodes.start(0, [])
+    nodes.assert_has_the_writes(0)
+    wait_until(lambda: not list(tmp_path.glob("keys0/*-seeded-*")))
+    time.sleep(1)  # Its disk records the same.
+    nodes.power_off(0)
+    nodes.start(0, [])
+    nodes.assert_has_the_writes(0)
 
 
 @pytest.mark.parametrize("rebooted", [False, True])
