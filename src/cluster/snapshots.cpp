@@ -44,6 +44,10 @@ Task<> Snapshots::require_second_log(Epoch epoch, Time deadline) {
       epoch, log_.members().front());
 }
 
+std::shared_ptr<void> Snapshots::keep_for_next_page(const Snapshot& snapshot) {
+  return {nullptr, [this, snapshot](void*) { linger(snapshot, settings_.snapshot_retention); }};
+}
+
 void Snapshots::linger(const Snapshot& snapshot, Duration time) {
   auto& [pin, end] = lingering_[snapshot.epoch];
   pin = snapshot.pin;

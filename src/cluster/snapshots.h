@@ -26,14 +26,17 @@ class Snapshots {
   Task<Snapshot> latest(Time deadline);
   // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
   Task<Snapshot> at(Epoch epoch, Time deadline);
-  // Keeps it for at least `time` from now.
-  void linger(const Snapshot& snapshot, Duration time);
+  // For a page that has more after it. Keeps the snapshot for as long as the result lives, and for
+  // `snapshot_retention` more, as the reader may take that long to get past a node that stalls.
+  std::shared_ptr<void> keep_for_next_page(const Snapshot& snapshot);
 
  private:
   struct Pin {
     Time since;
   };
 
+  // Keeps it for at least `time` from now.
+  void linger(const Snapshot& snapshot, Duration time);
   Snapshot pin(Stamp stamp, Epoch epoch);
   Task<> require_second_log(Epoch epoch, Time deadline);
   Task<> renew_forever();

@@ -91,6 +91,7 @@ Task<> ApiServer::serve_requests(HttpConnection& connection, ClientPool::Client&
       response = error_response(Error(ErrorCode::kInternal, "{}", error.what()));
     }
     client.hold(response.size());
+    const std::shared_ptr<void> kept = std::move(response.kept);
     co_await connection.respond(std::move(response));
     client.hold(0);
   } while (connection.reusable());

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import http.client
 import json
 import os
 import socket
@@ -187,3 +188,24 @@ def test_an_old_backup_keeps_its_snapshot_through_a_stall(start_cluster):
         read_a_newer_snapshot()
         time.sleep(0.1)
     export()
+
+
+@pytest.mark.parametrize("action", ["export", "scan"])
+def test_a_page_that_creeps_out_keeps_its_snapshot(start_cluster, action):
+    cluster = start_cluster(1, snapshot_retention="2s")
+    db = cluster.connect()
+    table = db.create_table("t", {"n": "int", "data": "bytes"}, "n")
+    snapshot = table.write([{"n": n, "data": os.urandom(MIB)} for n in range(21)]).snapshot
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        table_id = transport.get_json("/v1/tables/t")["id"]
+    body = json.dumps({"id": table_id} if action == "export" else {"limit": 20})
+    with contextlib.closing(http.client.HTTPConnection(cluster.nodes[0]["address"])) as link:
+        path = f"/v1/tables/t/{action}?snapshot={snapshot}"
+        link.request("POST", path, body, {"Authorization": f"Bearer {cluster.token}"})
+        page = link.getresponse()
+        for _ in range(32):
+            assert page.read(4096)
+            table.write([{"n": -1, "data": b""}])
+            time.sleep(0.25)
+        page.read()
+    assert table.get(0, snapshot=snapshot) is not None

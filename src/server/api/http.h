@@ -37,7 +37,8 @@ struct HttpRequest : HttpMessage {
 
 struct HttpResponse : HttpMessage {
   unsigned status = 200;
-  Rope long_body;  // A server sends it after `body`.
+  Rope long_body;              // A server sends it after `body`.
+  std::shared_ptr<void> kept;  // Until it has been sent.
 
   uint64_t size() const { return body.size() + long_body.size(); }
 };

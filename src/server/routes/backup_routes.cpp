@@ -103,9 +103,7 @@ Task<HttpResponse> export_page(ApiCall& call) {
     throw Error(ErrorCode::kInvalidInput, "the table '{}' was dropped during the backup",
                 point.table.name);
   }
-  // The command may take that long to get past a node that stalls, or to receive this page.
-  call.context.store.snapshots().linger(point.snapshot,
-                                        call.context.settings.store.cluster.snapshot_retention);
+  std::shared_ptr<void> kept = call.context.store.snapshots().keep_for_next_page(point.snapshot);
   // Any column that was added since the backup began is left out.
   std::vector<ColumnIndex> columns = schema.all_columns();
   columns.resize(std::clamp<uint64_t>(body.count("columns", columns.size()), 1, columns.size()));
@@ -136,6 +134,7 @@ Task<HttpResponse> export_page(ApiCall& call) {
     from = std::move(page.resume);
   }
   HttpResponse response = response_for(point, kBackupPageType);
+  response.kept = std::move(kept);
   response.headers["chunkwise-records"] = fmt::to_string(records);
   if (from) response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(from->bytes);
   response.body = co_await call.compute(bytes, [schema, pages = std::move(pages)]() mutable {

@@ -73,6 +73,7 @@ Task<HttpResponse> respond_with(const ApiCall& call, const ReadPoint& point, Pag
   Json resume;
   if (page.resume) {
     resume = response.headers["chunkwise-resume"] = absl::WebSafeBase64Escape(page.resume->bytes);
+    response.kept = call.context.store.snapshots().keep_for_next_page(point.snapshot);
   }
   const size_t size = page.records.byte_size();
   const auto records = std::make_shared<const RecordBatch>(std::move(page.records));
