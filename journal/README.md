@@ -200,7 +200,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
 - hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
 - hole-30: [A token that was being revoked made a new one](hole-30-a-revoked-token-made-a-new-one.md)
-- hole-30: [Deletes can fill a small disk](hole-30-deletes-past-the-share.md)
+- hole-30: [Deletes could fill a small disk](hole-30-deletes-past-the-share.md)
 
 ## Bugs: crashes and hangs
 
@@ -254,6 +254,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
+- [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
@@ -279,6 +280,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
+- [A page that crept out lost its snapshot](bug-a-slow-page-lost-its-snapshot.md)
 - [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
@@ -315,6 +317,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
+- [With one voter, a third node's writes and all reads rested on one log](bug-one-log-for-a-third-node-and-for-reads.md)
 - [On two nodes, a write was acknowledged on one log while the voters changed](bug-one-log-while-the-voters-changed.md)
 - [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
 - [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
@@ -323,10 +326,12 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
 - [`pprint` and the names of zones were refused](bug-pprint-and-zone-names-were-refused.md)
 - [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
+- [Repairs queued behind merges](bug-repairs-queued-behind-merges.md)
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
+- [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
 - [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)

@@ -14,4 +14,8 @@ Independent testers (models) saw these once, or only read them.
 | tiny ranges stay short of copies | [no stall](bug-balancer-slept-after-reelection.md). On three processes, 600 ranges were whole 9 s after a node had come back from a pause of 70 s |
 | a cell's two relays hold the same ranges | no fault: relays hold no state and are in different domains, so losing both is like losing any two nodes. `IntakeChunksCompleteReplicasWhoseRelaysHaveStopped` kills both, and reads a range that is on neither |
 | the leader is cut off from two of its four followers only | they count as down. In the simulator a write to a range on both waited 12 s, until it was repaired, and others not at all: `ALeaderThatIsCutOffFromTwoFollowersOnlyStopsNoWriteForLong`. Passing their heartbeats through a third node would spare that wait, but not let them follow the log |
-| on two nodes, a read sees a write that the second log lacks | left. That write was not acknowledged. It goes only with `trust-disks --accept-loss`, and a client that saw it then gets an error |
+| on two nodes, a read sees a write that the second log lacks; a third node without a seat does not wait for it | [fixed](bug-one-log-for-a-third-node-and-for-reads.md) |
+| a drain just after a death keeps the dead voter | [fixed](bug-a-drain-kept-a-dead-voter.md) |
+| the audit files and `cluster-id` are not synced | [fixed](bug-the-audit-was-never-synced.md) |
+| repairs wait for the memory of merges | [fixed](bug-repairs-queued-behind-merges.md) |
+| a backup's page is slower than `snapshot_retention` | [fixed](bug-a-slow-page-lost-its-snapshot.md) |
