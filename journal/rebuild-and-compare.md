@@ -19,7 +19,7 @@ those methods that are still the body's own. Decorators are never run again: a w
 `singledispatch`, `dataclass` and the like are applied from their live settings. `__init_subclass__` and a metaclass's hooks are
 taken off while a class is made, since their effects arrive as state.
 
-`support.py` describes the graph of objects, and runs on both sides, so the description is written once. It reads an instance's real
+`support/` describes the graph of objects, and runs on both sides, so the description is written once. It reads an instance's real
 `__dict__` and slots and not what `__getstate__` says, so it does not share the packer's blind spots. It travels with the request,
 without hooks and outside the analysis. Names, docstrings and the Decimal context are set there too. Anything that could change what
 is called is assigned in the job's own source, where the analysis sees the reference.

@@ -8,7 +8,7 @@
 **Cause.** A sent object comes back as itself if the job has not changed it. That was judged by the description with which the two sides compare what was
 sent, which must read alike in every Python, and so says nothing of what is inside the library's objects. Nobody asked whether the client had changed it.
 
-**Fix.** `_Watch` in `packing/support.py` adds what pickle would store of each library object, or else its identity. Both sides use it. An object that the
+**Fix.** `_Watch` in `packing/support/originals.py` adds what pickle would store of each library object, or else its identity. Both sides use it. An object that the
 client has changed since comes back as a copy.
 
 A record that the job had put into such an object raised a `TypeError`, as it only passes for a dict. It now counts by its identity.

@@ -23,7 +23,8 @@ from typing import IO, Any
 from .errors import Error, Refused
 from .packing.returnable import RETURNABLE
 from .packing.sets import arrange
-from .packing.support import ORIGINALS, is_generated
+from .packing.support.members import is_generated
+from .packing.support.originals import ORIGINALS
 from .records import Record
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
@@ -128,7 +129,7 @@ def _find(module: str, name: str, definitions: Definitions) -> Any:
 
 
 class _Finder:
-    """See `originals` in packing/support.py."""
+    """See packing/support/originals.py."""
 
     definitions: Definitions
     copies: dict[int, Any]  # Of objects that another client has sent, or that have changed since.

@@ -1,4 +1,4 @@
-// The module that a client sends along with a job (python/chunkwise/packing/support.py). It helps
+// The module that a client sends along with a job (python/chunkwise/packing/support/). It helps
 // to rebuild the job's objects, and then says whether they are as the client has them. It is no
 // part of the job: it has no hooks, and is not analysed.
 #pragma once

@@ -25,7 +25,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   releases.py      compares the answers that differ between patch releases
   expectation.py   what the cluster must find after rebuilding
   returnable.py    what a result may name of the library
-  support.py       describes objects, on both sides
+  support/         describes objects, on both sides
 """
 
 import ast

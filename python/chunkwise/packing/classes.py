@@ -19,10 +19,16 @@ from dataclasses import dataclass
 from types import FunctionType
 from typing import Any
 
-from . import support
 from .scopes import UNDEFINED, Scope
 from .sources import Definition, find_function
-from .support import is_named_tuple
+from .support.members import (
+    DATACLASS_OPTIONS,
+    FIELD_OPTIONS,
+    fields_of,
+    is_generated,
+    is_named_tuple,
+    members_of,
+)
 from .values import Verbatim, import_expression, is_literal, is_standard
 
 _DECORATORS = {
@@ -57,7 +63,7 @@ def _last_name(node: ast.expr) -> str:
 
 def has_own_slots(kind: type) -> bool:
     """Whether it is a dataclass whose slots are just its fields."""
-    names = {"__weakref__", *(field.name for field in support.fields_of(kind))}
+    names = {"__weakref__", *(field.name for field in fields_of(kind))}
     slots = vars(kind).get("__slots__")
     return "__dataclass_fields__" in vars(kind) and type(slots) is tuple and names >= set(slots)
 
@@ -108,7 +114,7 @@ def _decorators_hold(method: Method, scope: Scope) -> bool:
 
 def kept_methods(kind: type, is_sent: Callable[[Any], bool]) -> tuple[list[Method], Scope | None]:
     """The methods that go in the class statement, all from one body, and their scope."""
-    groups = [_written_as(kind, *member) for member in support.members_of(kind).items()]
+    groups = [_written_as(kind, *member) for member in members_of(kind).items()]
     groups = [g for g in groups if g and not any(is_sent(method.function) for method in g)]
     if not groups:
         return [], None
@@ -148,7 +154,7 @@ class Outline:
         self._kind = kind
         self._early = early
         # The members that are left to assign.
-        self.rest = {n: v for n, v in support.members_of(kind).items() if n not in kept}
+        self.rest = {n: v for n, v in members_of(kind).items() if n not in kept}
         self.arguments = ", ".join(self._arguments())
         self.statements = "; ".join(["'.'", *self._statements()])  # Saves making a docstring.
 
@@ -156,7 +162,7 @@ class Outline:
         """The decorators to apply, each with whether it makes a new class."""
         kind = self._kind
         if params := vars(kind).get("__dataclass_params__"):
-            options = {name: getattr(params, name) for name in support.DATACLASS_OPTIONS}
+            options = {name: getattr(params, name) for name in DATACLASS_OPTIONS}
             if slots := has_own_slots(kind):
                 options.update(slots=True, weakref_slot="__weakref__" in kind.__slots__)
             options["match_args"] = "__match_args__" in vars(kind)
@@ -198,7 +204,7 @@ class Outline:
         if "__slots__" in vars(kind) and not has_own_slots(kind):
             yield self._assignment("__slots__", kind.__slots__)
         yield from self._fields()
-        fields = {field.name for field in support.fields_of(kind)}
+        fields = {field.name for field in fields_of(kind)}
         for name, value in list(self.rest.items()) if not typing.is_typeddict(kind) else ():
             if is_literal(value) and name not in fields and not name.startswith("_"):
                 yield self._assignment(name, self.rest.pop(name))
@@ -210,15 +216,15 @@ class Outline:
 
     def _fields(self) -> Iterator[str]:
         kind = self._kind
-        inherited = [field for base in kind.__mro__[1:] for field in support.fields_of(base)]
-        for field in support.fields_of(kind):
+        inherited = [field for base in kind.__mro__[1:] for field in fields_of(base)]
+        for field in fields_of(kind):
             if any(field is other for other in inherited):
                 continue
             is_argument = field._field_type.name == "_FIELD_INITVAR"
             text = f"{field.name}: {self._early(dataclasses.InitVar if is_argument else object)}"
             is_plain = not field.metadata and all(
                 getattr(field, option) is getattr(_PLAIN_FIELD, option)
-                for option in support.FIELD_OPTIONS[1:]
+                for option in FIELD_OPTIONS[1:]
             )
             if is_plain and is_literal(field.default):
                 text += f" = {self._early(field.default)}"
@@ -227,7 +233,7 @@ class Outline:
             if self.rest.get(field.name, self) is field.default:
                 del self.rest[field.name]
             yield text
-        if "__post_init__" in self.rest and support.is_generated(vars(kind).get("__init__")):
+        if "__post_init__" in self.rest and is_generated(vars(kind).get("__init__")):
             if "__post_init__" in kind.__init__.__code__.co_names:
                 yield "__post_init__ = None"
 

@@ -1,25 +1,21 @@
-"""What the cluster must find once it has rebuilt a job. See support.py."""
+"""What the cluster must find once it has rebuilt a job. See support/."""
 
 import collections
-import functools
 import hashlib
-import inspect
 import json
 from collections.abc import Mapping
 from typing import Any
 
-from . import library, patches, support
+from . import library, patches
 from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order
 from .packer import Packer
 from .returnable import RETURNABLE
 from .scopes import UNDEFINED
+from .support import support_text
+from .support.describing import describe, labels_of
+from .support.originals import ORIGINALS, Originals
 from .values import Verbatim
-
-
-@functools.cache
-def _support_text() -> str:
-    return inspect.getsource(support)
 
 
 def _digest(value: Any) -> str:
@@ -49,9 +45,9 @@ def write(
     definitions = [value for _, value in packer.definitions]
     named = [(place.name, value) for place, value in variables]
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
-    description = support.describe(definitions, named, plain=plain_value)
+    description = describe(definitions, named, plain=plain_value)
     digest = _digest(description.facts)
-    originals = support.Originals(description, digest)
+    originals = Originals(description, digest)
     names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
     expected = {
@@ -59,7 +55,7 @@ def write(
         "context": (context := packer.values.context) and [context.module, context.name],
         "modules": packer.units.modules,
         "definitions": [[place.module, place.name] for place, _ in packer.definitions],
-        "labels": list(map(support.labels_of, definitions)),
+        "labels": list(map(labels_of, definitions)),
         "names": names,
         "digest": digest,
         "returnable": list(RETURNABLE),
@@ -79,5 +75,5 @@ def write(
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}
     for name, (place, value) in zip(names, packer.definitions):
         found[place.module, place.name] = found[value.__module__, name] = value
-    found[support.ORIGINALS] = originals
-    return {"support": _support_text(), "expected": json.dumps(expected)}, found
+    found[ORIGINALS] = originals
+    return {"support": support_text(), "expected": json.dumps(expected)}, found

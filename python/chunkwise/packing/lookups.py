@@ -19,11 +19,11 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, Refused
-from . import support
 from .aliases import CONTAINERS
 from .packer import Packer
 from .scopes import Variable
 from .snippets import READS_ANNOTATIONS, Snippet
+from .support.members import attributes_of_function
 from .values import SUPPORT, Global, is_standard, standard_global
 
 Call = tuple[tuple[Any, ...], dict[str, Any]]
@@ -205,7 +205,7 @@ def _refuse_counts(packer: Packer) -> None:
 
 def _depends_on_nothing(packer: Packer, cached: Any) -> bool:
     function = cached.__wrapped__
-    if not isinstance(function, FunctionType) or support.attributes_of_function(function):
+    if not isinstance(function, FunctionType) or attributes_of_function(function):
         return False
     for snippet, scope, _ in packer.sent:
         if scope.functions == [function]:

@@ -21,10 +21,18 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, InvalidInput, Refused
-from . import classes, foreign_checks, snippets, support
+from . import classes, foreign_checks, snippets
 from .scopes import UNDEFINED, Scope, Variable
 from .snippets import Edit, Snippet
 from .sources import Definition, find_function
+from .support.members import (
+    aliases_of,
+    attributes_of_function,
+    attributes_of_member,
+    is_made_with,
+    is_named_tuple,
+    is_wrapper,
+)
 from .units import Units
 from .values import (
     SUPPORT,
@@ -161,7 +169,7 @@ class Packer:
                 self._define_class(value)
             elif not callable(value):
                 return None
-            elif support.is_wrapper(value) or _is_context_manager(value):
+            elif is_wrapper(value) or _is_context_manager(value):
                 self._define_wrapper(value)
             elif isinstance(value, FunctionType) and not is_standard(_module_of(value)):
                 self._define_function(value)
@@ -294,21 +302,19 @@ class Packer:
         for method in methods:
             self._send_state(method.function, method.definition)
         for constant in kind.__members__.values() if issubclass(kind, enum.Enum) else ():
-            for entry in support.attributes_of_member(constant).items():
+            for entry in attributes_of_member(constant).items():
                 self.call(
                     f"{SUPPORT}.assign",
                     constant,
                     *entry,
                     user=f"{name}.{constant._name_}",
                 )
-        if issubclass(kind, enum.Enum) and (aliases := support.aliases_of(kind)):
+        if issubclass(kind, enum.Enum) and (aliases := aliases_of(kind)):
             self.call(f"{SUPPORT}.add_aliases", kind, aliases, user=name)
 
     def _place_methods(self, kind: type, methods: list[classes.Method]) -> None:
         owner = self._places[id(kind)]
-        made = [
-            name for name, member in vars(kind).items() if support.is_made_with(kind, name, member)
-        ]
+        made = [name for name, member in vars(kind).items() if is_made_with(kind, name, member)]
         for name in (*made, *(method.member for method in methods)):
             place = Global(owner.module, f"{owner.name}.__dict__[{name!r}]")
             if vars(kind)[name].__class__ is not FunctionType or vars(kind)[name].__name__ == name:
@@ -375,7 +381,7 @@ class Packer:
         self._send_attributes(function)
 
     def _send_attributes(self, function: Any, skipped: str = "") -> None:
-        for name, value in support.attributes_of_function(function).items():
+        for name, value in attributes_of_function(function).items():
             if name != skipped:
                 user = f"{function.__qualname__}.{name}"
                 self.call(f"{SUPPORT}.assign", function, name, value, user=user)
@@ -528,7 +534,7 @@ def _is_context_manager(value: Any) -> bool:
 
 def _is_generated_class(kind: type) -> bool:
     """Some makers of classes leave their own module's name on them."""
-    is_made = support.is_named_tuple(kind) or "__dataclass_fields__" in vars(kind)
+    is_made = is_named_tuple(kind) or "__dataclass_fields__" in vars(kind)
     in_maker = kind.__module__ in ("types", "abc") and kind.__flags__ & _HEAP_TYPE
     return bool(is_made or in_maker) and standard_global(kind) is None
 

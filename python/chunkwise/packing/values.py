@@ -35,11 +35,12 @@ from typing import Any, Protocol
 from ..errors import InvalidInput, Refused
 from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
 from .foreign import plain_value
-from . import support
 from .sets import is_plain_subclass, layout_of, unusual_layout
+from .support.describing import VIEWS, dict_of
+from .support.members import FIELD_OPTIONS
 from .survey import is_harmless
 
-SUPPORT = "__import__('_chunkwise')"  # support.py, in the cluster.
+SUPPORT = "__import__('_chunkwise')"  # support/, in the cluster.
 _EMPTY = ()
 _SETTINGS = {
     *CONTAINERS,
@@ -308,7 +309,7 @@ class ValueWriter:
             return self._float(value)
         if kind is MappingProxyType:
             return self._call(kind, [viewed(value)], module)
-        if isinstance(value, support.VIEWS):
+        if isinstance(value, VIEWS):
             base = collections.OrderedDict if kind.__name__.startswith("o") else dict
             method = f"{self.write(base, module)}.{kind.__name__.partition('_')[2]}"
             return f"{method}({self._items(gc.get_referents(value), module)})"
@@ -363,7 +364,7 @@ class ValueWriter:
         if kind is typing.TypeVar:
             return self._call(kind, [value.__name__], module)
         if kind is dataclasses.Field:
-            given = {name: getattr(value, name) for name in support.FIELD_OPTIONS}
+            given = {name: getattr(value, name) for name in FIELD_OPTIONS}
             given = {name: v for name, v in given.items() if v is not dataclasses.MISSING}
             given["metadata"] = viewed(value.metadata) if value.metadata else None
             return f"{self.write(dataclasses.field, module)}(**{self.write(given, module)})"
@@ -414,7 +415,7 @@ class ValueWriter:
         expression = f"{import_expression('copy')}._reconstruct({self._items(parts, module)})"
         if isinstance(value, collections.OrderedDict) and (order := _order_beneath(value)):
             expression = f"{SUPPORT}.order_beneath({expression}, {order})"
-        if kind.__dictoffset__ and id(own := support.dict_of(value)) in self._shared:
+        if kind.__dictoffset__ and id(own := dict_of(value)) in self._shared:
             if not isinstance(value, types.SimpleNamespace):  # Its dict cannot be replaced.
                 return f"{SUPPORT}.with_dict({expression}, {self.write(own, module)})"
             self.aliases.leave(own, "a SimpleNamespace")

@@ -1,0 +1,20 @@
+"""Travels with each job and runs on both sides, so it imports nothing of the client's.
+
+The client describes the objects that a job reaches. The cluster rebuilds them, describes its own,
+and refuses the job at the first difference. So state that the packer fails to send gives a refusal.
+In the cluster these files are one module, so no two may give a name different meanings.
+"""
+
+import functools
+import inspect
+import re
+
+from . import checking, describing, members, originals, rebuilding
+
+_OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
+
+
+@functools.cache
+def support_text() -> str:
+    parts = members, describing, rebuilding, originals, checking
+    return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))

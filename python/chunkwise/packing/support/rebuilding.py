@@ -1,0 +1,113 @@
+"""What the statements that rebuild a job call."""
+
+import abc
+import collections
+import functools
+import sys
+from typing import Any
+
+from .members import fields_of
+
+
+def assign(owner: Any, name: str, value: Any) -> None:
+    if isinstance(owner, type):
+        type.__setattr__(owner, name, value)
+        abc.update_abstractmethods(owner)
+    else:
+        object.__setattr__(owner, name, value)
+
+
+def with_dict(value: Any, attributes: dict[str, Any]) -> Any:
+    object.__setattr__(value, "__dict__", attributes)
+    return value
+
+
+def order_beneath(value: Any, order: list[int]) -> Any:
+    ordered = collections.OrderedDict
+    entries = list(ordered.items(value))
+    ordered.clear(value)
+    for number in order:
+        ordered.__setitem__(value, *entries[number])
+    for key, _ in entries:
+        ordered.move_to_end(value, key)
+    return value
+
+
+def add_aliases(kind: Any, aliases: dict[Any, Any]) -> None:
+    kind._value2member_map_.update(aliases)
+
+
+def set_loggers(settings: dict[str, tuple[int, bool, bool]], disabled_up_to: int) -> None:
+    logging = __import__("logging")
+    for name, state in settings.items():
+        logger = logging.getLogger(name)
+        logger.level, logger.propagate, logger.disabled = state
+    logging.disable(disabled_up_to)  # This also forgets which levels were enabled.
+
+
+# What `available_timezones` gives, if the job may call it, with the file of a machine's own zone.
+zone_names: dict[str, bytes | None] | None = None
+
+
+def set_zone_names(names: dict[str, bytes | None]) -> None:
+    global zone_names
+    zone_names = names
+
+
+def _refuse_use(*_: Any, **_keywords: Any) -> None:
+    sys.audit("chunkwise.unsent")
+
+
+def mark_unsent(namespace: dict[str, Any], names: list[str]) -> None:
+    """The client has these globals too. Any use of one refuses the job."""
+    binary = "add sub mul truediv floordiv mod pow and or xor lshift rshift".split()
+    others = """getattribute setattr call bool len iter contains getitem setitem hash repr str
+        format eq ne lt le gt ge neg abs int float index round instancecheck""".split()
+    operations = [*others, *binary, *(f"r{name}" for name in binary)]
+    unsent = type("Unsent", (), {f"__{name}__": _refuse_use for name in operations})()
+    for name in names:
+        namespace.setdefault(name, unsent)
+
+
+def annotate(owner: Any, annotations: dict[str, Any]) -> None:
+    assign(owner, "__annotations__", annotations)
+    for field in fields_of(owner):
+        field.type = annotations.get(field.name, field.type)
+
+
+def refuse_release_if(differs: bool, name: str) -> None:
+    if differs:
+        raise RuntimeError(f"{name} answers otherwise in your release of Python")
+
+
+def cached_property(function: Any, name: str) -> Any:
+    made = functools.cached_property(function)
+    made.attrname = name
+    return made
+
+
+def dispatching_method(function: Any, dispatcher: Any) -> Any:
+    made = functools.singledispatchmethod(function)
+    made.dispatcher = dispatcher
+    return made
+
+
+def config_parser(kind: Any, settings: dict[str, Any]) -> Any:
+    parser = kind(default_section=settings.get("default_section", "DEFAULT"))
+    for section in settings.get("_sections", ()):
+        parser.add_section(section)
+    vars(parser).update(settings)
+    return parser
+
+
+def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
+    """What they did for a new class has been done in the client, and is sent as state."""
+    taken = [(owner, name, vars(owner)[name]) for owner, name in hooks if name in vars(owner)]
+    for owner, name, _ in taken:
+        type.__delattr__(owner, name)
+    return taken
+
+
+def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
+    for hook in taken:
+        type.__setattr__(*hook)
