@@ -20,13 +20,25 @@ the text of a container, `partial(round, ndigits=2)`, and attributes that only p
 A 64-bit product that overflows, a division by zero, the root of a negative and, from Python 3.12, a `sum` gave another answer. Refusing them by their syntax would refuse every job that multiplies,
 divides or sums, and it did refuse every `round(x, 2)`, every power of an integer and every division inside `try`.
 
-`foreign_checks.py` now edits those operations to call small functions that are sent with the job. They refuse it, with the line, when it comes to a value on which NumPy and Python disagree.
+`foreign_checks.py` now edits those operations to call small functions that are sent with the job. They notice when it comes to a value on which NumPy and Python disagree.
 Where an operand is surely NumPy's (`foreign_certain.py`), `round` and `sum` give NumPy's answer. Pieces inline the functions, so such loops stay parallel and native.
 
 A further independent tester (a model) found everyday jobs that the rules refused by syntax, such as `n += t.x > LIMIT` and `str(t.ts + WEEK)`, and values that the names lost through an alias, a heap or a default.
 Those rules are now checked as the job runs, or narrowed, and those routes are followed. `x.item()` works inside a job.
 
-**Still open.** A total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. The check goes by names, so it can miss a route, as through a dict's keys, and it misses an operation
-that only the library applies, such as `operator.mul`. And NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
+## Turning it round
 
-Tests: `tests/client/test_modules.py` and `test_foreign_values.py`. Only a job that has such a value pays: it is packed twice. From 3.12, a `sum` that may mix both kinds of float adds twice: by two loops if its items are plainly repeatable, and else from a list, which the tester timed at about ten times the release's.
+Following names and refusing known differences missed routes: a dict's keys, `operator.mul`, `*args`, a method's `self`, a bool in a list. It also refused jobs that the release had got right, such as a `sum` of both kinds of float from 3.12 on.
+
+Now plain values are sent only if every use of what may be NumPy's is on a list of known routes and calls (`foreign_routes.py`). Any other job gets stand-ins (`support/stand_ins.py`), as does one whose check fires as it runs: the driver starts it again.
+They have the same bases as the real classes, so nothing needs to be followed. They do what `test_stand_ins.py` shows to agree, on about 25,000 operations, and refuse the rest. That test also found that pandas' `total_seconds` differs in the last digit
+for one span in a thousand, and that half of a span whose unit is a second is zero.
+
+Stand-ins for every job would be simpler, but pieces cannot take them, so a threshold from `quantile` would make a job sequential. Taking a mixed `sum` both with and without compensation was taken out: the true one lies between, and can differ where those two agree.
+
+**Still open.** With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
+raises `TypeError`, as for a Decimal that is compared with its integer. NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
+
+Tests: `tests/client/test_modules.py`, `test_foreign_values.py` and `test_stand_ins.py`.
+
+**Cost.** A job that has such a value is packed twice. With stand-ins, `operator.mul(t.x, rate) > 5` took 2,000 ns a record, against 15 in the release. Of 71 jobs of the wide set whose integer constants were made NumPy's, 4 get stand-ins from the start.

@@ -10,11 +10,14 @@
 #include "cpython/set_twins.h"
 #include "driver/guard/client_python.h"
 #include "driver/result/versions.h"
+#include "frontend/hooks/table_object.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
+
+constexpr const char* kPlainValues = "<plain values for NumPy's>";
 
 // A process that runs one job after another sees the same text again.
 py::handle compiled(const std::string& text) {
@@ -82,6 +85,15 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
 
 }  // namespace
 
+void require_stand_ins() {
+  if (!current_run().banned.contains(kPlainValues)) give_up_model(kPlainValues);
+}
+
+py::object without_stand_in(py::handle value) {
+  const py::object plain_of = from_support("plain_of");
+  return plain_of ? plain_of(value) : py::reinterpret_borrow<py::object>(value);
+}
+
 py::object from_support(const char* name) {
   const py::handle support = PyDict_GetItemString(PyImport_GetModuleDict(), kSupportModule);
   return support ? py::getattr(support, name, py::handle()) : py::object();
@@ -103,6 +115,7 @@ Support::Support(const JobRequest& request, py::object module) : module_(std::mo
   names["dispute_addresses"] = dispute;
   names["sum"] = sum_of_python(request.python_minor);
   checked(PyEval_EvalCode(compiled(request.support).ptr(), names.ptr(), names.ptr()));
+  names["has_stand_ins"] = current_run().banned.contains(kPlainValues);
   expected_ = module_.attr("prepare")(request.expected);
 }
 

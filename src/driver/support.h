@@ -12,6 +12,14 @@ namespace chunkwise {
 namespace py = pybind11;
 
 inline constexpr const char* kSupportModule = "_chunkwise";
+inline constexpr const char* kStandInsEvent = "chunkwise.stand_ins";
+
+// Plain values no longer do for the client's NumPy numbers or pandas times. Throws ModelUnfaithful,
+// unless this run has the module's stand-ins for them.
+void require_stand_ins();
+
+// The plain value of such a stand-in. Anything else is left as it is.
+py::object without_stand_in(py::handle value);
 
 // A member of the running job's. Null if its client has sent none of that name.
 py::object from_support(const char* name);

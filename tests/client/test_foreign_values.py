@@ -1,19 +1,22 @@
 """A job with a NumPy number or a pandas time gets the answer that it has here, or is refused."""
 
+import operator
 import sys
 import textwrap
 
 import pytest
 
 import chunkwise
+from chunkwise.packing.foreign import plain_value
 
 numpy, pandas = map(pytest.importorskip, ["numpy", "pandas"])
 
 VALUES = """
-import functools, json, numpy, pandas, statistics
+import datetime, functools, heapq, itertools, json, numpy, operator, pandas, statistics
 LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
+SECOND = pandas.Timedelta(1, "s").as_unit("s")
 @dataclass
 class Options:
     floor: float
@@ -71,6 +74,19 @@ def test_ordinary_uses_are_sent(notebook, expression):
     notebook.compare()
 
 
+def plainly(value):
+    """As it comes back from the cluster."""
+    if isinstance(value, dict):
+        return {plainly(key): plainly(each) for key, each in value.items()}
+    return type(value)(map(plainly, value)) if type(value) in (list, tuple) else plain_value(value)
+
+
+def modes_of_right_answer(notebook):
+    job = notebook.table.submit(notebook.module.job, {})
+    assert repr(plainly(job.result())) == repr(plainly(notebook.module.job(notebook.rows)))
+    return {each["mode"] for each in job.receipt["passes"]}
+
+
 @pytest.mark.parametrize(
     "expression",
     [
@@ -79,22 +95,44 @@ def test_ordinary_uses_are_sent(notebook, expression):
         "sum(1 for t in rows if OPTIONS.passes(t) is True)",
         "sum(1 for t in rows if (t.n > COUNT) + (t.id > 3) == 1)",
         "[cents(scaled(t.x, LIMIT)) for t in rows]",
-        "sum(1 for t in rows if t.x >= SINGLE)",
-        "SMALL + SMALL",
-        "COUNT ** 30",
         "isinstance(COUNT, int)",
         "YES is True",
         "f'{LIMIT!r}'",
         "f'last {WEEK}'",
         "str(START - START)",
         "flags(rows)",
-        "str((1 - LIMIT) ** 0.5)",
         "float(statistics.mean([COUNT, COUNT + 1]))",
         "f'{[LIMIT]}'",
         "str({'limit': LIMIT})",
         "functools.partial(round, ndigits=2)(LIMIT)",
+        "[(START + datetime.timedelta(0, 1, t.id) - START).total_seconds() for t in rows]",
+        "[(WEEK * 0 + datetime.timedelta(0, 1, 1000 * t.id)).total_seconds() for t in rows]",
+        "LIMIT, COUNT, YES, WEEK, START, {COUNT: [LIMIT]}, ~YES",
+    ],
+)
+def test_uses_that_could_tell_get_the_librarys_answer(notebook, expression):
+    notebook.run(f"{VALUES}\ndef job(rows): return {expression}")
+    modes_of_right_answer(notebook)
+
+
+def test_an_error_of_numpys_is_raised(notebook):
+    notebook.module.allow_any_library()
+    notebook.module.patch("chunkwise.packing.wording.IS_NEWER", False)
+    with pytest.raises(TypeError, match="__round__"):
+        notebook.table.run(lambda rows, limit: round(1 > limit), limit=numpy.float64(5))
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "SECOND / 2",
+        "sum(1 for t in rows if t.x >= SINGLE)",
+        "SMALL + SMALL",
+        "COUNT ** 30",
+        "str((1 - LIMIT) ** 0.5)",
         "START.quarter",
-        "round(1 > LIMIT)",
+        "[WEEK / (t.id + 1) for t in rows]",
+        "(rows[1].x * LIMIT).round(2)",
         "[abs(each) for each in map(root, [-LIMIT])]",
         "int(math.prod([COUNT] * 30))",
         "[int(t.id * COUNT * 10**17 % 7) for t in rows]",
@@ -132,7 +170,7 @@ def test_a_division_by_zero_is_not_caught_in_numpys_place(txns):
         except ZeroDivisionError:
             return 0
 
-    with pytest.raises(chunkwise.Refused, match="'rate' holds a NumPy float"):
+    with pytest.raises(chunkwise.Refused, match=r"line \d+.*`2.0 / 0`.*holds a NumPy float"):
         txns.run(job, rate=numpy.float64(2))
 
 
@@ -143,15 +181,13 @@ def test_a_sum_of_numpy_floats_has_no_compensation(notebook):
     )
     notebook.compare()
     notebook.run("def job(rows): return float(sum([LIMIT * 1e16, 1.0, -5e16]))")
-    with pytest.raises(chunkwise.Refused, match="last digits"):
-        notebook.compare()
+    notebook.compare()
 
 
 @pytest.mark.skipif(numpy.__version__ < "2", reason="its numbers read as Python's")
-def test_the_text_of_a_container_in_a_variable_is_refused(notebook):
+def test_the_text_of_a_container_in_a_variable_names_the_types(notebook):
     notebook.run(f"{VALUES}\ndef job(rows):\n    limits = [LIMIT]\n    return f'{{limits}}'")
-    with pytest.raises(chunkwise.Refused, match="line 3.*text of a container"):
-        notebook.compare()
+    notebook.compare()
 
 
 EVERYDAY = [
@@ -178,9 +214,34 @@ HIDDEN = [
     "def f(x, by=LIMIT): return x * by\nfound = [f(t.x) for t in rows]" + CENTS,
     "def f(): yield from [t.x * LIMIT for t in rows]\nfound = f()" + CENTS,
     "return [int((t.n > LIMIT) + t.name.endswith('1')) for t in rows]",
-    "return [WEEK / (t.id + 1) for t in rows]",
-    "return (rows[1].x * LIMIT).round(2)",
     "return statistics.mean(t.n * COUNT for t in rows)",
+    "found = {}\nfor t in rows: found[t.x * LIMIT] = 1" + CENTS,
+    "found = collections.defaultdict(int)\nfor t in rows: found[t.x * LIMIT]" + CENTS,
+    "found = {}\nfor t in rows: found.setdefault(t.x * LIMIT, 1)" + CENTS,
+    "found = []\nadd = found.append\nfor t in rows: add(t.x * LIMIT)" + CENTS,
+    "found = []\nboth = {'a': found}\nfor t in rows: both['a'].append(t.x * LIMIT)" + CENTS,
+    "found = other = []\nfor t in rows: other.append(t.x * LIMIT)" + CENTS,
+    "found = []\ndef same(): return found\nfor t in rows: same().append(t.x * LIMIT)" + CENTS,
+    "def f(*all): return round(all[0] * all[1], 2)\nreturn [f(t.x, LIMIT) for t in rows]",
+    "def f(**all): return round(all['a'], 2)\nreturn [f(a=t.x * LIMIT) for t in rows]",
+    "rules = [cents]\nreturn [rules[0](t.x * LIMIT) for t in rows]",
+    "return list(map(round, [t.x * LIMIT for t in rows], itertools.repeat(2)))",
+    "return list(itertools.starmap(cents, [(t.x * LIMIT,) for t in rows]))",
+    "xs = [t.x * LIMIT for t in rows]\nxs.sort(key=lambda v: round(v, 2) % 0.03)\nreturn xs",
+    "def f(t):\n    match t.x * LIMIT:\n        case v: return round(v, 2)\n"
+    "return list(map(f, rows))",
+    "flags = [t.n > LIMIT for t in rows]\nreturn [int(~each) for each in flags]",
+    "flags = [t.n > LIMIT for t in rows]\nreturn int(flags[1] + flags[4])",
+    "return [int(operator.add(t.n > LIMIT, True)) for t in rows]",
+    "return '%r' % LIMIT, '{!r}'.format(COUNT)",
+    "return str(Options(LIMIT * 2))",
+    "o = Options(0)\no.floor = LIMIT\nreturn f'{o}', [cents(v * 0.101) for v in vars(o).values()]",
+    "@dataclass\nclass Box:\n    v: float\n    def cents(self): return round(self.v, 2)\n"
+    "return [Box(t.x * LIMIT).cents() for t in rows]",
+    "class Cents:\n    def __mul__(self, v): return round(v, 2)\n"
+    "return [Cents() * (t.x * LIMIT) for t in rows]",
+    "return [f'{round(t.x * LIMIT, 2) = }' for t in rows]",
+    "c = collections.Counter({t.id: t.x * LIMIT for t in rows})\nreturn c.total()",
 ]
 
 
@@ -198,8 +259,62 @@ def test_jobs_in_which_both_agree_run(notebook, body):
 @pytest.mark.parametrize("body", HIDDEN)
 def test_a_value_is_followed_to_where_it_differs(notebook, body):
     define(notebook, body)
-    with pytest.raises(chunkwise.Refused, match="holds a (NumPy|pandas)"):
+    modes_of_right_answer(notebook)
+
+
+def test_a_value_is_followed_out_of_a_function_that_is_sent_in_a_list(notebook):
+    notebook.run(f"{VALUES}\nRULES = [lambda t: t.x * LIMIT]")
+    notebook.run("def job(rows): return [round(RULES[0](t), 2) for t in rows]")
+    modes_of_right_answer(notebook)
+
+
+def test_an_overflow_in_the_library_is_refused(notebook):
+    define(notebook, "return int(functools.reduce(operator.mul, [COUNT] * 30))")
+    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
         notebook.compare()
+
+
+PARALLEL = [
+    "return [t.id for t in rows if t.x > LIMIT / 5]",
+    "return collections.Counter(t.name for t in rows if t.x * RATES.get(t.name, 1) > 1)",
+    "return collections.Counter(t.n > LIMIT for t in rows).most_common()",
+    "by = collections.defaultdict(float)\nfor t in rows: by[t.name] += t.x * LIMIT\n"
+    "return sorted(by.items(), key=lambda kv: -kv[1])[:COUNT]",
+    "by = collections.defaultdict(list)\nfor t in rows: by[t.name].append(t.x / LIMIT)\n"
+    "return {k: (max(v), statistics.median(v)) for k, v in by.items()}",
+    "by = {}\nfor t in rows:\n    s = by.setdefault(t.name, [0, 0.0])\n    s[0] += 1\n"
+    "    s[1] += t.x * LIMIT\nreturn {k: s[1] / s[0] for k, s in by.items()}",
+    "bins = collections.Counter()\nfor t in rows: bins[t.x // (LIMIT / 50)] += 1\n"
+    "return dict(bins)",
+    "return heapq.nlargest(COUNT, ((t.x * LIMIT, t.id) for t in rows))",
+    "return sum(1 for t in rows if OPTIONS.passes(t) and above(t) and isinstance(t.name, str))",
+    "return [f'{t.name}: {math.log1p(t.x / LIMIT):.2f}' for t in rows if abs(t.x - LIMIT) < 4]",
+    "return max((t for t in rows), key=lambda t: scaled(t.x, LIMIT)).id",
+    "return sum(1 for t in rows if datetime.timedelta(t.n) > WEEK)",
+]
+
+
+@pytest.mark.parametrize("body", PARALLEL)
+def test_ordinary_jobs_have_plain_values_and_so_are_parallel(notebook, body):
+    define(notebook, body)
+    assert modes_of_right_answer(notebook) == {"parallel"}
+
+
+def test_a_loop_that_has_no_stand_in_is_still_a_pass(notebook):
+    define(notebook, "n = sum(t.n for t in rows)\nreturn operator.mul(n, COUNT)")
+    assert modes_of_right_answer(notebook) == {"parallel"}
+
+
+def test_stand_ins_are_saved_as_plain_values(cluster, txns):
+    def job(rows, rate, count):
+        return {operator.mul(t.id, count): (t.x * rate, t.n > rate) for t in rows}
+
+    params = {"rate": numpy.float64(1.5), "count": numpy.int64(3)}
+    txns.save(job, params, to="scaled")
+    saved = {
+        key: (x, flag) for key, x, flag in (r.values() for r in cluster.table("scaled").scan())
+    }
+    assert saved == job(list(txns.scan()), **params)
 
 
 CERTAIN = """
@@ -225,23 +340,28 @@ def mixed(rows, rates):
 
 
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="sum treats all floats alike")
-def test_a_sum_that_may_mix_floats_is_taken_both_ways(notebook):
-    define(notebook, "return float(sum(min(t.n / 4, LIMIT) * max(t.n, COUNT) for t in rows))")
-    assert notebook.compare() == {"parallel"}
-    define(notebook, "return float(sum(min(t.x, LIMIT) * 1e15 ** (t.id % 2) for t in rows))")
-    with pytest.raises(chunkwise.Refused, match="last digits"):
-        notebook.compare()
+@pytest.mark.parametrize(
+    "total",
+    [
+        "sum(min(t.n / 4, LIMIT) * max(t.n, COUNT) for t in rows)",
+        "sum(min(t.x, LIMIT) * 1e15 ** (t.id % 2) for t in rows)",
+        "sum(t.x * RATES.get(t.name, 1.0) for t in rows)",
+        "sum([*(t.x for t in rows), LIMIT])",
+        "sum((t.x for t in rows), start=LIMIT)",
+        "[sum([*(t.x for t in rows[:n]), LIMIT, 0.1, 0.7]) for n in range(40)]",
+    ],
+)
+def test_a_sum_that_mixes_floats_compensates_up_to_the_first_of_numpys(notebook, total):
+    define(notebook, f"return {total}")
+    modes_of_right_answer(notebook)
 
 
 def test_what_is_surely_numpys_gets_its_digits(notebook):
     notebook.run(CERTAIN)
     rates = {f"n{n}": numpy.float64(1.5) for n in range(1, 5)}
-    for name in "by_name", "looked_up", "through_a_helper":
+    for name in "by_name", "looked_up", "through_a_helper", "mixed", "through_a_list":
         job = getattr(notebook.module, name)
         assert notebook.table.run(job, rates=rates) == job(notebook.rows, rates), name
-    for job in notebook.module.mixed, notebook.module.through_a_list:
-        with pytest.raises(chunkwise.Refused, match="rounds otherwise"):
-            notebook.table.run(job, rates=rates)
 
 
 CHECKED = """

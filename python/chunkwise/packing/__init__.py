@@ -12,8 +12,8 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   values.py        writes a value as an expression; sets.py keeps a set's order
   aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
-  foreign_uses.py  refuses a job that could tell those apart
-  foreign_checks.py  does so as it runs; foreign_certain.py finds what is surely NumPy's
+  foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
+  foreign_checks.py  watches that as the job runs; foreign_certain.py finds what is surely NumPy's
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources
@@ -80,15 +80,13 @@ class PackedJob:
     definitions: dict[tuple[str, str], Any]  # By module and name in the cluster.
 
 
-def _check_foreign_uses(
-    packer: Packer, params: Mapping[str, Any], text: str | None
-) -> Checks | None:
+def _plan_checks(packer: Packer, params: Mapping[str, Any], text: str | None) -> Checks:
     trees: list[ast.AST] = [snippet.tree for snippet, _, _ in packer.sent]
     with contextlib.suppress(SyntaxError):  # The cluster reports it.
         trees.append(ast.parse(text or ""))
     variables = [(place.name, variable.value) for place, variable in packer.bound.items()]
     definitions = [value for _, value in packer.definitions]
-    return foreign_uses.refuse_differences(params, variables, definitions, trees)
+    return foreign_uses.plan_checks(params, variables, definitions, trees, packer.values.foreign)
 
 
 def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:
@@ -99,25 +97,23 @@ def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -
     with _parsing:
         try:
             plain = foreign.with_plain_arrays(function, params)
-            return _pack(function, params, plain, set(), Totals.AS_WRITTEN)
+            return _pack(function, plain, set(), Totals.AS_WRITTEN)
         except RecursionError:
             raise InvalidInput("a value that the job uses is nested too deeply to send") from None
 
 
 def _pack(
     function: Callable[..., Any] | Source,
-    given: Mapping[str, Any],
     params: Mapping[str, Any],
     shared: set[int],
     totals: Totals,
     checks: Checks | None = None,
 ) -> PackedJob:
-    """`params` are those `given`, with lists for arrays.
-    `shared` are the objects that are reached twice, and must be built once. Like `totals` and
+    """`shared` are the objects that are reached twice, and must be built once. Like `totals` and
     `checks`, they are known only at the end, and then it starts again."""
     if isinstance(function, Source):
         packer, name = Packer("job", shared, totals, checks), function.function
-        matched = versions.edited_source(function.text, function.filename, checks)
+        matched = versions.edited_source(function.text, checks)
         last = {"module": "job", "filename": function.filename, "text": matched}
     else:
         packer = Packer(Packer.home_of(function), shared, totals, checks)
@@ -128,11 +124,10 @@ def _pack(
     if totals is Totals.AS_WRITTEN:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
     if totals is not packer.totals or not packer.values.repeated <= shared:
-        return _pack(function, given, params, shared | packer.values.repeated, totals, checks)
+        return _pack(function, params, shared | packer.values.repeated, totals, checks)
     text = function.text if isinstance(function, Source) else None
-    if not checks and (packer.values.has_foreign or params is not given):
-        if checks := _check_foreign_uses(packer, given, text):
-            return _pack(function, given, params, shared, totals, checks)
+    if packer.values.foreign and not checks:
+        return _pack(function, params, shared, totals, _plan_checks(packer, params, text))
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))
     releases.compare(packer, lookups.words_of(packer), f"{parameters}\n{text or ''}")

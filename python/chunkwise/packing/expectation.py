@@ -76,4 +76,7 @@ def write(
     for name, (place, value) in zip(names, packer.definitions):
         found[place.module, place.name] = found[value.__module__, name] = value
     found[ORIGINALS] = originals
-    return {"support": support_text(), "expected": json.dumps(expected)}, found
+    return {
+        "support": support_text(bool(packer.values.foreign)),
+        "expected": json.dumps(expected),
+    }, found

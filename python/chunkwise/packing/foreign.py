@@ -2,9 +2,10 @@
 
 import ast
 import datetime
+import enum
 import inspect
 import sys
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from ..columns import plain
@@ -35,6 +36,50 @@ def plain_value(value: Any) -> Any:
     return plain(value)
 
 
+class Kind(enum.Enum):
+    FLOAT = "a NumPy float"
+    SHORT_FLOAT = "a NumPy float of other than 64 bits"
+    INT = "a NumPy integer"
+    SHORT_INT = "a NumPy integer that is short or unsigned"
+    BOOL = "a NumPy bool"
+    TEXT = "a NumPy string"
+    TIME = "a pandas Timestamp"
+    SPAN = "a pandas Timedelta"
+
+
+def kind_of(value: Any) -> Kind | None:
+    if plain_value(value) is value:
+        return None
+    if not hasattr(value, "dtype"):
+        return Kind.SPAN if is_foreign(value, "pandas", "Timedelta") else Kind.TIME
+    usual = {"float64": Kind.FLOAT, "int64": Kind.INT, "bool": Kind.BOOL}.get(value.dtype.name)
+    return usual or {"f": Kind.SHORT_FLOAT, "U": Kind.TEXT}.get(value.dtype.kind, Kind.SHORT_INT)
+
+
+def common_kind(values: Collection[Any]) -> Kind | None:
+    """If they are all NumPy's, and of one type."""
+    first = next(iter(values), None)
+    is_scalar = plain(first) is not first
+    return kind_of(first) if is_scalar and len(set(map(type, values))) == 1 else None
+
+
+def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, ...]], int]:
+    """The arguments of `describe_libraries` in support/stand_ins.py."""
+    numpy, pandas = sys.modules["numpy"], sys.modules.get("pandas")
+    usual = {Kind.FLOAT: numpy.float64(1), Kind.INT: numpy.int64(1), Kind.BOOL: numpy.True_}
+    if pandas and samples.keys() & {Kind.TIME, Kind.SPAN}:
+        usual |= {Kind.TIME: pandas.Timestamp(0), Kind.SPAN: pandas.Timedelta(0)}
+    kinds: dict[str, tuple[str, ...]] = {}
+    for kind, value in ({k: values[0] for k, values in samples.items()} | usual).items():
+        text = repr(value).replace(repr(plain(value)), "{!r}")
+        if kind in (Kind.TIME, Kind.SPAN) or len(set(map(type, samples.get(kind, ())))) > 1:
+            text = ""
+        names = " ".join(name for name in dir(value) if not name.startswith("_"))
+        kinds[kind.name] = type(value).__name__, kind.value, text, names
+    units = {getattr(each, "unit", "") for values in samples.values() for each in values}
+    return kinds, 10**6 if "s" in units else 1000 if "ms" in units else 1
+
+
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:
     parent = parents[use]
     if isinstance(parent, ast.Subscript) and parent.value is use:
@@ -48,6 +93,10 @@ def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: 
     return dimensions == 1 and getattr(parent, "iter", None) is use
 
 
+def _as_list(array: Any) -> list[Any]:
+    return list(array if array.ndim == 1 else map(_as_list, array))
+
+
 def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, Any]:
     """An array becomes a list if the job only reads its items."""
     arrays = {
@@ -59,10 +108,10 @@ def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, 
     parents = {child: node for node in ast.walk(tree) for child in ast.iter_child_nodes(node)}
     for name, array in arrays.items():
         uses = [node for node in parents if isinstance(node, ast.Name) and node.id == name]
-        is_simple = array.ndim > 0 and array.dtype.kind in "biuUO" or array.dtype == "float64"
+        is_simple = array.ndim > 0 and (array.dtype.kind in "biuUO" or array.dtype == "float64")
         if not (is_simple and uses and all(_acts_as_list(u, parents, array.ndim) for u in uses)):
             raise Refused(
                 f"parameter '{name}' is a NumPy array of {array.dtype}, which might not act as a "
                 f"list does here, and the cluster has no NumPy; pass {name}.tolist()"
             )
-    return {**params, **{name: array.tolist() for name, array in arrays.items()}}
+    return {**params, **{name: _as_list(array) for name, array in arrays.items()}}

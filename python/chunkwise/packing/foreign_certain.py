@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from types import FunctionType, ModuleType
 from typing import Any
 
-from .foreign import is_foreign, is_numpy_number
+from .foreign import is_numpy_number
 
 _ARITHMETIC = ast.Add, ast.Sub, ast.Mult, ast.Pow, ast.Div, ast.FloorDiv, ast.Mod
 _EMPTY = {"{}", "Counter()", "defaultdict(float)", "defaultdict(int)"}
@@ -17,8 +17,6 @@ _UNKNOWN = ast.Constant(None)
 
 
 def _has_only_numpy_items(value: Any) -> bool:
-    if is_foreign(value, "numpy", "ndarray"):
-        return bool(value.ndim == 1 and value.dtype.kind in "if")
     if type(value) not in (dict, list, tuple):
         return False
     return all(map(is_numpy_number, value.values() if isinstance(value, dict) else value))

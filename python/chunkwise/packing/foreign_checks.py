@@ -1,8 +1,8 @@
 """Edits the arithmetic in which only the data tells a NumPy number from a Python one.
 
 Where an operand is surely NumPy's, `round` and `sum` work as NumPy has them. Where it only may be,
-the job is refused if it comes to a value on which the two disagree. Each place calls a function of
-its own, in a module that is sent with the job, so that pieces run it like the job's other code.
+and the job comes to a value on which the two disagree, it starts again with stand-ins. The edits
+call small functions in a module that is sent with the job, so pieces run them like its other code.
 """
 
 import ast
@@ -14,103 +14,92 @@ from typing import Any, NamedTuple
 from .agreed import IS_NEWER
 from .foreign_certain import Certain, converted_uses
 from .snippets import Edit, span
+from .values import SUPPORT
 
 MODULE = "_chunkwise_numpy"
 ALIAS = "_numpy_checks"  # Its name in the job's modules.
 
-_HEAD = """\
+# `doubt` returns only in a run that has stand-ins, and each check then does what the job says.
+_HEAD = f"""\
 import builtins as plain
-from datetime import timedelta
-def refuse(place, why):
-    __import__('sys').audit('chunkwise.refuse', place, why)
+from datetime import date, timedelta
+from decimal import Decimal
+def doubt():
+    if not {SUPPORT}.has_stand_ins: __import__('sys').audit('chunkwise.stand_ins')
 def is_wide(x):
     return type(x) is int and (x > 9223372036854775807 or x < -9223372036854775808)
 def holds(x, kinds):
     if isinstance(x, dict): x = list(x.items())
-    if not isinstance(x, (list, tuple, set, frozenset)): return False
+    if not isinstance(x, (list, tuple, set, frozenset)):
+        return not (x is None or isinstance(x, (str, int, float, date, timedelta, Decimal)))
     return any([isinstance(each, kinds) or holds(each, kinds) for each in x])
 def item(x):
-    return x if isinstance(x, (int, float)) else x.item()
+    return x if type(x) is float or type(x) is int or type(x) is bool else x.item()
 def numpy_round(x, digits):
     if digits < 0: return type(x)(round(x / 10.0**-digits, 0) * 10.0**-digits)
     return round(x * 10.0**digits, 0) / 10.0**digits
 def rounds_alike(x, digits):
     return digits is None or (type(x) is not float and (type(x) is not int or digits >= 0))"""
 _POWER = """\
-if isinstance(x, (int, float)) and type(y) is float and x < 0 and y % 1 != 0: REFUSE
-if FLAG and type(x) is int and type(y) is int and (y < 0 or is_wide(x**y)): REFUSE
-try: result = x**y
-except (OverflowError, ZeroDivisionError): REFUSE"""
-# The parameters and the body of each kind of function, and what the job "may not" do. FLAG says
-# that the operand is surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
+if isinstance(x, (int, float)) and type(y) is float and x < 0 and y % 1 != 0: doubt()
+if FLAG and type(x) is int and type(y) is int and (y < 0 or is_wide(x**y)): doubt()
+try: x**y
+except (OverflowError, ZeroDivisionError): doubt()"""
+_ZERO = "isinstance(y, (int, float)) and y == 0"
+# pandas cuts a span down to its unit, which may be a second.
+_SCALED = """\
+z = x SIGN y
+if type(z) is timedelta and (z.microseconds or {}): doubt()"""
+_DIVIDED = _SCALED.format("z * y != x")
+# Each kind of function: its parameters, its check, and what it gives. FLAG says that the operand is
+# surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
 _CHECKS = {
-    "divisor": (
-        "x",
-        "if isinstance(x, (int, float)) and x == 0: REFUSE\nreturn x",
-        "divide by zero",
-    ),
-    "remainder": (
-        "x, y",
-        "if isinstance(y, (int, float)) and y == 0 and not isinstance(x, str): REFUSE\n"
-        "return x % y",
-        "divide by zero",
-    ),
-    "divmod": (
-        "x, y",
-        "if isinstance(y, (int, float)) and y == 0: REFUSE\nreturn divmod(x, y)",
-        "divide by zero",
-    ),
-    "fits": ("x", "if is_wide(x): REFUSE\nreturn x", "go past 64 bits"),
-    "factor": ("x, y", "if type(x) is int and is_wide(x * y): REFUSE\nreturn y", "go past 64 bits"),
-    "power": ("x, y", f"{_POWER}\nreturn result", "take a power that is complex or out of range"),
-    "exponent": ("x, y", f"{_POWER}\nreturn y", "take a power that is complex or out of range"),
-    "shift": ("x, y", "if is_wide(x << y): REFUSE\nreturn y", "go past 64 bits"),
+    "divisor": ("y", f"if {_ZERO}: doubt()", "y"),
+    "remainder": ("x, y", f"if {_ZERO} and not isinstance(x, str): doubt()", "x % y"),
+    "divmod": ("x, y", f"if {_ZERO}: doubt()", "divmod(x, y)"),
+    "fits": ("x", "if is_wide(x): doubt()", "x"),
+    "factor": ("x, y", "if type(x) is int and is_wide(x * y): doubt()", "y"),
+    "power": ("x, y", _POWER, "x**y"),
+    "exponent": ("x, y", _POWER, "y"),
+    "shift": ("x, y", "if is_wide(x << y): doubt()", "y"),
     "round": (
         "number, ndigits",
-        "if rounds_alike(number, ndigits): return round(number, ndigits)\n"
-        "if abs(ndigits) > 22: REFUSE\n"
-        "rounded = numpy_round(number, ndigits)\n"
-        "if not FLAG and rounded != round(number, ndigits) and number == number: REFUSE\n"
-        "return rounded",
-        "round a number that NumPy rounds otherwise",
+        "if rounds_alike(number, ndigits) or number != number: return round(number, ndigits)\n"
+        "if FLAG and abs(ndigits) <= 22: return numpy_round(number, ndigits)\n"
+        "if abs(ndigits) > 22 or numpy_round(number, ndigits) != round(number, ndigits): doubt()",
+        "round(number, ndigits)",
     ),
+    # From 3.12 on `sum` compensates for rounding up to the first of NumPy's floats, wherever it is.
     "sum": (
         "items, start=0",
         "items = list(items)\ntotal = sum(items, start)\n"
-        "if type(total) is float and total == total and total != plain.sum(items, start): REFUSE\n"
-        "return total",
-        "take a sum whose last digits depend on which floats are NumPy's",
+        "ends = (plain.sum(items[n:], sum(items[:n], start)) for n in range(len(items)))\n"
+        "if type(total) is float and (len(items) > 300 or any(x != total for x in ends)): doubt()",
+        "total",
     ),
-    "agreed": (
-        "total, other",
-        "if type(total) is float and total == total and total != other: REFUSE\nreturn total",
-        "take a sum whose last digits depend on which floats are NumPy's",
-    ),
-    "fraction": ("x", "if type(x) is int: REFUSE\nreturn x", "take statistics of integers"),
-    "number": ("x", "if type(x) is bool: REFUSE\nreturn x", "add a bool to a comparison"),
-    "no_span": ("x", "if isinstance(x, timedelta): REFUSE\nreturn x", "make text of a span"),
-    "quotient": (
-        "x, y",
-        "if isinstance(x, timedelta) and isinstance(y, (int, float)) and x / y * y != x: REFUSE\n"
-        "return x / y",
-        "divide a span into parts of a microsecond",
-    ),
+    "total": ("x", "if type(x) is float or (FLAG and is_wide(x)): doubt()", "x"),
+    "no_integer": ("x", "if type(x) is int: doubt()", "x"),
+    "no_bool": ("x", "if type(x) is bool: doubt()", "x"),
+    "no_span": ("x", "if type(x) is timedelta: doubt()", "x"),
+    "shown": ("x", "if not isinstance(x, (str, int, float)) and holds(x, KINDS): doubt()", "x"),
+    "shown_time": ("x", "if not isinstance(x, (str, int, float, date)): doubt()", "x"),
+    "quotient": ("x, y", _DIVIDED.replace("SIGN", "/"), "z"),
+    "whole_quotient": ("x, y", _DIVIDED.replace("SIGN", "//"), "z"),
     "product": (
         "x, y",
-        "span, times = (x, y) if type(x) is timedelta else (y, x)\n"
-        "if type(span) is timedelta and type(times) is float and span and x * y / span != times:\n"
-        "    REFUSE\nreturn x * y",
-        "scale a span to parts of a microsecond",
+        "if type(y) is timedelta: x, y = y, x\n"
+        + _SCALED.format("x and z / x != y").replace("SIGN", "*"),
+        "z",
     ),
-    "shown": (
+    "seconds": (
         "x",
-        "if isinstance(x, (str, int, float)): return x\n"
-        "if holds(x, (float, int if FLAG else bool)): REFUSE\nreturn x",
-        "make text of a container",
+        "if type(x) is timedelta and x.microseconds:\n"
+        "    if x.total_seconds() != x.days * 86400 + x.seconds + x.microseconds / 1e6: doubt()",
+        "x",
     ),
 }
+_OF_TIMES = {ast.Div: "quotient", ast.FloorDiv: "whole_quotient", ast.Mult: "product"}
 KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
-_PURE = frozenset("abs float get int items len max min round values".split())
 _DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
 _BEFORE_OPERATOR = re.compile(rb"[\s)\\]*(#.*)?")
 
@@ -127,26 +116,12 @@ class Flow(NamedTuple):
     integer: Holds
     truth: Holds
     time: Holds
+    text: Holds
     plain: set[ast.AST]
 
 
 def _is_number(node: ast.AST) -> bool:
     return isinstance(node, ast.Constant) and isinstance(node.value, int | float)
-
-
-def _is_text(node: ast.AST) -> bool:
-    return isinstance(node, ast.Constant) and isinstance(node.value, str | bytes)
-
-
-def _table_names(nodes: list[ast.AST]) -> set[str]:
-    """The first parameters of the functions that the job does not name, if nothing assigns them."""
-    names = [node for node in nodes if isinstance(node, ast.Name)]
-    used = {each.id for each in names} | {getattr(node, "attr", "") for node in nodes}
-    firsts: dict[bool, set[str]] = {True: set(), False: set()}
-    for node in nodes:
-        if isinstance(node, ast.FunctionDef) and node.args.args:
-            firsts[node.name in used].add(node.args.args[0].arg)
-    return firsts[False] - firsts[True] - {n.id for n in names if isinstance(n.ctx, ast.Store)}
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -163,7 +138,9 @@ def _sign_of(node: ast.BinOp, lines: Sequence[str]) -> ast.stmt:
         text = lines[line - 1].encode()
         skipped = _BEFORE_OPERATOR.match(text, column)
         if skipped and skipped.end() < len(text):
-            return span(line, skipped.end(), skipped.end() + 1 + isinstance(node.op, ast.Pow))
+            return span(
+                line, skipped.end(), skipped.end() + 1 + isinstance(node.op, ast.Pow | ast.FloorDiv)
+            )
         line, column = line + 1, 0
 
 
@@ -187,14 +164,15 @@ def _editable_parts(node: ast.AST, lines: Sequence[str]) -> Iterator[ast.AST]:
 class Checks:
     def __init__(
         self,
-        subject: str,
         flow: Flow,
         params: Mapping[str, Any],
         variables: list[tuple[str, Any]],
         nodes: list[ast.AST],
+        libraries: tuple[Any, ...],
+        needs_stand_ins: bool,
     ) -> None:
-        """`subject` says which variable holds what. `nodes` are all of the job's."""
-        self._subject, self._flow = subject, flow
+        """`nodes` are all of the job's. `libraries` is from foreign.py."""
+        self._flow, self._libraries, self._needs_stand_ins = flow, libraries, needs_stand_ins
         self._sure = Certain(params, variables, nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
@@ -203,32 +181,34 @@ class Checks:
         self._hidden.update(
             n.id for n in nodes if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)
         )
-        self._tables = _table_names(nodes)
         self._functions: dict[str, str] = {}  # Their names, by their text.
         self._openings: dict[ast.AST, str] = {}  # Calls whose last argument each node becomes.
-        self._filename = ""
         self._lines: Sequence[str] = ()
 
     def module_text(self) -> str:
-        return "\n".join([_HEAD, *(f"def {name}{text}" for text, name in self._functions.items())])
+        """It runs before any value is built."""
+        lines = [f"{SUPPORT}.use_stand_ins()"] * self._needs_stand_ins
+        lines += (
+            f"if {SUPPORT}.has_stand_ins: {SUPPORT}.describe_libraries(*{self._libraries!a})",
+            _HEAD,
+        )
+        return "\n".join(lines + [f"def {name}{text}" for text, name in self._functions.items()])
 
-    def edits(self, body: list[Any], lines: Sequence[str], filename: str) -> list[Edit]:
+    def edits(self, body: list[Any], lines: Sequence[str]) -> list[Edit]:
         """Insertions at one place are in the order that they must have."""
-        self._lines, self._filename = lines, filename
+        self._lines = lines
         self._flow.plain.update(converted_uses(body))
         return [edit for node in body for edit in self._edits(node)]
 
-    def _function(self, kind: str, node: ast.expr | ast.stmt, flag: bool = False) -> str:
-        parameters, body, what = _CHECKS[kind]
-        shown = ast.unparse(node).partition("\n")[0]
-        why = (
-            f"{what} in `{shown}`, as {self._subject} and the cluster has no such library; pass "
-            "its item(), to_pydatetime() or to_pytimedelta()"
-        )
-        refusal = f"refuse({f'{self._filename}, line {node.lineno}'!a}, {why!a})"
-        body = body.replace("FLAG", str(flag)).replace("\n", "\n    ").replace("REFUSE", refusal)
-        text = f"({parameters}):\n    {body}"
+    def _function(self, kind: str, flag: bool = False, kinds: str = "") -> str:
+        parameters, check, result = _CHECKS[kind]
+        body = check.replace("FLAG", str(flag)).replace("KINDS", kinds)
+        text = f"({parameters}):\n{body}\nreturn {result}".replace("\n", "\n    ")
         return f"{ALIAS}.{self._functions.setdefault(text, f'{kind}_{len(self._functions)}')}"
+
+    def _unchecked(self) -> Plan:
+        self._needs_stand_ins = True
+        return _NOTHING
 
     def _edits(self, node: ast.AST) -> Iterator[Edit]:
         own, openings, replacements = self._plan(node)
@@ -236,55 +216,68 @@ class Checks:
         if calls and isinstance(node, ast.expr):
             yield _start(node), "".join(calls)
         self._openings |= openings
-        for part in _editable_parts(node, self._lines):
-            yield from self._edits(part)
+        editable = list(_editable_parts(node, self._lines))
+        for part in ast.iter_child_nodes(node):
+            if part in editable:
+                yield from self._edits(part)
+            elif any(self._plan(each) != _NOTHING for each in ast.walk(part)):
+                self._unchecked()
         yield from replacements
         if calls and isinstance(node, ast.expr):
             yield _end(node), ")" * len(calls)
 
-    def _around(self, kind: str, node: ast.expr, flag: bool = False) -> Plan:
-        return f"{self._function(kind, node, flag)}(", {}, []
+    def _around(self, kind: str, flag: bool = False) -> Plan:
+        return f"{self._function(kind, flag)}(", {}, []
 
-    def _on_parts(
-        self, kind: str, node: Any, parts: Iterable[ast.expr], flag: bool = False
-    ) -> Plan:
-        return "", {part: f"{self._function(kind, node, flag)}(" for part in parts}, []
+    def _on_parts(self, kind: str, parts: Iterable[ast.expr]) -> Plan:
+        return "", {part: f"{self._function(kind)}(" for part in parts}, []
 
     def _in_place_of(self, kind: str, node: ast.BinOp, flag: bool = False) -> Plan:
-        return f"{self._function(kind, node, flag)}(", {}, [(_sign_of(node, self._lines), ",")]
+        return f"{self._function(kind, flag)}(", {}, [(_sign_of(node, self._lines), ",")]
 
     def _plan(self, node: ast.AST) -> Plan:
         flow = self._flow
         match node:
             case ast.BinOp(ast.Constant(str()), ast.Mod(), right):
-                return self._plan_text(node, getattr(right, "elts", [right]))
-            case ast.BinOp(left, op, right) if flow.time(left) or flow.time(right):
-                if isinstance(op, ast.Div | ast.Mult) and not flow.number(node):
-                    return self._in_place_of(
-                        "quotient" if isinstance(op, ast.Div) else "product", node
-                    )
+                return self._plan_text(getattr(right, "elts", [right]))
+            case ast.BinOp(left, op, right) if type(op) in _OF_TIMES and flow.time(node):
+                if flow.number(node):
+                    return self._unchecked()
+                return self._in_place_of(_OF_TIMES[type(op)], node)
+            case ast.AugAssign(left, op, right) if type(op) in _OF_TIMES:
+                if flow.time(left) or flow.time(right):
+                    return self._unchecked()
+            case ast.Call(ast.Attribute(value, "total_seconds")) if flow.time(value):
+                return self._on_parts("seconds", [value])
         match node:
             case ast.BinOp(left, op, right) if flow.number(left) or flow.number(right):
                 return self._plan_operation(node, left, op, right)
             case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
-                return self._plan_update(node, left, op, right)
+                return self._plan_update(left, op, right)
             case ast.FormattedValue(value, _, None):
-                return self._plan_text(value, [value])
+                return self._plan_text([value])
             case ast.Call(_, given) if any(isinstance(each, ast.Starred) for each in given):
                 pass
-            case ast.Call(ast.Name("str" | "print") | ast.Attribute(_, "format"), given):
-                return self._plan_text(node, given, getattr(node.func, "id", "") == "print")
+            case ast.Call(ast.Name("print"), given):
+                return self._on_parts("no_span", filter(flow.time, given))
+            case ast.Call(ast.Name("str" | "format") | ast.Attribute(_, "format"), given):
+                return self._plan_text([*given, *(each.value for each in node.keywords)])
             case ast.Call(ast.Attribute(value, "item"), [], []) if flow.number(value):
                 line, end = node.end_lineno or 0, node.end_col_offset or 0
                 if self._lines[line - 1].encode()[:end].endswith(b".item()"):
                     return f"{ALIAS}.item(", {}, [(span(line, end - len(".item()"), end), "")]
+                return self._unchecked()
+            case ast.Call(ast.Attribute(value, "total"), []) if IS_NEWER and flow.number(value):
+                return self._unchecked()
+            case ast.Call(ast.Attribute(value, "item")) if flow.text(value):
+                return self._unchecked()
             case ast.Call(ast.Attribute(_, "prod"), [items]) if flow.integer(items):
-                return self._around("fits", node)
+                return self._around("fits")
             case ast.Call(
                 ast.Name(name) | ast.Attribute(_, name),
                 [ast.GeneratorExp(item) | ast.ListComp(item), *_],
             ) if name in KEEP_THE_TYPE and flow.integer(item):
-                return self._on_parts("fraction", node, [item])
+                return self._on_parts("no_integer", [item])
             case ast.Call(ast.Name(name) as function, [first, *_] as given):
                 if name not in self._hidden and any(map(flow.number, given)):
                     return self._plan_call(node, function, first)
@@ -298,79 +291,64 @@ class Checks:
         if isinstance(op, ast.Mod) and not constant:
             return self._in_place_of("remainder", node)
         if isinstance(op, _DIVISIONS) and not constant:
-            return self._on_parts("divisor", node, [right])
+            return self._on_parts("divisor", [right])
         if isinstance(op, ast.Pow) and type(constant) is not int:
             return self._in_place_of("power", node, is_integer)
         if is_integer and isinstance(op, ast.Mult | ast.Pow | ast.LShift):
-            return self._around("fits", node)
+            return self._around("fits")
         if isinstance(op, ast.Add | ast.Sub):  # Not a total, which a check would keep from folding.
             others = (b for a, b in ((left, right), (right, left)) if self._flow.truth(a))
             fresh = (each for each in others if isinstance(each, ast.Attribute | ast.Call))
-            return self._on_parts(
-                "number", node, [e for e in fresh if ".get(" not in ast.unparse(e)]
-            )
+            return self._on_parts("no_bool", [e for e in fresh if ".get(" not in ast.unparse(e)])
         return _NOTHING
 
-    def _plan_update(
-        self, node: ast.AugAssign, left: ast.expr, op: ast.operator, right: ast.expr
-    ) -> Plan:
+    def _plan_update(self, left: ast.expr, op: ast.operator, right: ast.expr) -> Plan:
         is_integer = self._flow.integer(left) or self._flow.integer(right)
         if isinstance(op, _DIVISIONS) and not isinstance(right, ast.Tuple):
-            return self._on_parts("divisor", node, [right])
-        if any(isinstance(each, ast.Call) for each in ast.walk(left)):  # It is evaluated again.
-            return _NOTHING
+            return self._on_parts("divisor", [right])
         kind = {ast.Mult: "factor" * is_integer, ast.LShift: "shift", ast.Pow: "exponent"}.get(
             type(op)
         )
         if not kind:
             return _NOTHING
-        return "", {right: f"{self._function(kind, node, is_integer)}({ast.unparse(left)}, "}, []
+        if any(isinstance(each, ast.Call) for each in ast.walk(left)):  # It is evaluated again.
+            return self._unchecked()
+        return "", {right: f"{self._function(kind, is_integer)}({ast.unparse(left)}, "}, []
 
     def _plan_call(self, call: ast.Call, function: ast.Name, first: ast.expr) -> Plan:
         name, count = function.id, len(call.args) + len(call.keywords)
         is_integer = any(map(self._flow.integer, call.args))
         if name == "round" and count == 2 and self._flow.number(first):
             is_sure = self._sure.is_numpy_or_zero(first)
-            return "", {}, [(function, self._function("round", call, is_sure))]
+            return "", {}, [(function, self._function("round", is_sure))]
         if name in ("divmod", "pow") and len(call.args) == count == 2:
             kind = name.replace("pow", "power")
-            return "", {}, [(function, self._function(kind, call, is_integer))]
+            return "", {}, [(function, self._function(kind, is_integer))]
         if name != "sum" or isinstance(getattr(first, "elt", None), ast.Compare):
             return _NOTHING
-        around = f"{self._function('fits', call)}(" if is_integer else ""
+        around = f"{self._function('fits')}(" if is_integer else ""
         if not IS_NEWER:
             return around, {}, []
-        # From 3.12 on it compensates for rounding, but only among Python's own floats.
         if self._sure.has_numpy_items(first):
             return around, {}, [(function, f"{ALIAS}.plain.sum")]
-        if count == 1 and self._is_repeatable(first):  # Far cheaper than a list of the items.
-            again = _end(call), f", {ALIAS}.plain.sum({ast.unparse(first)})"
-            closed = _end(call), ")" * bool(around)
-            return f"{around}{self._function('agreed', call)}(", {}, [again, closed]
-        return around, {}, [(function, self._function("sum", call))]
+        loops = [each.iter for each in getattr(first, "generators", [])]
+        if all(re.fullmatch(r".*\.(items|values)\(\)", ast.unparse(each)) for each in loops):
+            return around, {}, [(function, self._function("sum"))]
+        # It may go through a table, of which a list would be far too slow.
+        return self._around("total", is_integer)
 
-    def _is_repeatable(self, items: ast.expr) -> bool:
-        """Whether it changes nothing, and gives the same items when it is evaluated again."""
-        nodes = list(ast.walk(items))
-        if any(isinstance(n, ast.NamedExpr | ast.JoinedStr) or _is_text(n) for n in nodes):
-            return False  # Its quotes might end an f-string.
-        loops = [each.iter for each in getattr(items, "generators", [])] or [items]
-        sources = (ast.unparse(each) for each in loops)
-        callees = {ast.unparse(n.func).rpartition(".")[2] for n in nodes if isinstance(n, ast.Call)}
-        return callees <= _PURE - self._hidden and all(
-            each in self._tables or re.fullmatch(r"\w+\.(items|values)\(\)", each)
-            for each in sources
-        )
-
-    def _plan_text(self, node: ast.expr, shown: list[ast.expr], is_printed: bool = False) -> Plan:
+    def _plan_text(self, shown: list[ast.expr]) -> Plan:
         """From NumPy 2 on, a container's text names the types of its numbers."""
-        names_types = repr(sys.modules["numpy"].float64(1)) != "1.0" and not is_printed
+        flow, names_types = self._flow, repr(sys.modules["numpy"].float64(1)) != "1.0"
         openings: dict[ast.AST, str] = {}
         for each in shown:
             if isinstance(each, ast.Compare | ast.GeneratorExp | ast.Starred):
                 continue
-            if self._flow.time(each):
-                openings[each] = f"{self._function('no_span', node)}("
-            elif names_types and self._flow.number(each) and not self._sure.is_numpy_or_zero(each):
-                openings[each] = f"{self._function('shown', node, self._flow.integer(each))}("
+            is_number = flow.number(each) and not self._sure.is_numpy_or_zero(each)
+            if flow.time(each):
+                openings[each] = f"{self._function('shown_time')}("
+            elif names_types and (is_number or flow.text(each)):
+                kinds = "float, " + ("int" if flow.integer(each) else "bool")
+                kinds += ", str" * flow.text(each)
+                openings[each] = f"{self._function('shown', kinds=f'({kinds})')}("
         return "", openings, []

@@ -1,93 +1,94 @@
-"""Refuses a job that could tell a NumPy number or a pandas time from the plain value that is sent.
+"""Decides whether plain values will do for a job's NumPy numbers and pandas times.
 
-What is computed from such a value is of its library too. That is followed by name, through
-assignments, calls and containers, without telling scopes, attributes and variables apart. What only
-the data can tell is left to foreign_checks.py.
+What is computed from such a value is of its library too. Plain values do if each use of those is
+known, and cannot tell the two apart, or only by the data, which foreign_checks.py then watches. Any
+other job gets stand-ins (support/stand_ins.py).
 """
 
 import ast
+import collections
 import datetime
-import enum
-import functools
 import gc
 import inspect
+import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from types import FunctionType, ModuleType
+from types import FunctionType, MappingProxyType, ModuleType, SimpleNamespace
 from typing import Any
 
 from ..errors import Refused
-from .foreign import is_foreign, plain_value
+from .foreign import Kind, common_kind, kind_of, libraries
 from .foreign_certain import converted_uses
 from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
+from .foreign_routes import COMPREHENSIONS, Routes, name_of, parts
+from .values import is_standard
 
 # What these give is plain, whatever they are given.
 _MAKE_PLAIN = frozenset(
     """bool float int len range str ceil floor trunc sqrt log log10 log2 exp isnan isclose fsum
-    date time total_seconds timestamp strftime isoformat weekday year month day hour minute second
-    days seconds item""".split()
+    date time total_seconds timestamp strftime isoformat weekday item Decimal timedelta""".split()
 )
-_SEE_TYPES = frozenset("ascii dumps isinstance repr type".split())
-_STORE = frozenset("add append appendleft extend insert setdefault update".split())
-_STORE_IN_FIRST = frozenset("heappush heappushpop heapreplace insort insort_left".split())
-# The arguments that only count or test, and so are no part of what the call gives.
-_CHOOSING = {
-    **dict.fromkeys(
-        "dropwhile filter filterfalse most_common nlargest nsmallest takewhile".split(), [0]
-    ),
-    **dict.fromkeys("combinations islice permutations round sample".split(), [1, 2, 3]),
-}
+_PARTS_OF_TIMES = frozenset("year month day hour minute second days seconds".split())
+_TAKE_NO_INTEGER = frozenset("Decimal dumps timedelta".split())  # Of NumPy's.
+_SEE_ALL = frozenset("eval exec globals locals".split())
 # Attributes of pandas' times that records and the job's own objects often have too.
 _COMMON_NOUNS = frozenset("components quarter tz unit value week".split())
-_CONTAINERS = ast.List, ast.Tuple, ast.Set, ast.Dict, ast.ListComp, ast.SetComp, ast.DictComp
-_Function = ast.FunctionDef | ast.Lambda
+_CONTAINERS = ast.List, ast.Tuple, ast.Set, ast.Dict, *COMPREHENSIONS
+# They do nothing with what they hold.
+_HOLDERS = {
+    *(list, tuple, dict, set, frozenset, MappingProxyType, SimpleNamespace),
+    *(collections.Counter, collections.OrderedDict, collections.defaultdict, collections.deque),
+}
 
 
-class Kind(enum.Enum):
-    FLOAT = "a NumPy float"
-    SHORT_FLOAT = "a NumPy float of other than 64 bits"
-    INT = "a NumPy integer"
-    SHORT_INT = "a NumPy integer that is short or unsigned"
-    BOOL = "a NumPy bool"
-    TEXT = "a NumPy string"
-    TIME = "a pandas Timestamp"
-    SPAN = "a pandas Timedelta"
+class _Sent:
+    """What the values that the client sends hold."""
+
+    def __init__(self, values: Iterable[tuple[str, Any]]) -> None:
+        self.holders: dict[Kind, dict[str, None]] = collections.defaultdict(dict)  # Their names.
+        self.bare: set[str] = set()  # Those that are such a value, and do not just contain one.
+        self.definitions: list[tuple[str, str]] = []  # A function or class, and a name that has it.
+        self.has_defaultdict = False
+        self.has_hidden = False  # An object of the library holds such a value.
+        for name, value in values:
+            self.bare.update([name] if kind_of(value) else [])
+            self._search(name, value)
+
+    def _search(self, name: str, value: Any) -> None:
+        waiting, seen = [(name, value, False)], {}
+        while waiting:
+            inner, part, is_hidden = waiting.pop()
+            if kind := common_kind(part) if type(part) is list else kind_of(part):
+                self.holders[kind].update({name: None, inner: None})
+                self.has_hidden |= is_hidden
+            elif isinstance(part, type | FunctionType):
+                self.definitions += [(part.__name__, name), (part.__name__, inner)]
+            elif gc.is_tracked(part) or isinstance(part, dict | tuple):
+                if id(part) in seen or isinstance(part, ModuleType):
+                    continue
+                seen[id(part)] = part
+                self.has_defaultdict |= isinstance(part, collections.defaultdict)
+                is_hidden |= type(part) not in _HOLDERS and is_standard(type(part).__module__)
+                waiting += [(key or inner, each, is_hidden) for key, each in _members(part)]
 
 
-def _kind_of(value: Any) -> Kind | None:
-    if is_foreign(value, "numpy", "ndarray"):
-        return _kind_of(value.flat[0]) if value.size else None
-    if plain_value(value) is value:
-        return None
-    if not hasattr(value, "dtype"):
-        return Kind.SPAN if is_foreign(value, "pandas", "Timedelta") else Kind.TIME
-    usual = {"float64": Kind.FLOAT, "int64": Kind.INT, "bool": Kind.BOOL}.get(value.dtype.name)
-    return usual or {"f": Kind.SHORT_FLOAT, "U": Kind.TEXT}.get(value.dtype.kind, Kind.SHORT_INT)
+def _members(value: Any) -> Iterator[tuple[str, Any]]:
+    """With their names, where they have any."""
+    yield from (("", each) for each in gc.get_referents(value))
+    named = value if isinstance(value, dict) else getattr(value, "__dict__", {})
+    yield from ((key, each) for key, each in named.items() if isinstance(key, str))
+    for field in *getattr(type(value), "__slots__", ()), *getattr(value, "_fields", ()):
+        yield field, getattr(value, field, None)
 
 
-def _holders(name: str, value: Any) -> Iterator[tuple[Kind, str]]:
-    """The names under which the job may find such values inside this one."""
-    waiting, seen = [(name, value)], {}
-    while waiting:
-        inner, part = waiting.pop()
-        if kind := _kind_of(part):
-            yield from ((kind, name), (kind, inner))
-        elif id(part) not in seen and not isinstance(part, type | FunctionType | ModuleType):
-            seen[id(part)] = part
-            waiting += [(inner, each) for each in gc.get_referents(part)]
-            members = part if isinstance(part, dict) else getattr(part, "__dict__", {})
-            waiting += [(key, each) for key, each in members.items() if isinstance(key, str)]
-            for field in *getattr(type(part), "__slots__", ()), *getattr(part, "_fields", ()):
-                waiting.append((field, getattr(part, field, None)))
-            if isinstance(part, functools.partial) and inspect.isfunction(part.func):
-                waiting += zip(part.func.__code__.co_varnames, part.args)
-
-
-def _inside(definition: Any) -> Iterable[tuple[str, Any]]:
-    if isinstance(definition, type):
-        return vars(definition).items()
-    parameters = inspect.signature(definition, follow_wrapped=False).parameters.values()
-    return [(each.name, each.default) for each in parameters]
+def _inside(definition: Any) -> Iterator[tuple[str, Any]]:
+    for name, value in vars(definition).items():
+        if not name.startswith("__"):
+            yield name, value
+            yield from [] if callable(value) else [(definition.__name__, value)]
+    if isinstance(definition, FunctionType):
+        parameters = inspect.signature(definition, follow_wrapped=False).parameters.values()
+        yield from ((each.name, each.default) for each in parameters)
 
 
 def _only_of_pandas() -> set[str]:
@@ -102,129 +103,41 @@ def _only_of_numpy(kind: Kind) -> set[str]:
     return set() if kind is Kind.TEXT else {name for name in theirs if not name.startswith("_")}
 
 
-def _name_of(node: ast.AST) -> str:
-    return str(getattr(node, "id", None) or getattr(node, "attr", ""))
-
-
-def _changed_names(target: ast.AST) -> Iterator[str]:
-    if isinstance(target, ast.Tuple | ast.List):
-        yield from (name for each in target.elts for name in _changed_names(each))
-    elif isinstance(target, ast.Subscript | ast.Starred):
-        yield from _changed_names(target.value)
-    elif isinstance(target, ast.Call) and isinstance(target.func, ast.Attribute):
-        yield from _changed_names(target.func.value)
-    elif name := _name_of(target):
-        yield name
-
-
-def _parts(node: ast.AST) -> Iterator[ast.AST]:
-    """Those that its value is made from."""
-    if isinstance(node, ast.Call):
-        skipped = _CHOOSING.get(_name_of(node.func), [])
-        yield node.func
-        yield from (each for place, each in enumerate(node.args) if place not in skipped)
-        yield from (each for each in node.keywords if each.arg not in ("key", "maxlen", "k"))
-        return
-    for field, part in ast.iter_fields(node):
-        if field not in ("test", "slice", "generators"):
-            yield from (
-                e for e in (part if isinstance(part, list) else [part]) if isinstance(e, ast.AST)
-            )
-
-
-def _stores(node: ast.AST) -> Iterator[tuple[ast.expr, list[str]]]:
-    """What a call puts in a container, with that container's names."""
-    if isinstance(node, ast.Call) and _name_of(node.func) in _STORE:
-        yield from (
-            (each, list(_changed_names(node)))
-            for each in node.args[_name_of(node.func) in ("insert", "setdefault") :]
-        )
-    elif isinstance(node, ast.Call) and _name_of(node.func) in _STORE_IN_FIRST:
-        yield from ((each, list(_changed_names(node.args[0]))) for each in node.args[1:])
-
-
-def _aliases(
-    nodes: list[ast.AST], arguments: list[tuple[ast.expr, str]]
-) -> Iterator[tuple[ast.expr, Iterable[str]]]:
-    """What is put in a container under one name is there under the name that it came from."""
-    filled = {name for node in nodes for _, names in _stores(node) for name in names}
-    given = list(arguments)
-    for node in nodes:
-        match node:
-            case ast.Subscript(_, _, ast.Store()):
-                filled.update(_changed_names(node))
-            case ast.Assign([ast.Name(name)], value) | ast.For(ast.Name(name), value):
-                given.append((value, name))
-    for value, name in given:
-        if name in filled and not isinstance(value, ast.Tuple | ast.List):
-            yield ast.Name(name), list(_changed_names(value))
-
-
-def _flows(nodes: list[ast.AST]) -> Iterator[tuple[ast.expr, Iterable[str]]]:
-    """Expressions, each with the names that may get its value."""
-    functions: dict[str, list[_Function]] = {}
-    for node in nodes:
-        if isinstance(node, ast.FunctionDef):
-            functions.setdefault(node.name, []).append(node)
-        elif isinstance(node, ast.ClassDef):
-            methods = (each for each in node.body if isinstance(each, ast.FunctionDef))
-            functions[node.name] = [each for each in methods if each.name == "__init__"]
-        elif isinstance(node, ast.Assign) and isinstance(node.value, ast.Lambda):
-            functions.setdefault(_name_of(node.targets[0]), []).append(node.value)
-    arguments: list[tuple[ast.expr, str]] = []
-    for node in nodes:
-        yield from _stores(node)
-        if isinstance(node, ast.arguments):
-            named = [*node.posonlyargs, *node.args][::-1]
-            defaults = *zip(node.defaults[::-1], named), *zip(node.kw_defaults, node.kwonlyargs)
-            yield from ((value, [each.arg]) for value, each in defaults if value)
-        elif isinstance(node, ast.Assign):
-            yield node.value, [name for each in node.targets for name in _changed_names(each)]
-        elif isinstance(node, ast.AugAssign):
-            yield ast.BinOp(node.target, node.op, node.value), list(_changed_names(node.target))
-        elif isinstance(node, ast.AnnAssign | ast.NamedExpr) and node.value:
-            yield node.value, list(_changed_names(node.target))
-        elif isinstance(node, ast.For | ast.comprehension):
-            yield node.iter, list(_changed_names(node.target))
-        elif isinstance(node, ast.FunctionDef):
-            ends = (
-                n.value
-                for n in ast.walk(node)
-                if isinstance(n, ast.Return | ast.Yield | ast.YieldFrom)
-            )
-            yield from ((value, [node.name]) for value in ends if value)
-        elif isinstance(node, ast.Call):
-            yield from ((each.value, [each.arg]) for each in node.keywords if each.arg)
-            for given in node.args + [each.value for each in node.keywords]:  # As for map().
-                called = functions.get(_name_of(given), [])
-                for function in called + ([given] if isinstance(given, ast.Lambda) else []):
-                    names = [each.arg for each in function.args.args]
-                    items = [each for each in _parts(node) if each is not given]
-                    yield from ((each, names) for each in node.args if each in items)
-            for function in functions.get(_name_of(node.func), ()):
-                names = [each.arg for each in (*function.args.posonlyargs, *function.args.args)]
-                names = names[names[:1] in (["self"], ["cls"]) :]
-                arguments += zip(node.args, names)
-    yield from ((each, [name]) for each, name in arguments)
-    yield from _aliases(nodes, arguments)
+def _passes_on_an_argument(method: ast.FunctionDef, parents: Mapping[ast.AST, ast.AST]) -> bool:
+    """Whether it does more with one than ask for its class or an attribute."""
+    given = {each.arg for each in ast.walk(method.args) if isinstance(each, ast.arg)} - {"self"}
+    users = [parents[n] for n in ast.walk(method) if isinstance(n, ast.Name) and n.id in given]
+    return not all(
+        isinstance(user, ast.Attribute) or name_of(getattr(user, "func", user)) == "isinstance"
+        for user in users
+    )
 
 
 class _Uses:
     """Of the values of one kind."""
 
     def __init__(
-        self, kind: Kind, names: set[str], bare: set[str], nodes: list[ast.AST], plain: set[ast.AST]
+        self, kind: Kind, sent: _Sent, nodes: list[ast.AST], routes: Routes, plain: set[ast.AST]
     ) -> None:
-        """`bare` are those of the `names` that are such a value, and do not just contain one.
-        `plain` are uses of them that have been converted."""
-        self._plain = plain
-        self._kind, self._names, self._bare = kind, names, bare
+        """`plain` are uses of them that have been converted."""
+        self._kind, self._bare, self._routes, self._plain = kind, sent.bare, routes, plain
+        self._names = set(sent.holders[kind])
         self._bools: set[str] = set()
-        self._truths = set(names) if kind is Kind.BOOL else set()
+        self._truths = set(self._names) if kind is Kind.BOOL else set()
         self._is_time = kind in (Kind.TIME, Kind.SPAN)
-        flows, size = list(_flows(nodes)), None
-        self._lacking = _only_of_pandas() if self._is_time else _only_of_numpy(kind)
-        self._lacking -= {node.name for node in nodes if isinstance(node, ast.FunctionDef)}
+        defined = {node.name for node in nodes if isinstance(node, ast.FunctionDef)}
+        self._lacking = (_only_of_pandas() if self._is_time else _only_of_numpy(kind)) - defined
+        self._make_plain = _MAKE_PLAIN - defined
+        self._unknown_fills: list[ast.expr] = []
+        flows, size = list(routes.flows), None
+        for value, container in routes.fills:
+            if (names := routes.names_for(container)) is None:
+                self._unknown_fills.append(value)
+            flows.append((value, list(names or ())))
+        lambdas: list[ast.expr] = [node for node in nodes if isinstance(node, ast.Lambda)]
+        for definition, name in sent.definitions:
+            made: list[ast.expr] = lambdas if definition == "<lambda>" else [ast.Name(definition)]
+            flows += [(each, [name]) for each in made]
         while size != (size := len(self._names) + len(self._truths) + len(self._bools)):
             for value, targets in flows:
                 self._bools.update(targets if self._is_bool(value) else ())
@@ -232,43 +145,47 @@ class _Uses:
                 self._truths.update(targets if self.is_truth(value) else ())
 
     def holds(self, node: ast.AST) -> bool:
-        if _name_of(node) in self._names:
+        if name_of(node) in self._names:
             return node not in self._plain
-        if isinstance(node, ast.Call) and _name_of(node.func) in _MAKE_PLAIN:
+        if isinstance(node, ast.Call) and name_of(node.func) in self._make_plain - self._names:
             return False
-        if isinstance(node, ast.Attribute) and node.attr in _MAKE_PLAIN:
+        if isinstance(node, ast.Attribute) and node.attr in _PARTS_OF_TIMES and self._is_time:
             return False
         if isinstance(node, ast.Compare):
-            is_plain = isinstance(node.ops[0], ast.In | ast.NotIn | ast.Is | ast.IsNot)
+            is_plain = all(
+                isinstance(op, ast.In | ast.NotIn | ast.Is | ast.IsNot) for op in node.ops
+            )
             if is_plain or self._is_time or self._kind is Kind.TEXT:
                 return False
         if isinstance(node, ast.JoinedStr) or isinstance(getattr(node, "op", None), ast.Not):
             return False
-        return any(map(self.holds, _parts(node)))
+        return any(map(self.holds, parts(node)))
 
     def is_truth(self, node: ast.AST) -> bool:
-        """Whether it may be a NumPy bool."""
-        if isinstance(node, ast.BoolOp):
-            return any(map(self.is_truth, node.values))
-        if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitAnd | ast.BitOr | ast.BitXor):
-            return self.is_truth(node.left) or self.is_truth(node.right)
-        if isinstance(node, ast.Compare):
-            return self.holds(node)
-        return _name_of(node.func if isinstance(node, ast.Call) else node) in self._truths
+        """Whether it may be a NumPy bool, or hold one."""
+        match node:
+            case _ if not self.holds(node):
+                return False
+            case ast.Compare():
+                return True
+            case ast.BinOp(left, op, right) if not isinstance(
+                op, ast.BitAnd | ast.BitOr | ast.BitXor
+            ):
+                return any(isinstance(e, _CONTAINERS) and self.is_truth(e) for e in (left, right))
+            case ast.Call(ast.Name("sum")):
+                return False
+        return name_of(node) in self._truths or any(map(self.is_truth, parts(node)))
 
     def _is_bool(self, node: ast.AST) -> bool:
         """Whether it may be a bool of either kind, or a container of them."""
         match node:
             case ast.Compare() | ast.Constant(bool()) | ast.UnaryOp(ast.Not()):
                 return True
-            case ast.Call(function, [*_, last]) if _name_of(function) in ("get", "defaultdict"):
-                return _name_of(last) == "bool" or self._is_bool(last)
+            case ast.Call(function, [*_, last]) if name_of(function) in ("get", "defaultdict"):
+                return name_of(last) == "bool" or self._is_bool(last)
             case ast.Subscript(container):
                 return self._is_bool(container)
-        return self.is_truth(node) or _name_of(node) in self._bools
-
-    def _has_truth(self, node: ast.AST) -> bool:
-        return self.is_truth(node) or (self.holds(node) and any(map(self._has_truth, _parts(node))))
+        return self.is_truth(node) or name_of(node) in self._bools
 
     def _shows_items(self, node: ast.AST) -> bool:
         """Whether its text may hold such a value's `repr`."""
@@ -290,82 +207,91 @@ class _Uses:
                 return True
         return self._kind is Kind.SHORT_INT
 
-    def differs(self, node: ast.AST) -> bool:
+    def _differs(self, node: ast.AST) -> bool:
         match node:
+            case ast.BinOp(ast.Constant(str(text)), ast.Mod(), right) if re.search(
+                "%[^%a-z]*[ra]", text
+            ):
+                return self.holds(right)
             case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
                 return self._operation_differs(op, left, right)
             case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
-                return self.is_truth(operand)
-            case ast.Compare(left, [ast.Is() | ast.IsNot()], [ast.Constant(bool())]):
-                return self.is_truth(left)
-            case ast.Match(subject):
-                return self.is_truth(subject)
+                return self.is_truth(operand) or (
+                    self._kind is Kind.SHORT_INT and self.holds(operand)
+                )
+            case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
+                is_none = any(getattr(each, "value", 0) is None for each in (left, right))
+                return not is_none and (self.is_truth(left) or self.is_truth(right))
             case ast.FormattedValue(value, conversion):
                 is_repr = conversion in (ord("r"), ord("a"))
                 return self.holds(value) if is_repr else self._shows_items(value)
             case ast.Attribute(value, attribute):
-                return self._lacks(value, attribute)
-            case ast.Call(function, [first, *rest]):
-                name = _name_of(function)
-                if name == "round":
-                    return self.is_truth(first)
-                if name == "dumps" and self._kind is Kind.FLOAT:  # It is a float's subclass.
-                    return self._has_truth(first)
-                if name == "partial" and _name_of(first) == "round":
-                    return self._kind is Kind.FLOAT and bool(node.keywords)
-                if name in ("getattr", "hasattr") and rest and isinstance(rest[0], ast.Constant):
-                    return self._lacks(first, rest[0].value)
-                if name in KEEP_THE_TYPE:
-                    is_checked = isinstance(first, ast.GeneratorExp | ast.ListComp)
-                    is_integer = self._kind in (Kind.INT, Kind.SHORT_INT)
-                    return is_integer and self.holds(first) and not is_checked
-                if name == "str" and self._shows_items(first):
-                    return True
-                return name in _SEE_TYPES and self.holds(first)
+                return self._lacks(value, attribute) or (
+                    attribute[:2] == "__" and self.holds(value)
+                )
+            case ast.FunctionDef(name) if name[:2] == "__" and not name.endswith("init__"):
+                return name in self._names or _passes_on_an_argument(node, self._routes.parents)
+            case ast.Name(name):
+                return name in _SEE_ALL
+            case ast.Call(function, given, keywords):
+                given = [*given, *(each.value for each in keywords)]
+                return any(map(self.holds, given)) and self._call_differs(function, given)
         return False
 
+    def _call_differs(self, function: ast.expr, given: list[ast.expr]) -> bool:
+        name, is_integer = name_of(function), self._kind in (Kind.INT, Kind.SHORT_INT)
+        if name in ("sum", "prod", "abs", "pow", "divmod") and self._kind is Kind.SHORT_INT:
+            return True
+        if name == "sum" and any(map(self.holds, given[1:])):
+            return True
+        if name in KEEP_THE_TYPE and not isinstance(given[0], ast.GeneratorExp | ast.ListComp):
+            return is_integer or self.is_truth(given[0])
+        if name in _TAKE_NO_INTEGER and self._kind is not Kind.FLOAT:  # That is a float's subclass.
+            return True
+        if name in ("round", "range", "prod", *_TAKE_NO_INTEGER, *KEEP_THE_TYPE):
+            return any(map(self.is_truth, given))
+        if name == "format" and isinstance(function, ast.Attribute):
+            text = getattr(function.value, "value", None)
+            return not isinstance(text, str) or "!" in text
+        return name == "str" and self._shows_items(given[0])
 
-def refuse_differences(
+    def is_shown_alike(self, nodes: list[ast.AST]) -> bool:
+        """Whether plain values do, with the checks of foreign_checks.py."""
+        used = (node for node in nodes if isinstance(node, ast.expr) and self.holds(node))
+        return not (
+            any(map(self.holds, self._unknown_fills))
+            or any(map(self._differs, nodes))
+            or not all(map(self._routes.is_known_use, used))
+        )
+
+
+def plan_checks(
     params: Mapping[str, Any],
     variables: list[tuple[str, Any]],
     definitions: Iterable[Any],
     trees: list[ast.AST],
-) -> Checks | None:
-    """Returns what must be checked as the job runs."""
-    inside = (
-        pair
-        for each in definitions
-        if isinstance(each, type | FunctionType)
-        for pair in _inside(each)
-    )
-    holders: dict[Kind, dict[str, None]] = {}
-    bare = set()
-    for name, value in *params.items(), *variables, *inside:
-        bare.update([name] if _kind_of(value) else [])
-        for kind, holder in _holders(name, value):
-            holders.setdefault(kind, {})[holder] = None
+    samples: Mapping[Kind, list[Any]],
+) -> Checks:
+    """`samples` are of the values that are sent, of each kind."""
+    own = [each for each in definitions if isinstance(each, type | FunctionType)]
+    sent = _Sent([*params.items(), *variables, *(pair for each in own for pair in _inside(each))])
+    if Kind.SHORT_FLOAT in samples:
+        raise Refused(
+            f"'{next(iter(sent.holders[Kind.SHORT_FLOAT]), 'a value')}' holds "
+            f"{Kind.SHORT_FLOAT.value}, which rounds whatever it meets, and the cluster has no "
+            "NumPy; convert it with item() or tolist()"
+        )
     nodes = [node for tree in trees for node in ast.walk(tree)]
     plain = {use for tree in trees for use in converted_uses(getattr(tree, "body"))}
-    checked: dict[Kind, tuple[str, _Uses]] = {}
-    for kind, names in holders.items():
-        is_time = kind in (Kind.TIME, Kind.SPAN)
-        method = "to_pydatetime() or to_pytimedelta()" if is_time else "item() or tolist()"
-        advice = (
-            f"and the cluster has no {'pandas' if is_time else 'NumPy'}; convert it with {method}"
-        )
-        subject = f"'{next(iter(names))}' holds {kind.value}"
-        if kind is Kind.SHORT_FLOAT:
-            raise Refused(f"{subject}, which rounds whatever it meets, {advice}")
-        uses = _Uses(kind, set(names), bare, nodes, plain)
-        if use := next(filter(uses.differs, nodes), None):
-            shown = ast.unparse(use).partition("\n")[0]
-            raise Refused(f"{subject}, with which `{shown}` may act otherwise, {advice}")
-        if kind is not Kind.TEXT:
-            checked[kind] = subject, uses
+    has_defaultdict = sent.has_defaultdict or any(name_of(n) == "defaultdict" for n in nodes)
+    routes = Routes(nodes, {*params, *(name for name, _ in variables)}, has_defaultdict)
+    uses = {kind: _Uses(kind, sent, nodes, routes, plain) for kind in samples}
+    is_found = not sent.has_hidden and all(sent.holders[kind] for kind in samples)
+    is_alike = is_found and all(each.is_shown_alike(nodes) for each in uses.values())
 
     def of(kinds: Iterable[Kind], test: Callable[[_Uses, ast.AST], bool]) -> Callable[..., bool]:
-        chosen = [checked[kind][1] for kind in kinds if kind in checked]
-        return lambda node: any(test(uses, node) for uses in chosen)
+        chosen = [uses[kind] for kind in kinds if kind in uses and is_alike]
+        return lambda node: any(test(each, node) for each in chosen)
 
     numbers = Kind.FLOAT, Kind.INT, Kind.SHORT_INT, Kind.BOOL
     flow = Flow(
@@ -373,7 +299,7 @@ def refuse_differences(
         integer=of([Kind.INT, Kind.SHORT_INT], _Uses.holds),
         truth=of(numbers, _Uses.is_truth),
         time=of([Kind.TIME, Kind.SPAN], _Uses.holds),
+        text=of([Kind.TEXT], _Uses.holds),
         plain=plain,
     )
-    subject = " and ".join(subject for subject, _ in checked.values())
-    return Checks(subject, flow, params, variables, nodes) if checked else None
+    return Checks(flow, params, variables, nodes, libraries(samples), not is_alike)

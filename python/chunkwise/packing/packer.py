@@ -360,7 +360,7 @@ class Packer:
         if self._checks:
             body: Any = definition.node.body
             parts = body if isinstance(body, list) else [body]
-            edits += self._checks.edits(parts, definition.file.lines, definition.file.name)
+            edits += self._checks.edits(parts, definition.file.lines)
         return *edits, *edit_totals(definition, self.totals)
 
     def _send_state(self, function: FunctionType, definition: Definition) -> None:

@@ -34,7 +34,7 @@ from typing import Any, Protocol
 
 from ..errors import InvalidInput, Refused
 from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
-from .foreign import plain_value
+from .foreign import Kind, common_kind, kind_of, plain_value
 from .sets import is_plain_subclass, layout_of, unusual_layout
 from .support.describing import VIEWS, dict_of
 from .support.members import FIELD_OPTIONS
@@ -210,7 +210,7 @@ class ValueWriter:
         """`shared` are the ids of objects that are reached more than once."""
         self.repeated: set[int] = set()
         self.aliases = Aliases()
-        self.has_foreign = False  # It has written a value of NumPy or pandas.
+        self.foreign: dict[Kind, list[Any]] = {}  # Some of the values of NumPy and pandas.
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self._linker = linker
         self._shared = shared
@@ -238,9 +238,8 @@ class ValueWriter:
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
-        if (scalar := plain_value(value)) is not value:
-            self.has_foreign = True
-            return self.write(scalar, module)
+        if foreign := kind_of(value):
+            return self._foreign(foreign, value, self.write(plain_value(value), module))
         self.aliases.note(value)
         place: Global | None
         if kind is decimal.Context and value is decimal.getcontext():
@@ -293,13 +292,18 @@ class ValueWriter:
         kind = type(value)
         if isinstance(value, dict | set | frozenset):
             refuse_stale_hashes(value)
+        if kind is list and (foreign := common_kind(value)):  # One call is far cheaper than many.
+            plain = self._items(map(plain_value, value), module)
+            return self._foreign(foreign, value[0], f"[{plain}]")
+        if kind is dict and (foreign := common_kind(value.values())):
+            plain = self._pairs(zip(value, map(plain_value, value.values())), module)
+            return self._foreign(foreign, next(iter(value.values())), plain)
         if kind is list:
             return f"[{self._items(value, module)}]"
         if kind is tuple:
             return f"({self._items(value, module)})"
         if kind is dict:
-            pairs = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in value.items())
-            return f"{{{', '.join(pairs)}}}"
+            return self._pairs(value.items(), module)
         if kind in (set, frozenset):
             if layout := unusual_layout(value):
                 arguments = self._items([kind, list(value), *layout], module)
@@ -374,6 +378,14 @@ class ValueWriter:
 
     def _items(self, values: Iterable[Any], module: str) -> str:
         return "".join([f"{self.write(value, module)}, " for value in values]).rstrip()
+
+    def _pairs(self, pairs: Iterable[tuple[Any, Any]], module: str) -> str:
+        written = (f"{self.write(k, module)}: {self.write(v, module)}" for k, v in pairs)
+        return f"{{{', '.join(written)}}}"
+
+    def _foreign(self, kind: Kind, sample: Any, plain: str) -> str:
+        self.foreign.setdefault(kind, []).append(sample)
+        return f"{SUPPORT}.foreign({kind.name!r}, {plain})"
 
     def _call(self, function: Any, arguments: Iterable[Any], module: str) -> str:
         return f"{self.write(function, module)}({self._items(arguments, module)})"

@@ -189,14 +189,14 @@ def edit_totals(definition: Definition, totals: Totals) -> tuple[Edit, ...]:
     return _edits_of_totals(definition.node, definition.file.lines, totals)
 
 
-def edited_source(source: str, filename: str, checks: Checks | None) -> str:
+def edited_source(source: str, checks: Checks | None) -> str:
     """The text to send for a Source."""
     has_totals = IS_NEWER and ".total()" in source and "Counter" in source
     if not ((has_totals or checks) and (tree := _parsed(source))):
         return source
     lines = re.split(r"\r\n?|\n", source)
     edited = {number: line.encode() for number, line in enumerate(lines, 1)}
-    edits = checks.edits(tree.body, lines, filename) if checks else []
+    edits = checks.edits(tree.body, lines) if checks else []
     if has_totals:
         totals = Totals.BY_TYPE if _OTHER_TOTAL.search(source) else Totals.AS_SUMS
         edits += _edits_of_totals(tree, lines, totals)

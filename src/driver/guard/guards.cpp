@@ -15,6 +15,7 @@
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "driver/guard/zone_names.h"
+#include "driver/support.h"
 #include "frontend/interrupt.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
@@ -86,13 +87,17 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
     }));
     return noted ? 0 : -1;
   }
-  if (name == "chunkwise.refuse" && Py_SIZE(arguments) == 2) {  // From a check of the client's.
-    const auto text = [&](int i) { return text_of(PyTuple_GET_ITEM(arguments, i)); };
-    return for_python([&]() -> py::object { refuse_at(text(0), text(1)); }), -1;
-  }
-  if (name == kSecondRecordAsDictEvent) {
-    const auto noted = py::reinterpret_steal<py::object>(
-        for_python([]() -> py::object { return require_second_tables_as_dicts(), py::none(); }));
+  if (among(name, {"chunkwise.refuse", kStandInsEvent, kSecondRecordAsDictEvent})) {
+    const auto noted = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
+      if (name == kStandInsEvent) {
+        require_stand_ins();
+      } else if (name == kSecondRecordAsDictEvent) {
+        require_second_tables_as_dicts();
+      } else if (Py_SIZE(arguments) == 1) {  // From a stand-in of the client's.
+        refuse_at(find_caller().line, text_of(PyTuple_GET_ITEM(arguments, 0)));
+      }
+      return py::none();
+    }));
     return noted ? 0 : -1;
   }
   const auto found = std::ranges::find_if(

@@ -11,6 +11,7 @@
 #include "driver/result/flat_result.h"
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
+#include "driver/support.h"
 #include "driver/words/watched_number.h"
 
 namespace chunkwise {
@@ -81,6 +82,7 @@ Value storable(py::handle field) {
   if (!value.bound()) value = scalar_to_value(words::unwatched(field));
   if (value.bound() && column_type_of(value.kind())) return value;
   if (value.kind() == Kind::kNone) return value;
+  if (const py::object plain = without_stand_in(field); !plain.is(field)) return storable(plain);
   const py::object datetime = library_object("datetime.datetime");
   const py::object utc = library_object("datetime.timezone.utc");
   if (py::type::handle_of(field).is(library_object("datetime.date"))) {

@@ -9,12 +9,12 @@ import functools
 import inspect
 import re
 
-from . import checking, describing, members, originals, rebuilding
+from . import checking, describing, members, originals, rebuilding, stand_ins
 
 _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 
 
 @functools.cache
-def support_text() -> str:
-    parts = members, describing, rebuilding, originals, checking
+def support_text(has_foreign: bool) -> str:
+    parts = [members, describing, rebuilding, originals, checking] + [stand_ins] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))

@@ -12,7 +12,7 @@ from typing import Any
 from .describing import Description, describe
 from .members import members_of
 from .originals import Originals, watch_originals
-from .rebuilding import return_hooks, take_hooks
+from .rebuilding import plain_of, return_hooks, take_hooks
 
 hashes_texts_alike = False
 scanned_columns: set[tuple[str, ...]] = set()  # Of the tables of which records have been sent.
@@ -49,7 +49,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
         type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for number, calls, results in expected["caches"]:
-        cached, description = definitions[number], Description(definitions)
+        cached, description = definitions[number], Description(definitions, plain_of)
         for (arguments, keywords), result in zip(_find(*calls), results):
             with contextlib.redirect_stdout(io.StringIO()):  # The client has seen that already.
                 again = cached(*arguments, **keywords)
@@ -58,7 +58,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
                 return f"{name} has cached a result that it no longer gives; use cache_clear()"
     variables = [(name, _find(module, name)) for module, name in expected["variables"]]
     variables += [(f"parameter '{name}'", value) for name, value in parameters.items()]
-    description = describe(definitions, variables)
+    description = describe(definitions, variables, plain=plain_of)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
         _note_scanned(description)

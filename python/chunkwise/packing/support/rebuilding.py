@@ -4,6 +4,7 @@ import abc
 import collections
 import functools
 import sys
+from collections.abc import Callable
 from typing import Any
 
 from .members import fields_of
@@ -111,3 +112,34 @@ def take_hooks(*hooks: tuple[type, str]) -> list[tuple[type, str, Any]]:
 def return_hooks(taken: list[tuple[type, str, Any]]) -> None:
     for hook in taken:
         type.__setattr__(*hook)
+
+
+# By kind, what makes one of stand_ins.py from a plain value.
+stand_in_classes: dict[str, Callable[[Any], Any]] = {}
+has_stand_ins = False  # In this run. The driver sets it when it starts a job again for them.
+
+
+def use_stand_ins() -> None:
+    global has_stand_ins
+    has_stand_ins = True
+
+
+def foreign(kind: str, value: Any) -> Any:
+    """For a value of NumPy or pandas, or a list or dict of them."""
+    if not has_stand_ins:
+        return value
+    make = stand_in_classes[kind]
+    if type(value) is dict:
+        return {key: make(each) for key, each in value.items()}
+    return list(map(make, value)) if type(value) is list else make(value)
+
+
+class StandIn:
+    __slots__ = ()
+
+    def _plain(self) -> Any:
+        raise NotImplementedError
+
+
+def plain_of(value: Any) -> Any:
+    return value._plain() if issubclass(type(value), StandIn) else value

@@ -1,0 +1,359 @@
+"""Classes that act in the cluster as NumPy's numbers and pandas' times do.
+
+They have the same bases as those, so the library treats them alike wherever they get to. Each does
+only what tests/client/test_stand_ins.py shows to agree, and refuses the job for the rest. Pieces
+cannot take them, so a job gets them only if plain values are not shown to do.
+"""
+
+import datetime
+import math
+import numbers
+import operator
+import sys
+from collections.abc import Callable
+from typing import Any, NoReturn
+
+from .rebuilding import StandIn, plain_of, stand_in_classes
+
+_SIGNS = {
+    **{"add": "+", "sub": "-", "mul": "*", "truediv": "/", "floordiv": "//", "mod": "%"},
+    **{"pow": "**", "and": "&", "or": "|", "xor": "^", "lshift": "<<", "rshift": ">>"},
+}
+_COMPARISONS = {"eq": "==", "ne": "!=", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
+
+
+class _Foreign(StandIn):
+    __slots__ = ()
+    # From `describe_libraries`.
+    _title = "a NumPy number"
+    _real_names: frozenset[str] = frozenset()
+    _text = "{!r}"
+
+    def _refuse(self, what: str) -> NoReturn:
+        why = (
+            f"use {what} while it holds {self._title}, as the cluster has no such library; pass "
+            "its item(), to_pydatetime() or to_pytimedelta()"
+        )
+        sys.audit("chunkwise.refuse", why)
+        raise RuntimeError(why)
+
+    def _refuse_operation(self, name: str, left: Any, right: Any) -> NoReturn:
+        left, right = (
+            repr(plain_of(x)) if isinstance(x, numbers.Number) else type(x).__name__
+            for x in (left, right)
+        )
+        self._refuse(f"`{left} {(_SIGNS | _COMPARISONS)[name]} {right}`")
+
+    def __getattr__(self, name: str) -> Any:
+        if name in self._real_names:
+            self._refuse(f"`.{name}`")
+        raise AttributeError(f"'{type(self).__name__}' object has no attribute '{name}'")
+
+    def __repr__(self) -> str:
+        return self._text.format(self._plain()) if self._text else self._refuse("`repr`")
+
+    def __hash__(self) -> int:
+        return hash(self._plain())
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        """A result has the plain value."""
+        value = self._plain()
+        is_time = isinstance(value, datetime.datetime | datetime.timedelta)
+        return value.__reduce_ex__(protocol) if is_time else (type(value), (value,))
+
+    def __deepcopy__(self, _memo: Any = None) -> Any:
+        return self
+
+    __copy__ = __deepcopy__
+
+
+def _give_operators(kind: type, operate: Callable[[Any, str, Any, Any], Any], names: Any) -> None:
+    for name in names:
+        setattr(kind, f"__{name}__", lambda x, y, name=name: operate(x, name, x, y))
+        if name in _SIGNS:
+            setattr(kind, f"__r{name}__", lambda x, y, name=name: operate(x, name, y, x))
+
+
+class _Number(_Foreign):
+    __slots__ = ()
+
+    def item(self) -> Any:
+        return self._plain()
+
+    tolist = item
+
+    def __bool__(self) -> bool:
+        return bool(self._plain())
+
+    def __int__(self) -> int:
+        return int(self._plain())
+
+    def __float__(self) -> float:
+        return float(self._plain())
+
+    def __str__(self) -> str:
+        return str(self._plain())
+
+    def __format__(self, spec: str) -> str:
+        return format(self._plain(), spec)
+
+    def __neg__(self) -> Any:
+        return self._like(-self._plain(), "-")
+
+    def __pos__(self) -> Any:
+        return self._like(+self._plain(), "+")
+
+    def __abs__(self) -> Any:
+        return self._like(abs(self._plain()), "abs")
+
+    def __divmod__(self: Any, other: Any) -> Any:
+        rest = self % other
+        return self // other, rest
+
+    def __rdivmod__(self: Any, other: Any) -> Any:
+        rest = other % self
+        return other // self, rest
+
+    @property
+    def real(self) -> Any:
+        return self
+
+    @property
+    def imag(self) -> Any:
+        return self._refuse("`.imag`")
+
+    def conjugate(self) -> Any:
+        return self._refuse("`.conjugate`")
+
+    def _like(self, value: Any, operation: str) -> Any:
+        if type(self) not in (_Float, _Integer) or _is_wide(value):
+            self._refuse(f"`{operation}` of {self}")
+        return type(self)(value)  # type: ignore[call-arg]
+
+    def _rounded(self, digits: Any) -> Any:
+        if digits is None:
+            return round(self._plain())
+        value, digits = float(self), operator.index(digits)
+        if not math.isfinite(value) or (digits >= 0 and isinstance(self, _Integer)):
+            return self
+        if abs(digits) > 22 or abs(value) > 2**53:
+            self._refuse(f"`round({self}, {digits})`")
+        if digits < 0:
+            return self._like(round(value / 10.0**-digits, 0) * 10.0**-digits, "round")
+        return self._like(round(value * 10.0**digits, 0) / 10.0**digits, "round")
+
+
+class _Float(_Number, float):
+    __slots__ = ()
+
+    def _plain(self) -> float:
+        return float.__float__(self)
+
+    def __round__(self, ndigits: Any = None) -> Any:
+        return self._rounded(ndigits)
+
+
+class _Boxed(_Number):
+    """NumPy's integers and bools are no instances of `int`."""
+
+    __slots__ = ("_value",)
+    _value: int
+
+    def _plain(self) -> int:
+        return self._value
+
+
+class _Integer(_Boxed):
+    __slots__ = ()
+    denominator = 1
+    numerator = _Number.real
+
+    def __init__(self, value: Any = 0) -> None:
+        self._value = int(value)
+
+    def __index__(self) -> int:
+        return self._value
+
+    def __invert__(self) -> Any:
+        return self._like(~self._value, "~")
+
+    def __round__(self, ndigits: Any = None) -> Any:
+        return self._rounded(ndigits)
+
+
+class _ShortInteger(_Integer):
+    """Of any other width or sign."""
+
+    __slots__ = ()
+
+
+class _Bool(_Boxed):
+    __slots__ = ()
+
+    def __new__(cls, value: Any = False) -> Any:
+        return _TRUTHS[bool(value)]
+
+    def __invert__(self) -> Any:
+        return _Bool(not self._value)
+
+    def __repr__(self) -> str:
+        return f"np.{self._value}_" if "np" in self._text else str(self._value)
+
+
+_TRUTHS = object.__new__(_Bool), object.__new__(_Bool)
+_TRUTHS[0]._value, _TRUTHS[1]._value = False, True
+
+
+def _is_wide(value: Any) -> bool:
+    return isinstance(value, int) and not -(2**63) <= value < 2**63
+
+
+def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
+    x, y = plain_of(left), plain_of(right)
+    operation, other = getattr(operator, f"__{name}__"), y if own is left else x
+    if isinstance(right if own is left else left, _Time):
+        return NotImplemented
+    if type(other) not in (int, float, bool):
+        is_sequence = isinstance(other, str | bytes | list | tuple)
+        if is_sequence and name == "mul" and isinstance(own, _Integer):
+            return operation(x, y)
+        is_text = isinstance(other, str) and name in ("eq", "ne")
+        if not is_text and (hasattr(other, "__len__") or isinstance(other, int | float | complex)):
+            own._refuse_operation(name, left, right)
+        result = operation(x, y)  # NumPy hands any other object its plain value.
+        return _Bool(result) if is_text else result
+    if _is_wide(other) and not (isinstance(own, _Integer) and name in _COMPARISONS):
+        own._refuse_operation(name, left, right)
+    if float in (type(x), type(y)) or name == "truediv":
+        x, y = float(x), float(y)
+    if name in _COMPARISONS:
+        return _Bool(operation(x, y))
+    result = None
+    if type(x) is type(y) is bool:
+        if name in ("add", "mul", "and", "or", "xor"):
+            return _Bool(operation(x, y))
+    elif _ShortInteger not in (type(left), type(right)):
+        is_whole = type(x) is not float and name in ("pow", "lshift", "rshift")
+        try:
+            result = None if is_whole and not 0 <= y < 64 else operation(x, y)
+        except (ArithmeticError, TypeError):
+            pass
+    if type(result) not in (int, float) or _is_wide(result):
+        own._refuse_operation(name, left, right)
+    return _Float(result) if type(result) is float else _Integer(result)
+
+
+class _Text(_Foreign, str):
+    __slots__ = ()
+
+    def _plain(self) -> str:
+        return str.__str__(self)
+
+    item = _plain
+
+
+class _Time(_Foreign):
+    __slots__ = ()
+    _text = ""
+    _grain = datetime.timedelta.resolution  # The coarsest unit among those that were sent.
+
+
+class _Timestamp(_Time, datetime.datetime):
+    __slots__ = ()
+
+    def _plain(self) -> datetime.datetime:
+        return datetime.datetime.combine(self.date(), self.timetz())
+
+    to_pydatetime = _plain
+
+    def replace(self, *parts: Any, **named: Any) -> Any:
+        return _as_time(self._plain().replace(*parts, **named))
+
+    def astimezone(self, tz: Any = None) -> Any:
+        if not (tz and self.tzinfo):
+            self._refuse("`.astimezone` without two zones")
+        return _as_time(self._plain().astimezone(tz))
+
+
+class _Timedelta(_Time, datetime.timedelta):
+    __slots__ = ()
+
+    def _plain(self) -> datetime.timedelta:
+        return datetime.timedelta(self.days, self.seconds, self.microseconds)
+
+    to_pytimedelta = _plain
+
+    def total_seconds(self) -> float:
+        return self.days * 86400 + self.seconds + self.microseconds / 1_000_000
+
+    def __str__(self) -> str:
+        clock = (datetime.datetime.min + self._plain() % datetime.timedelta(1)).time()
+        return f"{self.days} days {'+' * (self.days < 0)}{clock}"
+
+    def __neg__(self) -> Any:
+        return _as_time(-self._plain())
+
+    def __pos__(self) -> Any:
+        return self
+
+    def __abs__(self) -> Any:
+        return _as_time(abs(self._plain()))
+
+    __divmod__ = _Number.__divmod__
+    __rdivmod__ = _Number.__rdivmod__
+
+
+def _as_time(value: Any) -> Any:
+    if type(value) is datetime.timedelta:
+        return _Timedelta(value.days, value.seconds, value.microseconds)
+    if type(value) is datetime.datetime:
+        return _Timestamp.combine(value.date(), value.timetz())
+    return value
+
+
+def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
+    x, y = plain_of(left), plain_of(right)
+    for each in x, y:
+        # In a zone with summer time, pandas adds hours otherwise than datetime does.
+        if (zone := getattr(each, "tzinfo", None)) and zone.utcoffset(None) is None:
+            own._refuse(f"a time in {zone}")
+    is_scaled = isinstance(x, int | float) or isinstance(y, int | float)
+    try:
+        result = getattr(operator, f"__{name}__")(x, y)
+    except (ArithmeticError, TypeError, ValueError):
+        own._refuse_operation(name, left, right)
+    if is_scaled:  # It cuts the result down to its unit.
+        span, factor = (x, y) if own is left else (y, x)
+        if type(factor) is bool or _ShortInteger in (type(left), type(right)):
+            own._refuse_operation(name, left, right)
+        ticks = span // datetime.timedelta.resolution
+        exact = ticks * factor if name == "mul" else ticks / factor
+        if exact != result // datetime.timedelta.resolution or result % own._grain:
+            own._refuse_operation(name, left, right)
+    return _as_time(result)
+
+
+def describe_libraries(kinds: dict[str, tuple[str, str, str, str]], grain: int) -> None:
+    """For each class: its name, its title in a refusal, the format of its `repr`, and the names
+    that the real one has. `grain` is in microseconds."""
+    _Time._grain = datetime.timedelta(microseconds=grain)
+    for key, (name, title, text, names) in kinds.items():
+        kind = _CLASSES[key]
+        kind.__name__ = kind.__qualname__ = name
+        kind._title, kind._text, kind._real_names = title, text, frozenset(names.split())
+        stand_in_classes[key] = _as_time if key in ("TIME", "SPAN") else kind
+
+
+_CLASSES: dict[str, Any] = {
+    "FLOAT": _Float,
+    "INT": _Integer,
+    "SHORT_INT": _ShortInteger,
+    "BOOL": _Bool,
+    "TEXT": _Text,
+    "TIME": _Timestamp,
+    "SPAN": _Timedelta,
+}
+_give_operators(_Number, _operate_on_numbers, _SIGNS | _COMPARISONS)
+_give_operators(_Timestamp, _operate_on_times, ["add", "sub"])
+_give_operators(_Timedelta, _operate_on_times, "add sub mul truediv floordiv mod".split())
+numbers.Integral.register(_Integer)
