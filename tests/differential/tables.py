@@ -23,8 +23,11 @@ class Table:
 
     def records(self):
         names = list(self.columns)
-        # A scanned record's text is a dict's.
-        members = {"__repr__": lambda record: repr({c: getattr(record, c) for c in names})}
+        # A scanned record's text and length are a dict's.
+        members = {
+            "__repr__": lambda record: repr({c: getattr(record, c) for c in names}),
+            "__len__": lambda record: len(names),
+        }
         record = dataclasses.make_dataclass(
             "Record", names, namespace=members, frozen=True, slots=True, eq=False
         )
