@@ -19,6 +19,8 @@ terms, each miss counts against, and 9 bits stop the load. These rows are never 
 
 All but one of the 24 had a price such as 14.98 beside 9.99 and 4.99.
 
+The same trial showed that the older rule for a last row that holds half of the sum refused 12 plain files. Without a word it now takes four terms, no text, and half of the row's numbers.
+
 **Still open.** The 13 have a few groups of one row or of tiny numbers, as `N,,15` above 6 and 9, which plain files have as often. Subtotals are also missed if the first 10,000 rows show too few of them.
 
 **Tests.** `test_totals_without_a_word` and those below it in `tests/system/test_load_totals.py`.

@@ -326,3 +326,23 @@ def test_a_header_in_quotes_below_an_export_is_no_record(load):
 def test_only_the_number_of_a_page_may_differ_in_a_title(load, first, later):
     text = f"{first},\nmonth,n\nJan,5\n{later},\nmonth,n\nJan,7\n"
     assert "line 4: this looks like the title of a second table" in load(text, "--key month")
+
+
+@pytest.mark.parametrize(
+    "rows, line",
+    [
+        ("A,x,5\nB,y,6\nTotal,,11\n", 4),
+        (",,88.25\nA,x,50.5\nB,y,30.25\nC,z,7.5\n", 2),
+        ("A,x,5\n,,-----\nB,y,6\n", 3),
+        (",,(kg)\nA,x,5\n", 2),
+        ("A,x,5\nJune,,\nshop,city,n\nB,y,6\n", 3),
+        ("A,x,5\ncity,shop,n\ny,B,6\n", 3),
+        ("A,x,5\n\nPrinted by Ann,,\n", 4),
+    ],
+)
+def test_a_later_file_and_a_table_that_exists_get_the_same_checks(load, table, rows, line):
+    header = "shop,city,n\n"
+    assert f"1.csv, line {line}: " in load([header + "Inn,Bonn,1\n", header + rows], "--key shop")
+    existing = table({"shop": "str", "city": "str?", "n": "str?"}, "shop")
+    assert f"0.csv, line {line}: " in load(header + rows, table=existing)
+    assert list(existing.scan()) == []

@@ -216,6 +216,8 @@ def test_the_margins_of_pandas_are_totals(load):
     "text",
     [
         "coupon,order,n\nSAVE,1,2\nSAVE,2,3\nSAVE,3,1\n,4,6\nSAVE,5,5\n,6,4\n",
+        "shop,a,b,c\nx,5,3,4\ny,6,2,7\nz,7,1,2\ny,4,1,3\ny,4,,8\n",
+        "shop,a,b,c\nx,4.5,1,3\nz,14,8,5\ny,7,2,8\nw,1,5,7\n,9.5,8,1\n",
         "debit,credit\n200,\n100,\n,10\n10,\n,20\n200,\n,10\n,20\n",
     ],
 )

@@ -314,19 +314,20 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   size_t sums = 0;
   size_t progressions = 0;  // Of those. 1, 2, 3 may be counting.
   size_t others = 0;
+  size_t halves = 0;
   uint64_t most_terms = 0;
   for (const size_t place : row.numbers) {
     Match match = Match::kNone;
     bool counts = false;
     bool counts_on = false;
+    bool is_half = false;
     for (const size_t mark : {0U, 1U}) {
       const double number = number_in(fields[place], mark).value_or(0);
       const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
       const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
       counts |= number != 0 && terms > 0;
       if (number == 0 || terms < least_terms) continue;
-      row.is_half |=
-          is_outer && terms > 2 && is_near(2 * number, sum, kFloatShare) && &start == &starts_[0];
+      is_half |= terms > (row.label_place ? 2 : 3) && is_near(2 * number, sum, kFloatShare);
       if (may_be_rounded && is_near(number, sum, kRoundingShare))
         match = std::max(match, Match::kRounded);
       if (!is_near(number, sum, kFloatShare)) continue;
@@ -337,12 +338,16 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
     }
     best = std::max(best, match);
     progressions += counts_on ? 1 : 0;
+    halves += is_half ? 1 : 0;
     if (match != Match::kNone) {
       ++sums;
     } else if (counts && hash_of(fields[place]) != habits_[place].last_hash) {
       ++others;
     }
   }
+  // Without a word, one small number among several is half of its column's sum too often.
+  const bool are_halves = row.label_place || (!row.has_text && 2 * halves >= row.numbers.size());
+  row.is_half |= is_outer && halves > 0 && are_halves && &start == &starts_[0];
   const bool only_counts_on = sums == progressions;
   if (best <= row.match || (only_counts_on && (!likely || others > 0))) return;
   if (!likely && !row.leads && sums < others) return;
