@@ -7,7 +7,12 @@ brings a difference out. `tests/client/test_agreement.py` and `versions.txt` tes
 
 **A second search.** Of 120 jobs that the developers (models) wrote from the releases' notes, 38 still differed on 3.14. The text of `Optional` and `Union`, and `strptime`'s check of an ISO week, are now matched.
 Ten more uses are refused, such as `UserDict.get` with `__missing__`. So is a possessive count on a group, which later patch releases of 3.11 match otherwise too.
-A `tee` of a `tee` changed within 3.12's patch releases. Refusing it as the job ran was built and taken out, as it also refused `pairwise` of a `tee`, on which all agree.
 
-**Still open.** An accepted name can still be used in a way that differs, as in `type(Optional[int])` on 3.14, that `tee`, or catching the error of a misuse. No list can be shown to be whole.
+**A third search** tried about 170 expressions, from what each accepted module has changed, with thousands of random inputs for the numeric and parsing functions. Four everyday uses differed on 3.14, all from patch releases or small notes:
+`textwrap.wrap` of a long word after a full line, the `time` of a UUID of version 6 or 7, an hour after a space in `strptime`, and a `tee` of a `tee`. The client now says whether it has each change, and the cluster follows it.
+Only a `tee` that the job calls itself is changed: an earlier attempt also caught our own `pairwise`. Odd fractions in `fromisoformat`, the class of a union and a few more are refused. `ReprEnum` had been refused for no reason, and is accepted.
+
+The cases are in `versions.txt`. Only jobs that name those functions pay: a call of Python for each long word, and a pattern for each time with a fraction.
+
+**Still open.** An accepted name can still be used in a way that differs. The search left `hypot` of numbers under 1e-308, the order of a set of IP networks, a few letters in `idna` and in patterns that ignore case, and catching the error of a misuse. No list can be shown to be whole.
 Only running the client's own Python in the cluster would close this, and [that was tried](rebuild-and-compare.md#a-cluster-on-a-newer-python).

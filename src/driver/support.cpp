@@ -110,9 +110,16 @@ Support::Support(const JobRequest& request, py::object module) : module_(std::mo
   names["lay_out_set"] = lay_out;
   static const py::handle dispute =
       py::cpp_function([](bool ipv4, bool ipv6, bool networks) {
-        follow_client({followed_client().minor, ipv4, ipv6, networks});
+        const ClientPython before = followed_client();
+        follow_client({before.minor, ipv4, ipv6, networks, before.later_changes});
       }).release();
   names["dispute_addresses"] = dispute;
+  static const py::handle follow = py::cpp_function([](const std::string& change) {
+                                     ClientPython client = followed_client();
+                                     client.later_changes.push_back(change);
+                                     follow_client(client);
+                                   }).release();
+  names["follow_change"] = follow;
   names["sum"] = sum_of_python(request.python_minor);
   checked(PyEval_EvalCode(compiled(request.support).ptr(), names.ptr(), names.ptr()));
   names["has_stand_ins"] = current_run().banned.contains(kPlainValues);

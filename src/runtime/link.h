@@ -24,9 +24,10 @@ struct ClientPython {
   bool differs_on_ipv4 = false;
   bool differs_on_ipv6 = false;
   bool differs_on_networks = false;
+  std::vector<std::string> later_changes;  // Those of driver/guard/client_python.cpp that it has.
 
   bool operator==(const ClientPython&) const = default;
-  CW_FIELDS(minor, differs_on_ipv4, differs_on_ipv6, differs_on_networks)
+  CW_FIELDS(minor, differs_on_ipv4, differs_on_ipv6, differs_on_networks, later_changes)
 };
 
 struct RoundArguments {

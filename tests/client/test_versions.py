@@ -107,8 +107,8 @@ def test_a_possessive_group_matches_as_here(notebook):
 
 
 @pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info < (3, 14), reason="the class changed in 3.14")
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="it changed in 3.12")
 def test_a_difference_that_is_on_no_list(notebook):
-    notebook.run("def job(rows): return type(typing.Optional[int]).__name__")
+    notebook.run("def job(rows): return [math.hypot(t.x * 1e-308, 3e-309) for t in rows]")
     with contextlib.suppress(chunkwise.Refused):
         notebook.compare()

@@ -42,7 +42,7 @@ _LIBRARY = {
         InvalidOperation Overflow ROUND_05UP ROUND_CEILING ROUND_DOWN ROUND_FLOOR ROUND_HALF_DOWN
         ROUND_HALF_EVEN ROUND_HALF_UP ROUND_UP Rounded getcontext localcontext setcontext""",
     "difflib": "SequenceMatcher get_close_matches",
-    "enum": "Enum Flag IntEnum IntFlag StrEnum auto unique",
+    "enum": "Enum Flag IntEnum IntFlag ReprEnum StrEnum auto unique",
     "fnmatch": "fnmatch fnmatchcase",
     "fractions": "Fraction",
     "functools": """cache cached_property cmp_to_key lru_cache partial partialmethod reduce

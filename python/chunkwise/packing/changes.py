@@ -48,6 +48,7 @@ _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_rela
     |full_match|parser|stem|suffix|suffixes""".replace(
     "\n    ", ""
 )
+_HINTS = "get_type_hints|__annotations__|fields"
 _REWORKED = "pathlib|ipaddress|NormalDist|array|Random|graphlib|urllib|Fraction"
 _CSV_OPTIONS = "<lineterminator=>|<skipinitialspace=>|<dialect=>"
 _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expand"
@@ -89,11 +90,7 @@ CHANGES = [
     Change(13, "the error of dataclasses.replace", "dataclasses <init=> replace", _ANY),
     Change(13, "SimpleNamespace of a dict", "<SimpleNamespace of 1>", _TYPE),
     Change(14, "partial as a method", "<partial in a class>"),
-    Change(
-        14,
-        "the text of a type hint",
-        "Optional|Union get_type_hints|__annotations__|fields <shows an object>",
-    ),
+    Change(14, "the text of a type hint", f"Optional|Union {_HINTS} <shows an object>"),
     Change(12, "the module of a made dataclass", "make_dataclass __module__"),
     Change(12, "UserDict.get with __missing__", "UserDict <def __missing__> get"),
     Change(12, "the name of a lambda in a comprehension", "<Lambda> <ListComp> __qualname__"),
@@ -103,7 +100,15 @@ CHANGES = [
     Change(13, "auto() after a member that is a text", "<auto beside a text>"),
     Change(13, "super() in a dataclass with slots", "dataclass <slots=> <super of 0>", _TYPE),
     Change(14, "the class of Optional and Union", "Optional|Union UnionType"),
+    Change(14, "the class of Optional and Union", "<class of a union>"),
+    Change(14, "the class of Optional and Union", f"Optional|Union {_HINTS} <class of a hint>"),
+    Change(13, "the error of _replace", "<_replace of a dict>", f"{_VALUE} {_TYPE}"),
+    Change(14, "pow of three with __rpow__", "__rpow__ <pow of 3>", _TYPE),
+    Change(12, "whether a slice or a read-only view hashes", "Hashable slice|MappingProxyType"),
     # The library.
+    Change(12, "csv's numbers with an escape", "reader|DictReader <quoting=> <escapechar=>"),
+    Change(14, "the versions of a UUID", "UUID <version=>", _VALUE),
+    Change(13, "hashlib with data=", "hashlib <data=>", _TYPE),
     Change(12, "suppress of an exception group", "suppress ExceptionGroup|BaseExceptionGroup"),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
     Change(14, "reduce with initial=", "reduce <initial=>", _TYPE),

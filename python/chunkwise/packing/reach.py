@@ -286,6 +286,11 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
     yield f"<{type(node).__name__}>"
     if any(not _is_plainly_scalar(each) for each in _shown_by(node)):
         yield "<shows an object>"
+    if _is_asked_its_class(node, parent):
+        yield from ["<class of a union>"] * _is_union(node)
+        is_variable = isinstance(node, ast.Name) and not _is_class(node)
+        if _name(node) == "type" or (is_variable and _name(parent) == "__name__"):
+            yield "<class of a hint>"
     if isinstance(node, ast.Name | ast.Attribute):
         yield from _marks_of_name(node, parents)
     elif isinstance(node, ast.Constant):
@@ -338,6 +343,22 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
         calls = {(_callee(n), len(n.args)) for n in ast.walk(node) if isinstance(n, ast.Call)}
         if calls & {("locals", 0), ("vars", 0), ("eval", 1)}:
             yield "<locals in a comprehension>"
+
+
+def _is_asked_its_class(node: ast.AST, user: ast.AST | None) -> bool:
+    if isinstance(user, ast.Compare):
+        return _is_union(node) and any(isinstance(op, ast.Is | ast.IsNot) for op in user.ops)
+    if isinstance(user, ast.Call):
+        return _callee(user) in ("type", "callable") and node in user.args
+    return isinstance(user, ast.Attribute) and user.attr in ("__class__", "__name__")
+
+
+def _is_union(node: ast.AST) -> bool:
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.BitOr):
+        return any(
+            ast.unparse(e) in ("None", "int", "float", "str") for e in (node.left, node.right)
+        )
+    return isinstance(node, ast.Subscript) and _name(node.value) in ("Optional", "Union")
 
 
 def _marks_of_name(
@@ -410,6 +431,8 @@ def _tests(user: ast.AST) -> bool:
 def _marks_of_call(call: ast.Call, parent: ast.AST | None) -> Iterator[str]:
     name, count = _callee(call), len(call.args)
     yield f"<{name} of {count}>"
+    if name == "_replace" and any(each.arg is None for each in call.keywords):
+        yield "<_replace of a dict>"
     yield from ["<value of close>"] * (name == "close" and not isinstance(parent, ast.Expr))
     if name == "dir" or (name == "vars" and call.args and _is_class(call.args[0])):
         yield from ["<lists a class>"] * _is_listed(parent)

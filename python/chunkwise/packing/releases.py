@@ -4,9 +4,14 @@ A version number does not tell which fixes a Python has. So both sides answer th
 """
 
 import functools
+import itertools
 import re
 import sys
+import textwrap
+import uuid
 import zoneinfo
+from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 from .packer import Packer
@@ -28,6 +33,25 @@ _QUESTIONS = [
     ("urllib.parse", "urlunparse urlunsplit geturl", "{}.urlunsplit(('', '', '//a', '', ''))"),
     ("http.cookies", "SimpleCookie BaseCookie", "hasattr({}, '_has_control_character')"),
 ]
+
+
+def _works(function: Callable[..., object], *arguments: str) -> bool:
+    try:
+        function(*arguments)
+    except ValueError:
+        return False
+    return True
+
+
+# The changes that the cluster can follow (src/driver/guard/client_python.cpp): the words of which a
+# job that may reach one has any, and whether this Python has it.
+_LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
+    "textwrap": ("wrap fill shorten", lambda: textwrap.wrap("a bbb", 2)[0] == "a"),
+    "tee": ("tee", lambda: all(itertools.tee(it)[0] is not it for it in itertools.tee("a"))),
+    "hours": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%H")),
+    "uuid": ("UUID uuid", lambda: uuid.UUID("00000000-0001-7000-8000-000000000000").time == 1),
+    "fractions": ("fromisoformat", lambda: not _works(datetime.fromisoformat, "2026-01-01T10.5")),
+}
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 
@@ -45,6 +69,10 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
         differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
         packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")
     reached = words | {place.name for place in packer.standard}
+    for change, (users, has_it) in _LATER_CHANGES.items():
+        if any(user in reached or re.search(rf"\b{user}\b", others) for user in users.split()):
+            if has_it():
+                packer.units.add_statement(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
         if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"

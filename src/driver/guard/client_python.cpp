@@ -92,6 +92,9 @@ void watch_strftime(const char* owner) {
       py::handle format = PyTuple_GET_SIZE(given) > 0 ? PyTuple_GET_ITEM(given, 0) : nullptr;
       if (!format && named != nullptr) format = PyDict_GetItemString(named, "format");
       if (has_directive(format, '%', ":")) refuse("use %:z in a format");
+      if (format && PyUnicode_Check(format.ptr()) && format.contains(py::str("\0", 1))) {
+        refuse("put a null character in a format");
+      }
       static const py::handle year = PyUnicode_InternFromString("year");
       if (kHasYear && has_directive(format, '%', "YGCF") &&
           py::getattr(self, year).cast<int>() < 1000) {
@@ -230,6 +233,103 @@ void forget_global_addresses() {
   }
 }
 
+// A full line no longer gets an empty part of a long word, which kept the space at its end.
+void wrap_without_last_space() {
+  static const py::handle real = library_object("textwrap.TextWrapper").release();
+  static const py::handle wrapper = [] {
+    const py::cpp_function handle(
+        [](py::handle self, py::handle chunks, py::handle line, py::handle used, py::handle width) {
+          if (used < width || width < py::int_(1)) {
+            real.attr("_handle_long_word")(self, chunks, line, used, width);
+          }
+        });
+    const py::dict members(py::arg("_handle_long_word") =
+                               checked(PyInstanceMethod_New(handle.ptr())));
+    return library_object("builtins.type")("TextWrapper", py::make_tuple(real), members).release();
+  }();
+  replace(py::module_::import("textwrap"), "TextWrapper",
+          py::reinterpret_borrow<py::object>(wrapper));
+}
+
+// `tee` no longer gives back an iterator of its own as the first. Our models count on the old way.
+void copy_tees() {
+  const py::object function = library_object("itertools.tee");
+  static const auto real = std::bit_cast<_PyCFunctionFast>(PyCFunction_GetFunction(function.ptr()));
+  const _PyCFunctionFast call = [](PyObject* self, PyObject* const* all, Py_ssize_t count) {
+    return for_python([&] {
+      std::vector<PyObject*> given(all, all + count);
+      py::object copy;
+      if (count > 0 && std::string_view(Py_TYPE(all[0])->tp_name) == "itertools._tee" &&
+          find_caller().is_direct()) {
+        copy = py::handle(all[0]).attr("__copy__")();
+        given[0] = copy.ptr();
+      }
+      return checked(real(self, given.data(), count));
+    });
+  };
+  replace(function, std::bit_cast<PyCFunction>(call));
+}
+
+void read_hours_after_a_space() {
+  const py::module_ module = py::module_::import("_strptime");
+  const py::dict directives = module.attr("_TimeRE_cache");
+  for (const auto& [name, more] : {std::pair("H", R"(| \d))"), {"I", "| [1-9])"}}) {
+    const auto set = [module, directives, name](const std::string& pattern) {
+      directives[name] = pattern;
+      module.attr("_regex_cache").attr("clear")();
+    };
+    const auto old = directives[name].cast<std::string>();
+    undoings().emplace_back([set, old] { set(old); });
+    set(old.substr(0, old.size() - 1) + more);
+  }
+}
+
+// Fractions of an hour or a minute, empty ones, and those of an offset.
+template <bool kHasDate>
+void watch_iso_fractions() {
+  const py::object method = library_object(kHasDate ? "datetime.datetime" : "datetime.time");
+  static const PyCFunction real = PyCFunction_GetFunction(method.attr("fromisoformat").ptr());
+  static const py::handle usual =
+      library_object("re.compile")(kHasDate ? R"([-\dW]+.\d\d:?\d\d:?\d\d[.,]\d[^.,]*)"
+                                            : R"(T?\d\d:?\d\d:?\d\d[.,]\d[^.,]*)")
+          .release();
+  replace(method.attr("fromisoformat"), [](PyObject* type, PyObject* text) {
+    return for_python([&] {
+      py::object time = checked(real(type, text));
+      const auto has = [&](char mark) {
+        return PyUnicode_FindChar(text, mark, 0, PY_SSIZE_T_MAX, 1) >= 0;
+      };
+      if ((has('.') || has(',')) && usual.attr("fullmatch")(py::handle(text)).is_none()) {
+        refuse(fmt::format("read the fraction in {}", py::handle(text).cast<std::string>()));
+      }
+      return time;
+    });
+  });
+}
+
+void read_times_of_later_uuids() {
+  const py::object property = library_object("uuid.UUID").attr("time");
+  const py::object real = property.attr("fget");
+  const py::cpp_function getter([real](py::handle self) -> py::object {
+    const py::object high = py::getattr(self, "int") >> py::int_(64);
+    const py::object version = self.attr("version");
+    if (version.equal(py::int_(7))) return high >> py::int_(16);
+    if (!version.equal(py::int_(6))) return real(self);
+    return (high >> py::int_(16) << py::int_(12)) | (high & py::int_(0xfff));
+  });
+  undoings().emplace_back([property, real] { property.attr("__init__")(real); });
+  property.attr("__init__")(getter);
+}
+
+// These came in patch releases too, so the client says which it has (packing/releases.py).
+void follow_change(std::string_view change) {
+  if (change == "textwrap") wrap_without_last_space();
+  if (change == "tee") copy_tees();
+  if (change == "hours") read_hours_after_a_space();
+  if (change == "uuid") read_times_of_later_uuids();
+  if (change == "fractions") watch_iso_fractions<true>(), watch_iso_fractions<false>();
+}
+
 }  // namespace
 
 void follow_client(const ClientPython& client) {
@@ -251,6 +351,7 @@ void follow_client(const ClientPython& client) {
   if (client.minor >= kFirstPythonWithLongerRuns) watch_sorted_keys();
   if (client.minor >= kFirstPythonWithNewEscapes) watch_patterns();
   if (client.minor >= kFirstPythonWithOneUnion) show_unions_with_bars();
+  std::ranges::for_each(client.later_changes, follow_change);
   if (client.differs_on_ipv4) watch_ranges("IPv4Address", {"192.0.0.0/24"});
   if (client.differs_on_ipv6) {
     watch_ranges("IPv6Address", {"64:ff9b:1::/48", "2001::/23", "2002::/16", "3fff::/20"});
