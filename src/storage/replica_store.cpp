@@ -41,7 +41,7 @@ Task<> ReplicaStore::open() {
   const std::set<FileId> found = co_await files_.list();
   const std::set<FileId> named = manifest.files();
   for (const FileId id : found) {
-    if (named.contains(id)) continue;
+    if (named.contains(id) && !manifest.strays.contains(id)) continue;
     if (!is_whole) manifest.strays.insert(id);
     if (co_await files_.is_part_of_load(id)) manifest.staged.insert(id);
   }
@@ -52,6 +52,7 @@ Task<> ReplicaStore::open() {
   }
   for (const FileId id : manifest.files()) {
     co_await files_.open(id);
+    if (!files_.find(id) && manifest.staged.contains(id)) co_await files_.spare_if_unreadable(id);
   }
   co_await files_.sync(manifest.files());
   histories_ = std::move(manifest.histories);

@@ -54,9 +54,20 @@ Task<> SegmentFiles::sync(const std::set<FileId>& ids) {
 
 Task<bool> SegmentFiles::is_part_of_load(FileId id) {
   const SegmentPtr segment = co_await peek(id);
+  if (!segment) co_await spare_if_unreadable(id);
   if (!segment || segment->label().through) co_return false;
   co_await env_.disk().sync(file_name(id));
   co_return true;
+}
+
+Task<> SegmentFiles::spare_if_unreadable(FileId id) {
+  for (uint64_t offset = 0; true; offset += kScrubPieceBytes) {
+    auto piece = co_await attempt(env_.disk().read(file_name(id), offset, kScrubPieceBytes));
+    if (!piece) break;
+    if (!*piece || (*piece)->size() < kScrubPieceBytes) co_return;
+  }
+  CW_PROBE("storage.unreadable_file_spared");
+  files_.erase(id);
 }
 
 void SegmentFiles::adopt(FileId id, SegmentPtr segment) {

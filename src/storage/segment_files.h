@@ -28,8 +28,12 @@ class SegmentFiles {
   Task<> sync(const std::set<FileId>& ids);
   // The same, but the segment is only the caller's, and null if it cannot be had.
   Task<SegmentPtr> peek(FileId id);
-  // Whether one of the files found is a whole segment of a bulk load. It is then durable.
+  // Whether one of the files found is a whole segment of a bulk load. It is then durable. One
+  // that cannot be read may be, and is spared.
   Task<bool> is_part_of_load(FileId id);
+  // For one of the files found that could not be opened. If that is for a read that fails, it is
+  // left on the disk for a later start.
+  Task<> spare_if_unreadable(FileId id);
   // Null if it is not open.
   SegmentPtr find(FileId id) const;
 
