@@ -282,6 +282,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
 - [A page that crept out lost its snapshot](bug-a-slow-page-lost-its-snapshot.md)
 - [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
+- [A start destroyed what it could not read](bug-a-start-destroyed-what-it-could-not-read.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)

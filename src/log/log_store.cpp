@@ -1,7 +1,5 @@
 #include "log/log_store.h"
 
-#include <spdlog/spdlog.h>
-
 #include "io/reread.h"
 
 namespace chunkwise::raft {
@@ -9,21 +7,48 @@ namespace chunkwise::raft {
 namespace {
 
 constexpr const char* kName = "commit-log";
+constexpr const char* kAsideName = "commit-log-damaged";
 
-// A file that cannot be read is a damaged one.
-Task<std::optional<FileContents>> load_file(Env& env) {
-  auto bytes = co_await reread(env, [&] { return env.disk().read(kName); });
-  if (bytes) co_return *bytes ? std::optional(read_file(**bytes)) : std::nullopt;
-  spdlog::warn("{} cannot read its commit log: {}", env.address(), bytes.error().what());
-  co_return FileContents{.damaged = true};
+std::optional<Mark> load_mark(Env& env) {
+  const std::optional<Bytes> bytes = env.marks().get(kName);
+  return bytes ? read_mark(*bytes) : std::nullopt;
+}
+
+Task<Bytes> read_up_to_failure(Env& env) {
+  Bytes bytes;
+  for (const uint64_t step : {1U << 20, 4U << 10}) {
+    for (uint64_t size = step; size == step;) {
+      auto piece = co_await attempt(env.disk().read(kName, bytes.size(), step));
+      size = piece && *piece ? (*piece)->size() : 0;
+      if (size > 0) bytes += **piece;
+    }
+  }
+  co_return bytes;
 }
 
 }  // namespace
 
-Task<Start> load(Env& env) {
-  std::optional<FileContents> file = co_await load_file(env);
-  const std::optional<Bytes> bytes = env.marks().get(kName);
-  std::optional<Mark> mark = bytes ? read_mark(*bytes) : std::nullopt;
+Task<Reading> read_own_file(Env& env) {
+  auto whole = co_await reread(env, [&] { return env.disk().read(kName); });
+  if (whole) co_return Reading{whole.take()};
+  Reading reading{co_await read_up_to_failure(env)};
+  const std::optional<Mark> mark = load_mark(env);
+  if (!mark || !is_ordinary(read_file(*reading.bytes), *mark)) {
+    reading.trouble = whole.error().what();
+  }
+  co_return reading;
+}
+
+Task<Start> load(Env& env, Reading reading) {
+  std::optional<FileContents> file;
+  if (reading.bytes) file = read_file(*reading.bytes);
+  if (!reading.trouble.empty()) {
+    file->damaged = true;
+    co_await attempt(env.disk().rename(kName, kAsideName));
+  } else if (file && file->damaged && !reading.bytes->empty()) {
+    co_await attempt(env.disk().replace(kAsideName, std::move(*reading.bytes)));
+  }
+  std::optional<Mark> mark = load_mark(env);
   const Identity identity{env.cluster_id(), env.address(), {env.random().nonzero()}};
   Start start = recover(identity, std::move(file), mark);
   if (mark) {

@@ -6,8 +6,15 @@
 
 namespace chunkwise::raft {
 
-// Throws kInvalidInput for a file of another cluster or format version.
-Task<Start> load(Env& env);
+struct Reading {
+  std::optional<Bytes> bytes;  // As far as they can be read; none if there is no file.
+  std::string trouble;         // Why it cannot read the rest, if that may have been synced.
+};
+
+// This and the next throw kInvalidInput for a file of another cluster or format version.
+Task<Reading> read_own_file(Env& env);
+// The first write will replace the file, so one that is damaged or unread is first kept aside.
+Task<Start> load(Env& env, Reading reading);
 
 // Syncs `write`, then stores `mark`. It sets `file_size` at once. Throws kDiskFailure.
 Task<> store(Env& env, Write write, Mark mark, uint64_t& file_size);

@@ -43,7 +43,7 @@ class LogMember::Impl {
   }
 
   LogStatus status() const {
-    if (!raft_) return {.address = env_.address()};
+    if (!raft_) return {.address = env_.address(), .waiting = disk_trouble_};
     LogStatus status = raft_->status();
     status.applied = applied_;
     if (!disk_trouble_.empty()) status.waiting = disk_trouble_;
@@ -105,7 +105,7 @@ class LogMember::Impl {
 
  private:
   Task<> start() {
-    Result<raft::Start> start = co_await attempt(raft::load(env_));
+    Result<raft::Start> start = co_await attempt(load());
     if (!start) env_.halt(start.error().what());
     if (start->has_history && start->state.standing != Standing::kSound) {
       spdlog::info("{} cannot vouch for its commit log, and is recovering", env_.address());
@@ -115,11 +115,56 @@ class LogMember::Impl {
     raft_->set_landmark(landmark_.stamp());
     if (!seeds_.empty()) landmark_.set_seeded(true);
     if (landmark_.seeded() || had_seeds_) raft_->require_informed_witness();
+    if (trusted_unread_ && raft_->trust_disk()) landmark_.forget();
     serve();
     tasks_.spawn(call_witnesses());
     tasks_.spawn(run());
     tasks_.spawn(keep_time());
     tasks_.spawn(watch_file());
+  }
+
+  // A file that cannot be read now may be the only copy, and sound once the cause is mended. So it
+  // is given up only where the log can do without it, or on the operator's word.
+  Task<raft::Start> load() {
+    raft::Reading reading = co_await raft::read_own_file(env_);
+    if (reading.trouble.empty()) co_return co_await raft::load(env_, std::move(reading));
+    CW_PROBE("log.file_unreadable");
+    disk_trouble_ = fmt::format(
+        "{} cannot read its commit log, and keeps it as it is: {}. Mend that, and it goes on. Only "
+        "if the file is beyond repair does `chunkwise trust-disks --accept-loss` go on without it",
+        env_.address(), reading.trouble);
+    spdlog::warn(disk_trouble_);
+    Service meanwhile(env_.rpc());
+    meanwhile.serve<raft::Locate>(
+        [this](raft::Locate /*call*/) { return raft::Locate::Reply{status()}; });
+    meanwhile.serve<raft::TrustDisk>([this](raft::TrustDisk /*call*/) {
+      trusted_unread_ = true;
+      return status();
+    });
+    while (!reading.trouble.empty() && !trusted_unread_ && !co_await goes_on_without_it()) {
+      co_await env_.sleep(settings_.election_timeout);
+      reading = co_await raft::read_own_file(env_);
+    }
+    disk_trouble_.clear();
+    // An operator who gave up a file that has then been read has given up nothing.
+    trusted_unread_ = trusted_unread_ && !reading.trouble.empty();
+    co_return co_await raft::load(env_, std::move(reading));
+  }
+
+  // Whether the log has a leader, or would elect one if this member answered with an empty disk.
+  Task<bool> goes_on_without_it() {
+    if (referrer_ == nullptr) co_return false;
+    size_t with_logs = 0;
+    size_t voters = 0;
+    for (const LogStatus& other : co_await referrer_->survey()) {
+      if (other.leader == other.address) co_return true;
+      const auto own = std::ranges::find(other.seats, other.address, &LogSeatStatus::address);
+      if (own == other.seats.end() || !own->voter || other.standing == Standing::kBlank) continue;
+      ++with_logs;
+      voters =
+          std::max<size_t>(voters, std::ranges::count(other.seats, true, &LogSeatStatus::voter));
+    }
+    co_return with_logs > 0 && with_logs >= raft::Tally(voters).wide_quorum();
   }
 
   void serve() {
@@ -433,6 +478,7 @@ class LogMember::Impl {
   raft::Landmark landmark_{env_};
   Epoch data_held_;
   bool had_seeds_ = false;
+  bool trusted_unread_ = false;
   std::function<void(std::string_view)> screen_;
   std::optional<raft::Raft> raft_;  // None until the disk has been read.
   raft::Proposals proposals_;

@@ -9,10 +9,6 @@ namespace chunkwise::raft {
 
 namespace {
 
-bool is_ordinary(const FileContents& file, const Mark& mark) {
-  return file.state.incarnation == mark.state.incarnation && file.serial >= mark.serial;
-}
-
 // Neither a reboot nor a rollback may hide that a member had already lost everything.
 Standing after_losing(Standing before) {
   return before == Standing::kBlank ? Standing::kBlank : Standing::kDoubtful;
@@ -37,6 +33,10 @@ void require_cluster(const FileContents& file, ClusterId cluster) {
 }
 
 }  // namespace
+
+bool is_ordinary(const FileContents& file, const Mark& mark) {
+  return file.state.incarnation == mark.state.incarnation && file.serial >= mark.serial;
+}
 
 Start recover(const Identity& identity, std::optional<FileContents> file,
               std::optional<Mark> mark) {

@@ -24,4 +24,7 @@ struct Start {
 // Throws kInvalidInput if the file is of another cluster.
 Start recover(const Identity& identity, std::optional<FileContents> file, std::optional<Mark> mark);
 
+// Whether the file has every write that anybody has heard of.
+bool is_ordinary(const FileContents& file, const Mark& mark);
+
 }  // namespace chunkwise::raft
