@@ -6,7 +6,7 @@
 |---|---|---|
 | `--second-header skip`, given for a row of units, also dropped a record that equals the title | one word settled two questions | titles have `skip-titles`, and the note names the lines |
 | such a record was dropped directly above the repeated title | any number of title rows could precede a header | more than the file began with stop the load |
-| a survey's row of questions loaded, and so did the row of JSON below it, even with `skip` | only the first row was tried, and only by words above numbers | a question in a column that has none, and a word among the key's codes, are signs too. It still takes two. Up to four rows are tried |
+| a survey's row of questions loaded, and so did the row of JSON below it, even with `skip` | only the first row was tried, and only by words above numbers | a question in a column that has none, and a word among the key's codes, are signs too. It still takes two, in a row with no gap and no field like those below it. Up to four rows are tried |
 | `Bob,,` above a repeated header stopped a load that 0.2 got right | the title `June,,` looks the same | it is a record if the file shows so, see below |
 
 `skip` leaves out one row and the row of JSON. Any further row stops the load until its line is given, since a first record may have two words among numbers too.

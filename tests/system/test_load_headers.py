@@ -249,6 +249,8 @@ def test_further_rows_of_a_header_are_neither_loaded_nor_dropped_unasked(load):
     "text",
     [
         "id,ask,reply\nintro,How are you?,Fine\nend,See you?,Yes\nmid,Say more,No\n",
+        "id,age\nguest,unknown\nu1,74\nu2,unknown\nu3,57\n",
+        "id,code,ask\nguest,A56,How much is it?\nu1,A24,Say more\nu2,A7,Name one\n",
         "id,name,role\nroot,Root,admin\nu1,Ann,clerk\nu2,Bob,clerk\n",
         'id,a,b\n"{""x"":1}","{""y"":1}","{""z"":1}"\n"{""x"":2}","{""y"":1}","{""z"":1}"\n',
     ],
@@ -301,6 +303,7 @@ def test_a_title_with_another_year_begins_another_table(load, padding):
         ("shop,mail\n\nInn,a@example.org\n\nBar,\n\n", "", 2),
         (",shop,city\n0,inn,rome\n1,bar,nice\n", KEYLESS, 2),
         ("Shop,Amount\nInn,5\n", KEYLESS, 1),
+        ("id,age\nk0,unknown\nk1,43\n", KEYLESS, 2),
         ("ID,amount\nA1,5\n", KEYLESS, 1),
         ('"shop","a",b\n"Inn","x","y"\n"shop","a","b"\n"Bar","x","y"\n', "", 2),
     ],

@@ -335,11 +335,22 @@ bool LaterHeaders::continues_header(Fields fields, std::span<const SampledRow> b
   };
   const bool lacks_key =
       key_places_.empty() ? is_empty(0) : std::ranges::any_of(key_places_, is_empty);
-  if (signs > (lacks_key || !header_.is_named ? 0U : 1U)) return true;
+  if (signs > (lacks_key ? 0U : 1U)) return true;
+  // As "k0" is above "k1". A repeat of the row itself shows nothing.
+  const auto is_usual = [&](size_t place) {
+    return !is_blank(fields[place]) && std::ranges::any_of(below, [&](const SampledRow& row) {
+      return place < row.fields.size() &&
+             is_same_but_for_numbers(fields[place], row.fields[place]) &&
+             !std::ranges::equal(fields, row.fields);
+    });
+  };
+  if (signs > 0 && !header_.is_named && !is_usual(0)) return true;
   const auto is_in = [](const std::vector<size_t>& places, size_t place) {
     return std::ranges::count(places, place) > 0;
   };
+  bool is_like_a_record = false;
   for (size_t place = 0; place < std::min(fields.size(), header_.fields.size()); ++place) {
+    is_like_a_record |= is_absent(fields[place]) || is_usual(place);
     if (!is_word(fields[place])) continue;
     // Names for the parts of a column, as of a question with several answers.
     if (is_blank(header_.fields[place]) && is_empty(0) && is_in(header_.value_places, 0))
@@ -355,7 +366,7 @@ bool LaterHeaders::continues_header(Fields fields, std::span<const SampledRow> b
     const bool asks = is_question(fields[place]) && below.size() > 1 && share_it(is_question) == 0;
     signs += lacks_code || asks ? 1 : 0;
   }
-  return signs > 1;
+  return signs > 1 && !is_like_a_record;
 }
 
 bool LaterHeaders::begins_a_table(const CsvRow& row) const {
