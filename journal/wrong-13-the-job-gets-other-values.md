@@ -36,6 +36,9 @@ for one span in a thousand, and that half of a span whose unit is a second is ze
 
 Stand-ins for every job would be simpler, but pieces cannot take them, so a threshold from `quantile` would make a job sequential. Taking a mixed `sum` both with and without compensation was taken out: the true one lies between, and can differ where those two agree.
 
+A further independent tester (a model) found that a quotient of spans or a Fraction's product was taken for surely NumPy's, and so was rounded otherwise than in the release. Both now get stand-ins. It also found that a column was taken for a parameter of its name,
+and what `get` finds for its key; those jobs keep plain values.
+
 **Still open.** With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
 raises `TypeError`, as for a Decimal that is compared with its integer. NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 

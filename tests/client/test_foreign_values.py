@@ -215,6 +215,11 @@ HIDDEN = [
     "def f(): yield from [t.x * LIMIT for t in rows]\nfound = f()" + CENTS,
     "return [int((t.n > LIMIT) + t.name.endswith('1')) for t in rows]",
     "return statistics.mean(t.n * COUNT for t in rows)",
+    "span = datetime.timedelta\nreturn [round(span(t.id) / (COUNT * span(40)), 2) for t in rows]",
+    "return sum(datetime.timedelta(t.x) / (datetime.timedelta(1) * COUNT) for t in rows)",
+    "from fractions import Fraction\n"
+    "return [round(Fraction(t.id) * COUNT * 0.001, 2) for t in rows]",
+    "class Box:\n    k = LIMIT\nreturn [round(t.x * Box.k, 2) for t in rows]",
     "found = {}\nfor t in rows: found[t.x * LIMIT] = 1" + CENTS,
     "found = collections.defaultdict(int)\nfor t in rows: found[t.x * LIMIT]" + CENTS,
     "found = {}\nfor t in rows: found.setdefault(t.x * LIMIT, 1)" + CENTS,
@@ -291,6 +296,10 @@ PARALLEL = [
     "return [f'{t.name}: {math.log1p(t.x / LIMIT):.2f}' for t in rows if abs(t.x - LIMIT) < 4]",
     "return max((t for t in rows), key=lambda t: scaled(t.x, LIMIT)).id",
     "return sum(1 for t in rows if datetime.timedelta(t.n) > WEEK)",
+    "x = LIMIT\nreturn [round(t.x * 5, 2) for t in rows if t.n > x]",
+    "return ['%d: %.2f' % row for row in [(t.id, t.x * LIMIT) for t in rows]]",
+    "by = collections.defaultdict(list)\nfor t in rows: by[t.n].append(t.x)\n"
+    "return statistics.mean(by.get(COUNT, [0.0]))",
 ]
 
 

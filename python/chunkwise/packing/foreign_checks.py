@@ -19,13 +19,15 @@ from .values import SUPPORT
 MODULE = "_chunkwise_numpy"
 ALIAS = "_numpy_checks"  # Its name in the job's modules.
 
-# `doubt` returns only in a run that has stand-ins, and each check then does what the job says.
+# `doubt` returns only in a run that has stand-ins, and each edit then does what the job says.
 _HEAD = f"""\
-import builtins as plain
+import builtins
 from datetime import date, timedelta
 from decimal import Decimal
+IS_PLAIN = not {SUPPORT}.has_stand_ins
+plain = builtins if IS_PLAIN else {SUPPORT}
 def doubt():
-    if not {SUPPORT}.has_stand_ins: __import__('sys').audit('chunkwise.stand_ins')
+    if IS_PLAIN: __import__('sys').audit('chunkwise.stand_ins')
 def is_wide(x):
     return type(x) is int and (x > 9223372036854775807 or x < -9223372036854775808)
 def holds(x, kinds):
@@ -54,7 +56,8 @@ _DIVIDED = _SCALED.format("z * y != x")
 # Each kind of function: its parameters, its check, and what it gives. FLAG says that the operand is
 # surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
 _CHECKS = {
-    "divisor": ("y", f"if {_ZERO}: doubt()", "y"),
+    # A quotient of spans is plain, whatever has scaled them.
+    "divisor": ("y", f"if {_ZERO} or type(y) is timedelta: doubt()", "y"),
     "remainder": ("x, y", f"if {_ZERO} and not isinstance(x, str): doubt()", "x % y"),
     "divmod": ("x, y", f"if {_ZERO}: doubt()", "divmod(x, y)"),
     "fits": ("x", "if is_wide(x): doubt()", "x"),
@@ -65,7 +68,7 @@ _CHECKS = {
     "round": (
         "number, ndigits",
         "if rounds_alike(number, ndigits) or number != number: return round(number, ndigits)\n"
-        "if FLAG and abs(ndigits) <= 22: return numpy_round(number, ndigits)\n"
+        "if FLAG and IS_PLAIN and abs(ndigits) <= 22: return numpy_round(number, ndigits)\n"
         "if abs(ndigits) > 22 or numpy_round(number, ndigits) != round(number, ndigits): doubt()",
         "round(number, ndigits)",
     ),
@@ -238,8 +241,9 @@ class Checks:
     def _plan(self, node: ast.AST) -> Plan:
         flow = self._flow
         match node:
-            case ast.BinOp(ast.Constant(str()), ast.Mod(), right):
-                return self._plan_text(getattr(right, "elts", [right]))
+            case ast.BinOp(ast.Constant(str(text)), ast.Mod(), right):
+                is_shown = re.search(r"%(\(.*?\))?[^a-zA-Z]*s", text)
+                return self._plan_text(getattr(right, "elts", [right]) if is_shown else [])
             case ast.BinOp(left, op, right) if type(op) in _OF_TIMES and flow.time(node):
                 if flow.number(node):
                     return self._unchecked()

@@ -1,6 +1,6 @@
 """The routes by which a job's values get from one name to another.
 
-Names are not told apart by scope, nor attributes from variables. Only the routes here are known:
+Names are not told apart by scope, nor attributes by their objects. Only the routes here are known:
 `is_known_use` says whether a use of a value stays on them.
 """
 
@@ -17,7 +17,7 @@ _STORE_IN_FIRST = frozenset("heappush heappushpop heapreplace insort insort_left
 # The arguments that only count or test, and so are no part of what the call gives.
 _CHOOSING = {
     **dict.fromkeys(
-        "dropwhile filter filterfalse most_common nlargest nsmallest takewhile".split(), [0]
+        "dropwhile filter filterfalse get most_common nlargest nsmallest takewhile".split(), [0]
     ),
     **dict.fromkeys("combinations islice permutations round sample".split(), [1, 2, 3]),
 }
@@ -144,6 +144,14 @@ class Routes:
         self._arguments = {node.arg for node in nodes if isinstance(node, ast.arg)} - sent
         self._variables = self._arguments | {
             node.id for node in nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store
+        }
+        # Those that the job's code may give to an object, a class or a module.
+        self.attributes = {
+            name_of(node) or getattr(node, "name", "")
+            for node in nodes
+            if isinstance(node, ast.FunctionDef | ast.ClassDef)
+            or (isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store))
+            or isinstance(self.parents.get(self.parents.get(node, node)), ast.ClassDef)
         }
         for node in nodes:
             match node:

@@ -44,13 +44,14 @@ _HOLDERS = {
 class _Sent:
     """What the values that the client sends hold."""
 
-    def __init__(self, values: Iterable[tuple[str, Any]]) -> None:
+    def __init__(self, params: Mapping[str, Any], others: list[tuple[str, Any]]) -> None:
         self.holders: dict[Kind, dict[str, None]] = collections.defaultdict(dict)  # Their names.
         self.bare: set[str] = set()  # Those that are such a value, and do not just contain one.
         self.definitions: list[tuple[str, str]] = []  # A function or class, and a name that has it.
+        self.attributes = {name for name, _ in others}  # The names that an object may have.
         self.has_defaultdict = False
         self.has_hidden = False  # An object of the library holds such a value.
-        for name, value in values:
+        for name, value in *params.items(), *others:
             self.bare.update([name] if kind_of(value) else [])
             self._search(name, value)
 
@@ -69,7 +70,9 @@ class _Sent:
                 seen[id(part)] = part
                 self.has_defaultdict |= isinstance(part, collections.defaultdict)
                 is_hidden |= type(part) not in _HOLDERS and is_standard(type(part).__module__)
-                waiting += [(key or inner, each, is_hidden) for key, each in _members(part)]
+                members = list(_members(part))
+                self.attributes.update(key for key, _ in members)
+                waiting += [(key or inner, each, is_hidden) for key, each in members]
 
 
 def _members(value: Any) -> Iterator[tuple[str, Any]]:
@@ -122,6 +125,7 @@ class _Uses:
         """`plain` are uses of them that have been converted."""
         self._kind, self._bare, self._routes, self._plain = kind, sent.bare, routes, plain
         self._names = set(sent.holders[kind])
+        self._attributes = routes.attributes | sent.attributes
         self._bools: set[str] = set()
         self._truths = set(self._names) if kind is Kind.BOOL else set()
         self._is_time = kind in (Kind.TIME, Kind.SPAN)
@@ -145,7 +149,8 @@ class _Uses:
                 self._truths.update(targets if self.is_truth(value) else ())
 
     def holds(self, node: ast.AST) -> bool:
-        if name_of(node) in self._names:
+        is_other = isinstance(node, ast.Attribute) and node.attr not in self._attributes
+        if name_of(node) in self._names and not is_other:
             return node not in self._plain
         if isinstance(node, ast.Call) and name_of(node.func) in self._make_plain - self._names:
             return False
@@ -274,7 +279,7 @@ def plan_checks(
 ) -> Checks:
     """`samples` are of the values that are sent, of each kind."""
     own = [each for each in definitions if isinstance(each, type | FunctionType)]
-    sent = _Sent([*params.items(), *variables, *(pair for each in own for pair in _inside(each))])
+    sent = _Sent(params, [*variables, *(pair for each in own for pair in _inside(each))])
     if Kind.SHORT_FLOAT in samples:
         raise Refused(
             f"'{next(iter(sent.holders[Kind.SHORT_FLOAT]), 'a value')}' holds "
@@ -287,7 +292,14 @@ def plan_checks(
     routes = Routes(nodes, {*params, *(name for name, _ in variables)}, has_defaultdict)
     uses = {kind: _Uses(kind, sent, nodes, routes, plain) for kind in samples}
     is_found = not sent.has_hidden and all(sent.holders[kind] for kind in samples)
-    is_alike = is_found and all(each.is_shown_alike(nodes) for each in uses.values())
+    # A Fraction takes NumPy's numbers, and gives plain floats.
+    words = {*(name for name, _ in sent.definitions), *map(name_of, nodes)}
+    words.update(node.name for node in nodes if isinstance(node, ast.alias))
+    is_alike = (
+        is_found
+        and "Fraction" not in words
+        and all(each.is_shown_alike(nodes) for each in uses.values())
+    )
 
     def of(kinds: Iterable[Kind], test: Callable[[_Uses, ast.AST], bool]) -> Callable[..., bool]:
         chosen = [uses[kind] for kind in kinds if kind in uses and is_alike]
