@@ -32,7 +32,21 @@ announces a long outcome, and waits its turn as a large result does. Texts are e
 
 ## Writes that are read back at once
 
-The same 32 writes, each followed by three reads of its record, took nodes to 433 to 596 MiB (three runs): the write buffer was encoded for the readers beside its flush. A large encoding now waits
-for the merges' quarter too, for at most 5 s, as a disk may hang. Four runs then gave 358 to 496.
+The same 32 writes, each followed by three reads of its record, took nodes to 433 to 596 MiB (three runs): the write buffer was encoded for the readers beside its flush. Making a large encoding wait
+for the merges' quarter gave 358 to 496 MiB. But readers kept those layers long after the flush, each its own generation, and nobody counted them.
 
-**That is left open**, as an expected failure that depends on a race. The margin is thin, and the encoded layers that readers hold are still counted by nobody.
+They now count until their last reader has gone. Past 1/24 of the budget, a reader has the writes flushed and reads the file, or encodes them after all if that takes 5 s. With three nodes on four cores:
+
+| budget | each of 32 clients writes | before | after |
+|--:|---|--:|--:|
+| 512 | 14 MiB | 412, in 17.6 s | 405, in 15.7 s |
+| 512 | three records of 11 MiB | 468, in 25 s | 425, in 21 s |
+| 256 | 7 MiB | 245, in 19.5 s | 185, in 15.8 s |
+| 256 | 15 MiB | 338 | 273 |
+
+The last passed the budget with no reads too, at 269: a node needs about twelve copies of a record beside nearly half of such a small budget. Charging an oversize merge to the requests' share changed nothing.
+So the largest batch now falls from 33 MiB at a budget of 512 to 7 at 256. Tests: `ReplicaTest.ReadersThatStayHoldOnlyTheirShareOfMemory`, and the bursts that are read back in `test_node_memory.py`.
+
+With a job in place of the reads, nodes of 256 MiB use 208 to 224, or 277 if the pages that their processes share count once for each.
+
+**Cost.** A small node whose jobs hold their share flushes more often.

@@ -111,7 +111,8 @@ View Replica::view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& r
   }
   if (!recent_.covers(snapshot)) {
     const RecentWrites::Step step = recent_.plan_encoding();
-    recent_.finish(step, step.run(merge_rules(layers_.size())));
+    Layer layer = step.run(merge_rules(layers_.size()));
+    recent_.finish(step, retired() ? std::move(layer) : store_->upkeep_->count(std::move(layer)));
     if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
   }
   recent_.append_layers(view.layers, snapshot);

@@ -123,6 +123,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   uint64_t seals_ = 0;   // How often batches have left it.
   Semaphore flush_turn_{1};
   Semaphore encode_turn_{1};
+  bool flush_wanted_ = false;  // By a reader.
   bool tidying_ = false;
   bool compacting_ = false;
   Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.

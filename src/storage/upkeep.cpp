@@ -37,8 +37,10 @@ std::vector<Layer> with_own_mappings(std::vector<Layer> layers) {
 
 // Its input as records, its output by column, and that joined.
 constexpr uint64_t kCopiesInMerge = 3;
-// Only a large encoding for readers waits for other merges, and not for ever: the disk may hang.
-constexpr uint64_t kMemoryPerWaitingByte = 8;
+// Past their share of memory, readers wait for a flush and read its file. They do not for a few
+// writes, and not for ever: the disk may hang.
+constexpr uint64_t kMemoryPerReadersByte = 24;
+constexpr uint64_t kFewWrittenBytes = 64 << 10;
 constexpr Duration kReadersPatience = 5s;
 // A repair gives up on a seal that waits. That one goes on, and leaves little for the next attempt.
 constexpr uint64_t kMemoryPerSealedByte = 32;
@@ -79,7 +81,7 @@ void Upkeep::notice_writes(Replica& replica) {
   }
   const RecentWrites& recent = replica.recent_;
   if (!replica.tidying_ && recent.is_being_read(store_.env_.now()) &&
-      (recent.is_far_behind() || recent.plan_merge())) {
+      (recent.is_far_behind() || recent.plan_merge()) && has_room_to_encode(replica)) {
     replica.tidying_ = true;
     tasks_.spawn(tidy(replica.shared_from_this()));
   }
@@ -101,7 +103,7 @@ Task<> Upkeep::repeat(Signal& wanted, Task<> (Upkeep::*pass)()) {
 Task<> Upkeep::tend_memory() {
   if (store_.memory_bytes() >= store_.settings_.memory_bytes) co_await store_.sync();
   const auto is_full = [&](const Replica* replica) {
-    return replica->memory_bytes() >= store_.settings_.flush_bytes;
+    return replica->flush_wanted_ || replica->memory_bytes() >= store_.settings_.flush_bytes;
   };
   if (std::ranges::none_of(store_.unflushed_, is_full)) co_return;
   std::vector<Task<>> work;
@@ -211,11 +213,16 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
     columns.recurring = recent.has_much_in(keys, columns.columns);
     return columns.recurring && recent.provide(columns, store_.env_.now());
   };
-  while (shares_layers()) {
+  for (bool has_waited = false; shares_layers();) {
+    if (!recent.covers(snapshot) && !has_room_to_encode(*replica) &&
+        !std::exchange(has_waited, true)) {
+      co_await within(kReadersPatience, flush_for_reader(*replica, snapshot));
+      continue;
+    }
     if (recent.covers(snapshot) || !encodes_aside(*replica)) {
       co_return replica->view(keys, snapshot, columns);
     }
-    co_await encode_recent(*replica, snapshot);
+    co_await encode_recent(*replica, snapshot, has_waited);
   }
   View view = replica->view_of_layers(keys, snapshot);
   view.layers.push_back(
@@ -225,8 +232,10 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
 
 // Keeps the layers of a replica that jobs are reading ready for the next one.
 Task<> Upkeep::tidy(ReplicaPtr replica) {
-  co_await encode_recent(*replica, replica->complete());
-  if (auto step = replica->recent_.plan_merge()) co_await take_step(*replica, std::move(*step));
+  co_await encode_recent(*replica, replica->complete(), /*must=*/false);
+  if (auto step = replica->recent_.plan_merge(); step && has_room_to_encode(*replica)) {
+    co_await take_step(*replica, std::move(*step));
+  }
   replica->tidying_ = false;
   if (is_active(*replica)) notice_writes(*replica);
 }
@@ -238,31 +247,57 @@ bool Upkeep::encodes_aside(const Replica& replica) const {
          (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
 }
 
-Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
+bool Upkeep::has_room_to_encode(const Replica& replica) const {
+  const uint64_t bytes = replica.recent_.extent().bytes;
+  return bytes <= kFewWrittenBytes ||
+         *readers_bytes_ + bytes <= store_.env_.memory().limit() / kMemoryPerReadersByte;
+}
+
+Task<> Upkeep::flush_for_reader(Replica& replica, Epoch snapshot) {
+  CW_PROBE("storage.flushed_for_reader");
+  while (is_active(replica) && !replica.recent_.covers(snapshot)) {
+    replica.flush_wanted_ = true;
+    memory_wanted_.notify();
+    const uint64_t seals = replica.seals_;
+    while (is_active(replica) && replica.seals_ == seals) {
+      co_await flush_ended_.wait();
+    }
+  }
+}
+
+Layer Upkeep::count(Layer layer) {
+  const Segment* pointer = layer.segment.get();
+  *readers_bytes_ += pointer->image()->size();
+  layer.segment = {pointer, [kept = std::move(layer.segment), total = readers_bytes_](
+                                const Segment*) { *total -= kept->image()->size(); }};
+  return layer;
+}
+
+// Unless it must, it does nothing while there is no room.
+Task<> Upkeep::encode_recent(Replica& replica, Epoch through, bool must) {
   if (!encodes_aside(replica)) co_return;
   const auto turn = co_await replica.encode_turn_.acquire();
-  const auto is_due = [&] { return !replica.recent_.covers(through) && encodes_aside(replica); };
-  if (!is_due()) co_return;
-  std::optional<Semaphore::Permit> room;
-  if (const uint64_t bytes = kCopiesInMerge * replica.recent_.extent().bytes;
-      bytes > store_.env_.memory().limit() / kMemoryPerWaitingByte) {
-    room = co_await within(kReadersPatience, merge_memory_.acquire(bytes));
-    if (!is_due()) co_return;
-  }
-  co_await take_step(replica, replica.recent_.plan_encoding());
+  if (replica.recent_.covers(through) || !encodes_aside(replica)) co_return;
+  if (must || has_room_to_encode(replica))
+    co_await take_step(replica, replica.recent_.plan_encoding());
 }
 
 Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
   const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
+  const uint64_t bytes = replica.recent_.extent().bytes;
+  *readers_bytes_ += bytes;
+  const absl::Cleanup made = [&] { *readers_bytes_ -= bytes; };
   // It ends the way of a write, and must not wait behind a job's sorting.
   Layer layer = co_await store_.env_.offload(
       [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); },
       Haste::kWrite);
-  replica.recent_.finish(*shared, std::move(layer));
+  replica.recent_.finish(*shared, count(std::move(layer)));
 }
 
 Task<> Upkeep::flush(ReplicaPtr replica) {
   const Epoch epoch = replica->complete();
+  replica->flush_wanted_ = false;
+  const absl::Cleanup wake = [&] { flush_ended_.wake_all(); };
   const auto turn = co_await replica->flush_turn_.acquire();
   const auto slot = co_await flush_slots_.acquire();
   while (is_active(*replica) && replica->flushed() < epoch) {

@@ -22,6 +22,9 @@ class Upkeep {
   // See ReplicaStore.
   Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
   Task<> seal(ReplicaPtr replica);
+  // Returns a layer of recent writes, which counts toward the readers' share of memory until its
+  // last view has gone. A job may hold it long after the writes have been flushed.
+  Layer count(Layer layer);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
   uint64_t compacted_bytes() const { return compacted_bytes_; }
@@ -38,7 +41,9 @@ class Upkeep {
   static std::optional<LayerRange> plan_expiry(Replica& replica);
   Task<> tidy(ReplicaPtr replica);
   bool encodes_aside(const Replica& replica) const;
-  Task<> encode_recent(Replica& replica, Epoch through);
+  bool has_room_to_encode(const Replica& replica) const;
+  Task<> flush_for_reader(Replica& replica, Epoch snapshot);
+  Task<> encode_recent(Replica& replica, Epoch through, bool must);
   Task<> take_step(Replica& replica, RecentWrites::Step step);
   // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
   Task<uint64_t> write_file(Replica& replica, LayerRange range);
@@ -49,6 +54,9 @@ class Upkeep {
   Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
   Semaphore merge_memory_;  // In bytes.
+  // Of layers that are made, or being made, for readers. Other threads may be the last to hold one.
+  std::shared_ptr<std::atomic<uint64_t>> readers_bytes_ = std::make_shared<std::atomic<uint64_t>>();
+  WaitList flush_ended_;
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;

@@ -117,6 +117,33 @@ TEST_F(ReplicaTest, ASmallSealDoesNotWaitForLongMerges) {
   EXPECT_NO_THROW(simulator_.run_on(node, small.seal(replica_), 2s));
 }
 
+TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
+  constexpr uint64_t kShare = 256 << 10;
+  constexpr int64_t kRecords = 3000;
+  node_.env().memory().set_limit(24 * kShare);
+  std::set<SegmentPtr> held;
+  for (int64_t count = kRecords; count <= 40 * kRecords; count += kRecords) {
+    write(count - kRecords, count);
+    const View view = run([&] {
+      return store().read(replica_, {}, replica_->complete(), {ColumnSet(), /*recurring=*/true});
+    });
+    uint64_t records = 0;
+    for (const Layer& layer : view.layers) {
+      records += layer.segment->records();
+      // A file has the column that nobody reads too.
+      const Block& block = layer.segment->blocks().front();
+      if (block.columns[2].size < block.records) held.insert(layer.segment);
+    }
+    EXPECT_EQ(records, count);
+  }
+  uint64_t bytes = 0;
+  for (const SegmentPtr& segment : held) {
+    bytes += segment->image()->size();
+  }
+  EXPECT_GT(bytes, 0);
+  EXPECT_LE(bytes, kShare);
+}
+
 TEST_F(ReplicaTest, ASplitCopiesNothing) {
   write(0, 1000);
   settle();

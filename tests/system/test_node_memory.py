@@ -185,7 +185,6 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
-@pytest.mark.known_issue("hang-8", race=True)
 def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(start_cluster):
     cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
     cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
@@ -209,6 +208,15 @@ def test_a_batch_that_can_never_fit_is_refused(cluster):
     assert list(table.scan(["id"])) == []
     table.load(rows)
     assert table.get(3).data == rows[3]["data"]
+
+
+@pytest.mark.bursts
+def test_the_smallest_node_takes_only_batches_that_it_can_merge(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M")
+    table = cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
+    table.write([{"id": 1, "data": os.urandom(7 << 20)}])
+    with pytest.raises(chunkwise.LimitExceeded, match=r"takes 15 MiB, .* \(256 MiB\) allows 7;"):
+        table.write([{"id": 2, "data": os.urandom(15 << 20)}])
 
 
 @pytest.mark.bursts

@@ -115,8 +115,9 @@ Task<Epoch> doubt_failure(Task<Epoch> write) {
 }
 
 // A node that takes a batch in, holds it and merges it has about twelve copies at the worst moment.
+// The smallest nodes also need a good part of their memory just to run.
 void refuse_if_too_large(const WriteBatch& batch, const MemoryBudget& memory) {
-  const uint64_t most = memory.limit() / 15;
+  const uint64_t most = std::min(memory.limit() / 15, memory.limit() / 10 - (18 << 20));
   if (batch.byte_size() <= most) return;
   throw Error(ErrorCode::kLimitExceeded,
               "the batch takes {} MiB, and node_memory_bytes ({} MiB) allows {}; write less at a "
