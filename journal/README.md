@@ -270,6 +270,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
 - [A named tuple's list was frozen before the loop](bug-a-named-tuples-list-was-frozen.md)
 - [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
+- [A read error that passed lost replicas for good](bug-a-passing-read-error-lost-replicas.md)
 - [On two nodes, a power cut under writes stopped the log for good](bug-a-power-cut-left-the-learner-ahead.md)
 - [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
 - [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)

@@ -668,6 +668,8 @@ void ReplicaHost::suspect_damage(TableId table, const KeyInterval& keys) {
 Task<> ReplicaHost::check_files_forever() {
   const Epoch joined = view_.epoch();
   for (Time staged_scrubbed = env_.now(); true;) {
+    co_await store_.revive(
+        [this](const Replica& replica) { reconcile(replica.label().table, replica.keys()); });
     co_await env_.sleep(settings_.file_check_interval());
     release_remnants(joined);
     if (!co_await attempt(store_.check_files())) disk_failing_ = true;

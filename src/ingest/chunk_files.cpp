@@ -173,6 +173,7 @@ Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
   tasks_.spawn(
       [reading, slot = std::move(slot)]() -> Task<> { co_await attempt(as_task(reading)); });
   std::optional<Bytes> bytes = co_await reading.take();
+  if (!bytes && files_.contains(place.file) && places_.contains(id)) vanished_.insert(place.file);
   bytes = co_await offload_if_large(env_, place.size, [place, read = std::move(bytes)]() mutable {
     return read && checksum(*read) == place.checksum ? std::move(read) : std::nullopt;
   });
@@ -197,11 +198,15 @@ Task<bool> ChunkFiles::has(ChunkId id) {
 }
 
 Task<> ChunkFiles::scrub(bool all) {
-  if (places_.empty()) co_return;
+  if (places_.empty() && vanished_.empty()) co_return;
   const Time began = env_.now();
   std::map<std::string, uint64_t> sizes;
   for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
     sizes[file.name] = file.size;
+  }
+  for (const uint64_t file : std::set(vanished_)) {
+    const auto found = sizes.find(file_name(file));
+    if (found != sizes.end() && co_await recover(file, found->second)) vanished_.erase(file);
   }
   std::map<uint64_t, uint64_t> ends;
   for (const uint64_t file : files_) {
@@ -272,6 +277,7 @@ Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
   for (const auto& [id, place] : places_) {
     unused.erase(place.file);
   }
+  std::erase_if(unused, [&](uint64_t file) { return vanished_.contains(file); });
   if (writing_) unused.erase(newest_file_);
   if (unused.contains(newest_file_)) start_file();
   for (const uint64_t file : unused) {

@@ -82,6 +82,7 @@ class ChunkFiles {
   std::map<ChunkId, Place> places_;
   std::map<ChunkId, Epoch> commits_;  // A third holder may hear of one before it has the chunk.
   std::set<uint64_t> files_;
+  std::set<uint64_t> vanished_;  // Of those. One that comes back is read again, and not removed.
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

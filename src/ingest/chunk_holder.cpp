@@ -100,7 +100,11 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
         Bytes kept = info.kind == ChunkKind::kLoadPart ? Bytes() : sent;
         return std::pair(std::move(sent), std::move(kept));
       });
-  if (damaged_parts_.contains(info.id)) co_await store_.save();  // That removes its file.
+  if (load_part(info.id) != nullptr) damaged_parts_.erase(info.id);  // It has been revived.
+  if (damaged_parts_.contains(info.id)) {
+    store_.unstage(info.id.value);
+    co_await store_.save();  // That removes its file.
+  }
   std::erase_if(damaged_parts_, [](const auto& entry) { return entry.second.expired(); });
   if (damaged_parts_.contains(info.id)) {
     throw Error(ErrorCode::kDiskFailure, "{} still has a damaged copy of chunk {}", env_.address(),
@@ -311,7 +315,7 @@ Task<bool> ChunkHolder::verify(ChunkId id, SegmentPtr part) {
   if (verified) co_return true;
   if (load_part(id) != part) co_return false;
   CW_PROBE("ingest.corrupt_load_part");
-  store_.unstage(id.value);
+  store_.doubt(id.value);
   sound_parts_.erase(id);
   recovered_parts_.erase(id);
   damaged_parts_[id] = part;

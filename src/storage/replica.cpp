@@ -37,6 +37,7 @@ uint64_t Replica::memory_bytes() const {
 }
 
 Epoch Replica::flushed() const {
+  if (damaged_) return flushed_before_damage_;
   Epoch epoch = recent_.empty() ? complete() : recent_.batches().front().epoch.previous();
   for (const HeldLayer& held : layers_) {
     if (held.in_memory()) epoch = std::min(epoch, held.layer.after);
@@ -88,9 +89,13 @@ void Replica::retire() {
 void Replica::push_layer(Layer layer, FileId file) {
   layer.keys = layer.keys.intersect(keys());
   if (layer.keys.empty()) return;
-  auto held = capture([&] { return HeldLayer::measure(std::move(layer), file); });
-  if (!held) return mark_damaged(held.error());
-  if (held->extent.records > 0) layers_.push_back(held.take());
+  auto held = capture([&] { return HeldLayer::measure(layer, file); });
+  if (!held) {
+    mark_damaged(held.error());
+    layers_.push_back({std::move(layer), file});  // It may be revived.
+  } else if (held->extent.records > 0) {
+    layers_.push_back(held.take());
+  }
 }
 
 void Replica::set_schema(const Schema& schema) {
@@ -180,6 +185,7 @@ void Replica::check_sound() const {
 
 void Replica::mark_damaged(const Error& cause) {
   if (!damaged_) spdlog::warn("the copy of range {} is lost: {}", label_.range, cause.what());
+  flushed_before_damage_ = flushed();
   damaged_ = true;
   leave_step();
   // They will never be flushed, and would count against the node's memory.

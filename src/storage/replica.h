@@ -47,7 +47,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Epoch oldest_snapshot() const { return oldest_snapshot_; }
   // It was split, merged or dropped. It still serves what it has, but takes no more.
   bool retired() const { return store_ == nullptr; }
-  // A checksum failed. It serves nothing: drop it and copy a peer's.
+  // A checksum or a read failed. It serves nothing: copy a peer's, or see ReplicaStore::revive.
   bool damaged() const { return damaged_; }
 
   // Estimates that count every version that is kept. Bytes are before encoding.
@@ -117,6 +117,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   Epoch synced_;
   Epoch oldest_snapshot_;
   bool damaged_ = false;
+  Epoch flushed_before_damage_;
+  bool revived_ = false;
 
   std::vector<HeldLayer> layers_;
   RecentWrites recent_;  // Above the layers.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "storage/upkeep.h"
@@ -46,7 +47,8 @@ Task<> ReplicaStore::open() {
     if (co_await files_.is_part_of_load(id)) manifest.staged.insert(id);
   }
   files_.keep_only(manifest.files());
-  for (const FileId id : std::exchange(manifest.strays, {})) {
+  const std::set<FileId> strays = std::exchange(manifest.strays, {});
+  for (const FileId id : strays) {
     const SegmentPtr segment = co_await files_.peek(id);
     remnants_.keep(id, segment ? std::optional(segment->label()) : std::nullopt);
   }
@@ -61,12 +63,12 @@ Task<> ReplicaStore::open() {
     if (SegmentPtr segment = files_.find(id)) staged_.emplace(id, std::move(segment));
   }
   for (SavedReplica& saved : manifest.replicas) {
-    recover(std::move(saved));
+    recover(std::move(saved), strays);
   }
   upkeep_->start();
 }
 
-void ReplicaStore::recover(SavedReplica saved) {
+void ReplicaStore::recover(SavedReplica saved, const std::set<FileId>& strays) {
   if (std::ranges::any_of(saved.layers,
                           [&](const HeldLayer& held) { return !files_.find(held.file); })) {
     CW_PROBE("storage.replica_lost_a_file");
@@ -81,6 +83,10 @@ void ReplicaStore::recover(SavedReplica saved) {
   replica->synced_ = saved.complete;
   replica->oldest_snapshot_ = saved.oldest_snapshot;
   replica->layers_ = std::move(saved.layers);
+  if (std::ranges::any_of(replica->layers_,
+                          [&](const HeldLayer& held) { return strays.contains(held.file); })) {
+    replica->mark_damaged({ErrorCode::kCorrupt, "its files have yet to pass their check"});
+  }
 }
 
 Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
@@ -138,6 +144,10 @@ ReplicaPtr ReplicaStore::succeed(std::span<const ReplicaPtr> parents, RangeId ra
       heir->push_layer(layers[next].layer, layers[next].file);
       ++next;
     }
+  }
+  if (heir->damaged_) {
+    heir->flushed_before_damage_ =
+        std::ranges::min(parents | std::views::transform(&Replica::flushed));
   }
   if (!heir->layers_.empty()) upkeep_->notice_files();
   return heir;
@@ -219,6 +229,11 @@ Task<SegmentPtr> ReplicaStore::stage(FileId id, Bytes segment) {
 
 void ReplicaStore::unstage(FileId id) {
   staged_.erase(id);
+  doubted_.erase(id);
+}
+
+void ReplicaStore::doubt(FileId id) {
+  doubted_.insert(staged_.extract(id));
 }
 
 void ReplicaStore::set_retention(Epoch epoch) {
@@ -254,7 +269,9 @@ Task<> ReplicaStore::save() {
   std::vector<std::pair<Replica*, Epoch>> described;
   for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
     if (++seen % kReplicasInOneTurn == 0) co_await env_.yield();
+    if (replica->revived_) continue;
     if (replica->damaged_) {
+      manifest.replicas.push_back(describe(*replica));
       for (const HeldLayer& held : replica->layers_) {
         if (!held.in_memory()) manifest.strays.insert(held.file);
       }
@@ -266,6 +283,8 @@ Task<> ReplicaStore::save() {
   for (const auto& [id, segment] : staged_) {
     manifest.staged.insert(manifest.staged.end(), id);
   }
+  std::ranges::copy(std::views::keys(doubted_),
+                    std::inserter(manifest.staged, manifest.staged.end()));
   manifest.histories = newest_stamp_ ? std::vector{newest_stamp_()} : histories_;
   std::set<FileId> files = manifest.files();
   files_.keep(files);
@@ -337,6 +356,34 @@ Task<> ReplicaStore::check_files() {
   CW_PROBE("storage.manifest_mended");
   spdlog::warn("the manifest is missing or damaged, and is written again");
   co_await save();
+}
+
+Task<> ReplicaStore::revive(std::function<void(const Replica&)> on_revived) {
+  for (const auto& [id, segment] : std::map(doubted_)) {
+    if (co_await attempt(files_.scrub(id, segment))) staged_.insert(doubted_.extract(id));
+  }
+  std::vector<ReplicaPtr> damaged;
+  std::ranges::copy_if(replicas_, std::back_inserter(damaged),
+                       [](const ReplicaPtr& each) { return each->damaged_ && !each->revived_; });
+  for (const ReplicaPtr& replica : damaged) {
+    SavedReplica saved = describe(*replica);
+    const Result<> checked = co_await attempt([&]() -> Task<> {
+      for (const HeldLayer& held : saved.layers) {
+        if (!replica->retired()) co_await files_.scrub(held.file, held.layer.segment);
+      }
+    });
+    if (!checked || replica->retired()) continue;
+    CW_PROBE("storage.replica_revived");
+    spdlog::info("the files of range {} can be read again", saved.label.range);
+    replica->revived_ = true;
+    const ReplicaPtr heir = create(std::move(saved.label), saved.complete);
+    heir->synced_ = std::min(replica->synced_, saved.complete);
+    heir->oldest_snapshot_ = saved.oldest_snapshot;
+    for (HeldLayer& held : saved.layers) {
+      heir->push_layer(std::move(held.layer), held.file);
+    }
+    on_revived(*heir);
+  }
 }
 
 uint64_t ReplicaStore::memory_bytes() const {

@@ -89,6 +89,8 @@ class ReplicaStore {
   // back. Throws kCorrupt.
   Task<SegmentPtr> stage(FileId id, Bytes segment);
   void unstage(FileId id);
+  // For one that fails its check. It is not staged, but is kept until `unstage` or `revive`.
+  void doubt(FileId id);
   const std::map<FileId, SegmentPtr>& staged() const { return staged_; }
 
   // Compaction may drop what only snapshots below `epoch` would see.
@@ -113,6 +115,10 @@ class ReplicaStore {
   // have another size. Throws kDiskFailure.
   Task<> check_files();
 
+  // What looked like damage may have been a disk that was away. This checks such files again. It
+  // stages sound parts again, and makes new replicas of what the damaged ones had flushed.
+  Task<> revive(std::function<void(const Replica&)> on_revived);
+
   // Whether a save would remove files.
   bool has_unused_files() const { return files_.any_unused(); }
 
@@ -126,7 +132,8 @@ class ReplicaStore {
   friend class Replica;
   friend class Upkeep;
 
-  void recover(SavedReplica saved);
+  // One that has any of `strays` was damaged, and counts so until it is revived.
+  void recover(SavedReplica saved, const std::set<FileId>& strays);
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);
@@ -146,6 +153,7 @@ class ReplicaStore {
   mutable absl::flat_hash_set<const Replica*> unflushed_;
   std::map<TableId, SharedSchema> schemas_;
   std::map<FileId, SegmentPtr> staged_;
+  std::map<FileId, SegmentPtr> doubted_;
   // Other threads may be the last to hold a batch.
   std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   Epoch retention_;

@@ -1,10 +1,14 @@
-"""A start destroys nothing that it merely cannot read."""
+"""A node destroys nothing that it merely cannot read."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
+from ledgers import FIXED_RANGES
 from live_writes import COLUMNS, ids, rows
 from local_cluster import wait_until
 from test_founding import nodes  # noqa: F401
@@ -125,3 +129,48 @@ def test_parts_of_a_load_outlive_a_start_that_cannot_read_them(nodes, names):  #
     owned.start()
     with nodes.connect(0) as db:
         assert ids(db.table("first")) == ids(db.table("second")) == list(range(100))
+
+
+def test_a_folder_that_is_away_for_a_while_loses_nothing(start_cluster):
+    cluster = start_cluster(1, flush_interval="2s", scrub_interval="500ms")
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    flushed = table.write(rows(0, 100)).snapshot
+    wait_until(lambda: cluster.status()["trim_epoch"] >= flushed, what="the flush")
+    table.write(rows(100, 10))
+    folder = Path(cluster.nodes[0]["dir"])
+    away = folder.rename(folder.with_name("away"))
+    time.sleep(3)
+    away.rename(folder)
+    assert ids(table) == list(range(110))
+    cluster.kill(0)
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(110))
+
+
+@pytest.mark.parametrize("size", [1, 3])
+@pytest.mark.parametrize("restarted", [False, True])
+def test_segments_that_fail_to_be_read_for_a_while_serve_again(start_cluster, size, restarted):
+    unmerged = {"compaction_percent": 1_000_000, **FIXED_RANGES}
+    cluster = start_cluster(size, flush_interval="2s", scrub_interval="500ms", **unmerged)
+    db = cluster.connect()
+    table = db.create_table("t", COLUMNS, ["id"])
+    flushed = table.write(rows(0, 100)).snapshot
+    wait_until(lambda: cluster.status()["trim_epoch"] >= flushed, what="the flush")
+    table.write(rows(100, 10))
+    table.load(rows(110, 10))
+    files = {}
+    for file in cluster.folder.glob("node?/segments/" + "?" * 16):
+        with contextlib.suppress(FileNotFoundError):  # It has been merged.
+            files[file] = file.read_bytes()
+            os.truncate(file, 0)  # Under a mapping, that acts as a disk that fails its reads.
+    logs = list(cluster.folder.glob("node?.log"))
+    wait_until(lambda: all("is lost" in log.read_text() for log in logs), what="the damage")
+    db.create_table("other", COLUMNS, ["id"]).write(rows(0, 1))
+    time.sleep(3)  # It saves its manifest.
+    if restarted:
+        cluster.kill_all()
+    for file, contents in files.items():
+        with contextlib.suppress(FileNotFoundError), open(file, "r+b") as same:
+            same.write(contents)
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(120))
