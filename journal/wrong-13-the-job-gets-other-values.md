@@ -31,7 +31,7 @@ Those rules are now checked as the job runs, or narrowed, and those routes are f
 Following names and refusing known differences missed routes: a dict's keys, `operator.mul`, `*args`, a method's `self`, a bool in a list. It also refused jobs that the release had got right, such as a `sum` of both kinds of float from 3.12 on.
 
 Now plain values are sent only if every use of what may be NumPy's is on a list of known routes and calls (`foreign_routes.py`). Any other job gets stand-ins (`support/stand_ins.py`), as does one whose check fires as it runs: the driver starts it again.
-They have the same bases as the real classes, so nothing needs to be followed. They do what `test_stand_ins.py` shows to agree, on about 25,000 operations, and refuse the rest. That test also found that pandas' `total_seconds` differs in the last digit
+They have the same bases as the real classes, so nothing needs to be followed. They do what `test_stand_ins.py` shows to agree, on tens of thousands of operations under NumPy 1.26 and 2, and refuse the rest. That test also found that pandas' `total_seconds` differs in the last digit
 for one span in a thousand, and that half of a span whose unit is a second is zero.
 
 Stand-ins for every job would be simpler, but pieces cannot take them, so a threshold from `quantile` would make a job sequential. Taking a mixed `sum` both with and without compensation was taken out: the true one lies between, and can differ where those two agree.

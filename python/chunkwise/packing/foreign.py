@@ -63,7 +63,7 @@ def common_kind(values: Collection[Any]) -> Kind | None:
     return kind_of(first) if is_scalar and len(set(map(type, values))) == 1 else None
 
 
-def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, ...]], int]:
+def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, ...]], int, int]:
     """The arguments of `describe_libraries` in support/stand_ins.py."""
     numpy, pandas = sys.modules["numpy"], sys.modules.get("pandas")
     usual = {Kind.FLOAT: numpy.float64(1), Kind.INT: numpy.int64(1), Kind.BOOL: numpy.True_}
@@ -77,7 +77,8 @@ def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, .
         names = " ".join(name for name in dir(value) if not name.startswith("_"))
         kinds[kind.name] = type(value).__name__, kind.value, text, names
     units = {getattr(each, "unit", "") for values in samples.values() for each in values}
-    return kinds, 10**6 if "s" in units else 1000 if "ms" in units else 1
+    grain = 10**6 if "s" in units else 1000 if "ms" in units else 1
+    return kinds, grain, int(numpy.__version__.partition(".")[0])
 
 
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:

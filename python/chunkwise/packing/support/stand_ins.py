@@ -44,6 +44,14 @@ class _Foreign(StandIn):
         )
         self._refuse(f"`{left} {(_SIGNS | _COMPARISONS)[name]} {right}`")
 
+    def _divided(self, left: Any, right: Any) -> Any:
+        if not all(
+            isinstance(plain_of(x), int | float | datetime.timedelta) for x in (left, right)
+        ):
+            self._refuse("`divmod`")
+        rest = left % right
+        return left // right, rest
+
     def __getattr__(self, name: str) -> Any:
         if name in self._real_names:
             self._refuse(f"`.{name}`")
@@ -76,6 +84,7 @@ def _give_operators(kind: type, operate: Callable[[Any, str, Any, Any], Any], na
 
 class _Number(_Foreign):
     __slots__ = ()
+    _is_numpy_1 = False
 
     def item(self) -> Any:
         return self._plain()
@@ -107,12 +116,10 @@ class _Number(_Foreign):
         return self._like(abs(self._plain()), "abs")
 
     def __divmod__(self: Any, other: Any) -> Any:
-        rest = self % other
-        return self // other, rest
+        return self._divided(self, other)
 
     def __rdivmod__(self: Any, other: Any) -> Any:
-        rest = other % self
-        return other // self, rest
+        return self._divided(other, self)
 
     @property
     def real(self) -> Any:
@@ -221,7 +228,8 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
         if not is_text and (hasattr(other, "__len__") or isinstance(other, int | float | complex)):
             own._refuse_operation(name, left, right)
         result = operation(x, y)  # NumPy hands any other object its plain value.
-        return _Bool(result) if is_text else result
+        is_boxed = name in _COMPARISONS and not is_text if own._is_numpy_1 else is_text
+        return _Bool(result) if is_boxed and other is not None else result
     if _is_wide(other) and not (isinstance(own, _Integer) and name in _COMPARISONS):
         own._refuse_operation(name, left, right)
     if float in (type(x), type(y)) or name == "truediv":
@@ -328,14 +336,21 @@ def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
             own._refuse_operation(name, left, right)
         ticks = span // datetime.timedelta.resolution
         exact = ticks * factor if name == "mul" else ticks / factor
-        if exact != result // datetime.timedelta.resolution or result % own._grain:
+        if (
+            exact != result // datetime.timedelta.resolution
+            or result % own._grain
+            or _is_wide(int(exact) * 1000)
+        ):
             own._refuse_operation(name, left, right)
     return _as_time(result)
 
 
-def describe_libraries(kinds: dict[str, tuple[str, str, str, str]], grain: int) -> None:
+def describe_libraries(kinds: dict[str, tuple[str, str, str, str]], grain: int, major: int) -> None:
     """For each class: its name, its title in a refusal, the format of its `repr`, and the names
-    that the real one has. `grain` is in microseconds."""
+    that the real one has. `grain` is in microseconds, and `major` is NumPy's version."""
+    _Number._is_numpy_1 = major < 2
+    if major < 2:
+        setattr(_Bool, "__index__", _Bool.__int__)
     _Time._grain = datetime.timedelta(microseconds=grain)
     for key, (name, title, text, names) in kinds.items():
         kind = _CLASSES[key]
