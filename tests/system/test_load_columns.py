@@ -184,3 +184,47 @@ def test_null_is_no_base64(load, table):
     made = table({"id": "int", "b": "bytes?"}, "id")
     loaded = load('id,b\n1,aGk=\n2,NULL\n3,None\n4,"=""NULL"""\n', table=made)
     assert loaded == [(1, b"hi"), (2, None), (3, None), (4, b"5B\xcb")]
+
+
+def column_of(load, values, options=""):
+    text = "id;v\n" + "".join(f"{i};{value}\n" for i, value in enumerate(values.split("|")))
+    loaded = load(text, "--key id " + options)
+    return loaded if isinstance(loaded, str) else [value for _, value in loaded]
+
+
+@pytest.mark.parametrize(
+    "values, wanted",
+    [
+        ("12,-|1.200,-|15,50|12,50-", [12.0, 1200.0, 15.5, -12.5]),
+        ("120.-|1'200.--|-5.\u2013|7-", [120.0, 1200.0, -5.0, -7.0]),
+        ("€ 45,-|45,- €|3,50 €-", [45.0, 45.0, -3.5]),
+        ("1.9|1.10|2.50|1.05", [1.9, 1.1, 2.5, 1.05]),
+        ("1.10|1.20|1.90", [1.1, 1.2, 1.9]),
+        ("2026/1/5|9999/12/31|2026/2/1", ["2026-01-05", "9999-12-31", "2026-02-01"]),
+    ],
+)
+def test_a_value_keeps_its_meaning(load, values, wanted):
+    assert column_of(load, values) == wanted
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        "1.9|1.10|1.1",
+        "3.8|3.9|3.10|3.11",
+        "1001-1-2|3300-2-5",
+        "2026-01-05 09:00-12:00|2026-01-05 13:00-17:30",
+        "15.01.2026 14:00-16:00",
+    ],
+)
+def test_versions_codes_and_spans_of_time_stay_text(load, values):
+    assert column_of(load, values) == values.split("|")
+
+
+def test_an_offset_that_may_be_the_end_of_a_span(load):
+    spans = "2026-01-05 09:00-12:00|2026-01-06 08:00-10:00"
+    assert "may be a span of time" in column_of(load, spans)
+    assert column_of(load, spans, "--type v=str") == spans.split("|")
+    assert [time.hour for time in column_of(load, spans, "--type v=timestamp")] == [21, 18]
+    times = "2026-01-05 02:00-05:00|2026-01-05 14:00-05:00|2026-01-05T01:00-05:00"
+    assert [time.hour for time in column_of(load, times)] == [7, 19, 6]

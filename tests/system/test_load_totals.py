@@ -168,6 +168,7 @@ def test_totals_are_known_across_the_blocks_of_a_large_file(load):
         "Printed by Ann,,\n",
         "\nAnn,,\nTotal records:,2,\n",
         "\nAnn,,\nRows:,2,\n",
+        "Rows:,2,\nTotal records:,2,\n",
     ],
 )
 def test_the_advice_for_remarks_leaves_out_the_totals_too(load, total, below):
@@ -286,3 +287,52 @@ def test_dashes_may_be_a_records_values(load):
 def test_totals_without_a_word_of_a_few_small_numbers(load):
     loaded = load("a,b,n\nN,,15\nN,x,6\nN,y,9\nS,,6\nS,x,6\n", KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == 3
+
+
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize(
+    "groups",
+    [[[378], [100, 201], [50, 76]], [[5, 7], [9], [4, 8]], [[5], [7]], [[5, 7], [0], [4, 9]]],
+)
+def test_the_total_of_a_group_of_one_row_hides_no_others(load, groups, options):
+    rows, lines = [], []
+    for name, group in zip(["West", "North", "South"], groups):
+        rows += [f"Shop,{n}" for n in group] + [f"Total {name},{sum(group)}"]
+        lines.append(str(len(rows) + 1))
+    text = "\n".join(["shop,n", *rows, "Kiosk,3"])
+    assert f"--totals {','.join(lines)}," in load(text, options)
+    assert len(load(text, f"{KEYLESS} --totals {','.join(lines)}")) == len(rows) - len(lines) + 1
+
+
+def test_a_grand_total_is_found_below_the_total_of_one_row(load):
+    text = (
+        "shop,n\nA,378\nTotal West,378\nB,100\nC,201\nTotal North,301\nReport total,679\nKiosk,3\n"
+    )
+    assert "--totals 3,6,7," in load(text, KEYLESS)
+
+
+def test_a_count_below_the_table_needs_no_blank_line(load):
+    assert "line 4: this looks like a remark" in load(SHOPS + "Rows:,2,\n", KEYLESS)
+    assert load(SHOPS + "Rows:,2,\n", KEYLESS + " --totals 4") == RECORDS
+    for rows in "Apples:,5\nPears:,7\n", "Figs,1\nApples:,5\nLimes,2\nPears:,7\n":
+        assert len(load("item,n\n" + rows, "--key item")) == rows.count("\n")
+
+
+@pytest.mark.parametrize("options", ["--key move", "--key move --totals skip"])
+def test_a_product_with_such_a_name_adds_up_by_chance(load, options):
+    def moves(seed):
+        rng = random.Random(seed)
+        products = ["Colgate Total", *"ABCDEFGHIJKLMNOPQRSTUVWXYZ"]
+        return "move,day,product,change\n" + "".join(
+            f"{seed * 1000 + i},2026-01-{rng.randint(10, 28)},{rng.choice(products)},"
+            f"{rng.randint(-3, 3)}\n"
+            for i in range(1000)
+        )
+
+    loaded = load(list(map(moves, range(20))), options)
+    assert isinstance(loaded, list) and len(loaded) == 20_000, loaded
+
+
+def test_a_last_total_with_a_colon_is_no_remark(load):
+    text = "shop,n\nA,5\nB,7\nTotal East,12\nC,4\nD,9\nTotal West,13\nTotal:,25\n"
+    assert len(load(text, KEYLESS + " --totals skip")) == 4

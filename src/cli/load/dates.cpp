@@ -14,6 +14,9 @@ namespace chunkwise {
 namespace {
 
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
+constexpr int kFirstUsualYear = 1500;
+constexpr int kLastUsualYear = 2200;
+constexpr int kWesternmostMinutes = 12 * 60;
 constexpr std::array<absl::string_view, 12> kMonths = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -27,10 +30,13 @@ class MomentReader {
     const absl::CivilDay date(year_, month_, day_);
     if (year_ < 1 || date.month() != month_ || date.day() != day_) return std::nullopt;
     moment_.microseconds = (absl::CivilSecond(date) - absl::CivilSecond()) * kMicrosecondsPerSecond;
+    moment_.odd_year = year_ < kFirstUsualYear || year_ > kLastUsualYear;
     if (text_.empty()) return moment_;
     take(',');
     moment_.has_time = true;
-    const bool read = (take('T') || take(' ')) && read_time() && read_zone() && text_.empty();
+    is_for_programs_ = take('T');
+    const bool read =
+        (is_for_programs_ || take(' ')) && read_time() && read_zone() && text_.empty();
     return read ? std::optional(moment_) : std::nullopt;
   }
 
@@ -101,6 +107,7 @@ class MomentReader {
     int minute = 0;
     int second = 0;
     if (take_number(hour, 2) == 0 || !take(':') || take_number(minute, 2) != 2) return false;
+    is_for_programs_ |= text_.starts_with(':');
     if (take(':') && (take_number(second, 2) != 2 || !read_fraction())) return false;
     take(' ');
     const bool morning = take_word("am");
@@ -108,6 +115,7 @@ class MomentReader {
       if (hour < 1 || hour > 12) return false;
       hour = hour % 12 + (morning ? 0 : 12);
     }
+    minute_of_day_ = hour * 60 + minute;
     moment_.microseconds += ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond;
     return hour < 24 && minute < 60 && second < 60;
   }
@@ -135,7 +143,10 @@ class MomentReader {
     int hours = 0;
     int minutes = 0;
     if (sign == 0 || take_number(hours, 2) != 2) return false;
+    const bool is_like_a_time = sign < 0 && !is_for_programs_ && text_.starts_with(':');
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
+    if (is_like_a_time && hours * 60 + minutes > kWesternmostMinutes) return false;
+    moment_.may_be_span = is_like_a_time && hours * 60 + minutes > minute_of_day_;
     moment_.offset_minutes = sign * (hours * 60 + minutes);
     moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;
@@ -146,6 +157,8 @@ class MomentReader {
   int year_ = 0;
   int month_ = 0;
   int day_ = 0;
+  int minute_of_day_ = 0;
+  bool is_for_programs_ = false;  // It has a T or seconds.
 };
 
 }  // namespace

@@ -271,6 +271,11 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
   if (code_in(column) != nullptr || column.beyond_int || column.currencies.size() > 1)
     return std::nullopt;
   if (!column.fits(kPoint) && !column.fits(kComma)) return std::nullopt;
+  if (column.has_versions() && column.fits(kText) && file.rows.header().dialect.exported.empty()) {
+    notes_.push_back(
+        about(file, column, column.tenth_version, ", which may be a version, so it stays text"));
+    return std::nullopt;
+  }
   const Reading reading = decimal_mark(file, column) == '.' ? kPoint : kComma;
   const auto index = static_cast<size_t>(reading);
   if (!column.fits(reading)) {
@@ -323,6 +328,8 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
     note(column.phone ? column.phone : column.many_groups, ", which may be a code or an address");
   } else if (!not_date && column.short_year) {
     note(column.short_year, ", which is a date only with --dates dmy or --dates mdy");
+  } else if (!not_date && column.odd_year) {
+    note(column.odd_year, ", which may be a code");
   } else if (not_number && is_rare(not_number)) {
     note(not_number, ", which is not a number like the others");
   } else if (not_date && is_rare(not_date)) {
@@ -332,6 +339,7 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
 
 bool Inference::holds_dates(const ColumnSurvey& column) const {
   if (column.values == 0 || (column.short_year && options_.dates.empty())) return false;
+  if (!column.has_time && 2 * column.odd_year.count > column.values) return false;
   return column.fits(kDayFirst) || column.fits(kMonthFirst);
 }
 
@@ -471,6 +479,10 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
 void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column) {
   ask_for_type(file, column, column.fine_time, ColumnType::kTimestamp,
                "and a timestamp keeps no digits below a microsecond", "drop them");
+  if (2 * column.span.count > column.values) {
+    ask_for_type(file, column, column.span, ColumnType::kTimestamp, "which may be a span of time",
+                 "take its end for an offset from UTC");
+  }
   for (const auto& [each, part] : parts_of(files_, column.name)) {
     if (!part->off_utc) continue;
     return ask_for_type(file, column, column.without_zone, ColumnType::kTimestamp,

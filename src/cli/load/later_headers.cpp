@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cli/load/spellings.h"
+#include "cli/load/totals.h"
 
 namespace chunkwise {
 namespace {
@@ -122,6 +123,13 @@ LaterHeaders::LaterHeaders(Header header, const std::vector<std::string>& key,
     if (std::ranges::count(key_, fold_name(heading)) > 0) key_places_.push_back(place);
   }
   find_second_header();
+  const auto has_label = [](const SampledRow& row) { return is_label(row.fields[0]); };
+  const auto is_full = [&](const SampledRow& row) {
+    return !has_label(row) && std::ranges::count_if(row.fields, std::not_fn(is_blank)) > 1;
+  };
+  const auto& rows = header_.first_rows;
+  const auto first = std::ranges::find_if(rows, has_label);
+  records_have_labels_ = first == rows.begin() || std::any_of(first, rows.end(), is_full);
 }
 
 // A survey's export has its questions there, and then a row of JSON about each.
@@ -237,8 +245,11 @@ bool LaterHeaders::is_like_the_first_records(const CsvRow& row) const {
 // A blank line sets nothing apart where every row has one.
 void LaterHeaders::note_remark(const CsvRow& row, Above& above) const {
   const bool is_apart = !std::exchange(above.after_blank, row.after_blank) && row.after_blank;
-  if (!is_apart && above.remarks.empty()) return;
   const Fields filled = up_to_last_filled(row.fields);
+  // As "Rows:,8" is, even without a blank line.
+  const bool has_label = filled.size() == 2 && is_label(filled[0]) && is_value(filled[1]) &&
+                         !may_be_totals(row, false);
+  if (!is_apart && above.remarks.empty() && (!has_label || records_have_labels_)) return;
   const bool is_lone = filled.size() == 1 && has_shape_of_title(filled);
   if (is_lone || (filled.size() > 1 && is_label(filled[0]))) {
     above.remarks.push_back(row.line);

@@ -68,7 +68,8 @@ class LaterHeaders {
   NameSet names_;
   std::vector<std::string> key_;  // Folded.
   std::vector<size_t> key_places_;
-  bool has_years_ = false;  // Or other numbers or dates, as names.
+  bool records_have_labels_ = false;  // Some of the first begin with a text such as "Rows:".
+  bool has_years_ = false;            // Or other numbers or dates, as names.
 };
 
 }  // namespace chunkwise

@@ -156,8 +156,8 @@ bool RowFile::are_totals_named() const {
   bool is_apart = false;  // As remarks are, from the table.
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
-      is_apart = is_named_as_totals(row.line) && (is_apart || row.after_blank);
-      any |= is_named_as_totals(row.line) && !is_apart && holds_sums(row);
+      is_apart = is_named_as_totals(row.line) && (is_apart || row.after_blank || !holds_sums(row));
+      any |= is_named_as_totals(row.line) && !is_apart;
     });
   });
   return any;

@@ -24,8 +24,15 @@ bool take_suffix(std::string_view& text, std::string_view suffix) {
   return true;
 }
 
+// As in "12,-" or "12.--", where the dash stands for no cents.
+bool is_dash_for_cents(std::string_view fraction) {
+  return among(fraction, {"-", "--", "\u2013", "\u2014"});
+}
+
 bool take_minus(std::string_view& text) {
-  if (take_prefix(text, "-") || take_prefix(text, "\u2212") || take_suffix(text, "-")) return true;
+  if (take_prefix(text, "-") || take_prefix(text, "\u2212")) return true;
+  if (!is_dash_for_cents(text.substr(text.find_last_of(".,") + 1)) && take_suffix(text, "-"))
+    return true;
   if (text.size() < 2 || text.front() != '(' || text.back() != ')') return false;
   text = text.substr(1, text.size() - 2);
   return true;
@@ -117,6 +124,10 @@ std::optional<Number> read_number(std::string_view text, char decimal_mark, std:
   number.whole = text.empty();
   if (take_prefix(text, {&decimal_mark, 1})) (scratch += '.') += take_digits(text);
   if (std::ranges::none_of(scratch, is_digit)) return std::nullopt;
+  if (scratch.ends_with('.') && is_dash_for_cents(text)) {
+    scratch += "00";
+    text = {};
+  }
   if (take_prefix(text, "e") || take_prefix(text, "E")) {
     scratch += take_prefix(text, "-") ? "e-" : "e";
     if (!scratch.ends_with('-')) take_prefix(text, "+");

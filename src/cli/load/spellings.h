@@ -23,7 +23,7 @@ struct Number {
 };
 
 // Reads "1,234.5", "1'234.5", "$12", "+5", "(12.50)" and "12.50-"; or with ',' as the mark,
-// "1.234,5" and "1 234,5". The result lies in `text` or in `scratch`.
+// "1.234,5", "1 234,5" and "12,-". The result lies in `text` or in `scratch`.
 std::optional<Number> read_number(std::string_view text, char decimal_mark, std::string& scratch);
 
 enum class DateOrder : uint8_t { kDayFirst, kMonthFirst };
@@ -33,7 +33,9 @@ struct Moment {
   bool has_time = false;
   bool cut_short = false;             // It had digits below a microsecond, other than zeros.
   std::optional<int> offset_minutes;  // If it names a zone.
+  bool may_be_span = false;           // Its offset may be its end, as in "09:00-12:00".
   bool year_first = false;
+  bool odd_year = false;  // It is centuries away.
   char mark = 0;  // Between the day and the month, if both are numbers and come before the year.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };

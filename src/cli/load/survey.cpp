@@ -127,6 +127,7 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
     has_odd_groups.at(index) |= number->grouped_by == '.' || number->grouped_by == ' ';
     if (++readings == 1) add_shape(*number, text, line);
   }
+  if (!has_no_version_) add_version(text, line);
   if (!marked) return;
   has_comma |= text.find(',') != text.npos;
   if (readings == 2) two_numbers.add(text, line);
@@ -147,8 +148,24 @@ void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64
   if (is_address(number)) address.add(text, line);
 }
 
+void ColumnSurvey::add_version(std::string_view text, uint64_t line) {
+  std::string_view minor = text;
+  const std::string_view major = take_digits(minor);
+  if (minor.empty()) return;
+  const bool has_point = minor.starts_with('.');
+  minor.remove_prefix(1);
+  has_no_version_ = !has_point || major.empty() || !std::ranges::all_of(minor, is_digit) ||
+                    minor.size() > 2 || (minor.size() == 2 && (minor < "10" || minor > "39"));
+  const uint64_t bit = uint64_t{1} << std::hash<std::string_view>()(major) % 64;
+  if (minor == "1" || minor == "9") majors_of_ones_ |= bit;
+  if (minor != "10") return;
+  majors_of_tens_ |= bit;
+  tenth_version.add(text, line);
+}
+
 void ColumnSurvey::add_time(const Moment& moment, std::string_view text, uint64_t line) {
   if (moment.cut_short) fine_time.add(text, line);
+  if (moment.may_be_span) span.add(text, line);
   if (!moment.offset_minutes) without_zone.add(text, line);
   if (moment.offset_minutes.value_or(0) != 0) off_utc.add(text, line);
 }
@@ -162,7 +179,10 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   const auto& moment = by_day ? by_day : by_month;
   if (!moment) return;
   has_time |= moment->has_time;
-  if (!settled || text.size() < kDateSize || text[4] != '-') spelled_date.add(text, line);
+  if (!settled || text.size() < kDateSize || text[4] != '-') {
+    spelled_date.add(text, line);
+    if (moment->odd_year) odd_year.add(text, line);
+  }
   has_dotted_date |= moment->mark == '.';
   add_time(*moment, text, line);
   if (moment->short_year) {
@@ -183,13 +203,14 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_empty_string |= later.has_empty_string;
   if (later.short_year) short_year_mark = later.short_year_mark;
   for (const auto example :
-       {&ColumnSurvey::identifier, &ColumnSurvey::long_whole, &ColumnSurvey::two_numbers,
-        &ColumnSurvey::two_dates, &ColumnSurvey::short_year, &ColumnSurvey::fine_time,
-        &ColumnSurvey::not_utf8, &ColumnSurvey::long_number, &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups, &ColumnSurvey::address, &ColumnSurvey::nested,
-        &ColumnSurvey::off_utc, &ColumnSurvey::without_zone, &ColumnSurvey::given,
-        &ColumnSurvey::beyond_int, &ColumnSurvey::day_first, &ColumnSurvey::month_first,
-        &ColumnSurvey::spelled_date}) {
+       {&ColumnSurvey::identifier,   &ColumnSurvey::long_whole,   &ColumnSurvey::two_numbers,
+        &ColumnSurvey::two_dates,    &ColumnSurvey::short_year,   &ColumnSurvey::fine_time,
+        &ColumnSurvey::not_utf8,     &ColumnSurvey::long_number,  &ColumnSurvey::phone,
+        &ColumnSurvey::many_groups,  &ColumnSurvey::address,      &ColumnSurvey::nested,
+        &ColumnSurvey::off_utc,      &ColumnSurvey::without_zone, &ColumnSurvey::given,
+        &ColumnSurvey::beyond_int,   &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
+        &ColumnSurvey::spelled_date, &ColumnSurvey::span,         &ColumnSurvey::odd_year,
+        &ColumnSurvey::tenth_version}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -199,6 +220,9 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
     has_fraction.at(i) |= later.has_fraction.at(i);
     has_odd_groups.at(i) |= later.has_odd_groups.at(i);
   }
+  has_no_version_ |= later.has_no_version_;
+  majors_of_tens_ |= later.majors_of_tens_;
+  majors_of_ones_ |= later.majors_of_ones_;
   has_comma |= later.has_comma;
   has_time |= later.has_time;
   has_dotted_date |= later.has_dotted_date;

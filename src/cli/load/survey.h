@@ -32,6 +32,8 @@ struct ColumnSurvey {
   void merge(const ColumnSurvey& later);
   const Example& misfits(Reading reading) const { return misfits_.at(size_t(reading)); }
   bool fits(Reading reading) const { return !misfits(reading); }
+  // Whether it counts on from 3.9 to 3.10, and has nothing that only an amount would.
+  bool has_versions() const { return !has_no_version_ && (majors_of_tens_ & majors_of_ones_) != 0; }
 
   std::string name;
   Example given;  // Even as null.
@@ -41,13 +43,14 @@ struct ColumnSurvey {
   uint64_t blanks = 0;  // Empty fields and markers such as N/A: text in a column of text.
   Example identifier;   // Digits that a number would not keep, such as leading zeros.
   Example beyond_int;
-  Example long_whole;   // An int that a float might not keep.
-  Example long_number;  // A float would not keep its digits.
-  Example phone;        // A plus and many digits.
-  Example many_groups;  // Whole, in three or more groups by dots or spaces.
-  Example address;      // Such as 192.168.100.200.
-  Example nested;       // A JSON array or object.
-  Example two_numbers;  // It is another number under each decimal mark.
+  Example long_whole;     // An int that a float might not keep.
+  Example long_number;    // A float would not keep its digits.
+  Example phone;          // A plus and many digits.
+  Example many_groups;    // Whole, in three or more groups by dots or spaces.
+  Example address;        // Such as 192.168.100.200.
+  Example tenth_version;  // Such as 3.10.
+  Example nested;         // A JSON array or object.
+  Example two_numbers;    // It is another number under each decimal mark.
   Example two_dates;
   Example day_first;  // A date in that order alone.
   Example month_first;
@@ -57,6 +60,8 @@ struct ColumnSurvey {
   Example fine_time;  // It has digits below a microsecond.
   Example off_utc;    // A time with an offset other than zero.
   Example without_zone;
+  Example span;      // Its offset may be its end.
+  Example odd_year;  // Among the spelled dates.
   Example not_utf8;
   bool has_comma = false;
   bool has_negative = false;
@@ -71,11 +76,15 @@ struct ColumnSurvey {
   void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
   void add_number(std::string_view text, uint64_t line);
   void add_shape(const Number& number, std::string_view text, uint64_t line);
+  void add_version(std::string_view text, uint64_t line);
   void add_time(const Moment& moment, std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
 
   std::array<Example, 6> misfits_;
   std::string scratch_;
+  bool has_no_version_ = false;
+  uint64_t majors_of_tens_ = 0;  // A bit for each number before ".10",
+  uint64_t majors_of_ones_ = 0;  // and before ".1" or ".9".
 };
 
 struct Survey {

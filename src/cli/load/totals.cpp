@@ -17,6 +17,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kLongestLabel = 80;
+constexpr size_t kMostLabels = 10'000;
+constexpr uint64_t kLeastNamesakes = 4;
 constexpr size_t kMostStarts = 64;
 constexpr uint64_t kTermsBeyondChance = 6;
 constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance.
@@ -151,6 +153,7 @@ TotalsFinder::TotalsFinder(size_t width, const LoadOptions& options, Verdict ver
       verdict_(std::move(verdict)),
       sums_(width),
       starts_{sums_},
+      repeated_(width),
       habits_(width) {}
 
 void TotalsFinder::add(const CsvRow& row, bool is_last) {
@@ -174,7 +177,7 @@ void TotalsFinder::add(const CsvRow& row, bool is_last) {
     heading_ = {{row.fields.begin(), row.fields.end()}, row.line};
     heading_start_ = sums_;
   }
-  if (!is_first && !is_totals) return;
+  if (!is_first && latest_start_ != row.line) return;
   starts_.push_back(sums_);
   if (starts_.size() > kMostStarts) starts_.erase(starts_.begin() + 2);
 }
@@ -196,11 +199,14 @@ void TotalsFinder::finish() {
     starts_ = {starts_[1]};
     settle({fields, first_.line}, false);
   }
-  std::erase_if(suspects_, [&](const Suspect& row) { return !is_in_doubt(row); });
+  std::erase_if(suspects_, [&](const Suspect& row) {
+    return !is_in_doubt(row) || (row.is_kept && is_a_records_name(row));
+  });
+  if (suspects_.empty()) return;
   std::ranges::sort(suspects_, {}, &Suspect::line);
   const auto unsure =
       std::ranges::find_if(suspects_, [&](const Suspect& row) { return !is_surely_totals(row); });
-  if (unsure == suspects_.end() && remarks_.empty() && (skip_ || suspects_.empty())) return;
+  if (unsure == suspects_.end() && remarks_.empty() && skip_) return;
   std::set<uint64_t> lines = named_;
   lines.insert(remarks_.begin(), remarks_.end());
   if (heads_groups_) lines.insert(labelled_.begin(), labelled_.end());
@@ -213,7 +219,7 @@ void TotalsFinder::finish() {
   if (unsure == suspects_.end()) {
     if (!remarks_.empty()) doubt = ", and the rows below it like remarks";
     if (remarks_.empty() && named_.empty()) advice = "say --totals skip";
-  } else if (row.match != Match::kNone) {
+  } else if (row.match != Match::kNone || row.repeats_group) {
     doubt = ", but may be a record that happens to hold their sum";
   } else if (row.is_half) {
     doubt = ", but the other rows add up to twice as much, so some may be subtotals";
@@ -254,21 +260,61 @@ void TotalsFinder::learn(Fields fields) {
 
 bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   Suspect suspect = describe(row, is_last);
+  if (is_a_records_name(suspect)) {
+    verdict_(row, false);
+    return false;
+  }
   for (const Sums& start : starts_) {
     compare(row.fields, start, suspect);
   }
+  if (repeating_ > 0) compare(row.fields, repeated_, suspect);
   const bool adds_up = suspect.match != Match::kNone;
   adding_up_ += adds_up ? 1 : 0;
   is_closed_ |= adds_up && (is_last || row.line == first_.line);
   const bool is_totals = adds_up || is_surely_totals(suspect);
+  if (!is_totals && suspect.label_place && !suspect.has_own_text)
+    check_small_group(row.fields, suspect);
+  if (is_totals || suspect.repeats_group) latest_start_ = row.line;
   has_namesake_ |= !is_totals && suspect.is_alone;
   // Later records can make it look more like them, but not less.
-  const bool is_suspect = is_totals || records_ == 0 || is_in_doubt(suspect);
+  const bool is_suspect =
+      is_totals || suspect.repeats_group || records_ == 0 || is_in_doubt(suspect);
   if (!is_totals && !suspect.label_place) learn(row.fields);
+  if (suspect.label_place && (tallies_.size() < kMostLabels || tallies_.contains(suspect.label))) {
+    Tally& tally = tallies_[suspect.label];
+    ++(is_totals || suspect.repeats_group ? tally.hits : tally.misses);
+  }
+  const bool is_like_one =
+      (suspect.has_own_text || suspect.has_own_number) && !is_misplaced(suspect);
+  const bool is_kept = suspect.is_kept =
+      !is_totals || ((!skip_ || is_like_one) && row.fields.size() >= habits_.size());
   if (is_suspect) suspects_.push_back(std::move(suspect));
   is_below_totals_ = is_totals;
-  verdict_(row, is_totals);
+  verdict_(row, !is_kept);
   return is_totals;
+}
+
+void TotalsFinder::check_small_group(Fields fields, Suspect& row) {
+  bool has_terms = false;
+  const auto is_its_sum = [&](size_t place) {
+    return std::ranges::any_of(std::array{0U, 1U}, [&](size_t mark) {
+      const std::optional<double> number = number_in(fields[place], mark);
+      const double sum = sums_[place].at(mark).value - starts_.back()[place].at(mark).value;
+      // What is subtracted leaves the rounding of all the rows before.
+      const double slack = std::abs(sums_[place].at(mark).value) * kFloatShare;
+      has_terms |= number.value_or(0) != 0;
+      return number && std::abs(*number - sum) <= slack;
+    });
+  };
+  row.repeats_group =
+      records_ > 0 && !row.numbers.empty() && std::ranges::all_of(row.numbers, is_its_sum);
+  if (!row.repeats_group || !has_terms) return;
+  ++repeating_;
+  for (const size_t place : row.numbers) {
+    for (const size_t mark : {0U, 1U}) {
+      repeated_[place].at(mark).value += number_in(fields[place], mark).value_or(0);
+    }
+  }
 }
 
 TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) const {
@@ -372,8 +418,20 @@ bool TotalsFinder::is_unlike_records(const Suspect& row) const {
                           std::ranges::any_of(row.numbers, is_among_words));
 }
 
+// Among many rows of a product such as "Colgate Total", a few add up by chance.
+bool TotalsFinder::is_a_records_name(const Suspect& row) const {
+  const auto tally = tallies_.find(row.label);
+  if (tally == tallies_.end() || !row.label_place || row.is_alone || row.line == first_.line ||
+      heads_groups_ || is_unlike_records(row)) {
+    return false;
+  }
+  return tally->second.misses >= std::max(kLeastNamesakes, 2 * tally->second.hits);
+}
+
 bool TotalsFinder::is_surely_totals(const Suspect& row) const {
-  if (heads_groups_ || (row.is_half && row.match == Match::kNone)) return false;
+  if (skip_ && row.is_kept) return false;
+  if (heads_groups_ || row.repeats_group || (row.is_half && row.match == Match::kNone))
+    return false;
   if (row.match == Match::kNone) {
     // The rows that it sums may have been filtered, or it may hold averages. But if others add up,
     // one of them may be a record that it counts.
@@ -392,6 +450,7 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
 
 bool TotalsFinder::is_in_doubt(const Suspect& row) const {
   if (row.match != Match::kNone || row.is_half || (heads_groups_ && row.label_place)) return true;
+  if (row.repeats_group && adding_up_ + repeating_ > 1) return true;
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;
   if (row.leads && skip_ && is_bare) return true;

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "cli/load/csv_rows.h"
 #include "cli/load/options.h"
@@ -64,18 +65,28 @@ class TotalsFinder {
     std::vector<size_t> gaps;
     std::vector<size_t> numbers;
     Match match = Match::kNone;
-    bool is_half = false;  // Of the sum, as where the rows above hold subtotals.
-    uint64_t terms = 0;    // Of an exact sum.
+    bool is_half = false;        // Of the sum, as where the rows above hold subtotals.
+    uint64_t terms = 0;          // Of an exact sum.
+    bool is_kept = false;        // As a record, whatever it turns out to be.
+    bool repeats_group = false;  // Of one row, or whose sum is zero. Alone that shows nothing.
+  };
+
+  // How often the rows with one label add up.
+  struct Tally {
+    uint64_t hits = 0;
+    uint64_t misses = 0;
   };
 
   void add_up(Fields fields);
   void learn(Fields fields);
   void check_heading();
   bool settle(const CsvRow& row, bool is_last);
+  void check_small_group(Fields fields, Suspect& row);
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;
   bool is_misplaced(const Suspect& row) const;
   bool is_unlike_records(const Suspect& row) const;
+  bool is_a_records_name(const Suspect& row) const;
   bool is_surely_totals(const Suspect& row) const;
   bool is_in_doubt(const Suspect& row) const;
 
@@ -84,17 +95,21 @@ class TotalsFinder {
   Verdict verdict_;
   Sums sums_;
   std::deque<Sums> starts_;  // At the file's start, and after the latest totals.
+  Sums repeated_;            // Of the rows that repeat a group. A grand total may lack them.
   std::vector<Habit> habits_;
   uint64_t records_ = 0;    // Without a label.
   SampledRow first_;        // It may be the total of the rows below.
   bool is_closed_ = false;  // That row or the last adds up, so the file is one that has totals.
   uint64_t adding_up_ = 0;
+  uint64_t repeating_ = 0;          // Rows that repeat a group, other than by zeros.
+  uint64_t latest_start_ = 0;       // The line of the row that ends the latest group.
   bool heads_groups_ = false;       // Such a row is the total of those up to the next.
   std::vector<uint64_t> labelled_;  // The first few lines with labels, if the file begins with one.
   SampledRow heading_;              // The latest of them,
   Sums heading_start_;              // and the sums there.
   bool has_namesake_ = false;       // A record has the bare word.
   std::vector<Suspect> suspects_;
+  std::map<std::string, Tally> tallies_;
   bool is_below_totals_ = false;   // With only remarks between,
   std::vector<uint64_t> remarks_;  // which are on these lines.
 };

@@ -1,0 +1,18 @@
+# Prices, spans, versions and subtotals that were misread
+
+**Found by** an independent tester (a model). Each loaded with status 0, in 0.2 too.
+
+| how it showed | cause | fix |
+|---|---|---|
+| the price `12,-` became -12 | any last dash was a sign | directly after the decimal mark it stands for no cents |
+| `2026-01-05 13:00-17:30` became a time on the next day | its end was an offset | no zone lies beyond -12:00, so it is text. A column most of whose offsets may be ends stops the load. Times with a `T` or seconds are read as before |
+| the versions `1.1` and `1.10` became one float | only leading zeros marked a code | a column stays text if it has `x.10` beside `x.1` or `x.9`, and no fraction such as `.05` or `.50` |
+| the part `3300-2-5` became a date | any year would do | a column stays text if most years that would be rewritten are outside 1500 to 2200 |
+| `Total West` below a group of one row loaded, and so did all later subtotals | it took two terms to match, so no group began after it | such a row, or one of a group whose sum is zero, ends its group. It stops the load if another row adds up too |
+| `Rows:,8` directly below the table loaded | a remark needed a blank line | not if it has a colon and a value, and the first records have none |
+
+The same tester found that 15 of 40 plain files of stock moves were refused, since the running sum of small signed numbers met a row of `Colgate Total`. A phrase whose rows are like the records, and mostly add up to nothing, is now a record's name.
+
+**Not changed.** `2024.1.3` is how several countries write a date, and is read as one, with a note. `1.10` among other fractions is a number, as `250.00` beside `250.0` is. `--type COLUMN=str` keeps both.
+
+**Tests.** `test_a_value_keeps_its_meaning` and those below it in `tests/system/test_load_columns.py`, and `test_the_total_of_a_group_of_one_row_hides_no_others` in `test_load_totals.py`.
