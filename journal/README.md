@@ -190,6 +190,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - file-26: [Totals without a word, and ruled lines](file-26-totals-without-a-word.md)
 - file-27: [A survey's questions loaded, and skipping dropped a record](file-27-second-headers-and-titles.md)
 - file-28: [Prices, spans, versions and subtotals that were misread](file-28-values-that-changed-their-meaning.md)
+- file-29: [A sorted Arrow table that was passed on got its frame's keys](file-29-sorted-tables-that-were-passed-on.md)
 
 ## Bugs: security
 

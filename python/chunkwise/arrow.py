@@ -87,23 +87,41 @@ def _is_in_order(
 ) -> bool:
     """A range is kept in the metadata alone, which stays as it is when a table is sorted. Sorting
     copies every column, so numbers that are all still the frame's own memory show that the two go
-    together. Failing that, only the frame that the table was made from can."""
+    together, unless a frame has a column in another order. Failing that, only the frame that the
+    table was made from can."""
     pandas, pyarrow = sys.modules.get("pandas"), sys.modules["pyarrow"]
     if len(numbers) != len(table) or pandas is None:
         return False
     rows, wanted = pyarrow.table(table.columns, table.schema.names), pandas.Index(numbers)
     converted = [column.get("field_name") for column in metadata.get("columns", ())]
-    own = _buffers_of_numbers(rows.select([n for n in rows.schema.names if n in converted]))
-    if len(numbers) < 2 or (
-        own and not any(each.is_mutable or each.parent is not None for each in own)
-    ):
+    original = rows.select([name for name in rows.schema.names if name in converted])
+    if len(numbers) < 2:
         return True
+
+    def has_its_index(frame: Any) -> bool:
+        try:
+            return bool(frame.index.name == index["name"] and frame.index.equals(wanted))
+        except AttributeError:  # It is still being made.
+            return False
+
+    every = (each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame))
+    frames = list(filter(has_its_index, every))
+    own = _buffers_of_numbers(original)
+    if own and not any(each.is_mutable or each.parent is not None for each in own):
+        pairs = list(_columns_side_by_side(frames, original))
+        if any(_memory_of(theirs) & _memory_of(ours) for theirs, ours in pairs):
+            return True
+        if any(
+            not theirs.equals(ours) and _rows_in_any_order(theirs) == _rows_in_any_order(ours)
+            for theirs, ours in pairs
+        ):
+            return False
+        if not _was_imported(original):
+            return True
 
     def has_its_order(frame: Any) -> bool | None:
         """None for a frame that has other rows, or cannot tell."""
         try:
-            if frame.index.name != index["name"] or not frame.index.equals(wanted):
-                return None
             made, again = (
                 pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
                 for _ in range(2)
@@ -116,8 +134,27 @@ def _is_in_order(
         lent = _memory_of(made) & _memory_of(again)
         return True if not lent or not lent.isdisjoint(_memory_of(rows)) else None
 
-    frames = [each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame)]
     return set(map(has_its_order, frames)) - {None} == {True}
+
+
+def _columns_side_by_side(frames: list[Any], table: Any) -> Iterator[tuple[Any, Any]]:
+    """Each as a table of its own, the frame's first."""
+    pyarrow = sys.modules["pyarrow"]
+    for frame, name in itertools.product(frames, table.schema.names):
+        ours = table.select([name])
+        try:
+            theirs = pyarrow.table({name: pyarrow.Array.from_pandas(frame[name])}).cast(ours.schema)
+        except (KeyError, TypeError, ValueError, pyarrow.ArrowException):
+            continue
+        yield theirs, ours
+
+
+def _was_imported(table: Any) -> bool:
+    """Through Arrow's C interface all its memory looks like a frame's, even that of its text."""
+    numbers = {each.address for each in _buffers_of_numbers(table)}
+    chunks = (chunk for column in table.columns for chunk in column.chunks)
+    others = [b for chunk in chunks for b in chunk.buffers() if b and b.address not in numbers]
+    return bool(others) and not any(each.is_mutable for each in others)
 
 
 def _rows_in_any_order(table: Any) -> list[int]:

@@ -207,11 +207,16 @@ def test_string_views_load_like_strings(db):
     assert list(db.load(next(_names), source, "k").scan()) == source.to_pylist()
 
 
+with_pandas_3 = pytest.mark.skipif(
+    int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner"
+)
+
+
 def indexed(**columns):
     return pandas.DataFrame(columns).rename_axis("id")
 
 
-@pytest.mark.skipif(int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner")
+@with_pandas_3
 def test_a_table_of_numbers_may_outlive_its_frame(db):
     arrow = pyarrow.Table.from_pandas(indexed(n=[31, 11, 21], s=["a", "b", "c"]))
     gc.collect()
@@ -247,3 +252,34 @@ def test_memory_that_pandas_shares_after_a_sort_does_not_vouch_for_it(db):
     for source in ranked, ranked.append_column("twice", [shown[0]["n"] * 2]):
         with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
             db.load(next(_names), source, "id")
+
+
+@with_pandas_3
+@pytest.mark.parametrize("text", [{}, {"s": ["c", "a", "b"]}])
+def test_memory_from_elsewhere_does_not_vouch_for_a_sorted_table(db, text):
+    frame = indexed(usd=[30.2, 10.1, 20.4], **text)
+    ranked = pyarrow.Table.from_pandas(frame).sort_by("usd")
+    sources = [pyarrow.table(ranked), pyarrow.RecordBatchReader.from_stream(ranked).read_all()]
+    if text:
+        sources.append(
+            ranked.set_column(0, "usd", pyarrow.array(ranked["usd"].to_pandas().round()))
+        )
+    for source in sources:
+        with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+            db.load(next(_names), source, "id")
+    again = frame.sort_values("usd").reset_index(drop=True).rename_axis("id")
+    for source, first in (frame, 30.2), (again, 10.1):
+        arrow = pyarrow.Table.from_pandas(source)
+        for each in arrow, pyarrow.table(arrow):
+            assert db.load(next(_names), each, "id").get(0).usd == first
+
+
+@with_pandas_3
+@pytest.mark.parametrize(
+    "text", [pytest.param({}, marks=pytest.mark.known_issue("file-29")), {"s": ["c", "a", "b"]}]
+)
+def test_a_sorted_table_that_was_passed_on_and_outlives_its_frame(db, text):
+    ranked = pyarrow.Table.from_pandas(indexed(usd=[31.5, 11.5, 21.5], **text)).sort_by("usd")
+    gc.collect()
+    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+        db.load(next(_names), pyarrow.table(ranked), "id")
