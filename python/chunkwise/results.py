@@ -274,7 +274,8 @@ def load_exception(
     """The exception with its type, its message and frames for the analyst's lines."""
     try:
         error = load_value(io.BytesIO(pickled), definitions)
-        faithful = isinstance(error, BaseException) and str(error) == described["message"]
+        message = str(error).encode(errors="backslashreplace").decode()  # As the cluster wrote it.
+        faithful = isinstance(error, BaseException) and message == described["message"]
     except Exception:
         faithful = False  # Such as a class whose constructor takes other arguments than it passes.
     _, mark, bases = pickled.rpartition(_BASES_MARK)

@@ -196,6 +196,15 @@ def test_an_exception_keeps_its_bases(txns, job, kinds, monkeypatch):
     assert all(isinstance(caught.value, kind) for kind in kinds)
 
 
+def test_an_exception_keeps_a_lone_surrogate(txns):
+    def job(rows):
+        raise ValueError("caf\udce9")
+
+    with pytest.raises(ValueError) as caught:
+        txns.run(job)
+    assert caught.value.args == ("caf\udce9",)
+
+
 def test_records_in_a_set_are_refused_by_name(txns):
     with pytest.raises(chunkwise.Refused, match="records in a set"):
         txns.run(lambda rows: {t for t in rows})

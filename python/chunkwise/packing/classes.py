@@ -19,6 +19,7 @@ from dataclasses import dataclass
 from types import FunctionType
 from typing import Any
 
+from ..errors import Refused
 from .scopes import UNDEFINED, Scope
 from .sources import Definition, find_function
 from .support.members import (
@@ -191,6 +192,11 @@ class Outline:
         kind = self._kind
         if issubclass(kind, enum.Enum):
             for name, member in kind.__members__.items():
+                if _is_made_by_mix_in(member):
+                    raise Refused(
+                        f"its members are made by the __init__ of {kind._member_type_.__name__}, "
+                        "and what that was given is not kept; put __init__ in the enum itself"
+                    )
                 yield self._assignment(name, member._value_)
             return
         if is_named_tuple(kind):
@@ -236,6 +242,17 @@ class Outline:
         if "__post_init__" in self.rest and is_generated(vars(kind).get("__init__")):
             if "__post_init__" in kind.__init__.__code__.co_names:
                 yield "__post_init__ = None"
+
+
+def _is_made_by_mix_in(member: Any) -> bool:
+    """Whether its value is an object that Python made from what the enum's statement says."""
+    mix_in: Any = type(member._value_)
+    made = mix_in is type(member)._member_type_ and mix_in.__new__ is object.__new__
+    return (
+        made
+        and isinstance(mix_in.__init__, FunctionType)
+        and mix_in.__init__.__code__.co_argcount > 1
+    )
 
 
 def _inherits(kind: type, field: Any) -> bool:
