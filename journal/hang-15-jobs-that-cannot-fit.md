@@ -6,8 +6,11 @@ Five such jobs were run on three nodes with `job_memory_bytes` at 16 and 48 MiB:
 the variable or operation. But a job that runs out starts again in slower ways first, and if its timeout came meanwhile, the error only advised a longer one. It now says what had run out
 (`Exchange.ATimeoutNamesTheMemoryThatHadRunOut`). The guide no longer lists `extend`, most `update`s and most `zip`s as parallel.
 
-`a.extend(b)` on two variables that are lists is now a pass, as `a.update(b)` is (`lists_that_extend_one_another` in `language/held.txt`). A set's `update` with a list, and `zip` with
-anything but held lists, still fill: `test_held.py` has each as an expected failure.
+`a.extend(b)` on two variables that are lists is now a pass, as `a.update(b)` is (`lists_that_extend_one_another` in `language/held.txt`). So is a set's `update` with a held list of plain items, and a loop over
+`zip` of held lists and ranges, which are uploaded. Any other `zip` reads a list that does not fit the driver in order (`test_held.py`, `tests/system/test_held_collections.py`). On 200,000 records,
+`zip` with a range took 0.11 s, where filling took 0.05 s.
+
+Taking the list as an operand, as `|=` takes a set, was tried first. The order then needs the list and two tables in the driver, which is more than filling took.
 
 A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted. That is a limit and no open bug: such a job is to end with an error
 that names the cause, and does (`test_a_hot_key_s_list_that_fits_no_worker_is_named`).

@@ -35,7 +35,11 @@ One node on three cores of a busy machine, 500,000 records, best of three in ms,
 | 20,000 sets of 25 | 415, 392 | 411, 457 |
 | 100,000 Counters | 300, 313 | 308, 314 |
 
-**Still open.** If the operands of a returned set do not fit the driver, or a set for JSON does not, its members are right and their order may not be. Only the real operands
-know that order, and refusing would end jobs whose answer is equal to CPython's.
+A set that seemed too large to build was still streamed in any order. Now JSON gets the order from the members' hashes, if the set only grew. Otherwise the driver tries to build it, since the
+estimate of its size is several times too high, and the job ends with `LimitExceeded` and the advice to use `sorted()` if that fails. With 64 MiB for the job, the difference of sets of 300,000 and
+200,000 ints has its order (0.18 s, against 0.09 s in release 0.2). That of 400,000 and 267,000 is refused, where the release gave the right members. Sets of texts, bytes and times have no fixed
+order in Python, and are streamed as before.
+
+Having the client apply the operators was only reasoned about. It would get operands that may be far larger than the result.
 
 Tests: `tests/client/test_returning.py`, `tests/system/test_returned_sets.py`, `test_sent_sets.py` and `tests/system/test_command_values.py`.

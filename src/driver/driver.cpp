@@ -21,6 +21,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/memory_alarm.h"
+#include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
@@ -178,10 +179,15 @@ class Job {
   // Returns the bytes that come after any parts.
   Bytes send_value(py::object value, const JobTable& table, const RecordClass& records) {
     const ResultFormat format = request_.result_format;
-    std::optional<ResultEntries> entries = ResultEntries::of(value, !request_.save_as);
+    const SetOrder order = request_.save_as                  ? SetOrder::kAny
+                           : format == ResultFormat::kPickle ? SetOrder::kAsTheyCame
+                                                             : SetOrder::kOwn;
+    std::optional<ResultEntries> entries = ResultEntries::of(value, order);
     const bool stays_held =
         entries && entries->held && (request_.save_as || can_stream(*entries, format));
     if (!stays_held) {
+      if (entries && entries->held && is_any_set(value))
+        StandIn::of(value)->fill("its order in the job's result", kSortInstead);
       value = real_object(value, "the job's result");
       // A lazy result would need the table after the job has ended.
       if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {

@@ -294,6 +294,8 @@ WHOLE = dict(
         "see([x for x, y in zip({c}, {d}) if x != y])",
         "see(list(zip({c}[{n}:], {d}, {c}[::-1])))",
         "for x, y in zip({c}, {d}):\n    if len({c}) < 80:\n        {c}.append(y)",
+        "see([x for i, x in zip(range({n}, 99, 2), {c}) if i % 3])",
+        "mine = {{{k}}}\nmine.update({c})\nsee(len(mine))",
         "see({c} < {d})",
         "{c}.sort()",
         "{c}.sort(key=repr, reverse=True)",

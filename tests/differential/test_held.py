@@ -85,12 +85,14 @@ def ids_and(rest):
     return "def job(txns):\n  ids = []\n  for t in txns:\n    ids.append(t.seq)\n  " + rest
 
 
-@pytest.mark.known_issue("hang-15")
 @pytest.mark.parametrize(
     "rest",
     [
         "return sum(a * b for a, b in zip(sorted(ids), range(10**6)))",
         "seen = {-1}\n  seen.update(ids)\n  return len(seen)",
+        "return [a - b for a, b in zip(range(900, 0, -7), ids)]",
+        "return [row for row in zip(ids, range(5, 99), sorted(ids))]",
+        "seen = {t.big for t in txns}\n  ids.append(7)\n  seen.update(ids)\n  return sorted(seen)",
     ],
 )
 def test_zip_and_update_leave_a_large_list_in_the_cluster(rest):

@@ -45,7 +45,6 @@ def strike_off(txns):
     return len(left)
 
 
-@pytest.mark.known_issue("hang-12")
 def test_small_changes_to_a_set_that_does_not_fit_the_driver_make_no_passes(start_cluster):
     db = start_cluster(3, workers=1, job_memory_bytes=64 << 20, **FIXED_RANGES).connect()
     table = db.create_table("payments", {"id": "int"}, "id")
@@ -54,3 +53,35 @@ def test_small_changes_to_a_set_that_does_not_fit_the_driver_make_no_passes(star
     job = table.submit(strike_off)
     assert job.result() == 300_000 - 12
     assert len(job.receipt["passes"]) < 12
+
+
+def change_bit_by_bit(txns):
+    left = {t.id * 64 for t in txns}
+    for step in range(300):
+        left -= {(step * 97 + i) * 64 for i in range(90)}
+        more = {step * 8 + 1, 64}
+        left.update(more)
+        left.discard(step * 8 - 7)
+        left |= {-step}
+    sizes = len(left), sum(n % 7 for n in sorted(left))
+    left |= {64}
+    return sizes, list(left)
+
+
+def weigh(txns):
+    lines = []
+    for t in txns:
+        lines.append(str(t.id).ljust(400, "."))
+    weights = [n % 7 for n in range(len(lines))]
+    return sum(weight * len(line.strip(".")) for weight, line in zip(weights, lines, strict=True))
+
+
+@pytest.mark.parametrize("job, count", [(change_bit_by_bit, 150_000), (weigh, 300_000)])
+def test_collections_too_large_for_the_driver_are_changed_and_zipped(start_cluster, job, count):
+    db = start_cluster(1, workers=2, job_memory_bytes=64 << 20, **FIXED_RANGES).connect()
+    table = db.create_table("payments", {"id": "int"}, "id")
+    table.presplit([{"id": i} for i in range(0, count, 10_000)], total_bytes=1 << 60)
+    table.load({"id": i} for i in range(count))
+    submitted = table.submit(job)
+    is_right = submitted.result() == job(list(table.scan()))
+    assert is_right and len(submitted.receipt["passes"]) < 20

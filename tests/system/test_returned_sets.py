@@ -1,9 +1,13 @@
 """A set in a result has the job's order, also when it has stayed in the cluster until then."""
 
 import copy
+import inspect
+import json
 from collections import defaultdict
 
 import pytest
+
+import chunkwise
 
 
 def grown(rows):
@@ -23,6 +27,14 @@ def frozen(rows):
 
 def combined(rows):
     return grown(rows) - {t.id * 128 for t in rows if t.id % 3}
+
+
+def in_order(rows):
+    return sorted({t.id for t in rows} - {t.id for t in rows if t.id % 3 == 1})
+
+
+def combined_texts(rows):
+    return {str(t.id) for t in rows} - {str(t.id) for t in rows if t.id % 3}
 
 
 def of_keys(rows):
@@ -93,8 +105,26 @@ def test_held_sets_come_back_in_their_order(table_of):
     assert [job.__name__ for job in JOBS if repr(table.run(job)) != repr(job(rows))] == []
 
 
-@pytest.mark.known_issue("wrong-14")
 def test_a_set_made_from_sets_too_large_for_the_driver_has_its_order(table_of):
     table = table_of(200_000, job_memory_bytes="64M")
     is_in_order = list(table.run(combined)) == list(combined(list(table.scan())))
+    assert is_in_order
+
+
+def test_a_set_whose_order_cannot_be_found_is_refused_with_the_reason(table_of):
+    table = table_of(1_000_000, job_memory_bytes="64M")
+    with pytest.raises(chunkwise.LimitExceeded, match=r"order.*use sorted\(\)"):
+        table.run(combined)
+    assert len(table.run(in_order)) == 666_667
+    assert len(table.run(combined_texts)) == 333_334
+
+
+@pytest.mark.parametrize("job", [grown, combined])
+def test_a_large_set_has_its_order_as_json(start_cluster, tmp_path, job):
+    cluster = start_cluster(1, workers=2, job_memory_bytes="64M")
+    table = cluster.connect().create_table("numbers", {"id": "int", "n": "int"}, "id")
+    table.load({"id": i, "n": i * 7919 % 200_007} for i in range(200_000))
+    (path := tmp_path / "job.py").write_text("".join(map(inspect.getsource, [grown, combined])))
+    printed = cluster.command("run", f"{path}:{job.__name__}", "--table", "numbers", "--json")
+    is_in_order = json.loads(printed.stdout) == list(job(list(table.scan())))
     assert is_in_order

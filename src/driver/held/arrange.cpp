@@ -246,6 +246,10 @@ HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys) {
   return upload_items(held, keys, type_of(*held.format.key, held.format.schema));
 }
 
+HeldCollection::Ptr uploaded_ints(const HeldCollection& held, py::handle ints) {
+  return upload_items({.job = held.job, .records = held.records}, ints, type_of(Value::integer(0)));
+}
+
 HeldCollection::Ptr uploaded_list(const py::list& items, TableLink& job,
                                   const RecordClass& records) {
   Definitions definitions{.records = &records};

@@ -29,6 +29,9 @@ HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set);
 // The list of `keys`, which are those of `held`, in the order given.
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);
 
+// The list of some ints that each fit a word, for the same job as `held`.
+HeldCollection::Ptr uploaded_ints(const HeldCollection& held, py::handle ints);
+
 // A list of the same items. Null unless they are scalars or tuples of them, without a NaN.
 HeldCollection::Ptr uploaded_list(const py::list& items, TableLink& job,
                                   const RecordClass& records);

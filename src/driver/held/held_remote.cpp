@@ -297,14 +297,14 @@ HeldEntries::Ptr HeldRemote::amended(const Overlay& overlay, const std::string& 
     }
   }
   const bool has_gaps = std::ranges::count(overlay.arrivals | std::views::values, false) > 0;
-  if (!rows_.held->format.value && (build_ || has_gaps)) {
+  if (!rows_.held->format.value && (build_ || has_gaps || !overlay.merges.empty())) {
     remote->operands_bytes_ = bytes_with_operands();
-    remote->build_ =
-        once([before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals}] {
-          py::object set = before->fill(py::set());
-          replay_arrivals(since, set);
-          return set;
-        });
+    remote->build_ = once([before = copy(py::set()), since = Overlay{.arrivals = overlay.arrivals,
+                                                                     .merges = overlay.merges}] {
+      py::object set = before->fill(py::set());
+      replay_arrivals(since, set);
+      return set;
+    });
   }
   return remote;
 }
@@ -389,6 +389,10 @@ HeldEntries::Ptr HeldRemote::zipped(std::span<const HeldEntries::Ptr> others) {
   }
   const Key end = key_of_rank(*rows_.held, static_cast<int64_t>(shortest));
   return relative(zipped_lists(lists, KeySet({{}, end})));
+}
+
+HeldEntries::Ptr HeldRemote::list_of_ints(py::handle ints) {
+  return relative(uploaded_ints(*rows_.held, ints));
 }
 
 }  // namespace chunkwise

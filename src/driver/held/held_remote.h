@@ -40,6 +40,8 @@ class HeldRemote final : public HeldEntries {
   Kinship::Outlet outlet() const { return outlet_; }
   bool fits_in_driver() const;
   bool order_fits_in_driver() const;  // Of a set.
+  // Whether `in_order` can do without the real set.
+  bool can_list_in_order() const { return rows_give_order() && order_fits_in_driver(); }
   bool is_built() const { return static_cast<bool>(build_); }
   bool fits_with_operands() const { return bytes_with_operands() < driver_memory / 2; }
   // Whether it costs less to send it to every piece than to join it.
@@ -70,6 +72,7 @@ class HeldRemote final : public HeldEntries {
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
   HeldEntries::Ptr reversed() override;
   HeldEntries::Ptr zipped(std::span<const HeldEntries::Ptr> others) override;
+  HeldEntries::Ptr list_of_ints(py::handle ints) override;
 
  private:
   HeldRemote(const StreamContext& context, HeldCollection::Ptr held);

@@ -9,11 +9,16 @@ namespace {
 constexpr size_t kEntriesAtOnce = 16'384;
 constexpr uint64_t kPageRows = 65'536;
 
-void read_held(HeldRemote& remote, py::handle like, bool is_ordered,
+HeldRows rows_of_set(HeldRemote& set, SetOrder order) {
+  if (order == SetOrder::kAny) return set.in_any_order();
+  return order == SetOrder::kOwn && set.can_list_in_order() ? set.in_order() : set.as_they_came();
+}
+
+void read_held(HeldRemote& remote, py::handle like, SetOrder order,
                const ResultEntries::Take& take) {
   const bool is_dict = PyDict_Check(like.ptr());
   const bool is_set = PyAnySet_Check(like.ptr());
-  const auto rows = is_set && !is_ordered ? remote.in_any_order() : remote.as_they_came();
+  const auto rows = is_set ? rows_of_set(remote, order) : remote.as_they_came();
   EntryReader reader(rows.held, rows.keys, kPageRows);
   for (bool more = reader.advance(); more;) {
     const py::dict entries;
@@ -23,7 +28,7 @@ void read_held(HeldRemote& remote, py::handle like, bool is_ordered,
       if (is_dict) {
         entries[entry.key] = entry.value;
       } else {
-        items.append(is_set ? entry.key : entry.value);
+        items.append(entry.key ? entry.key : entry.value);
       }
     }
     take(is_dict ? py::handle(entries) : py::handle(items));
@@ -32,13 +37,13 @@ void read_held(HeldRemote& remote, py::handle like, bool is_ordered,
 
 }  // namespace
 
-std::optional<ResultEntries> ResultEntries::of(py::handle value, bool is_ordered) {
+std::optional<ResultEntries> ResultEntries::of(py::handle value, SetOrder order) {
   const bool is_whole = StandIn::of(value) != nullptr;  // And no view of one.
   if (const HeldRemote::Ptr remote = is_whole ? HeldRemote::of(value) : nullptr) {
     remote->kin().require_no_repeats();
     const auto like = py::reinterpret_borrow<py::object>(StandIn::of(value)->original());
     return ResultEntries{like, remote, *remote->size(),
-                         [=](const Take& take) { read_held(*remote, like, is_ordered, take); }};
+                         [=](const Take& take) { read_held(*remote, like, order, take); }};
   }
   PyObject* const raw = value.ptr();
   if (!PyDict_Check(raw) && !PyList_Check(raw) && !PyTuple_Check(raw) && !PyAnySet_Check(raw)) {

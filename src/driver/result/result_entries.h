@@ -14,6 +14,9 @@ namespace py = pybind11;
 
 class HeldRemote;
 
+// How a held set's members are read. Adding them as they came gives the set its own order.
+enum class SetOrder : uint8_t { kAny, kAsTheyCame, kOwn };
+
 struct ResultEntries {
   // Takes a dict of some of a dict's entries, or some of a list's or a set's items.
   using Take = std::function<void(py::handle entries)>;
@@ -23,9 +26,8 @@ struct ResultEntries {
   uint64_t size = 0;
   std::function<void(const Take&)> read;  // In order; it may be called again.
 
-  // None unless `value` is a dict, list, tuple or set, or stands for a held one. Unless
-  // `is_ordered`, a set's members are read in any order.
-  static std::optional<ResultEntries> of(py::handle value, bool is_ordered = true);
+  // None unless `value` is a dict, list, tuple or set, or stands for a held one.
+  static std::optional<ResultEntries> of(py::handle value, SetOrder order = SetOrder::kOwn);
 };
 
 }  // namespace chunkwise

@@ -147,10 +147,23 @@ std::optional<Bytes> send_rows(const ResultEntries& entries, const SendPart& sen
   return stream.end();
 }
 
-// A client that adds a set's members as they came gets the same table. Text has no such help.
+// Whether Python gives a set of these one order, whatever the process.
+bool has_fixed_order(const Type& members) {
+  return !has_shape(members, [](const Shape& shape) {
+    return shape.kind == Kind::kStr || shape.kind == Kind::kBytes || shape.kind == Kind::kDate ||
+           shape.kind == Kind::kDatetime || shape.kind == Kind::kTimestamp;
+  });
+}
+
+// A client that adds a set's members as they came gets the same table. Text has no such help. An
+// order that Python fixes is worth a try even if the set may not fit.
 bool is_built_for_its_order(const ResultEntries& entries, ResultFormat format) {
   const HeldRemote& held = *entries.held;
-  if (!PyAnySet_Check(entries.like.ptr()) || !held.fits_with_operands()) return false;
+  if (!PyAnySet_Check(entries.like.ptr())) return false;
+  if (!held.fits_with_operands() &&
+      (held.can_list_in_order() || !has_fixed_order(held.key_type()))) {
+    return false;
+  }
   const auto is_text = [](const Shape& shape) { return shape.kind == Kind::kStr; };
   return format != ResultFormat::kPickle ||
          (held.is_built() && (hashes_texts_alike() || !has_shape(held.key_type(), is_text)));

@@ -70,6 +70,13 @@ def with_items(target: list[Any], others: Items, copies: bool) -> list[Any]:
     return items
 
 
+def with_members(target: set[Any], others: Items, clone: Any) -> set[Any]:
+    items = target if clone is None else clone(target)
+    for item in others:
+        items.add(item)
+    return items
+
+
 def with_counts(target: Any, entries: Items, copies: bool) -> Any:
     items = target.copy() if copies else target
     for key, count in entries:

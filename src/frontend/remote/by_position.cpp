@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cpython/objects.h"
+#include "frontend/hooks/deferred.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"
@@ -21,10 +22,11 @@ class CopyStream : public RecordStream {
  public:
   CopyStream(HeldEntries::Ptr copy, std::span<PyObject* const> lists) {
     for (const py::handle list : lists) {
+      if (!is_held_list(list)) continue;
       originals_.emplace_back(py::reinterpret_borrow<py::object>(list),
                               StandIn::of(list)->remote());
     }
-    const std::string& name = StandIn::of(lists.front())->name();
+    const std::string& name = StandIn::of(originals_.front().first)->name();
     items_ = copy->open({StandIn::make(py::list(), copy, name)});
   }
 
@@ -50,22 +52,55 @@ class CopyStream : public RecordStream {
   std::unique_ptr<RecordStream> items_;
 };
 
+bool is_range_of_words(py::handle object) {
+  return PyRange_Check(object.ptr()) &&
+         std::ranges::all_of(std::array{"start", "stop"}, [&](auto end) {
+           return py::cast<int64_t>(object.attr(end).attr("bit_length")()) < 62;
+         });
+}
+
 py::object rearranged(bool zips, std::span<PyObject* const> lists) {
+  const auto suits = [](py::handle list) { return is_held_list(list) || is_range_of_words(list); };
+  const auto first = std::ranges::find_if(lists, is_held_list);
   if (current_run().banned.contains(kRearranged) || (lists.size() > 1) != zips ||
-      !std::ranges::all_of(lists, is_held_list)) {
+      first == lists.end() || !std::ranges::all_of(lists, suits)) {
     return {};
   }
   std::vector<HeldEntries::Ptr> entries;
   for (const py::handle list : lists) {
-    if (!entries.emplace_back(HeldEntries::of(list))) return {};
+    const HeldEntries::Ptr held = entries.emplace_back(HeldEntries::of(list));
+    // An item may be changed, which its copy would hide.
+    if (held ? holds_mutables(held->value_type()) : !PyRange_Check(list.ptr())) return {};
   }
-  // An item of a reversed list may be changed, which its copy would hide.
-  if (holds_mutables(entries[0]->value_type())) return {};
+  const HeldEntries::Ptr held = entries[first - lists.begin()];
+  for (size_t i = 0; i < lists.size(); ++i) {
+    if (entries[i]) continue;
+    const py::object numbers =
+        py::handle(lists[i])[py::slice(0, py::ssize_t_cast(*held->size()), 1)];
+    if (py::len(numbers) == 0) return {};
+    entries[i] = held->list_of_ints(numbers);
+  }
   HeldEntries::Ptr copy =
       zips ? entries[0]->zipped(std::span(entries).subspan(1)) : entries[0]->reversed();
   if (!copy) return {};
   CW_PROBE("frontend.held_rearranged");
   return iterator_over(std::make_unique<CopyStream>(std::move(copy), lists));
+}
+
+// The library's own zip, which reads the lists that are too large for the driver in order.
+py::object zip_in_order(py::handle zip, std::span<PyObject* const> arguments, PyObject* names) {
+  const auto must_stay = [](py::handle list) {
+    return is_held_list(list) && StandIn::of(list)->must_stay();
+  };
+  if (std::ranges::none_of(arguments, must_stay) || std::ranges::any_of(arguments, is_deferred))
+    return {};
+  auto [sources, keywords] = unpack_call(arguments, names);
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    sources[i] =
+        must_stay(arguments[i]) ? py::iter(arguments[i]) : real_object(arguments[i], "zip()");
+  }
+  CW_PROBE("frontend.held_zipped_in_order");
+  return zip(*sources, **keywords);
 }
 
 // The library's own search, which reads a few ranks.
@@ -90,12 +125,15 @@ py::object call_by_position(py::handle function, std::span<PyObject* const> argu
                             PyObject* names, bool is_started) {
   static const py::handle left = for_ever(library_object("bisect.bisect_left"));
   static const py::handle right = for_ever(library_object("bisect.bisect_right"));
-  if (arguments.empty() || !is_stand_in(arguments[0])) return {};
-  if (function.is(left) || function.is(right)) return search(function, arguments, names);
+  if (std::ranges::none_of(arguments, is_stand_in)) return {};
+  if (function.is(left) || function.is(right))
+    return is_stand_in(arguments[0]) ? search(function, arguments, names) : py::object();
   const bool zips = function.ptr() == reinterpret_cast<PyObject*>(&PyZip_Type);
   const bool reverses = function.ptr() == reinterpret_cast<PyObject*>(&PyReversed_Type);
-  return (zips || reverses) && is_started && names == nullptr ? rearranged(zips, arguments)
-                                                              : py::object();
+  if ((zips || reverses) && is_started && names == nullptr) {
+    if (py::object items = rearranged(zips, arguments)) return items;
+  }
+  return zips ? zip_in_order(function, arguments, names) : py::object();
 }
 
 }  // namespace chunkwise

@@ -39,6 +39,8 @@ class HeldEntries : public Remote {
   virtual Ptr reversed() = 0;
   // The tuples that zip() gives. Null unless all items are immutable.
   virtual Ptr zipped(std::span<const Ptr> others) = 0;
+  // A list that lies beside this one. There is at least one, and each fits a word.
+  virtual Ptr list_of_ints(py::handle ints) = 0;
 
  protected:
   // Whether the values that it gave the driver are as they were.

@@ -34,9 +34,18 @@ struct Overlay {
     bool is_new = false;  // It has gone to the end. Such entries are in their order.
   };
 
+  // An operator that made some of a set's arrivals. It lays the set out otherwise than they would.
+  struct Merge {
+    size_t begin = 0;
+    size_t end = 0;
+    binaryfunc apply = nullptr;
+    py::object operand;
+  };
+
   std::vector<Entry> written;
   std::vector<Entry> given;                           // The others whose values the driver has.
   std::vector<std::pair<py::object, bool>> arrivals;  // Keys that came (true) and went, in order.
+  std::vector<Merge> merges;                          // In order.
 };
 
 // Adds and discards a set's members as the job did.

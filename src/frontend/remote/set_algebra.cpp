@@ -15,8 +15,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr const char* kItsOrder = "the order of a set that was made from it";
-
 bool is_spelled_one_way(py::handle member) {
   PyObject* const raw = member.ptr();
   return PyLong_CheckExact(raw) || PyUnicode_CheckExact(raw) || raw == Py_None ||
@@ -49,7 +47,12 @@ struct Members {
     if (!is_held()) return whole;
     return NativeType<StandInView>::make({whole, EntryPart::kKeys, true});
   }
-  py::object real() const { return real_object(whole, kItsOrder); }
+  py::object real() const {
+    if (!is_held()) return whole;
+    return py::reinterpret_borrow<py::object>(
+        NativeType<StandIn>::of(whole.ptr())
+            .fill("the order of a set that was made from it", kSortInstead));
+  }
 
   py::object whole;
 };
@@ -126,6 +129,19 @@ py::object combine_with_smaller(std::string_view operation, py::handle left, py:
                                                                                         held);
 }
 
+// CPython adds a list's items one by one, as this model does. Plain ones cannot raise.
+py::object add_items(py::handle set, py::handle list) {
+  const HeldEntries::Ptr items = HeldEntries::of(list);
+  if (!items || !is_plain_type(items->value_type())) return {};
+  if (is_stand_in(set)) {
+    if (!HeldEntries::of(set)) return {};
+    return gather_held("with_members", StandIn::of(set)->name(),
+                       py::make_tuple(set, list, py::none()));
+  }
+  return gather_held("with_members", "a set made from " + StandIn::of(list)->name(),
+                     py::make_tuple(set, list, py::cpp_function(clone_set)));
+}
+
 std::optional<bool> are_equal(py::handle left, py::handle right) {
   const auto kind = [](py::handle object) -> const PyTypeObject* {
     const StandIn* whole = StandIn::of(object);
@@ -167,13 +183,17 @@ py::object set_of_keys(py::handle stand_in, const std::string& name) {
 
 py::object update_set(const Operator& operation, py::handle left, py::handle right) {
   const std::string_view name = operation.name == kUpdate ? "BitOr" : operation.name;
+  if (operation.name == kUpdate && is_held_list(right)) return add_items(left, right);
   if (!is_any_set(right) || !suits(name, left, right)) return {};
   if (is_stand_in(left) && name == "BitOr" && py::len(right) == 0) {
     return py::reinterpret_borrow<py::object>(left);
   }
   if (StandIn* const held = StandIn::of(left);
-      held != nullptr && !is_stand_in(right) && !held->is_worth_rewriting())
-    return {};
+      held != nullptr && !is_stand_in(right) && !held->is_worth_rewriting()) {
+    if (!held->must_stay()) return {};
+    if (name != "BitAnd" && held->merge(right, name == "BitOr", operation.apply))
+      return py::reinterpret_borrow<py::object>(left);
+  }
   const auto one = Members::of_any(left);
   const auto other = Members::of_any(right);
   if (!one || !other) return {};

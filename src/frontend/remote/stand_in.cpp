@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "cpython/objects.h"
+#include "cpython/set_clone.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lower.h"
 #include "frontend/memory_alarm.h"
@@ -55,7 +56,7 @@ StandIn::~StandIn() {
   if (TableRun* run = running()) run->stand_ins.erase(this);
 }
 
-py::handle StandIn::fill(std::string_view why) {
+py::handle StandIn::fill(std::string_view why, std::string_view advice) {
   if (std::exchange(has_groups_, false)) {
     for (auto [key, group] : py::reinterpret_borrow<py::dict>(original_)) {
       checked(PyDict_SetItem(original_.ptr(), key.ptr(), real_object(group, why).ptr()));
@@ -63,9 +64,10 @@ py::handle StandIn::fill(std::string_view why) {
   }
   if (!remote_) return original_;
   CW_PROBE("frontend.stand_in_filled");
-  const MemoryUse use(fmt::format(
-      "at line {}, `{}` must be brought to one node for {} (loop over it or look keys up instead)",
-      position_of({}, current_run().source).line, name_, why));
+  const auto line = position_of({}, current_run().source).line;
+  const MemoryUse use(fmt::format("{}`{}` must be brought to one node for {} ({})",
+                                  line > 0 ? fmt::format("at line {}, ", line) : "", name_, why,
+                                  advice));
   try {
     original_ = std::shared_ptr(remote_)->fill(original_);
     apply_overlay();
@@ -84,7 +86,7 @@ py::handle StandIn::fill(std::string_view why) {
 
 void StandIn::apply_overlay() {
   PyObject* const raw = original_.ptr();
-  if (PySet_Check(raw)) return replay_arrivals({.arrivals = arrivals_}, raw);
+  if (PySet_Check(raw)) return replay_arrivals({.arrivals = arrivals_, .merges = merges_}, raw);
   for (const auto& [key, came] : arrivals_) {
     checked(PyList_Check(raw) ? PyList_Append(raw, Py_None)
             : came            ? PyDict_SetItem(raw, key.ptr(), Py_None)
@@ -96,7 +98,7 @@ void StandIn::apply_overlay() {
 }
 
 Overlay StandIn::overlay() const {
-  Overlay overlay{.arrivals = arrivals_};
+  Overlay overlay{.arrivals = arrivals_, .merges = merges_};
   const auto value_at = [&](py::handle key) {
     const py::object value = known_[key];
     return value.is(absent()) ? py::object() : value;
@@ -119,6 +121,7 @@ Overlay StandIn::overlay() const {
 void StandIn::catch_up(std::shared_ptr<Remote> remote) {
   remote_ = std::move(remote);
   arrivals_.clear();
+  merges_.clear();
   growth_ = 0;
   written_.clear();
 }
@@ -178,7 +181,25 @@ bool StandIn::fetch(std::span<const py::object> keys) {
 // A few such passes cost as much as filling would.
 bool StandIn::is_worth_rewriting() {
   constexpr uint64_t kFreeRewrites = 4;
-  return ++rewrites_ <= kFreeRewrites || !remote_ || remote_->fill_cost() == UINT64_MAX;
+  return ++rewrites_ <= kFreeRewrites || !remote_;
+}
+
+bool StandIn::merge(py::handle members, bool adds, binaryfunc apply) {
+  constexpr size_t kMostKnown = 50'000;
+  if (py::len(known_) + py::len(members) > kMostKnown ||
+      !std::all_of(members.begin(), members.end(), is_plain_key)) {
+    return false;
+  }
+  prefetch(members);
+  if (!remote_) return false;
+  CW_PROBE("frontend.held_set_merged");
+  Overlay::Merge merge{.begin = arrivals_.size(), .apply = apply, .operand = clone_set(members)};
+  for (const py::handle member : members) {
+    if (absent().is(known_[member]) == adds) adds ? put(member, Py_True) : erase(member);
+  }
+  merge.end = arrivals_.size();
+  merges_.push_back(std::move(merge));
+  return true;
 }
 
 std::optional<uint64_t> StandIn::size() {
@@ -211,9 +232,19 @@ void StandIn::append(py::handle item) {
 }
 
 void replay_arrivals(const Overlay& overlay, py::handle set) {
-  for (const auto& [key, came] : overlay.arrivals) {
-    checked(came ? PySet_Add(set.ptr(), key.ptr()) : PySet_Discard(set.ptr(), key.ptr()));
+  size_t next = 0;
+  const auto replay_until = [&](size_t end) {
+    for (; next < end; ++next) {
+      const auto& [key, came] = overlay.arrivals[next];
+      checked(came ? PySet_Add(set.ptr(), key.ptr()) : PySet_Discard(set.ptr(), key.ptr()));
+    }
+  };
+  for (const Overlay::Merge& merge : overlay.merges) {
+    replay_until(merge.begin);
+    checked(merge.apply(set.ptr(), merge.operand.ptr()));
+    next = merge.end;
   }
+  replay_until(overlay.arrivals.size());
 }
 
 StandIn* stand_in_behind(py::handle object) {

@@ -17,6 +17,9 @@ namespace chunkwise {
 // The name under which stand-ins are banned, like a model.
 inline constexpr const char* kStandIns = "<stand-ins>";
 
+// The advice when a set is filled only for its order.
+inline constexpr const char* kSortInstead = "use sorted() on the set";
+
 class StandIn {
  public:
   static constexpr const char* kName = "chunkwise.collection";
@@ -42,10 +45,11 @@ class StandIn {
   bool is_filled() const { return !remote_ && !has_groups_; }
 
   // `why` completes "it was brought to the driver for ...". Throws kOutOfMemory.
-  py::handle fill(std::string_view why);
+  py::handle fill(std::string_view why,
+                  std::string_view advice = "loop over it or look keys up instead");
 
   // Whether the job has set or deleted an entry. It may also have changed a value that it got.
-  bool is_written() const { return !written_.empty(); }
+  bool is_written() const { return !written_.empty() || !merges_.empty(); }
   Overlay overlay() const;
   // For entries that have the overlay in them.
   void catch_up(std::shared_ptr<Remote> remote);
@@ -59,6 +63,11 @@ class StandIn {
   void prefetch(py::handle keys);
   // To be asked before each pass that makes all of it anew, for a change that the driver has.
   bool is_worth_rewriting();
+  // Whether it is too large to be filled by choice.
+  bool must_stay() const { return remote_ && remote_->fill_cost() == UINT64_MAX; }
+  // Adds or discards the members of a real set, as `apply` does. False, with nothing changed, if
+  // the overlay cannot take them.
+  bool merge(py::handle members, bool adds, binaryfunc apply);
 
   // These follow a `find` of the same key.
   void put(py::handle key, py::handle value);
@@ -79,6 +88,7 @@ class StandIn {
 
   py::dict known_;  // Each key that was fetched, with its value now or a mark of its absence.
   std::vector<std::pair<py::object, bool>> arrivals_;  // Keys that came (true) and went, in order.
+  std::vector<Overlay::Merge> merges_;
   int64_t growth_ = 0;
   py::set written_;  // The keys that the job has set or deleted.
 
