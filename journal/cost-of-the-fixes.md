@@ -13,14 +13,14 @@ That is 5% less. The 11 answers that the run checks were exact, and each of thos
 Halfway, at 3ae30cc, it was 2.6% less (469.5 against 482.0). At that commit all 177 jobs of the workload and the wide
 set kept their answers, and none had stopped being parallel.
 
-## Loops that stopped being parallel
+## Loops that stopped being parallel for a while
 
-An independent tester (a model) found four kinds that release 0.2 ran rightly and in parallel. Each fix turns away more than its bug needs. The times are of
-single runs on a million records, with three shared cores.
+An independent tester (a model) found four kinds that release 0.2 ran rightly and in parallel, and that a fix turned away without need. Each fix was then narrowed. The times are of
+single runs on a million records, with three or four shared cores.
 
-| job | 0.2 | 321d992 |
-|---|--:|--:|
-| a class with a special method that has a default, such as `__repr__(self, indent=0)` | 0.023 s | 0.24 s |
-| `Country(t.country)` for an enum with `_missing_` | 0.025 s | 1.2 s |
-| `plain_dict \| a_defaultdict` | 0.036 s | 0.56 s |
-| `a_frozenset & d.keys()` | 0.27 s | 0.46 s |
+| job | 0.2 | 321d992 | now | how |
+|---|--:|--:|--:|---|
+| a class with a special method that has a default, such as `__repr__(self, indent=0)` | 0.023 s | 0.24 s | 0.047 s | pieces' method takes the required parameters, and fills in the rest |
+| `Country(t.country)` for an enum with `_missing_` | 0.025 s | 1.2 s | 0.025 s | only a value that no member has leaves its record to the driver |
+| `plain_dict \| a_defaultdict` | 0.036 s | 0.56 s | 0.023 s | the inference allows for the right operand's class |
+| `a_frozenset & d.keys()` | 0.27 s | 0.46 s | 0.17 s | it allows for a set |

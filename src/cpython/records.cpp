@@ -244,6 +244,7 @@ bool is_record(PyObject* object) {
 
 bool has_column(PyObject* object, py::handle name) {
   require_driver(object);
+  py::hash(name);  // Raises as a dict would.
   return std::ranges::any_of(as_record(object).state->schema.columns, [&](const Column& column) {
     return py::str(column.name).equal(name);
   });

@@ -260,6 +260,9 @@ class ValueReader {
       items.push_back(read(value));
     };
     if (py::isinstance(object, known().enumeration)) {
+      const py::object members = object.get_type().attr("_member_map_");
+      if (!members.attr("get")(py::getattr(object, "_name_", py::none())).is(object))
+        throw NotPlainData("an instance of an enum that is none of its members");
       add(py::str("name"), object.attr("_name_"));
       add(py::str("value"), object.attr("_value_"));
     } else if (PyTuple_Check(object.ptr())) {

@@ -87,7 +87,7 @@ std::string why_not_plain_members(py::handle type, const JobSource& source) {
   if (members.contains("__subclasshook__")) return "which has virtual subclasses";
   for (auto [key, member] : members) {
     const auto name = key.cast<std::string>();
-    if (name == "_missing_" || is_borrowed(type, name, member, source) ||
+    if (is_borrowed(type, name, member, source) ||
         (kind_of_class(type) == ClassKind::kEnum && is_extra_of_enum(name, member)) ||
         hides_items(type, name, member)) {
       return "which defines " + name;
@@ -304,6 +304,10 @@ bool is_list_of_names(py::handle object) {
 bool is_job_enum(py::handle type) {
   return is_job_class(type) && kind_of_class(type) == ClassKind::kEnum &&
          !is_job_class(py::type::handle_of(type));
+}
+
+bool has_own_missing(py::handle enumeration) {
+  return is_job_class(find_member(enumeration, "_missing_")->owner);
 }
 
 py::list members_of_enum(py::handle type) {

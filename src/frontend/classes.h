@@ -70,6 +70,8 @@ Class outline_of(py::handle type);
 
 // Empty for any other class.
 py::list members_of_enum(py::handle type);
+// Whether the job says what becomes of a value that no member has.
+bool has_own_missing(py::handle enumeration);
 // A bound, static or class method, a property or a partial.
 bool wraps_function(py::handle object);
 

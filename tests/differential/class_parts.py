@@ -84,6 +84,9 @@ ARITHMETIC = [
     "def __iadd__(self, o):\n    self.a += o.a\n    o.b = self.a\n    return self",
     "def __iadd__(self, o):\n    return C(self.b, self.a + o.a)",
     "def __iadd__(self, o):\n    self.b += 1",
+    "def __add__(self, o, fee=0.5):\n    return self.a + getattr(o, 'a', o) + fee",
+    "def __add__(self, o=None):\n    return C(self.a, o.b)",
+    "def __neg__(self, *, by=-1):\n    return C(self.a * by, self.b)",
     "def __sub__(self, o):\n    return C(self.a - o.a, self.b)",
     "def __or__(self, o):\n    return C(max(self.a, o.a), o.b)",
     "def __rmul__(self, n):\n    return C(self.a, self.b * n)",
@@ -108,6 +111,7 @@ PROTOCOLS = 3 * [
     "def __round__(self, n=0):\n    return self",
     "def __str__(self):\n    return f'{self.p}!'",
     "def __str__(self):\n    return f'{self.rate}/{self.made}'",
+    "def __str__(self, mark='!'):\n    return f'{self.a}{mark}'",
     "def __format__(self, spec):\n    return format(self.b, spec)",
 ] + [
     "def __bool__(self):\n    self.b += 1\n    return self.b > 4",

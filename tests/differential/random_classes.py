@@ -77,6 +77,8 @@ class Writer:
             "def __init__(self, n):\n    self.a, self.b = n, n % 2",
             "a = property(lambda self: int(self.value))\nb = property(lambda self: len(self.name))",
         ]
+        if self.chance(0.2):
+            members[-1] = "@classmethod\ndef _missing_(cls, value):\n    return cls.M1"
         return f"class C({self.pick(parts.ENUM_BASES)})", [*members, self.pick(attributes)]
 
     def container(self):

@@ -63,6 +63,7 @@ VIEWS = dict(
         "zip(c, c[1:])",
         "zip(c, islice(c, 1, None))",
         "zip(c, c)",
+        "zip(range(50), c)",
     ],
 )
 STAGES = [
@@ -75,6 +76,7 @@ STAGES = [
     "filter(number, {})",
     "islice({}, 7, None)",
     "islice({}, 40)",
+    "islice({}, 0)",
     "pairwise({})",
     "chain({}, [1])",
     "dropwhile(lambda x: number(x) < 2, {})",

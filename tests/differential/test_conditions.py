@@ -20,6 +20,15 @@ def test_is_parallel_where_the_conditions_hold(source):
     assert run.modes == {"parallel"} and run.engines == {"native"}, run.reasons
 
 
+def test_a_frozenset_and_a_dict_s_keys_are_parallel():
+    source = """
+        def job(txns):
+            wanted = frozenset({"a", "b"})
+            return sum(len(wanted & {t.tag: 1}.keys()) for t in txns)
+        """
+    assert check(source, tables.awkward(), cuts=[60]).modes == {"parallel"}
+
+
 @pytest.mark.parametrize("links", [150, 250, 3000])
 @pytest.mark.parametrize(
     "head, link, tail",

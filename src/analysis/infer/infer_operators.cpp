@@ -71,13 +71,12 @@ bool may_inherit_from_library(const Class& type, const std::string& name) {
   }
 }
 
-// Whether the right operand has a say in the class of what `left | right` and the like give.
-bool is_reflected(const std::string& symbol, Kinds left, Kinds right, bool in_place) {
+// Whether the right operand has a say in the class of what `left | right` and the like give, in a
+// way that `reflected` does not follow.
+bool is_reflected_otherwise(const std::string& symbol, Kinds left, Kinds right, bool in_place) {
   if (!is_among(symbol, "- & | ^") || (in_place && (left & ~kDicts) == 0)) return false;
-  const Kinds own_classes = kinds_of(Kind::kDefaultDict, Kind::kOrderedDict);
   return ((right & kinds_of(kIterator)) != 0 &&
-          (left & ~(kNone | kinds_of(Kind::kSet, kIterator))) != 0) ||
-         ((left & kinds_of(Kind::kDict)) != 0 && (right & own_classes) != 0) ||
+          (left & ~(kNone | kSets | kinds_of(kIterator))) != 0) ||
          ((left & kinds_of(Kind::kCounter)) != 0 &&
           (right & kDicts & ~kinds_of(Kind::kCounter)) != 0);
 }
@@ -126,8 +125,8 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
     render(right);
     result.kinds |= left_kinds & (kStr | kBytes);
   }
-  if (is_reflected(symbol, left.kinds | heap_.object_kinds(left.objects),
-                   heap_.object_kinds(right.objects), in_place)) {
+  if (is_reflected_otherwise(symbol, left.kinds | heap_.object_kinds(left.objects),
+                             heap_.object_kinds(right.objects), in_place)) {
     refuse(fmt::format("it applies `{}` to containers of different classes", symbol));
   }
   for (const uint32_t id : left.objects) {
@@ -135,6 +134,7 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
   }
   for (const uint32_t id : right.objects) {
     if (symbol == "*") result.merge(combine(symbol, call, id, false));
+    if (is_among(symbol, "- & | ^")) result.merge(reflected(left, id, in_place));
   }
   const Kinds exact = is_among(symbol, "+ - *") && left.only(kWhole) && right.only(kWhole)
                           ? kWhole
@@ -144,6 +144,32 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
   cannot_raise((total && left.only(exact) && right.only(exact)) ||
                (is_among(symbol, "& | ^") && left.only(kWhole) && right.only(kWhole)));
   return result;
+}
+
+// What the container `id` makes as the right operand of `|` or the like, if it is asked: a view of
+// a dict makes a set, and a subclass of dict one of its own class.
+Abstract Inferrer::reflected(const Abstract& left, uint32_t id, bool in_place) {
+  const Kinds kinds = heap_.object_kinds(left.objects);
+  const Kind kind = heap_[id].kind;
+  const Abstract right{0, {id}};
+  if (kind == kIterator && (kinds & kSets) != 0) {
+    Abstract members = heap_.iterated(left);
+    members.merge(heap_.iterated(right));
+    const Abstract set = holding(Kind::kSet, members);
+    heap_[*set.objects.begin()].derived = true;
+    heap_.mark(heap_[*set.objects.begin()].layout_lost);
+    return set;
+  }
+  if (in_place || (kinds & kinds_of(Kind::kDict)) == 0 ||
+      (kind != Kind::kDefaultDict && kind != Kind::kOrderedDict)) {
+    return {};
+  }
+  const Abstract dict = holding(kind, {});
+  const uint32_t target = *dict.objects.begin();
+  heap_.grow(heap_[target].factory, heap_[id].factory);
+  update_dict(target, {.positional = {left}});
+  update_dict(target, {.positional = {right}});
+  return dict;
 }
 
 // An operator whose operand is the container `id`.

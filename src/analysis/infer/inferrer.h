@@ -73,6 +73,7 @@ class Inferrer {
   Abstract unary(const std::string& symbol, const Abstract& operand);
   Abstract binary(const std::string& symbol, const Call& call, bool in_place);
   Abstract combine(const std::string& symbol, const Call& call, uint32_t id, bool in_place);
+  Abstract reflected(const Abstract& left, uint32_t id, bool in_place);
   Abstract compare(const std::string& relation, const Abstract& left, const Abstract& right);
   Abstract get_item(const Call& call);
   void set_item(const Call& call);

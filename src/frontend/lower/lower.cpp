@@ -413,6 +413,15 @@ bool is_dict_without_gaps(py::handle object) {
   return true;
 }
 
+bool assigns_with_operator(const Program& program) {
+  bool assigns = false;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body,
+                         [&](const Instruction& step) { assigns |= step.op == Op::kInPlace; });
+  }
+  return assigns;
+}
+
 std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& source,
                                          const RecordClass& records,
                                          const std::optional<EntrySource>& entries,
@@ -478,9 +487,11 @@ std::string LiveLoop::why_not_refilled(VariableIndex index) const {
     return "";
   }
   const py::object object = places[index].get();
-  if ((is_dict_without_gaps(object) && !may_remove_keys()) || !is_being_iterated(object)) {
-    return "";
-  }
+  // A Counter's operators remove the counts that are not positive.
+  const bool removes =
+      may_remove_keys() || (library_name(py::type::handle_of(object)) == "collections.Counter" &&
+                            assigns_with_operator(lowered.program));
+  if ((is_dict_without_gaps(object) && !removes) || !is_being_iterated(object)) return "";
   return fmt::format("an outer loop goes through `{}`, which this one changes; loop over a copy",
                      lowered.program.variables[index].name);
 }

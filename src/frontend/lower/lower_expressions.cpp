@@ -410,7 +410,7 @@ Operand Lowerer::formatted(const Node& node) {
 
 Operand Lowerer::comprehension(const Node& node) {
   Operand source = expression(node.at("iter"));
-  if (node.kind == Syntax::kGeneratorExp && !is_started_at_once(node)) source = waiting(source);
+  if (node.kind == Syntax::kGeneratorExp && !is_surely_started(node)) source = waiting(source);
   Operand generator = call_function({.form = Form::kClosure, .node = &node, .activation = here_},
                                     {.positional = {source}});
   if (node.kind == Syntax::kGeneratorExp) return generator;

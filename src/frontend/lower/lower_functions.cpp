@@ -87,6 +87,18 @@ FunctionIndex Lowerer::function_of(const py::object& callable, const py::object&
   return index;
 }
 
+// It takes the required parameters. A call with any others leaves the record to the driver.
+FunctionIndex Lowerer::method_with_defaults(const py::object& method, const py::object& self_type) {
+  const Operand function = Operand::live(method);
+  const uint32_t arity = required_arity(*definition(function));
+  const FunctionIndex index = reserve_function(method);
+  define_function(index, name_for_people(method), 0, arity, [&](std::vector<Operand> values) {
+    if (!values.empty()) values.front().object = self_type;
+    return call(function, {std::move(values)});
+  });
+  return index;
+}
+
 // For a method without arguments that pieces can run only where it is inlined.
 FunctionIndex Lowerer::stopping_function(const std::string& name) {
   const FunctionIndex index = reserve_function({});

@@ -181,7 +181,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   if (name == "itertools.groupby" && assumptions_.keeps_step) return std::nullopt;
   if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&
       is_generator(given[0]) != is_generator(given[1])) {
-    if (call_site_ == nullptr || !is_started_at_once(*call_site_)) {
+    if (call_site_ == nullptr || !is_surely_started(*call_site_)) {
       Operand& other = arguments.positional[is_generator(given[0]) ? 1 : 0];
       other = waiting(other);
     }
@@ -194,7 +194,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
       !(model->lazy && is_better_inlined(name))) {
     return std::nullopt;
   }
-  const bool may_wait = model->lazy && (call_site_ == nullptr || !is_started_at_once(*call_site_));
+  const bool may_wait = model->lazy && (call_site_ == nullptr || !is_surely_started(*call_site_));
   if (may_wait && !check_early(*model, arguments)) return std::nullopt;
   if (name == "functools.reduce" && out_->try_depth() > 0) {
     stop_on("builtins.TypeError", [&] { require_iterable(given[1]); });

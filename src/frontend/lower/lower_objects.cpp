@@ -453,6 +453,10 @@ void Lowerer::add_members(uint32_t index) {
       program_.classes[index].constants[name.cast<std::string>()] =
           to_value(member.attr("value"), result_.definitions);
     }
+    if (has_own_missing(type)) {
+      const FunctionIndex hook = stopping_function("_missing_");
+      program_.classes[index].methods["_missing_"] = hook;
+    }
   }
   const bool is_enum = kind_of_class(type) == ClassKind::kEnum;
   // An enum's own dir() hides its methods.
@@ -472,13 +476,13 @@ void Lowerer::add_members(uint32_t index) {
                name != "__post_init__") {
       try {
         const Node& method = *definition(Operand::live(member->value));
-        // The inference takes a special method's parameters for the operands.
-        if (has_defaults(method) && !among(name, {"__call__", "__format__", "__round__"}))
-          throw Unsupported{"a parameter with a default"};
-        const bool yields = method.scope->generator;
-        const FunctionIndex function = yields && name == "__iter__"
+        // Python passes these more arguments or fewer, as it is asked.
+        const bool is_given_all =
+            !has_defaults(method) || among(name, {"__call__", "__format__", "__round__"});
+        const FunctionIndex function = method.scope->generator && name == "__iter__"
                                            ? stopping_function(name)
-                                           : function_of(member->value, type);
+                                       : is_given_all ? function_of(member->value, type)
+                                                      : method_with_defaults(member->value, type);
         program_.classes[index].methods[name] = function;
       } catch (const Unsupported& unsupported) {
         unusable_ = fmt::format("pieces cannot run {}.{}: {}", name_for_people(type), name,

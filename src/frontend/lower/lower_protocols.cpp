@@ -2,7 +2,6 @@
 // conversions of named tuples and dataclasses.
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
-#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 
@@ -28,7 +27,7 @@ Operand Lowerer::own_iterator(const Operand& iterable, const Node& loop) {
   const auto checked = [&](const Operand& iterator) {
     const Node& scope = loop.enclosing_scope();
     // CPython calls it when it makes the generator.
-    if (iterator.is_iterator && scope.kind == Syntax::kGeneratorExp && !is_started_at_once(scope)) {
+    if (iterator.is_iterator && scope.kind == Syntax::kGeneratorExp && !is_surely_started(scope)) {
       throw Unsupported{
           "a generator expression over the job's own object that is not used at once"};
     }
@@ -79,6 +78,11 @@ Operand Lowerer::enum_by_value(const py::object& type, const Operand& value) {
   const Operand members = read_object(type.attr("_value2member_map_"), name_for_people(type));
   Operand found;
   stop_on("builtins.TypeError", [&] { found = emit(Op::kCallMethod, {members, value}, "get"); });
+  if (has_own_missing(type)) {
+    when(compare("is", found, Operand::none()),
+         [&] { out_->stop("pieces cannot run " + name_for_people(type) + "._missing_"); });
+    return Operand::in(found.reg, type);
+  }
   const Operand member = choose(
       compare("is", found, Operand::none()),
       [&] { return emit(Op::kCall, {class_test(Operand::live(type)), value}); },

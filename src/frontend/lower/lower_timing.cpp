@@ -5,6 +5,7 @@
 #include "analysis/edit.h"
 #include "analysis/survey.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 namespace {
@@ -152,6 +153,32 @@ bool changes_under(Register iterator, const Function& function, const Inference&
   return changes;
 }
 
+bool defines_function(const JobSource& source, std::string_view name) {
+  return std::ranges::any_of(source.units(), [&](const auto& unit) {
+    return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
+      return node.kind == Syntax::kFunctionDef && node.word("name") == name;
+    });
+  });
+}
+
+// Whether nothing can fail in evaluating the arguments after the first.
+bool has_plain_options(const Node& call) {
+  const auto is_plain = [](const Node* option) {
+    const Node& value = option->type == "keyword" ? option->at("value") : *option;
+    return value.kind == Syntax::kName || value.kind == Syntax::kConstant ||
+           value.kind == Syntax::kLambda;
+  };
+  return std::ranges::all_of(call.list("args").subspan(1), is_plain) &&
+         std::ranges::all_of(call.list("keywords"), is_plain);
+}
+
+// Whether it is plain from a call of islice that it does not stop before the first item.
+bool takes_some(const Node& call) {
+  const Nodes arguments = call.list("args");
+  const Node& stop = *arguments[std::min<size_t>(arguments.size() - 1, 2)];
+  return stop.kind == Syntax::kConstant && !stop.constant.equal(py::int_(0));
+}
+
 }  // namespace
 
 // A container takes the items as they come. A list of them imitates that.
@@ -178,6 +205,18 @@ void Lowerer::run_ahead(const std::function<void(const Emitter::Wrapper&)>& gene
   read_aheads_.push_back(std::move(span));
 }
 
+// Whether the iterator is sure to be asked for an item, before anything else can be seen to fail.
+bool Lowerer::is_surely_started(const Node& iterator) const {
+  if (!is_started_at_once(iterator)) return false;
+  const Node& user = *iterator.parent;
+  if (iterator.role == "iter") return user.kind != Syntax::kGeneratorExp || is_surely_started(user);
+  const std::string_view name = last_name(user.at("func"));
+  const bool may_be_caught = out_->try_depth() > 0 || function_ != program_.body;
+  if (defines_function(source_, name) || (may_be_caught && !has_plain_options(user))) return false;
+  if (name == "islice") return takes_some(user) && is_surely_started(user);
+  return name != "enumerate" || is_surely_started(user);
+}
+
 // What a generator that starts later is to go through. CPython makes its iterator now.
 Operand Lowerer::waiting(const Operand& iterable) {
   if (iterable.form != Form::kRegister) return require_iterable(iterable), iterable;
@@ -189,6 +228,14 @@ Operand Lowerer::waiting(const Operand& iterable) {
 
 // A method is looked up after its arguments. This fails first, where that would.
 void Lowerer::require_method(const Operand& receiver, const Node& method) {
+  const auto fail = [&](const Operand& lacking) {
+    call_builtin_method(lacking, method.word("attr"), {});
+    out_->stop("");
+  };
+  if (receiver.form == Form::kConstant || receiver.form == Form::kTuple) {
+    const py::object like = receiver.form == Form::kTuple ? py::tuple() : receiver.object;
+    if (!py::hasattr(like, method.word("attr").c_str())) fail(receiver);
+  }
   if (receiver.form != Form::kRegister || receiver.object) return;
   late_lookups_.emplace_back(function_, receiver.reg, &method);
   const analysis::Kinds lacking = assumptions_.lacking[&method];
@@ -199,10 +246,7 @@ void Lowerer::require_method(const Operand& receiver, const Node& method) {
     when(test, [&] { out_->stop(""); });
   }
   if ((lacking & analysis::kNone) == 0) return;
-  when(compare("is", receiver, Operand::none()), [&] {
-    call_builtin_method(Operand::none(), method.word("attr"), {});
-    out_->stop("");
-  });
+  when(compare("is", receiver, Operand::none()), [&] { fail(Operand::none()); });
 }
 
 void Lowerer::check_timing() {

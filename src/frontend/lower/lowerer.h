@@ -169,6 +169,7 @@ class Lowerer {
   // lower_timing.cpp: code that runs earlier or later than CPython would run it.
   Operand update_from(const Operand& container, const Operand& generator);
   void run_ahead(const std::function<void(const Emitter::Wrapper&)>& generator);
+  bool is_surely_started(const Node& iterator) const;
   Operand waiting(const Operand& iterable);
   void require_method(const Operand& receiver, const Node& method);
   void check_timing();
@@ -283,6 +284,7 @@ class Lowerer {
                        uint32_t parameters,
                        const std::function<Operand(std::vector<Operand>)>& body);
   FunctionIndex function_of(const py::object& callable, const py::object& self_type = {});
+  FunctionIndex method_with_defaults(const py::object& method, const py::object& self_type);
   FunctionIndex stopping_function(const std::string& name);
   uint32_t arity_as_value(const py::object& callable) const;
   FunctionIndex function_value(const py::object& callable);

@@ -100,7 +100,9 @@ def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
 
 @model("itertools.islice", lazy=True, only="body")
 def stretch_in_one_loop(iterable: Items, start: int, stop: int | None, /) -> Iterator[Any]:
-    if not isinstance(start, int) or start < 0 or stop is not None and stop < start:
+    if not isinstance(start, int) or start < 0:
+        unfaithful()
+    if stop is not None and (not isinstance(stop, int) or stop < start):
         unfaithful()
     for index, item in numbered(head(iterable, stop)):
         if index >= start:
