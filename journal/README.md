@@ -256,6 +256,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
+- [An outer loop over a Counter missed a key after `-=`](bug-a-counter-lost-keys-under-an-outer-loop.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
@@ -290,6 +291,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
+- [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)
 - [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
 - [A class's attributes were taken for Python's own](bug-attributes-taken-for-pythons-own.md)
 - [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
@@ -313,6 +315,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
 - [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
 - [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
+- [Iterators in a loop's body started late, and methods were looked up late](bug-iterators-that-started-late.md)
 - [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
 - [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
 - [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)

@@ -1,5 +1,6 @@
 """Native code's stand-ins for CPython, on edge values, and inner loops that leave values behind."""
 
+import random_columns
 import random_leftovers
 import random_operations
 import random_values
@@ -16,3 +17,7 @@ def test_edge_values_as_keys_addends_ranks_and_held_items():
 
 def test_variables_that_keep_what_an_earlier_turn_gave_them():
     assert outcomes_of(random_leftovers, 200).count("parallel") >= 120
+
+
+def test_kept_values_that_change_their_kind():
+    assert outcomes_of(random_columns, 150).count("native") >= 75
