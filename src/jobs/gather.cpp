@@ -14,6 +14,7 @@ constexpr int kSlowFactor = 3;
 constexpr Duration kSlowMargin = 100ms;
 // And it is late when it has taken this much longer, which is about what moving its share costs.
 constexpr double kLateFactor = 1.35;
+constexpr double kLastFactor = 1.05;  // Once all the others have answered.
 constexpr Duration kLateMargin = 15ms;
 // Among fewer nodes, the middle one says too little of the others.
 constexpr size_t kCrowd = 6;
@@ -204,6 +205,11 @@ class Gathering {
     if (!answer.refusals.empty()) note(request, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
       late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+    }
+    // Most of that allowance is for the spread of queues, which by now has shown itself.
+    if (late_at_ && durations_.size() + 1 == requests_.size()) {
+      const Duration allowed = from_seconds(kLastFactor * to_seconds(env_.now() - began_));
+      late_at_ = std::min(*late_at_, began_ + allowed + kLateMargin);
     }
   }
 

@@ -173,8 +173,10 @@ TEST(Scheduling, ASlowNodeComesToGetLessOfEachScan) {
   EXPECT_LT(times.back(), times[2] * 4 / 5);
 }
 
-TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
-  JobCluster cluster({.nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
+void expect_a_slow_node_to_give_shares_back(uint64_t seed) {
+  SCOPED_TRACE(seed);
+  JobCluster cluster(
+      {.seed = seed, .nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
   cluster.set_time_per_record(10us);
   uint64_t done_twice = 0;
   const auto slowest_of_many = [&] {
@@ -195,6 +197,12 @@ TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
   cluster.node(4).executor.time_per_record *= 3;
   EXPECT_LT(slowest_of_many(), even * 3 / 2);
   EXPECT_GT(given_back(), 5 * done_twice);
+}
+
+TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
+  for (const uint64_t seed : {1, 37, 181, 201}) {
+    expect_a_slow_node_to_give_shares_back(seed);
+  }
 }
 
 TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
