@@ -284,6 +284,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)
 - [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
 - [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
+- [A slow holder was recalled late](bug-a-slow-holder-was-recalled-late.md)
 - [A page that crept out lost its snapshot](bug-a-slow-page-lost-its-snapshot.md)
 - [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
 - [A start destroyed what it could not read](bug-a-start-destroyed-what-it-could-not-read.md)
@@ -337,6 +338,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+- [Stalled scans held up their own user's other clients](bug-stalled-scans-held-up-their-own-user.md)
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
 - [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)

@@ -13,4 +13,10 @@ A second try put eight nodes in two cells on four cores, each node with all its 
 sharing 600 Mbit/s. Again every answer was right, no job began again or moved, no round took a node for silent, and the largest node had 520 MiB of 700. Links a hundred times slower
 [do make nodes seem silent](hang-30-slow-links-between-nodes.md).
 
-The job of 5.1 GiB under a limit of 4 was not run at that size again. That figure includes what the node has freed and not yet returned, which counts against its own budget.
+The job of 5.1 GiB under a limit of 4, `distinct_counts`, was run again at a quarter of that size. With 25 million records and a limit of 1 GiB, it grew its node by 319 MiB. With a limit of 256 MiB that was 484 on a
+node of 6 GiB, and 330 on one of 512 MiB. So what passes a job's limit shrinks with the node's own budget, which held. It includes the first processes, sorting, and memory that is freed but not yet returned.
+
+Two more leads changed nothing:
+
+- A job goes on with a slow holder if it has lost state on all the others. Those may be behind a broken link, and using them would start the job again. One that lags, is silent or is hedged is passed over.
+- `for x in window` inside a loop, over a deque of 30,000 items, runs a worker out of memory. The job then runs sequentially, and is right after 18 s. The release does the same, in 16.

@@ -287,6 +287,10 @@ Task<Page> ApiCall::read_page(const ReadPoint& point, PageRequest page) const {
   const uint64_t before = client.held();
   page.room =
       std::min(page.max_records, kLikelyPageBytes / kLikelyRecordBytes) * kLikelyRecordBytes;
+  // A page that turns out small need not wait for memory at all.
+  if (client.would_wait_for(before + kCopiesOfPage * page.room)) {
+    page.room = kSmallMessageBytes / kCopiesOfPage;
+  }
   for (Duration patience = kPromptRead; true;) {
     co_await reserve_response(before + kCopiesOfPage * page.room);
     std::optional<Page> read =

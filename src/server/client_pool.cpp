@@ -40,11 +40,16 @@ void ClientPool::Client::identify(const std::string& user) {
   ++account_->second.connections;
 }
 
+bool ClientPool::Client::would_wait_for(uint64_t bytes) const {
+  if (bytes <= std::max(held(), kSmallMessageBytes)) return false;
+  const bool alone = pool_.held_ == held();
+  return !pool_.waiters_.empty() || !(alone || pool_.fits(bytes - held()));
+}
+
 Task<> ClientPool::Client::reserve(uint64_t bytes, Time deadline) {
   if (bytes <= std::max(held(), kSmallMessageBytes)) co_return;
   if (held() == 0) first_asked_ = pool_.env_.now();
-  const bool alone = pool_.held_ == held();
-  if (pool_.waiters_.empty() && (alone || pool_.fits(bytes - held()))) co_return set_held(bytes);
+  if (!would_wait_for(bytes)) co_return set_held(bytes);
 
   CW_PROBE("server.waited_for_memory");
   wanted_ = bytes;
@@ -117,11 +122,14 @@ bool ClientPool::fits(uint64_t more) const {
 }
 
 // Users who hold least go first, and those who hold alike take turns. Of one user's requests the
-// oldest goes first, so that it can finish.
+// oldest goes first, so that it can finish. But those that came with stalled ones are likely to
+// stall too, each for seconds, so new ones then pass them.
 void ClientPool::grant() {
-  std::ranges::sort(waiters_, {}, [](const Client* waiter) {
+  std::ranges::sort(waiters_, {}, [now = env_.now()](const Client* waiter) {
     const Account& account = waiter->account_->second;
-    return std::tuple(account.bytes, account.last_granted, waiter->first_asked_);
+    const bool newest_first = now < account.suspect_until && waiter->held() == 0;
+    const Duration age = now - waiter->first_asked_;
+    return std::tuple(account.bytes, account.last_granted, newest_first ? age : -age);
   });
   uint64_t held_by_waiters = 0;
   for (const Client* waiter : waiters_) {
@@ -160,6 +168,7 @@ void ClientPool::evict_for(const Client& waiter) {
   for (Client* holder : holders) {
     if (fits(waiter.wanted_ - waiter.held())) break;
     CW_PROBE("server.evicted_for_memory");
+    if (holder->has_stalled(now)) holder->account_->second.suspect_until = now + 2 * kStall;
     holder->hold(0);
     holder->leave();
   }

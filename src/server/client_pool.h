@@ -18,7 +18,8 @@ class ClientPool {
   struct Account {
     uint64_t bytes = 0;
     size_t connections = 0;
-    Time last_granted;  // To one that had waited.
+    Time last_granted;   // To one that had waited.
+    Time suspect_until;  // Some of its clients have just lost their memory for stalling.
   };
   using Accounts = std::map<std::string, Account>;
 
@@ -34,6 +35,7 @@ class ClientPool {
     void identify(const std::string& user);
 
     uint64_t held() const { return memory_.bytes(); }
+    bool would_wait_for(uint64_t bytes) const;
     // Waits until it holds `bytes` in all. Throws kUnavailable at the deadline.
     Task<> reserve(uint64_t bytes, Time deadline);
     // Never waits: it is for memory that is in use already, or no longer.

@@ -90,6 +90,16 @@ def test_pages_that_nobody_reads_stay_within_the_budget(node):
         assert len(list(db.table("t").scan())) == len(ROWS)
 
 
+def test_a_user_s_stalled_scans_do_not_keep_that_user_s_other_clients_waiting(node):
+    node.table.write([*ROWS, {"id": 99, "data": b"small"}])
+    for _ in range(30):
+        node.post("/v1/tables/t/scan?timeout=600", b"{}")
+    wait_until(lambda: probe(node.cluster, "server.evicted_for_memory") > 0)
+    assert node.table.get(99).data == b"small"
+    assert node.table.write(ROWS[:4]).records == 4
+    assert probe(node.cluster, "server.evicted_for_memory") < 15
+
+
 def test_a_result_that_nobody_reads_gives_way(node):
     node.post("/v1/tables/t/jobs", json.dumps({"source": LARGE_RESULT, "function": "f"}).encode())
     wait_until(lambda: node.vital("client_memory_bytes") > MEMORY)

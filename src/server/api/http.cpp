@@ -167,8 +167,13 @@ Task<std::optional<Bytes>> HttpConnection::read_body(uint64_t enough) {
   while (!parser.is_done() && body.size() < enough) {
     reading_since_ = now();
     const uint64_t step_end = std::min(enough, body.size() + kStepBytes);
-    co_await feed(parser, kSilenceLimit,
-                  [&] { return parser.is_done() || body.size() >= step_end; });
+    Result<> fed = co_await attempt(
+        feed(parser, kSilenceLimit, [&] { return parser.is_done() || body.size() >= step_end; }));
+    if (!fed && fed.error().code() == ErrorCode::kTimeout) {
+      throw Error(ErrorCode::kUnavailable, "no more of the request's body arrived for {:.0f} s",
+                  to_seconds(kSilenceLimit));
+    }
+    fed.take();
   }
   if (!parser.is_done()) co_return std::nullopt;
   co_return std::move(body);
