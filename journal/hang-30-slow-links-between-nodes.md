@@ -1,6 +1,6 @@
 # On a slow link between nodes, a large write made healthy nodes seem silent
 
-Found by an independent tester (a model).
+Found by an independent tester (a model). It is open in part.
 
 **How it showed.** With 400 KB/s between three nodes, a write of 2 MB cost the log its leader again and again, and another table's writes and jobs failed after 10 s.
 
@@ -21,3 +21,11 @@ A peer that stops is given up as soon as before. A holder also fetches a chunk o
 **Not taken.** For every call, this would let a busy link stretch the deadlines that callers pass as timeouts. Following each call's own bytes needs a message ahead of every large reply.
 
 **Test.** `tests/system/test_slow_links.py`. **Cost.** On a link that is busy half of the time, such a call to a peer whose disk hangs is given up after twice as long. Writes and deliveries ask another holder meanwhile, as before.
+
+## What is left
+
+The write now gets through, but more is sent than need be. One attempt of 3 MB at 800 KB/s takes about 13 s on three nodes, and about 28 s on nine, since a holder that seems slow brings in another until all share the link.
+A client's first attempts are short, and each stores copies of its own: from Python it took 47 s on three nodes. Another table's calls took at most 1.3 s meanwhile.
+
+I tried bringing in no holder while two copies had spent most of their time moving. It changed nothing: the others are brought in within a second, and by then the kernel has taken the first copies without a wait.
+Waiting longer for large chunks would slow every large write past two failed nodes. The test's case of nine nodes is the expected failure.

@@ -17,5 +17,7 @@ Independent testers (models) saw these once, or only read them.
 | on two nodes, a read sees a write that the second log lacks; a third node without a seat does not wait for it | [fixed](bug-one-log-for-a-third-node-and-for-reads.md) |
 | a drain just after a death keeps the dead voter | [fixed](bug-a-drain-kept-a-dead-voter.md) |
 | the audit files and `cluster-id` are not synced | [fixed](bug-the-audit-was-never-synced.md) |
+| a disk that hung on the log's leader stalled writes for 14 s | only at `max_untrimmed_bytes`. With every sync of the leader held, no write or read through any of three or five nodes took over 1.5 s. With that setting at 1M, writes waited 7.7 s, from when they reached it until `disk_timeout`, and none failed. The node holds back trimming until then, and a shorter wait would take ranges off disks that are only slow |
+| thousands of tiny ranges repair slowly | steadily, at 60 a second: 3,000 were whole 54 s after one of four nodes died, on a busy machine. A node copies `copies_per_node` at a time, whatever their size. Left, as a matter of speed |
 | repairs wait for the memory of merges | [fixed](bug-repairs-queued-behind-merges.md) |
 | a backup's page is slower than `snapshot_retention` | [fixed](bug-a-slow-page-lost-its-snapshot.md) |

@@ -17,9 +17,9 @@ LINK_UP = "ip link set lo up mtu 1500 gso_max_size 3000"
 SLOW_DOWN = "tc qdisc add dev lo root tbf rate 6400kbit burst 8k latency 50ms"
 
 
-def write_three_megabytes(folder):
+def write_three_megabytes(folder, nodes):
     subprocess.run(LINK_UP.split(), check=True)
-    cluster = LocalCluster(folder, 3, {"node_memory_bytes": "700M"})
+    cluster = LocalCluster(folder, nodes, {"node_memory_bytes": "700M"})
     try:
         cluster.up()
         cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
@@ -32,11 +32,15 @@ def write_three_megabytes(folder):
         cluster.destroy()
 
 
-def test_a_write_that_the_link_can_carry_in_its_timeout_is_stored(tmp_path):
+@pytest.mark.parametrize(
+    "nodes", [3, pytest.param(9, marks=pytest.mark.known_issue("hang-30", race=True))]
+)
+def test_a_write_that_the_link_can_carry_in_its_timeout_is_stored(tmp_path, nodes):
     if subprocess.run(["unshare", "-n", "sh", "-c", f"{LINK_UP} && {SLOW_DOWN}"]).returncode:
         pytest.skip("this user cannot make a slow network")
-    subprocess.run(["unshare", "-n", sys.executable, __file__, tmp_path / "cluster"], check=True)
+    arguments = [tmp_path / "cluster", str(nodes)]
+    subprocess.run(["unshare", "-n", sys.executable, __file__, *arguments], check=True)
 
 
 if __name__ == "__main__":
-    write_three_megabytes(Path(sys.argv[1]))
+    write_three_megabytes(Path(sys.argv[1]), int(sys.argv[2]))
