@@ -14,5 +14,6 @@ a watermark that outlives a restart of both nodes.
 
 **Tests.** `SecondLog.*` in `tests/ingest`.
 
-**Cost.** On two nodes, a read through the voter just after a commit waits for the other's sync. While the second node runs but cannot write its log, reads of the newest snapshot get `Unavailable`; older ones go on.
+**Cost.** On two nodes, a read through the voter just after a commit waits for the other's sync. The median `get` beside a steady writer took 0.8 to 1.0 ms, and 0.7 to 1.3 ms before, in three runs each by turns on a busy machine.
+While the second node runs but cannot write its log, reads of the newest snapshot get `Unavailable`; older ones go on.
 With that node down they failed already.

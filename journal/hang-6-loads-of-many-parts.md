@@ -25,3 +25,6 @@ themselves, and a range with over 8,192 parts answers `Overloaded`, which jobs w
 
 On a busy machine the commit of 50,000 parts now holds the event loop for 0.15 s, not two minutes. A job that started at once held it for 0.57 s more, as all parts went to a worker in one turn; they now go a message a turn.
 That is still over the 50 ms that a turn may take, since an epoch is adopted in one turn. A replica would have to hold half an epoch unseen. The largest load that I ran had 80,000 parts on one node.
+
+A later profile found no one place to mend. Of 0.13 s, about 55 ms go to adding the layers, and 20 to 25 ms each to finding the parts, dealing them out and noting their commit.
+The first alone is over the limit, and spreading it over turns would put a half-adopted epoch in the way of splits, flushes and copies. That risk to answers was not taken for a pause of this length.
