@@ -355,6 +355,6 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Reading every rewrite for what it takes for granted](audit-of-rewrites.md)
 - [The order of sent sets](order-of-sent-sets.md)
 - [What the fixes since release 0.2 cost the job mix](cost-of-the-fixes.md)
-- [The tests of release 0.2, on this build](the-tests-of-release-0.2.md)
+- [The tests of release 0.2, on this build](tests-of-the-last-release.md)
 - [Values that a file spells in two ways](ambiguous-values.md)
 - [The work that followed release 0.2](refused-work.md)
