@@ -13,6 +13,7 @@ With `segments/` unreadable for one start, each removed the parts of an acknowle
 - Otherwise it tries again twice a second, and says why. It gives the file up only if the log has a leader, if enough other voters have logs to elect one, or on `trust-disks`.
 - A log that is given up or damaged is kept as `commit-log-damaged`.
 - A segment file that may be a part of a load is not removed while a read of it fails. Each start tries it again.
+- A manifest that could not be read was set aside only once, and the next was replaced. The node now waits for that one.
 
 **Not taken.** Starting blank and taking the old file back later would have to merge the promises of two files, outside what the model checks.
 

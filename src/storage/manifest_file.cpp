@@ -39,12 +39,16 @@ Task<ManifestFile::Loaded> ManifestFile::load() {
   aside_ = !aside ? Aside::kUnreadable : *aside ? Aside::kRead : Aside::kNone;
   Loaded loaded;
   if (!file) {
+    if (aside_ != Aside::kNone) {
+      throw Error(ErrorCode::kDiskFailure,
+                  "{}, and an earlier one is still kept as {}. Mend that, or start the node on an "
+                  "empty folder",
+                  file.error().what(), kAsideName);
+    }
     CW_PROBE("storage.manifest_unreadable");
     spdlog::warn("{}, so this node's ranges must be copied again", file.error().what());
-    if (aside_ == Aside::kNone) {
-      co_await env_.disk().rename(kName, kAsideName);
-      aside_ = Aside::kUnreadable;
-    }
+    co_await env_.disk().rename(kName, kAsideName);
+    aside_ = Aside::kUnreadable;
   } else if (std::optional<Manifest> manifest = parse(*file)) {
     // The last process may have died between replacing the manifest and making that durable.
     co_await env_.disk().sync(kName);

@@ -131,6 +131,23 @@ def test_parts_of_a_load_outlive_a_start_that_cannot_read_them(nodes, names):  #
         assert ids(db.table("first")) == ids(db.table("second")) == list(range(100))
 
 
+def test_a_second_manifest_that_cannot_be_read_is_not_replaced(nodes):  # noqa: F811
+    owned = Owned(nodes, 1)
+    with nodes.connect(0) as db:
+        db.create_table("first", COLUMNS, ["id"]).load(rows(0, 10))
+    for start in range(2):
+        nodes.kill(0)
+        owned.set_mode("data0/manifest", 0)
+        owned.start()
+        if start == 0:
+            with nodes.connect(0) as db:
+                db.create_table("second", COLUMNS, ["id"]).load(rows(0, 10))
+    owned.wait_for("cannot open its data")
+    owned.set_mode("data0/manifest*", 0o600)
+    with nodes.connect(0) as db:
+        assert ids(db.table("first")) == ids(db.table("second")) == list(range(10))
+
+
 def test_a_folder_that_is_away_for_a_while_loses_nothing(start_cluster):
     cluster = start_cluster(1, flush_interval="2s", scrub_interval="500ms")
     table = cluster.connect().create_table("t", COLUMNS, ["id"])
