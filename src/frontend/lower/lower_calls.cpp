@@ -8,6 +8,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
+#include "frontend/uses/sequence_uses.h"
 
 namespace chunkwise {
 namespace {
@@ -45,18 +46,13 @@ bool is_data(const Operand& value) {
          value.form == Form::kRecord;
 }
 
+bool holds_generator(const Operand& value) {
+  return value.form == Form::kGenerator || std::ranges::any_of(value.items, holds_generator);
+}
+
 bool is_bare_super(const Node& node) {
   return node.kind == Syntax::kCall && node.at("func").is_name("super") &&
          node.list("args").empty();
-}
-
-// Whether its one argument seems to be an iterator that the library makes, and so no mapping.
-bool takes_tuples(const Node& call) {
-  static const Names makers = {"combinations", "permutations", "product", "pairwise", "zip"};
-  const Nodes arguments = call.list("args");
-  return arguments.size() == 1 && call.list("keywords").empty() &&
-         arguments[0]->kind == Syntax::kCall &&
-         makers.contains(last_name(arguments[0]->at("func")));
 }
 
 // Whether `test` holds for any part of the call's arguments.
@@ -120,10 +116,17 @@ Operand Lowerer::call_expression(const Node& node) {
   if ((out_->try_depth() > 0 || function_ != program_.body) && !has_plain_arguments(node))
     require_method(receiver, function);
   const size_t assignments = set_attributes_.count(name);
+  const size_t inlined = activations_.size();
   return with_arguments(node, {}, [&](Arguments given) {
-    if (set_attributes_.count(name) != assignments)
+    // An operator runs a special method unseen.
+    if (!has_plain_arguments(node)) called_late_.insert(name);
+    const bool may_operate = !has_plain_arguments(node) && assumptions_.has_operators;
+    if (set_attributes_.count(name) != assignments ||
+        (may_operate && assumptions_.set_unseen.contains(name)))
       throw Unsupported{"a call whose arguments assign " + name};
-    return call_method(node, receiver, std::move(given));
+    return call_method(
+        node, receiver, std::move(given),
+        may_operate || activations_.size() != inlined || has_call_in_arguments(node));
   });
 }
 
@@ -169,7 +172,28 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
                              std::move(arguments));
 }
 
-Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arguments arguments) {
+// Whether its one argument is an iterator that the library makes, and so no mapping.
+bool Lowerer::takes_tuples(const Node& call) {
+  static const Names makers = {"combinations", "permutations", "product", "pairwise", "zip"};
+  const Nodes arguments = call.list("args");
+  if (arguments.size() != 1 || !call.list("keywords").empty() ||
+      arguments[0]->kind != Syntax::kCall) {
+    return false;
+  }
+  const Node& maker = arguments[0]->at("func");
+  const Node& root = maker.kind == Syntax::kAttribute ? maker.at("value") : maker;
+  if (root.kind != Syntax::kName || !makers.contains(last_name(maker)) ||
+      expression(root).form != Form::kLive) {
+    return false;
+  }
+  const Operand function = expression(maker);
+  const std::string name =
+      function.form == Form::kLive ? library_name(function.object).value_or("") : "";
+  return makers.contains(name.substr(name.rfind('.') + 1));
+}
+
+Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arguments arguments,
+                             bool arguments_may_act) {
   const Node& function = call_node.at("func");
   const std::string& name = function.word("attr");
   const auto typed = [&](const Operand& object) {
@@ -181,8 +205,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
         throw Unsupported{"_replace beside the class's own _make"};
       return replace_fields(object, arguments);
     }
-    if (member && Py_IS_TYPE(member->value.ptr(), &PyProperty_Type) &&
-        has_call_in_arguments(call_node))
+    if (member && Py_IS_TYPE(member->value.ptr(), &PyProperty_Type) && arguments_may_act)
       throw Unsupported{"a call of what a property gives"};
     if (name == "_asdict" && kind_of_class(object.object) == ClassKind::kNamedTuple &&
         definition(Operand::live(member->value)) == nullptr && call_node.fields.size() == 1) {
@@ -195,14 +218,12 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
   const auto otherwise = [&](const Operand& object) {
     const bool lazy =
         arguments.positional.size() == 1 && arguments.positional.front().form == Form::kGenerator;
+    if (lazy && assumptions_.stored_methods.contains(name))
+      throw Unsupported{"a generator for a function that an attribute may hold"};
+    if (lazy) draining_methods_.insert(name);
     Arguments given = arguments;
     const bool loops = name == "update" && (lazy || takes_tuples(call_node));
     if (const auto live = loops ? settled_value(object) : std::nullopt) {
-      if (!lazy) {
-        const Operand dict = Operand::live(library_object("builtins.dict"));
-        when(emit(Op::kCallLibrary, {given.positional.front(), dict}, "builtins.isinstance"),
-             [&] { out_->stop(""); });
-      }
       const std::string type = library_name(py::type::handle_of(*live)).value_or("");
       if (!lazy && type == "collections.Counter") {
         return call_helper("update_counter", {object, given.positional.front()});
@@ -317,6 +338,13 @@ Activation& Lowerer::activate(const Operand& function, const std::vector<Operand
                               size_t first) {
   Activation& callee = activations_.emplace_back();
   callee.function = definition(function);
+  // The job's own function may start an iterator at any time, whatever its name.
+  if (call_site_ != nullptr && call_site_->kind == Syntax::kCall &&
+      (callee.function->kind == Syntax::kFunctionDef || callee.function->kind == Syntax::kLambda) &&
+      !Models::get().holds(*callee.function) && std::ranges::any_of(values, holds_generator) &&
+      !call_site_->list("args").empty() && is_started_at_once(*call_site_->list("args").front())) {
+    outdated_ = assumptions_.own_consumers.insert(call_site_).second || outdated_;
+  }
   if (callee.function->scope->introspects) throw Unsupported{"a function that uses locals or eval"};
   if (here_ != nullptr) callee.path = here_->path;
   callee.path.insert(callee.path.end(), {call_site_, callee.function});

@@ -197,6 +197,8 @@ void Lowerer::set_attribute(const Operand& object, const std::string& name, cons
                             const Node* site) {
   if (object.form == Form::kLive) throw Unsupported{"an assignment to a class or module"};
   set_attributes_.insert(name);
+  if (function_ != program_.body && assumptions_.set_unseen.insert(name).second)
+    outdated_ = outdated_ || called_late_.contains(name);
   const auto plain = [&](const Operand& target) {
     out_->effect({.op = Op::kSetAttribute, .arguments = regs({target, value}), .name = name});
     return Operand::none();
@@ -249,8 +251,12 @@ Operand Lowerer::dispatch(const Operand& receiver, const std::string& member, co
 
 // Goes through all the attributes that instances have at the loop's entry, or may be given in it.
 void Lowerer::check_hidden_members(ClassFlow& flow) {
-  if (unhidden_.empty()) return;
+  if (unhidden_.empty() && draining_methods_.empty()) return;
   const NoteAttribute note = [&](int64_t type, std::string_view name) {
+    if (draining_methods_.contains(name)) {
+      assumptions_.stored_methods.emplace(name);
+      outdated_ = true;
+    }
     for (const auto& member : unhidden_) {
       if (member.second != name || member.first != result_.definitions.classes.at(type).ptr())
         continue;
@@ -484,6 +490,7 @@ void Lowerer::add_members(uint32_t index) {
                                        : is_given_all ? function_of(member->value, type)
                                                       : method_with_defaults(member->value, type);
         program_.classes[index].methods[name] = function;
+        assumptions_.has_operators = true;
       } catch (const Unsupported& unsupported) {
         unusable_ = fmt::format("pieces cannot run {}.{}: {}", name_for_people(type), name,
                                 unsupported.what);

@@ -21,20 +21,13 @@ Operand Lowerer::special_method(const Operand& receiver, const std::string& name
   return dispatch(receiver, name, nullptr, typed, otherwise);
 }
 
-// What the job's `__iter__` returns; anything that lacks one is left as it is.
-Operand Lowerer::own_iterator(const Operand& iterable, const Node& loop) {
-  const Scoped site(call_site_, &loop);
+// What the job's `__iter__` returns. Anything that lacks one goes to `otherwise`.
+Operand Lowerer::own_iterator(const Operand& iterable, const Typed& otherwise) {
   const auto checked = [&](const Operand& iterator) {
-    const Node& scope = loop.enclosing_scope();
-    // CPython calls it when it makes the generator.
-    if (iterator.is_iterator && scope.kind == Syntax::kGeneratorExp && !is_surely_started(scope)) {
-      throw Unsupported{
-          "a generator expression over the job's own object that is not used at once"};
-    }
     if (iterator.form == Form::kGenerator || iterator.is_iterator) return iterator;
     throw Unsupported{"an __iter__ that neither yields nor returns iter(...)"};
   };
-  return special_method(iterable, "__iter__", {}, checked, std::identity());
+  return special_method(iterable, "__iter__", {}, checked, otherwise);
 }
 
 Operand Lowerer::length(const Operand& container) {

@@ -296,7 +296,11 @@ void Lowerer::while_statement(const Node& node) {
 }
 
 void Lowerer::for_statement(const Node& node) {
-  const Operand iterable = own_iterator(expression(node.at("iter")), node);
+  const Operand iterable = [&] {
+    const Operand source = expression(node.at("iter"));
+    const Scoped site(call_site_, &node);
+    return own_iterator(source, std::identity());
+  }();
   Activation* const consumer = here_;
   const Label whole = out_->new_label();
   const auto turn = [&](const Operand& item, Jump leave, Jump again) {

@@ -153,15 +153,7 @@ bool changes_under(Register iterator, const Function& function, const Inference&
   return changes;
 }
 
-bool defines_function(const JobSource& source, std::string_view name) {
-  return std::ranges::any_of(source.units(), [&](const auto& unit) {
-    return std::ranges::any_of(unit->tree->nodes, [&](const Node& node) {
-      return node.kind == Syntax::kFunctionDef && node.word("name") == name;
-    });
-  });
-}
-
-// Whether nothing can fail in evaluating the arguments after the first.
+// Whether nothing can fail or change in evaluating the arguments after the first.
 bool has_plain_options(const Node& call) {
   const auto is_plain = [](const Node* option) {
     const Node& value = option->type == "keyword" ? option->at("value") : *option;
@@ -205,25 +197,26 @@ void Lowerer::run_ahead(const std::function<void(const Emitter::Wrapper&)>& gene
   read_aheads_.push_back(std::move(span));
 }
 
-// Whether the iterator is sure to be asked for an item, before anything else can be seen to fail.
+// Whether the iterator is sure to be asked for an item, before anything else happens.
 bool Lowerer::is_surely_started(const Node& iterator) const {
   if (!is_started_at_once(iterator)) return false;
   const Node& user = *iterator.parent;
   if (iterator.role == "iter") return user.kind != Syntax::kGeneratorExp || is_surely_started(user);
   const std::string_view name = last_name(user.at("func"));
-  const bool may_be_caught = out_->try_depth() > 0 || function_ != program_.body;
-  if (defines_function(source_, name) || (may_be_caught && !has_plain_options(user))) return false;
+  if (assumptions_.own_consumers.contains(&user) || !has_plain_options(user)) return false;
   if (name == "islice") return takes_some(user) && is_surely_started(user);
   return name != "enumerate" || is_surely_started(user);
 }
 
 // What a generator that starts later is to go through. CPython makes its iterator now.
 Operand Lowerer::waiting(const Operand& iterable) {
-  if (iterable.form != Form::kRegister) return require_iterable(iterable), iterable;
-  const Register iterator = emit(Op::kCallLibrary, {iterable}, "builtins.iter").reg;
-  if (assumptions_.keeps_iterators) return {.reg = iterator, .is_iterator = true};
-  dropped_iterators_.emplace(function_, iterator);
-  return iterable;
+  return own_iterator(iterable, [&](const Operand& plain) -> Operand {
+    if (plain.form != Form::kRegister) return require_iterable(plain), plain;
+    const Register iterator = emit(Op::kCallLibrary, {plain}, "builtins.iter").reg;
+    if (assumptions_.keeps_iterators) return {.reg = iterator, .is_iterator = true};
+    dropped_iterators_.emplace(function_, iterator);
+    return plain;
+  });
 }
 
 // A method is looked up after its arguments. This fails first, where that would.

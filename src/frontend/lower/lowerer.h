@@ -25,6 +25,12 @@ struct Assumptions {
   std::map<CallPath, std::pair<std::vector<py::object>, Receivers>> receivers;
   // Classes, with members that some instance in the loop hides by an attribute of its own.
   std::set<std::pair<PyObject*, std::string>> hidden;
+  // Names such as `update` that some instance in the loop has as an attribute of its own.
+  Names stored_methods;
+  Names set_unseen;            // Attributes that are assigned by code that is not inlined.
+  bool has_operators = false;  // Some class has a special method.
+  // Calls such as `update(generator)` that turn out to be of the job's own functions.
+  std::set<const Node*> own_consumers;
   std::set<Place> closed_over;  // As in LiveLoop.
   // For a method that is looked up late, the kinds of receivers that may lack it.
   std::map<const Node*, analysis::Kinds> lacking;
@@ -221,7 +227,9 @@ class Lowerer {
   Operand call(const Operand& callee, Arguments arguments);
   Operand call_live(const py::object& callee, Arguments arguments);
 
-  Operand call_method(const Node& call, const Operand& receiver, Arguments arguments);
+  Operand call_method(const Node& call, const Operand& receiver, Arguments arguments,
+                      bool arguments_may_act);
+  bool takes_tuples(const Node& call);
   Operand call_builtin_method(const Operand& receiver, const std::string& name,
                               Arguments arguments);
   Operand emit_call(Op op, const std::string& name, const Arguments& arguments);
@@ -246,7 +254,7 @@ class Lowerer {
   Operand special_method(const Operand& receiver, const std::string& name,
                          const std::vector<Operand>& rest, const Typed& finish,
                          const Typed& otherwise);
-  Operand own_iterator(const Operand& iterable, const Node& loop);
+  Operand own_iterator(const Operand& iterable, const Typed& otherwise);
   Operand length(const Operand& container);
   Operand membership(const std::string& relation, const Operand& item, const Operand& container);
   Operand get_item(const Operand& container, const Operand& index);
@@ -333,6 +341,8 @@ class Lowerer {
   // The members of classes that were taken to be what any instance gives for their names.
   std::set<std::pair<PyObject*, std::string>> unhidden_;
   std::multiset<std::string> set_attributes_;  // One for each assignment so far.
+  Names called_late_;  // Those that are called, and looked up after arguments that may run code.
+  Names draining_methods_;  // Those that were given a generator, and taken for a container's.
   std::vector<ShortlistAppend> shortlist_appends_;
   std::vector<ReadAhead> read_aheads_;
   std::vector<std::tuple<FunctionIndex, Register, const Node*>> late_lookups_;

@@ -17,6 +17,9 @@ bool only_inspects(const Class& type) {
   });
 }
 
+// The library and `+=` may go through an instance by these, unseen.
+constexpr std::array kWalkers = {"__iter__", "__getitem__"};
+
 }  // namespace
 
 ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
@@ -34,6 +37,10 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
   // Such as the other side of a comparison.
   for (uint32_t index = 0; index < program_.classes.size(); ++index) {
     if (!program_.classes[index].methods.empty()) add_instance(unknown_, index);
+    for (const char* name : kWalkers) {
+      const auto& methods = program_.classes[index].methods;
+      if (methods.contains(name)) unite(results_[methods.at(name)], unknown_);
+    }
   }
   for (const VariableFacts& facts : loop.facts) {
     variables_.push_back(facts.shares_with.empty() ? make() : unknown_);
@@ -51,12 +58,14 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
     for_each_instruction(program_.functions[f].body,
                          [&](const Instruction& instruction) { visit(f, instruction); });
   }
+  follow_slices();
   // What looks like a container's method may be a function in an instance's attribute.
   for (const auto& [call, result, arguments] : method_calls_) {
     if (!attributes_.contains(call->name) || at(arguments[0]).classes.empty()) continue;
     unite(attribute(call->name), unknown_);
     lose_track(result, std::span(arguments).subspan(1));
   }
+  follow_slices();
   propagate_marks();
   if (lost_ || !std::ranges::all_of(program_.classes, only_inspects)) {
     for (Id id = 0; id < sets_.size(); ++id) {
@@ -116,6 +125,7 @@ void ClassFlow::unite(Id left, Id right) {
   gone.leader = kept.leader;
   kept.classes.merge(gone.classes);
   kept.ordered = kept.ordered || gone.ordered;
+  kept.sliced = kept.sliced || gone.sliced;
   kept.rest = {kept.rest.none || gone.rest.none, kept.rest.other || gone.rest.other};
   const Id leader = kept.leader;
   const std::array<Id, 2> parts = gone.parts;
@@ -154,6 +164,9 @@ ClassFlow::Id ClassFlow::register_set(FunctionIndex function, Register reg) {
 
 void ClassFlow::add_instance(Id id, uint32_t type) {
   at(id).classes.insert(type);
+  for (const char* name : kWalkers) {
+    if (program_.classes[type].methods.contains(name)) unite(items(id), unknown_);
+  }
   if (program_.classes[type].kind != ClassKind::kNamedTuple) return;
   for (const std::string& field : program_.classes[type].fields) {
     unite(items(id), attribute(field));
@@ -184,6 +197,7 @@ void ClassFlow::seed(Id id, const Value& value) {
   }
   at(id).rest.other = true;
   if (kind == Kind::kList || kind == Kind::kSet || kind == Kind::kFrozenSet) at(id).ordered = true;
+  if (kind == Kind::kBuilt && value.text() == "builtins.slice") at(id).sliced = true;
   // As a factory.
   if (kind == Kind::kLibrary && (value.text().ends_with("list") || value.text().ends_with("set"))) {
     at(items(id)).ordered = true;
@@ -216,6 +230,21 @@ void ClassFlow::lose_track(Id result, std::span<const Id> arguments) {
   unite(result, unknown_);
   for (const Id argument : arguments) {
     unite(argument, unknown_);
+  }
+}
+
+// A slice is assigned from any iterable.
+void ClassFlow::take_slice(Id part, Id whole, bool is_assigned) {
+  unite(part, whole);
+  if (is_assigned) iterated(part);
+}
+
+void ClassFlow::follow_slices() {
+  const auto may_slice = [&](const Subscript& subscript) { return at(subscript.key).sliced; };
+  for (auto found = std::ranges::find_if(subscripts_, may_slice); found != subscripts_.end();
+       found = std::ranges::find_if(subscripts_, may_slice)) {
+    take_slice(found->value, found->container, found->is_assigned);
+    subscripts_.erase(found);
   }
 }
 
@@ -270,15 +299,26 @@ void ClassFlow::visit(FunctionIndex function, const Instruction& instruction) {
       return visit_library(instruction, result, arguments);
     case Op::kBinary:
     case Op::kInPlace:
-      at(result).rest.other = true;
-      for (const Id operand : arguments) {
-        orders_.emplace_back(operand, result);
-        unite(items(result), items(operand));
-        unite(keys(result), keys(operand));
-      }
-      return;
+      return visit_operator(instruction, result, arguments);
     default:
       return visit_access(instruction, result, arguments);
+  }
+}
+
+void ClassFlow::visit_operator(const Instruction& operation, Id result,
+                               const std::vector<Id>& arguments) {
+  at(result).rest.other = true;
+  for (const Id operand : arguments) {
+    orders_.emplace_back(operand, result);
+    unite(items(result), items(operand));
+    unite(keys(result), keys(operand));
+  }
+  if (operation.op != Op::kInPlace) return;
+  // A list takes the keys of a dict, and a dict takes any pairs.
+  if (operation.name == "+") iterated(result);
+  if (operation.name == "|") {
+    const Id pairs = iterated(result);
+    unite(pairs, iterated(pairs));
   }
 }
 
@@ -288,7 +328,9 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
     case Op::kGetItem:
     case Op::kSetItem: {
       const Id value = instruction.op == Op::kGetItem ? result : arguments[2];
-      if (slices_.contains(arguments[1])) return unite(value, arguments[0]);
+      const bool is_assigned = instruction.op == Op::kSetItem;
+      if (slices_.contains(arguments[1])) return take_slice(value, arguments[0], is_assigned);
+      subscripts_.push_back({arguments[0], arguments[1], value, is_assigned});
       unite(keys(arguments[0]), arguments[1]);
       return unite(value, items(arguments[0]));
     }
@@ -311,6 +353,7 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
       return unite(items(result), iterated(arguments[0]));
     case Op::kMakeSlice:
       slices_.insert(result);
+      at(result).sliced = true;
       return;
     case Op::kMakeTuple:
     case Op::kMakeList:

@@ -46,12 +46,20 @@ class ClassFlow {
     std::set<uint32_t> classes;
     Receivers rest;
     bool ordered = false;  // It may be a list or a set.
+    bool sliced = false;   // It may be a slice.
   };
 
   struct MethodCall {
     const Instruction* call = nullptr;
     Id result = 0;
     std::vector<Id> arguments;
+  };
+
+  struct Subscript {
+    Id container = 0;
+    Id key = 0;
+    Id value = 0;
+    bool is_assigned = false;
   };
 
   Id make();
@@ -71,6 +79,9 @@ class ClassFlow {
   bool holds_order(Id id, std::set<Id>& visited);
   void add_scalar(Id id);
   void visit_access(const Instruction& instruction, Id result, const std::vector<Id>& arguments);
+  void visit_operator(const Instruction& operation, Id result, const std::vector<Id>& arguments);
+  void take_slice(Id part, Id whole, bool is_assigned);
+  void follow_slices();
   void propagate_marks();
   void visit(FunctionIndex function, const Instruction& instruction);
   void visit_method(const std::string& name, Id result, const std::vector<Id>& arguments);
@@ -85,7 +96,8 @@ class ClassFlow {
   std::vector<Id> results_;  // By function.
   std::map<std::pair<FunctionIndex, Register>, Id> registers_;
   std::map<std::string, Id> attributes_;
-  std::set<Id> slices_;
+  std::set<Id> slices_;                // Registers that hold nothing else.
+  std::vector<Subscript> subscripts_;  // At other keys, until one is known to be a slice.
   std::vector<MethodCall> method_calls_;
   std::vector<std::pair<Id, Id>> attribute_reads_;  // The object and the result.
   std::vector<std::pair<Id, Id>> orders_;           // An operator's operand and result.
