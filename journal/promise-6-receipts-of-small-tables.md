@@ -17,3 +17,7 @@ record, so the verdict probably has to come from the plan as well as from counts
 
 Saying `partly` whenever every record after the first piece was run again mends the second example. But it says so of state that composes too, since a few pieces never need a forecast: two
 tests of hot keys failed, and 9 of the 600 unseen jobs changed on 1,500 records. A table in one piece gives no evidence either way.
+
+A verdict from the plan was tried for the first cause: `partly` if a sink keeps every call, has one for half the records, and is of no log that could be held. A list with a second holder then got
+`partly` at 2,000 records as at 200,000, and none of the 600 unseen jobs changed. A plain list stayed `parallel`, rightly: a real cluster holds it at any large size, which the test's runner does not.
+It was not kept, because seven tests of the language and of outputs ask for `parallel` of loops that print or keep something for each record, and it leaves the second cause as it is.
