@@ -40,6 +40,9 @@ estimate of its size is several times too high, and the job ends with `LimitExce
 200,000 ints has its order (0.18 s, against 0.09 s in release 0.2). That of 400,000 and 267,000 is refused, where the release gave the right members. Sets of texts, bytes and times have no fixed
 order in Python, and are streamed as before.
 
+To learn whether adding gives the same table, the driver made a second one. So with 64 MiB a set of 400,000 ints could no longer be returned. Past 100,000 members the table is now sent without
+that trial. The limit there is between 500,000 and 600,000 members, a little under the release's.
+
 Having the client apply the operators was only reasoned about. It would get operands that may be far larger than the result.
 
 Tests: `tests/client/test_returning.py`, `tests/system/test_returned_sets.py`, `test_sent_sets.py` and `tests/system/test_command_values.py`.

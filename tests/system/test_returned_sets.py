@@ -37,6 +37,13 @@ def combined_texts(rows):
     return {str(t.id) for t in rows} - {str(t.id) for t in rows if t.id % 3}
 
 
+def grown_from_a_start(rows):
+    seen = {-1}
+    for t in rows:
+        seen.add(t.id * 2)
+    return seen
+
+
 def of_keys(rows):
     return set({t.n * 32: t.id for t in rows})
 
@@ -127,4 +134,10 @@ def test_a_large_set_has_its_order_as_json(start_cluster, tmp_path, job):
     (path := tmp_path / "job.py").write_text("".join(map(inspect.getsource, [grown, combined])))
     printed = cluster.command("run", f"{path}:{job.__name__}", "--table", "numbers", "--json")
     is_in_order = json.loads(printed.stdout) == list(job(list(table.scan())))
+    assert is_in_order
+
+
+def test_a_set_that_only_just_fits_the_driver_is_sent(table_of):
+    table = table_of(400_000, job_memory_bytes="64M")
+    is_in_order = list(table.run(grown_from_a_start)) == list(grown_from_a_start(table.scan()))
     assert is_in_order

@@ -52,7 +52,9 @@ py::object laid_out(py::handle maker, py::handle set, bool texts_alike) {
     ++slot;
   }
   const Py_ssize_t finger = raw(ordered).finger;
-  if (!is_twin && finger == 0 &&
+  // A second table for a larger set could take the job past its memory.
+  constexpr size_t kMostTried = 100'000;
+  if (!is_twin && finger == 0 && slots.size() <= kMostTried &&
       std::ranges::equal(slots_of(set), slots_of(checked(PySet_New(members.ptr()))), {},
                          &setentry::key, &setentry::key)) {
     return {};
