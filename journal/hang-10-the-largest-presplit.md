@@ -8,6 +8,7 @@ The loop's samples were grouped by turn. With 200,000 ranges on each of three no
 | 211 ms | each heartbeat looked at every range | in slices. Ranges that replace others meanwhile have higher ids, so none is missed |
 | 80 ms | every delivery moved each replica's epoch on | replicas that it does not write to share one epoch |
 | 140 ms | the log and each view applied the presplit in one turn | a few cuts spread the table, and ordinary splits make the rest, 8,192 at a time |
+| | each change to a table looked at every replica, once for each table that had ever gained a column | once for each new column |
 | 147 ms | `status` counted the ranges that are short of copies | in slices |
 
 Now 7 turns pass 25 ms, and none 50. The other table's slowest write took 0.2 s and its slowest job 0.3 s, against 2.0 and 1.6. It got through three times as many.

@@ -254,6 +254,7 @@ void ReplicaHost::follow_tables() {
     all_keys_.reset();
     store_.drop_if([&](const Replica& replica) { return is_gone(replica.label().table); });
     absl::erase_if(by_range_, [](const auto& entry) { return entry.second->retired(); });
+    std::erase_if(widened_, [&](const auto& entry) { return is_gone(entry.first); });
     absl::erase_if(apart_, [&](const auto& entry) { return is_gone(entry.first.first); });
     absl::erase_if(in_use_, [&](const auto& entry) { return is_gone(entry.first.first); });
   }
@@ -266,7 +267,10 @@ void ReplicaHost::follow_tables() {
 }
 
 void ReplicaHost::widen(const TableInfo& table) {
-  if (table.schema.version == 1) return;
+  // Replicas that come later get their columns when they are put to use.
+  const uint32_t version = table.schema.version;
+  if (version == 1 || widened_[table.id] >= version) return;
+  widened_[table.id] = version;
   for (const ReplicaPtr& replica : store_.replicas()) {
     if (replica->label().table == table.id) replica->set_schema(table.schema);
   }

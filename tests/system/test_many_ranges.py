@@ -45,6 +45,18 @@ def test_the_largest_presplit_holds_no_event_loop(start_cluster):
     cluster.check_stalls()
 
 
+def test_a_new_table_does_not_widen_every_other_again(start_cluster):
+    cluster = start_cluster(1, flush_interval="1s", **FIXED_RANGES)
+    db = cluster.connect()
+    for number in range(400):
+        table = db.create_table(f"t{number}", {"n": "int"}, "n")
+        table.add_column("late", "int?")
+    presplit(cluster, db.create_table("large", {"n": "int"}, "n"), 40_000)
+    manifest_size_with(40_000, cluster, table)
+    db.create_table("new", {"n": "int"}, "n").write([{"n": 1}])
+    cluster.check_stalls()
+
+
 def test_a_presplit_in_steps_spreads_evenly_and_leaves_a_written_table_alone(start_cluster):
     cluster = start_cluster(4, **FIXED_RANGES)
     table = cluster.connect().create_table("t", {"n": "int"}, "n")
