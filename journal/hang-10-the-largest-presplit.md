@@ -16,7 +16,7 @@ Now 7 turns pass 25 ms, and none 50. The other table's slowest write took 0.2 s 
 Nothing bounded the sum of presplits, and each range takes up to 3.5 KiB on a node. One that is given a size now makes no more ranges than fit 70% of `node_memory_bytes`, and one that asks for more by
 number is refused. Each node counts only the presplits that it has under way itself.
 
-The tests are in `tests/system/test_many_ranges.py`.
+The tests are in `tests/system/test_many_ranges.py`. They allow turns of 0.1 s, since one node's usual 17 ms once became 39 on a busy machine.
 
 **Cost.** A presplit of over 8,192 cuts is no longer one change: if it fails, the table may have only some of them. Repeating it mends that. A node of 256 MiB takes 52,000 ranges.
 

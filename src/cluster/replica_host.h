@@ -157,7 +157,7 @@ class ReplicaHost {
   // These two spare each delivery a search of all replicas.
   Epoch all_complete_;                         // Every sound replica in use has reached it.
   mutable std::optional<TableKeys> all_keys_;  // Of those that are not reserved.
-  std::map<TableId, uint32_t> widened_;  // To this version of the schema.
+  std::map<TableId, uint32_t> widened_;        // To this version of the schema.
   std::map<RangeId, Reservation> reservations_;
   std::set<RangeId> incomplete_;
   std::map<RangeId, double> read_seconds_;

@@ -150,6 +150,16 @@ TEST_F(State, AUsersTablesAreLimitedAndEachAddsLittleToTheHistory) {
   EXPECT_FALSE(create(200).refusal);
 }
 
+TEST_F(State, AClusterTakesItsMostTablesAndNoMore) {
+  const auto create = [&](uint64_t id) {
+    return run(CreateTable{TableId{id}, fmt::format("t{}", id), Schema::make({{"key"}}, {"key"})});
+  };
+  for (uint64_t id = 100; state.layout().tables().size() < 10'000; ++id) {
+    ASSERT_FALSE(create(id).refusal);
+  }
+  EXPECT_EQ(create(99).refusal, ErrorCode::kLimitExceeded);
+}
+
 TEST_F(State, ALateRenewalDoesNotMoveALeaseOn) {
   const Epoch old = epoch();
   const RenewLease first{Incarnation{1}, commit(chunk(1)).epoch, 1};

@@ -25,6 +25,13 @@ def presplit(cluster, table, ranges):
         transport.call(Request("POST", path, keys, {"ranges": ranges}), 60, 60)
 
 
+def check_stalls(cluster):
+    """Such turns wait for memory, and take up to three times as long on a busy machine. The usual
+    limit is checked in test_open_limits.py."""
+    cluster.stall_limit = 0.1
+    cluster.check_stalls()
+
+
 def manifest_size_with(ranges, cluster, table):
     """Writes until the node has made and saved most of that many replicas."""
     manifest = Path(cluster.nodes[0]["dir"]) / "manifest"
@@ -42,19 +49,19 @@ def test_the_largest_presplit_holds_no_event_loop(start_cluster):
     table = cluster.connect().create_table("t", {"n": "int"}, "n")
     assert table.presplit([{"n": n} for n in range(MOST)], total_bytes=1 << 60) == MOST
     table.write([{"n": 1}], timeout=20)
-    cluster.check_stalls()
+    check_stalls(cluster)
 
 
 def test_a_new_table_does_not_widen_every_other_again(start_cluster):
     cluster = start_cluster(1, flush_interval="1s", **FIXED_RANGES)
     db = cluster.connect()
-    for number in range(400):
+    for number in range(1000):
         table = db.create_table(f"t{number}", {"n": "int"}, "n")
         table.add_column("late", "int?")
     presplit(cluster, db.create_table("large", {"n": "int"}, "n"), 40_000)
     manifest_size_with(40_000, cluster, table)
     db.create_table("new", {"n": "int"}, "n").write([{"n": 1}])
-    cluster.check_stalls()
+    check_stalls(cluster)
 
 
 def test_a_presplit_in_steps_spreads_evenly_and_leaves_a_written_table_alone(start_cluster):
