@@ -290,6 +290,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A start destroyed what it could not read](bug-a-start-destroyed-what-it-could-not-read.md)
 - [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
 - [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
+- [With pandas 1, a Timestamp equalled no date](bug-a-timestamp-equalled-no-date.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
 - [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)

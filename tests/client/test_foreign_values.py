@@ -16,7 +16,6 @@ import datetime, functools, heapq, itertools, json, numpy, operator, pandas, sta
 LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
-SECOND = pandas.Timedelta(1, "s").as_unit("s")
 @dataclass
 class Options:
     floor: float
@@ -125,7 +124,6 @@ def test_an_error_of_numpys_is_raised(notebook):
 @pytest.mark.parametrize(
     "expression",
     [
-        "SECOND / 2",
         "sum(1 for t in rows if t.x >= SINGLE)",
         "SMALL + SMALL",
         "COUNT ** 30",
@@ -153,6 +151,19 @@ def test_uses_that_could_tell_are_refused(notebook, expression):
     notebook.run(f"{VALUES}\ndef job(rows): return {expression}")
     with pytest.raises(chunkwise.Refused, match="holds a (NumPy|pandas)"):
         notebook.compare()
+
+
+@pytest.mark.skipif(not hasattr(pandas.Timedelta, "as_unit"), reason="pandas 1 has one unit")
+def test_half_of_a_spans_unit_is_refused(notebook):
+    with pytest.raises(chunkwise.Refused, match="holds a pandas"):
+        notebook.table.run(lambda rows, span: span / 2, span=pandas.Timedelta(1, "s").as_unit("s"))
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+def test_a_timestamp_equals_a_date_as_in_the_clients_pandas(notebook):
+    days = "[datetime.date(2026, 1, 1 + t.id % 3) for t in rows]"
+    notebook.run(f"{VALUES}\ndef job(rows): return [day == START for day in {days}]")
+    notebook.compare()
 
 
 def test_the_items_of_an_array_are_numpys_too(txns):

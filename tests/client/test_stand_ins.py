@@ -27,7 +27,8 @@ NUMBERS = [
     *(numpy.int8(100), numpy.True_, numpy.False_),
 ]
 TIMES = [
-    *(pandas.Timestamp("2026-01-01"), pandas.Timestamp("2026-03-01 10:00:00.25", tz="UTC")),
+    pandas.Timestamp("2026-01-01"),
+    pandas.Timestamp("2026-03-01 10:00:00.25", tz=datetime.UTC),
     *map(pandas.Timedelta, ["7D", "0s", "-90min", "1us", "1.118s", "-1.5s"]),
 ]
 OTHERS = [
@@ -156,6 +157,7 @@ def test_digits():
     assert not (found := differences(floats + spans, calls)), found
 
 
+@pytest.mark.skipif(not hasattr(pandas.Timedelta, "as_unit"), reason="pandas 1 has one unit")
 def test_a_span_is_not_divided_finer_than_its_unit():
     second = pandas.Timedelta(1, "s").as_unit("s")
     calls = [("/", operator.truediv, [second * n, 2]) for n in range(5)]

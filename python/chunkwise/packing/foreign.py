@@ -63,7 +63,14 @@ def common_kind(values: Collection[Any]) -> Kind | None:
     return kind_of(first) if is_scalar and len(set(map(type, values))) == 1 else None
 
 
-def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, ...]], int, int]:
+def times_equal_dates() -> bool:
+    """Before pandas 2, a Timestamp is compared with a date by its day."""
+    return "pandas" in sys.modules and sys.modules["pandas"].__version__.startswith("1.")
+
+
+def libraries(
+    samples: Mapping[Kind, list[Any]]
+) -> tuple[dict[str, tuple[str, ...]], int, int, bool]:
     """The arguments of `describe_libraries` in support/stand_ins.py."""
     numpy, pandas = sys.modules["numpy"], sys.modules.get("pandas")
     usual = {Kind.FLOAT: numpy.float64(1), Kind.INT: numpy.int64(1), Kind.BOOL: numpy.True_}
@@ -78,7 +85,7 @@ def libraries(samples: Mapping[Kind, list[Any]]) -> tuple[dict[str, tuple[str, .
         kinds[kind.name] = type(value).__name__, kind.value, text, names
     units = {getattr(each, "unit", "") for values in samples.values() for each in values}
     grain = 10**6 if "s" in units else 1000 if "ms" in units else 1
-    return kinds, grain, int(numpy.__version__.partition(".")[0])
+    return kinds, grain, int(numpy.__version__.partition(".")[0]), times_equal_dates()
 
 
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:

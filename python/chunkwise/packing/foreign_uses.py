@@ -17,7 +17,7 @@ from types import FunctionType, MappingProxyType, ModuleType, SimpleNamespace
 from typing import Any
 
 from ..errors import Refused
-from .foreign import Kind, common_kind, kind_of, libraries
+from .foreign import Kind, common_kind, kind_of, libraries, times_equal_dates
 from .foreign_certain import converted_uses
 from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
 from .foreign_routes import COMPREHENSIONS, Routes, name_of, parts
@@ -227,6 +227,9 @@ class _Uses:
             case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
                 is_none = any(getattr(each, "value", 0) is None for each in (left, right))
                 return not is_none and (self.is_truth(left) or self.is_truth(right))
+            case ast.Compare(left, ops, others) if self._kind is Kind.TIME and times_equal_dates():
+                seeks = any(isinstance(op, ast.Eq | ast.NotEq | ast.In | ast.NotIn) for op in ops)
+                return seeks and any(map(self.holds, [left, *others]))
             case ast.FormattedValue(value, conversion):
                 is_repr = conversion in (ord("r"), ord("a"))
                 return self.holds(value) if is_repr else self._shows_items(value)

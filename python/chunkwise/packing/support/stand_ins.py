@@ -219,6 +219,8 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
     x, y = plain_of(left), plain_of(right)
     operation, other = getattr(operator, f"__{name}__"), y if own is left else x
     if isinstance(right if own is left else left, _Time):
+        if isinstance(own, _Bool):
+            own._refuse_operation(name, left, right)
         return NotImplemented
     if type(other) not in (int, float, bool):
         is_sequence = isinstance(other, str | bytes | list | tuple)
@@ -345,12 +347,21 @@ def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
     return _as_time(result)
 
 
-def describe_libraries(kinds: dict[str, tuple[str, str, str, str]], grain: int, major: int) -> None:
+def _compare_by_day(own: _Timestamp, name: str, _left: Any, other: Any) -> Any:
+    kind = datetime.date if type(other) is datetime.date else datetime.datetime
+    return getattr(kind, f"__{name}__")(own, other)
+
+
+def describe_libraries(
+    kinds: dict[str, tuple[str, str, str, str]], grain: int, major: int, times_equal_dates: bool
+) -> None:
     """For each class: its name, its title in a refusal, the format of its `repr`, and the names
     that the real one has. `grain` is in microseconds, and `major` is NumPy's version."""
     _Number._is_numpy_1 = major < 2
     if major < 2:
         setattr(_Bool, "__index__", _Bool.__int__)
+    if times_equal_dates:
+        _give_operators(_Timestamp, _compare_by_day, _COMPARISONS)
     _Time._grain = datetime.timedelta(microseconds=grain)
     for key, (name, title, text, names) in kinds.items():
         kind = _CLASSES[key]
