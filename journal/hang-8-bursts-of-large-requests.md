@@ -35,7 +35,7 @@ announces a long outcome, and waits its turn as a large result does. Texts are e
 The same 32 writes, each followed by three reads of its record, took nodes to 433 to 596 MiB (three runs): the write buffer was encoded for the readers beside its flush. Making a large encoding wait
 for the merges' quarter gave 358 to 496 MiB. But readers kept those layers long after the flush, each its own generation, and nobody counted them.
 
-They now count until their last reader has gone. Past 1/24 of the budget, a reader has the writes flushed and reads the file, or encodes them after all if that takes 5 s. With three nodes on four cores:
+They now count until their last reader has gone. Past 1/24 of the budget, a reader has the writes flushed and reads the file, unless the disk fails or hangs. At first it gave up on any flush after 5 s, and on a busy machine a node then reached 550 MiB. With three nodes on four cores:
 
 | budget | each of 32 clients writes | before | after |
 |--:|---|--:|--:|

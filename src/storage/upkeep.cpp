@@ -38,10 +38,11 @@ std::vector<Layer> with_own_mappings(std::vector<Layer> layers) {
 // Its input as records, its output by column, and that joined.
 constexpr uint64_t kCopiesInMerge = 3;
 // Past their share of memory, readers wait for a flush and read its file. They do not for a few
-// writes, and not for ever: the disk may hang.
+// writes, or while the disk fails or hangs.
 constexpr uint64_t kMemoryPerReadersByte = 24;
 constexpr uint64_t kFewWrittenBytes = 64 << 10;
 constexpr Duration kReadersPatience = 5s;
+constexpr Duration kReadersRecheck = 500ms;
 // A repair gives up on a seal that waits. That one goes on, and leaves little for the next attempt.
 constexpr uint64_t kMemoryPerSealedByte = 32;
 
@@ -213,16 +214,15 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
     columns.recurring = recent.has_much_in(keys, columns.columns);
     return columns.recurring && recent.provide(columns, store_.env_.now());
   };
-  for (bool has_waited = false; shares_layers();) {
-    if (!recent.covers(snapshot) && !has_room_to_encode(*replica) &&
-        !std::exchange(has_waited, true)) {
-      co_await within(kReadersPatience, flush_for_reader(*replica, snapshot));
+  while (shares_layers()) {
+    if (!recent.covers(snapshot) && !has_room_to_encode(*replica)) {
+      co_await within(kReadersRecheck, flush_for_reader(*replica, snapshot));
       continue;
     }
     if (recent.covers(snapshot) || !encodes_aside(*replica)) {
       co_return replica->view(keys, snapshot, columns);
     }
-    co_await encode_recent(*replica, snapshot, has_waited);
+    co_await encode_recent(*replica, snapshot);
   }
   View view = replica->view_of_layers(keys, snapshot);
   view.layers.push_back(
@@ -232,7 +232,7 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
 
 // Keeps the layers of a replica that jobs are reading ready for the next one.
 Task<> Upkeep::tidy(ReplicaPtr replica) {
-  co_await encode_recent(*replica, replica->complete(), /*must=*/false);
+  co_await encode_recent(*replica, replica->complete());
   if (auto step = replica->recent_.plan_merge(); step && has_room_to_encode(*replica)) {
     co_await take_step(*replica, std::move(*step));
   }
@@ -249,7 +249,9 @@ bool Upkeep::encodes_aside(const Replica& replica) const {
 
 bool Upkeep::has_room_to_encode(const Replica& replica) const {
   const uint64_t bytes = replica.recent_.extent().bytes;
-  return bytes <= kFewWrittenBytes ||
+  // Deliveries stop while nothing can be flushed, and so do new layers.
+  return bytes <= kFewWrittenBytes || replica.retired() || replica.damaged() || flush_failed_ ||
+         store_.env_.disk().longest_running() > kReadersPatience ||
          *readers_bytes_ + bytes <= store_.env_.memory().limit() / kMemoryPerReadersByte;
 }
 
@@ -261,6 +263,7 @@ Task<> Upkeep::flush_for_reader(Replica& replica, Epoch snapshot) {
     const uint64_t seals = replica.seals_;
     while (is_active(replica) && replica.seals_ == seals) {
       co_await flush_ended_.wait();
+      if (flush_failed_) co_return;
     }
   }
 }
@@ -273,13 +276,23 @@ Layer Upkeep::count(Layer layer) {
   return layer;
 }
 
-// Unless it must, it does nothing while there is no room.
-Task<> Upkeep::encode_recent(Replica& replica, Epoch through, bool must) {
+// It does nothing while there is no room.
+Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
   if (!encodes_aside(replica)) co_return;
   const auto turn = co_await replica.encode_turn_.acquire();
-  if (replica.recent_.covers(through) || !encodes_aside(replica)) co_return;
-  if (must || has_room_to_encode(replica))
-    co_await take_step(replica, replica.recent_.plan_encoding());
+  const auto is_due = [&] {
+    return !replica.recent_.covers(through) && encodes_aside(replica) &&
+           has_room_to_encode(replica);
+  };
+  if (!is_due()) co_return;
+  // One that could not wait for a flush may be large. A flush that hangs keeps the merges' memory.
+  std::optional<Semaphore::Permit> room;
+  if (const uint64_t bytes = replica.recent_.extent().bytes;
+      bytes > store_.env_.memory().limit() / kMemoryPerReadersByte) {
+    room = co_await within(kReadersPatience, merge_memory_.acquire(kCopiesInMerge * bytes));
+    if (!is_due()) co_return;
+  }
+  co_await take_step(replica, replica.recent_.plan_encoding());
 }
 
 Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
@@ -301,8 +314,10 @@ Task<> Upkeep::flush(ReplicaPtr replica) {
   const auto turn = co_await replica->flush_turn_.acquire();
   const auto slot = co_await flush_slots_.acquire();
   while (is_active(*replica) && replica->flushed() < epoch) {
-    const uint64_t bytes = co_await write_file(*replica, unflushed_layers(replica->layers_, epoch));
-    flushed_bytes_ += bytes;
+    Result<uint64_t> bytes =
+        co_await attempt(write_file(*replica, unflushed_layers(replica->layers_, epoch)));
+    flush_failed_ = !bytes.ok();
+    flushed_bytes_ += bytes.take();
     notice_files();
   }
 }

@@ -43,7 +43,7 @@ class Upkeep {
   bool encodes_aside(const Replica& replica) const;
   bool has_room_to_encode(const Replica& replica) const;
   Task<> flush_for_reader(Replica& replica, Epoch snapshot);
-  Task<> encode_recent(Replica& replica, Epoch through, bool must);
+  Task<> encode_recent(Replica& replica, Epoch through);
   Task<> take_step(Replica& replica, RecentWrites::Step step);
   // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
   Task<uint64_t> write_file(Replica& replica, LayerRange range);
@@ -57,6 +57,7 @@ class Upkeep {
   // Of layers that are made, or being made, for readers. Other threads may be the last to hold one.
   std::shared_ptr<std::atomic<uint64_t>> readers_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   WaitList flush_ended_;
+  bool flush_failed_ = false;
   uint64_t flushed_bytes_ = 0;
   uint64_t compacted_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;

@@ -144,6 +144,19 @@ TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
   EXPECT_LE(bytes, kShare);
 }
 
+TEST_F(ReplicaTest, ReadersDoNotWaitForADiskThatIsFull) {
+  node_.env().memory().set_limit(1 << 20);
+  node_.disk_faults().capacity_bytes = 0;
+  const Time began = simulator_.now();
+  for (int64_t count = 3000; count <= 12'000; count += 3000) {
+    write(count - 3000, count);
+    const View view =
+        run([&] { return store().read(replica_, {}, replica_->complete(), {.recurring = true}); });
+    EXPECT_EQ(scan_records(view).size(), count);
+  }
+  EXPECT_LT(simulator_.now() - began, 1s);
+}
+
 TEST_F(ReplicaTest, ASplitCopiesNothing) {
   write(0, 1000);
   settle();

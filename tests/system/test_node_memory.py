@@ -193,7 +193,7 @@ def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(star
     def write_and_read(number):
         with cluster.connect() as db:
             db.table("t").write([{"id": number, "data": data}], timeout=300)
-            assert all(db.table("t").get(number).data == data for _ in range(3))
+            assert all(db.table("t").get(number, timeout=300).data == data for _ in range(3))
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write_and_read, range(32)))
