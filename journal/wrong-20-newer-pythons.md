@@ -14,5 +14,9 @@ Only a `tee` that the job calls itself is changed: an earlier attempt also caugh
 
 The cases are in `versions.txt`. Only jobs that name those functions pay: a call of Python for each long word, and a pattern for each time with a fraction.
 
+An independent tester (a model) then found that Python 3.12.15 reads a space before `%I` but not before `%H`, so each is now asked about by itself, and that it has `%Od` and its kin.
+It also found three needless refusals, which are gone: a UUID whose version is a constant up to 5, `csv` with a quoting that reads no numbers, and the built-in `type` beside `fields`.
+`_replace(**changes)` under `except ValueError` stays refused from 3.13, where its error is a `TypeError`.
+
 **Still open.** An accepted name can still be used in a way that differs. The search left `hypot` of numbers under 1e-308, the order of a set of IP networks, a few letters in `idna` and in patterns that ignore case, and catching the error of a misuse. No list can be shown to be whole.
 Only running the client's own Python in the cluster would close this, and [that was tried](rebuild-and-compare.md#a-cluster-on-a-newer-python).

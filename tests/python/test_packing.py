@@ -12,8 +12,10 @@ import io
 import json
 import linecache
 import math
+import pathlib
 import pickle
 import re
+import shutil
 import subprocess
 import sys
 import textwrap
@@ -339,3 +341,17 @@ def test_a_result_cannot_name_other_callables(callable_):
 
     with pytest.raises(chunkwise.Refused):
         load_value(io.BytesIO(pickle.dumps(Call())), {(__name__, "Rule"): Rule})
+
+
+def test_a_client_in_a_zip_packs_jobs_that_use_the_library(tmp_path):
+    package = pathlib.Path(chunkwise.__file__).parent
+    archive = shutil.make_archive(tmp_path / "client", "zip", package.parent, package.name)
+    script = tmp_path / "script.py"
+    script.write_text(
+        "import collections, chunkwise.packing\n"
+        "def job(rows): return collections.Counter(rows)\n"
+        "chunkwise.packing.pack_job(job, {})\n"
+        "print(chunkwise.__file__)\n"
+    )
+    printed = subprocess.check_output([sys.executable, script], env={"PYTHONPATH": archive})
+    assert printed.decode().startswith(archive)

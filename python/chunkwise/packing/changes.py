@@ -106,8 +106,8 @@ CHANGES = [
     Change(14, "pow of three with __rpow__", "__rpow__ <pow of 3>", _TYPE),
     Change(12, "whether a slice or a read-only view hashes", "Hashable slice|MappingProxyType"),
     # The library.
-    Change(12, "csv's numbers with an escape", "reader|DictReader <quoting=> <escapechar=>"),
-    Change(14, "the versions of a UUID", "UUID <version=>", _VALUE),
+    Change(12, "csv's numbers with an escape", "reader|DictReader <quoting by type> <escapechar=>"),
+    Change(14, "the versions of a UUID", "UUID <version over 5>", _VALUE),
     Change(13, "hashlib with data=", "hashlib <data=>", _TYPE),
     Change(12, "suppress of an exception group", "suppress ExceptionGroup|BaseExceptionGroup"),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
@@ -148,6 +148,7 @@ CHANGES = [
     Change(13, "base64's decoding of what follows the padding", "b64decode|urlsafe_b64decode"),
     Change(13, "array.clear", "array clear", _ATTRIBUTE),
     Change(13, "the name of re.error", f"re <name of a class> {_PATTERNS}", _TYPE),
+    Change(12, "the directives of strptime", "<%Od> strptime", _VALUE),
     Change(13, "the directives of strptime", "<%F>|<computed date format> strptime", _VALUE),
     Change(13, "statistics.quantiles of one value", "statistics quantiles", _VALUE),
     Change(13, "statistics.geometric_mean of zero", "statistics geometric_mean", _VALUE),

@@ -5,6 +5,7 @@ It starts with the first job that needs it, and ends with the client. Thread-saf
 
 import atexit
 import contextlib
+import inspect
 import marshal
 import os
 import subprocess
@@ -43,7 +44,7 @@ def ask(request: Any, meanwhile: Callable[[], None]) -> Any:
 
 def _start() -> _Process:
     return subprocess.Popen(
-        [sys.executable, "-I", "-S", survey.__file__],
+        [sys.executable, "-I", "-S", "-c", inspect.getsource(survey)],  # Its file may be in a zip.
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.DEVNULL,

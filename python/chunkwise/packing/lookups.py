@@ -56,7 +56,9 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
         for kind in new("subclasses", definitions) if "__subclasses__" in words else ():
             for subclass in type.__subclasses__(kind) if isinstance(kind, type) else ():
                 packer.define(subclass)
-        reads_types = "type" in words and not words.isdisjoint(("fields", "__dataclass_fields__"))
+        reads_types = not words.isdisjoint(("fields", "__dataclass_fields__")) and any(
+            _may_read_type(snippet.tree) for snippet, _, _ in packer.sent
+        )
         for owner in new("types", definitions) if reads_types or words & READS_ANNOTATIONS else ():
             annotations = inspect.get_annotations(owner)
             packer.call(f"{SUPPORT}.annotate", owner, annotations, user=owner.__qualname__)
@@ -86,6 +88,19 @@ def _finds_globals(snippet: Snippet) -> bool:
 
 def words_of(packer: Packer) -> frozenset[str]:
     return frozenset().union(*(snippet.words for snippet, _, _ in packer.sent))
+
+
+def _may_read_type(tree: ast.AST) -> bool:
+    """As an attribute of that name, which the built-in `type` is not."""
+    for node in ast.walk(tree):
+        match node:
+            case ast.Attribute(attr="type"):
+                return True
+            case ast.MatchClass(kwd_attrs=names) if "type" in names:
+                return True
+            case ast.Constant(str(text)) if re.search(r"\btype\b", text):
+                return True
+    return False
 
 
 def subclasses_in_order(packer: Packer) -> list[type]:

@@ -35,12 +35,14 @@ _SELF_CONTAINED = {
     *(name for name in vars(builtins) if name.endswith("Error")),
 }
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp
+_QUOTING_OF_TEXT = "QUOTE_MINIMAL", "QUOTE_ALL", "QUOTE_NONE"
 _STRING_MARKS = {
     "<.6_>": r"\.\d*[_,][eEfFgG%]?(}|$)",
     "<::ffff:>": "(?i):ffff:",
     "<%:z>": r"%:z",
     r"<\B>": r"\\B",
     r"<\z>": r"\\z",
+    "<%Od>": r"%O[dmyHIMSw]",
     "<%F>": r"%[-_0^#]?[CDEFOPRTehklnrt]",
 }
 
@@ -300,6 +302,10 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
         yield from _marks_of_call(node, parent)
     elif isinstance(node, ast.keyword):
         yield f"<{node.arg}=>"
+        if node.arg == "version" and getattr(node.value, "value", None) not in range(1, 6):
+            yield "<version over 5>"
+        if node.arg == "quoting" and _name(node.value) not in _QUOTING_OF_TEXT:
+            yield "<quoting by type>"
         is_bool = isinstance(getattr(node.value, "value", None), bool)
         yield from ["<any value as a flag>"] * (node.arg == "reverse" and not is_bool)
     elif isinstance(node, ast.FormattedValue) and node.format_spec:

@@ -48,7 +48,8 @@ def _works(function: Callable[..., object], *arguments: str) -> bool:
 _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
     "textwrap": ("wrap fill shorten", lambda: textwrap.wrap("a bbb", 2)[0] == "a"),
     "tee": ("tee", lambda: all(itertools.tee(it)[0] is not it for it in itertools.tee("a"))),
-    "hours": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%H")),
+    "%H": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%H")),
+    "%I": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%I")),
     "uuid": ("UUID uuid", lambda: uuid.UUID("00000000-0001-7000-8000-000000000000").time == 1),
     "fractions": ("fromisoformat", lambda: not _works(datetime.fromisoformat, "2026-01-01T10.5")),
 }

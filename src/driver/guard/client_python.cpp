@@ -270,18 +270,16 @@ void copy_tees() {
   replace(function, std::bit_cast<PyCFunction>(call));
 }
 
-void read_hours_after_a_space() {
+void read_hours_after_a_space(const char* directive, const std::string& digit) {
   const py::module_ module = py::module_::import("_strptime");
   const py::dict directives = module.attr("_TimeRE_cache");
-  for (const auto& [name, more] : {std::pair("H", R"(| \d))"), {"I", "| [1-9])"}}) {
-    const auto set = [module, directives, name](const std::string& pattern) {
-      directives[name] = pattern;
-      module.attr("_regex_cache").attr("clear")();
-    };
-    const auto old = directives[name].cast<std::string>();
-    undoings().emplace_back([set, old] { set(old); });
-    set(old.substr(0, old.size() - 1) + more);
-  }
+  const auto set = [module, directives, directive](const std::string& pattern) {
+    directives[directive] = pattern;
+    module.attr("_regex_cache").attr("clear")();
+  };
+  const auto old = directives[directive].cast<std::string>();
+  undoings().emplace_back([set, old] { set(old); });
+  set(old.substr(0, old.size() - 1) + "| " + digit + ")");
 }
 
 // Fractions of an hour or a minute, empty ones, and those of an offset.
@@ -325,7 +323,8 @@ void read_times_of_later_uuids() {
 void follow_change(std::string_view change) {
   if (change == "textwrap") wrap_without_last_space();
   if (change == "tee") copy_tees();
-  if (change == "hours") read_hours_after_a_space();
+  if (change == "%H") read_hours_after_a_space("H", R"(\d)");
+  if (change == "%I") read_hours_after_a_space("I", "[1-9]");
   if (change == "uuid") read_times_of_later_uuids();
   if (change == "fractions") watch_iso_fractions<true>(), watch_iso_fractions<false>();
 }
