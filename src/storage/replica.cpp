@@ -201,6 +201,10 @@ MergeRules Replica::merge_rules(size_t first) const {
     rules.horizon = std::min(store_->retention_, complete());
     const auto expiries = store_->expiries_.find(label_.table);
     if (expiries != store_->expiries_.end()) rules.expiries = expiries->second;
+    // A copy gets the newest columns only when it is put to use, and has no value in them.
+    std::erase_if(rules.expiries, [&](const Expiry& expiry) {
+      return expiry.column >= label_.schema->columns.size();
+    });
   }
   return rules;
 }

@@ -242,6 +242,17 @@ TEST_F(ReplicaTest, ADamagedCopyIsNotInstalledAndLeavesNoFile) {
   EXPECT_EQ(segment_files(), 0);
 }
 
+TEST_F(ReplicaTest, AnExpiryByAColumnThatItLacksDeletesNothing) {
+  store().set_expiries({{TableId{1}, {{Epoch{2}, 3, INT64_MAX}, {Epoch{2}, 30'000, INT64_MAX}}}});
+  for (int round = 0; round < 3; ++round) {
+    write(0, 1000);
+    forget_history();
+    settle();
+  }
+  EXPECT_GT(store().compacted_bytes(), 0);
+  EXPECT_EQ(scan_records(replica_->view({}, replica_->complete())).size(), 1000);
+}
+
 class HotKey : public ReplicaTest {
  protected:
   HotKey() {
