@@ -37,7 +37,8 @@ void tend_marks(const fs::path& folder) {
   std::error_code raced_with_another_up;
   for (const auto& entry : fs::directory_iterator(RealMarks::root())) {
     const fs::path link = entry.path() / "cluster";
-    if (is_symlink(link, raced_with_another_up) && !exists(link, raced_with_another_up)) {
+    if (is_symlink(link, raced_with_another_up) &&
+        status(link, raced_with_another_up).type() == fs::file_type::not_found) {
       remove_all(entry.path(), raced_with_another_up);
     }
   }
@@ -101,6 +102,11 @@ class Launch {
   }
 
   void run() {
+    if (std::ranges::count(file_.nodes, Liveness::kMoved, liveness_of) > 0) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "{0} was moved while its nodes ran; run `chunkwise down --dir {0}` first",
+                  file_.folder.string());
+    }
     require_same_protocol();
     // Here it is cluster.json that says whether the cluster has been created.
     if (!file_.founded) fs::remove(FoundingRecord(file_.folder).path());

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -34,6 +35,11 @@ bool has_pending_kill(pid_t pid) {
   return (std::stoull(status.substr(field + kField.size()), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
 }
 
+bool is_locked(const std::filesystem::path& folder) {
+  return exists(folder) &&
+         flock(posix::open(folder, O_RDONLY | O_DIRECTORY).get(), LOCK_SH | LOCK_NB) != 0;
+}
+
 // Unlike a pid, this cannot come to mean another process.
 Descriptor handle_of(const LocalNode& node) {
   Descriptor handle(static_cast<int>(syscall(SYS_pidfd_open, node.pid, 0)));
@@ -53,9 +59,14 @@ bool ends_by(const Descriptor& process, Time deadline) {
 }  // namespace
 
 Liveness liveness_of(const LocalNode& node) {
-  const std::string own_argument = fmt::format("--dir={}{}", node.dir.string(), '\0');
-  if (process_file(node.pid, "cmdline").find(own_argument) == std::string::npos)
-    return Liveness::kGone;
+  const std::string line = process_file(node.pid, "cmdline");
+  const auto has = [&](std::string_view name, const std::string& value) {
+    return line.find(fmt::format("--{}={}{}", name, value, '\0')) != std::string::npos;
+  };
+  if (!has("dir", node.dir.string())) {
+    // A copy of the folder names the same processes, but has no lock.
+    return has("address", node.address) && is_locked(node.dir) ? Liveness::kMoved : Liveness::kGone;
+  }
   return has_pending_kill(node.pid) ? Liveness::kDying : Liveness::kRunning;
 }
 

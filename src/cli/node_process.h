@@ -9,6 +9,7 @@ namespace chunkwise {
 enum class Liveness : uint8_t {
   kRunning,  // Or paused.
   kDying,    // Killed, but it may still hold its port and its folder.
+  kMoved,    // Running, but its folder had another path when it started.
   kGone,     // Or its pid now belongs to another program.
 };
 
