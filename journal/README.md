@@ -259,6 +259,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
 - [An outer loop over a Counter missed a key after `-=`](bug-a-counter-lost-keys-under-an-outer-loop.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
+- [A file error was taken for absence](bug-a-file-error-was-taken-for-absence.md)
 - [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
@@ -294,6 +295,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [With pandas 1, a Timestamp equalled no date](bug-a-timestamp-equalled-no-date.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
+- [A copy could be compacted with an expiry by a column that it lacked](bug-an-expiry-by-a-column-that-a-copy-lacked.md)
 - [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)
 - [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
 - [A class's attributes were taken for Python's own](bug-attributes-taken-for-pythons-own.md)
@@ -307,6 +309,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
 - [Segments that had just been copied into place counted as synced](bug-copied-segments-were-not-synced.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
+- [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)
 - [Draining a node lost its jobs](bug-drain-lost-jobs.md)
 - [Three drains that never ended](bug-drains-that-never-ended.md)
 - [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)

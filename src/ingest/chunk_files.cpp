@@ -35,12 +35,26 @@ std::string file_name(uint64_t number) {
   return fmt::format("{}/{:010}", kFolder, number);
 }
 
+// Their sizes, by number.
+Task<std::map<uint64_t, uint64_t>> list_files(Env& env) {
+  std::map<uint64_t, uint64_t> sizes;
+  for (const FileInfo& file : co_await env.disk().list(std::string(kFolder))) {
+    uint64_t number = 0;
+    std::from_chars(file.name.data() + kFolder.size() + 1, file.name.data() + file.name.size(),
+                    number);
+    if (file.name == file_name(number)) sizes[number] = file.size;
+  }
+  co_return sizes;
+}
+
 // The first place from `offset` on where a header may start, or the end.
-Task<uint64_t> find_header(Env& env, std::string name, uint64_t offset, uint64_t size) {
+Task<uint64_t> find_header(Env& env, std::string name, uint64_t offset, uint64_t size,
+                           bool& readable) {
   constexpr uint64_t kStep = 32 << 10;
   const Bytes mark = encode(kFormat);
   for (; offset < size; offset += kStep) {
     auto piece = co_await attempt(env.disk().read(name, offset, kStep + mark.size()));
+    readable = readable && piece && *piece;
     const size_t at = piece && *piece ? (*piece)->find(mark) : Bytes::npos;
     if (at != Bytes::npos) co_return offset + at;
   }
@@ -50,18 +64,15 @@ Task<uint64_t> find_header(Env& env, std::string name, uint64_t offset, uint64_t
 }  // namespace
 
 Task<> ChunkFiles::open() {
-  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
-    uint64_t number = 0;
-    std::from_chars(file.name.data() + kFolder.size() + 1, file.name.data() + file.name.size(),
-                    number);
-    if (file.name != file_name(number)) continue;
-    newest_file_ = std::max(newest_file_, number);
-    if (co_await recover(number, file.size)) {
+  for (const auto& [number, size] : co_await list_files(env_)) {
+    newest_file_ = number;
+    if (co_await recover(number, size)) {
       files_.insert(number);
     } else {
-      // It is not removed, since a later start may read what this one could not.
+      // It is not removed, and each scrub tries it again.
       CW_PROBE("ingest.file_unreadable");
-      spdlog::warn("not all of {} can be read, so its writes must be copied again", file.name);
+      spdlog::warn("not all of {} can be read, so its writes must be copied again",
+                   file_name(number));
     }
   }
   start_file();
@@ -76,11 +87,11 @@ Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
   for (uint64_t offset = 0; offset + sizeof(Header) <= size;) {
     auto bytes =
         co_await reread(env_, [&] { return env_.disk().read(name, offset, sizeof(Header)); });
-    readable = readable && bytes.ok();
     const bool is_there = bytes && *bytes && (*bytes)->size() == sizeof(Header);
+    readable = readable && is_there;
     const Header header = is_there ? decode<Header>(**bytes) : Header{};
     if (header.own_checksum != header.compute_checksum()) {
-      offset = co_await find_header(env_, name, offset + 1, size);
+      offset = co_await find_header(env_, name, offset + 1, size, readable);
       continue;
     }
     if (header.format != kFormat) {
@@ -88,8 +99,12 @@ Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
     }
     offset += sizeof(Header);
     if (offset + header.size > size) break;
-    places_[header.id] = {file,          offset, header.size, header.chunk_checksum,
-                          header.expiry, false,  env_.now()};
+    // The later of two copies was made to replace the other.
+    Place& known = places_[header.id];
+    if (std::tie(known.file, known.offset) < std::tie(file, offset) ||
+        (known.lost && known.file != file)) {
+      known = {file, offset, header.size, header.chunk_checksum, header.expiry, false, env_.now()};
+    }
     offset += header.size;
   }
   co_return readable;
@@ -139,6 +154,10 @@ Task<> ChunkFiles::write_forever() {
 }
 
 Task<> ChunkFiles::write(Group& group) {
+  // A file may have come back since the start.
+  while (newest_size_ == 0 && co_await env_.disk().read(file_name(newest_file_), 0, 0)) {
+    start_file();
+  }
   const uint64_t start = newest_size_;
   newest_size_ += group.size;
   files_.insert(newest_file_);
@@ -173,61 +192,65 @@ Task<std::optional<Bytes>> ChunkFiles::read(ChunkId id) {
   tasks_.spawn(
       [reading, slot = std::move(slot)]() -> Task<> { co_await attempt(as_task(reading)); });
   std::optional<Bytes> bytes = co_await reading.take();
-  if (!bytes && files_.contains(place.file) && places_.contains(id)) vanished_.insert(place.file);
   bytes = co_await offload_if_large(env_, place.size, [place, read = std::move(bytes)]() mutable {
     return read && checksum(*read) == place.checksum ? std::move(read) : std::nullopt;
   });
-  const bool sound = bytes.has_value();
-  found = places_.find(id);
-  if (found != places_.end() && found->second.file == place.file) {
-    found->second.checked = true;
-    if (!sound) {
-      CW_PROBE("ingest.corrupt_chunk");
-      ++losses_;
-      places_.erase(found);
-    }
+  if (Place* same = find_in(id, place.file)) {
+    same->checked = true;
+    if (!bytes) lose(*same);
   }
-  if (!sound) co_return std::nullopt;
   co_return bytes;
+}
+
+ChunkFiles::Place* ChunkFiles::find_in(ChunkId id, uint64_t file) {
+  const auto found = places_.find(id);
+  return found != places_.end() && found->second.file == file ? &found->second : nullptr;
+}
+
+void ChunkFiles::lose(Place& place) {
+  if (std::exchange(place.lost, true)) return;
+  CW_PROBE("ingest.corrupt_chunk");
+  ++losses_;
+  newest_is_spoiled_ |= place.file == newest_file_;
 }
 
 Task<bool> ChunkFiles::has(ChunkId id) {
   auto found = places_.find(id);
   if (found == places_.end()) co_return false;
+  if (found->second.lost) co_return false;
   co_return found->second.checked || (co_await read(id)).has_value();
 }
 
 Task<> ChunkFiles::scrub(bool all) {
-  if (places_.empty() && vanished_.empty()) co_return;
   const Time began = env_.now();
-  std::map<std::string, uint64_t> sizes;
-  for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
-    sizes[file.name] = file.size;
+  const std::set<uint64_t> known = files_;
+  auto listed = co_await attempt(list_files(env_));
+  if (!listed && listed.error().code() != ErrorCode::kDiskFailure) co_return;
+  std::map<uint64_t, uint64_t> sizes = listed ? listed.take() : std::map<uint64_t, uint64_t>();
+  for (const auto& [file, size] : sizes) {
+    if (known.contains(file) || files_.contains(file)) continue;
+    if (co_await recover(file, size)) files_.insert(file);
   }
-  for (const uint64_t file : std::set(vanished_)) {
-    const auto found = sizes.find(file_name(file));
-    if (found != sizes.end() && co_await recover(file, found->second)) vanished_.erase(file);
-  }
-  std::map<uint64_t, uint64_t> ends;
-  for (const uint64_t file : files_) {
-    ends[file] = sizes[file_name(file)];
-  }
-  std::vector<std::pair<ChunkId, uint64_t>> doubtful;
+  std::vector<std::pair<ChunkId, Place>> doubtful;
   for (const auto& [id, place] : places_) {
-    if (place.stored < began && (all || place.offset + place.size > ends[place.file])) {
-      doubtful.emplace_back(id, place.file);
-    }
+    const bool fits = place.offset + place.size <= sizes[place.file];
+    if (place.lost ? fits : place.stored < began && (all || !fits))
+      doubtful.emplace_back(id, place);
   }
-  for (const auto& [id, file] : doubtful) {
-    const uint64_t before = losses_;
-    co_await attempt(read(id));
-    newest_is_spoiled_ |= losses_ != before && file == newest_file_;
+  for (const auto& [id, place] : doubtful) {
+    auto bytes = co_await attempt(read(id));
+    const bool is_back =
+        place.lost && bytes && *bytes && co_await attempt(env_.disk().sync(file_name(place.file)));
+    Place* same = find_in(id, place.file);
+    if (same == nullptr) continue;
+    if (is_back) same->lost = false;
+    if (!bytes && bytes.error().code() == ErrorCode::kDiskFailure) lose(*same);
   }
 }
 
 bool ChunkFiles::has_checked(ChunkId id) const {
   auto found = places_.find(id);
-  return found != places_.end() && found->second.checked;
+  return found != places_.end() && found->second.checked && !found->second.lost;
 }
 
 void ChunkFiles::note_commit(const ChunkRef& chunk) {
@@ -277,7 +300,6 @@ Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
   for (const auto& [id, place] : places_) {
     unused.erase(place.file);
   }
-  std::erase_if(unused, [&](uint64_t file) { return vanished_.contains(file); });
   if (writing_) unused.erase(newest_file_);
   if (unused.contains(newest_file_)) start_file();
   for (const uint64_t file : unused) {

@@ -24,14 +24,15 @@ class ChunkFiles {
 
   // Returns once the chunk is synced. Throws kDiskFailure.
   Task<> append(const ChunkInfo& info, Bytes bytes);
-  // None if it is missing. A copy that fails its checksum is forgotten.
+  // None if it is missing. A copy that fails its checksum counts as lost.
   Task<std::optional<Bytes>> read(ChunkId id);
   // Whether it is here. One from before the last start is read to make sure.
   Task<bool> has(ChunkId id);
   bool has_checked(ChunkId id) const;
 
-  // Forgets the chunks that a restart would not find, so that they are copied again. It reads those
-  // whose files are missing or too short, or with `all` every one. Throws kDiskFailure.
+  // Counts the chunks that a restart would not find as lost, so that they are copied again. It
+  // reads those whose files are missing or too short, or with `all` every one. It also takes back
+  // the chunks and files that can be read again.
   Task<> scrub(bool all);
 
   void note_commit(const ChunkRef& chunk);
@@ -60,6 +61,7 @@ class ChunkFiles {
     Epoch expiry;
     bool checked = false;
     Time stored;
+    bool lost = false;  // The cause may pass, so it keeps its file until it is replaced.
   };
   // Chunks that will share one sync.
   struct Group {
@@ -73,6 +75,9 @@ class ChunkFiles {
 
   // False if a part of it could not be read.
   Task<bool> recover(uint64_t file, uint64_t size);
+  // Null if the chunk has been dropped, or has moved to another file.
+  Place* find_in(ChunkId id, uint64_t file);
+  void lose(Place& place);
   Task<> write_forever();
   Task<> write(Group& group);
   void start_file();
@@ -81,8 +86,7 @@ class ChunkFiles {
   uint64_t file_bytes_;
   std::map<ChunkId, Place> places_;
   std::map<ChunkId, Epoch> commits_;  // A third holder may hear of one before it has the chunk.
-  std::set<uint64_t> files_;
-  std::set<uint64_t> vanished_;  // Of those. One that comes back is read again, and not removed.
+  std::set<uint64_t> files_;          // Those that it has made or read. It removes no other.
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

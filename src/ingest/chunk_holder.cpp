@@ -247,6 +247,8 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
     });
     sources.pop_back();
   }
+  // Its file may have been unreadable at the start.
+  if (info.kind != ChunkKind::kBatches) parts_.try_emplace(info.id, Part{info.expiry, env_.now()});
   note_commit(chunk.ref());
 }
 

@@ -138,6 +138,7 @@ Task<> StoreNode::Parts::start(bool found) {
   co_await membership.join(store->histories());
   admission.require_seeds(view.layout());
   store->take_history_from([this] { return log.seen(); });
+  store->check_history_with([this](Stamp history) { return log.follow(history); });
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
   ready.set();

@@ -31,6 +31,24 @@ uint64_t size_of(const Descriptor& file, const Path& path) {
   return status.st_size;
 }
 
+bool is_at(const Descriptor& file, const Path& path) {
+  struct stat open{};
+  struct stat named{};
+  if (fstat(file.get(), &open) != 0) fail("inspect", path);
+  if (stat(path.c_str(), &named) == 0) {
+    return open.st_dev == named.st_dev && open.st_ino == named.st_ino;
+  }
+  if (errno != ENOENT) fail("inspect", path);
+  return false;
+}
+
+void require_same_folder(const Descriptor& folder, const Path& path) {
+  if (is_at(folder, path)) return;
+  throw Error(ErrorCode::kDiskFailure,
+              "{} has been moved, removed or unmounted; put it back, or restart the node",
+              path.string());
+}
+
 void write_at(const Descriptor& file, uint64_t offset, std::string_view bytes, const Path& path) {
   while (!bytes.empty()) {
     const ssize_t written =

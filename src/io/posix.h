@@ -17,6 +17,9 @@ using Path = std::filesystem::path;
 // New files are for their owner alone.
 Descriptor open(const Path& path, int flags);
 uint64_t size_of(const Descriptor& file, const Path& path);
+bool is_at(const Descriptor& file, const Path& path);
+// Throws unless `path` still leads to a node's open folder.
+void require_same_folder(const Descriptor& folder, const Path& path);
 void write_at(const Descriptor& file, uint64_t offset, std::string_view bytes, const Path& path);
 void sync_folder(const Path& folder);
 

@@ -1,6 +1,7 @@
 #include "server/audit_log.h"
 
 #include <absl/time/clock.h>
+#include <fcntl.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -76,11 +77,15 @@ bool ends_in_torn_line(const std::filesystem::path& path) {
 // `append` is for one thread at a time.
 class LineFile {
  public:
-  LineFile(std::filesystem::path path, uint64_t file_bytes)
-      : path_(std::move(path)), file_bytes_(file_bytes) {}
+  LineFile(const std::filesystem::path& root, const char* name, uint64_t file_bytes)
+      : root_(root),
+        open_root_(posix::open(root, O_RDONLY | O_DIRECTORY)),
+        path_(root / name),
+        file_bytes_(file_bytes) {}
 
   // After a failure, the file is opened again.
   void append(std::string_view line) {
+    posix::require_same_folder(open_root_, root_);
     std::unique_ptr<RotatingFile> file = file_ ? std::move(file_) : open();
     require_room(line.size());
     file->log(spdlog::details::log_msg("", spdlog::level::info, line));
@@ -119,7 +124,7 @@ class LineFile {
   }
 
   std::unique_ptr<RotatingFile> open() {
-    create_directories(path_.parent_path());
+    create_directory(path_.parent_path());
     permissions(path_.parent_path(), std::filesystem::perms::owner_all);
     spdlog::file_event_handlers events;
     events.after_open = [this](const std::string& /*name*/, std::FILE* stream) {
@@ -136,6 +141,8 @@ class LineFile {
     return file;
   }
 
+  const std::filesystem::path root_;
+  const Descriptor open_root_;
   const std::filesystem::path path_;
   const uint64_t file_bytes_;
   std::unique_ptr<RotatingFile> file_;
@@ -150,8 +157,8 @@ class AuditLog::Files {
   Files(const std::filesystem::path& folder, uint64_t total_bytes, Credentials credentials)
       : file_bytes_(total_bytes / kFiles),
         credentials_(std::move(credentials)),
-        own_(folder / kOwnFile, file_bytes_),
-        copies_(folder / kCopiesFile, file_bytes_) {}
+        own_(folder, kOwnFile, file_bytes_),
+        copies_(folder, kCopiesFile, file_bytes_) {}
 
   std::vector<std::string> format(const std::vector<Event>& events) {
     formatted_.clear();

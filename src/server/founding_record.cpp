@@ -28,7 +28,8 @@ bool FoundingRecord::claim() const {
 }
 
 bool FoundingRecord::exists() const {
-  return access(path_.c_str(), F_OK) == 0;
+  // One that may be there counts.
+  return access(path_.c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENAMETOOLONG);
 }
 
 void FoundingRecord::remove() const {

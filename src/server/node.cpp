@@ -30,7 +30,7 @@ Descriptor open_socket(const NodeOptions& options, const Credentials& credential
 }
 
 // Keeps a node from reading another cluster's files as its own. A label that is damaged, or cannot
-// be written, says nothing: a node must start on a bad disk too.
+// be read or written, says nothing: a node must start on a bad disk too.
 Task<> claim_folder(Env& env, std::filesystem::path folder) {
   const std::string name = "cluster-id";
   const auto label_for = [](std::string_view id) {
@@ -39,7 +39,8 @@ Task<> claim_folder(Env& env, std::filesystem::path folder) {
   const std::string ours = label_for(fmt::format("{:016x}", env.cluster_id()));
 
   Result<std::optional<Bytes>> read = co_await attempt(env.disk().read(name));
-  const Bytes found = read ? read->value_or("") : "";
+  if (!read) co_return;
+  const Bytes found = read->value_or("");
   if (found == ours) co_return;
   if (found == label_for(found.substr(0, found.find(' ')))) {
     throw Error(

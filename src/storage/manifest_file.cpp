@@ -61,6 +61,11 @@ Task<ManifestFile::Loaded> ManifestFile::load() {
   co_return loaded;
 }
 
+Task<std::optional<Manifest>> ManifestFile::read_aside() {
+  if (aside_ != Aside::kUnreadable) co_return std::nullopt;
+  co_return parse(co_await env_.disk().read(kAsideName));
+}
+
 Task<> ManifestFile::save(Manifest manifest) {
   const bool has_strays = !manifest.strays.empty();
   const bool is_long = manifest.replicas.size() > kManyReplicas;

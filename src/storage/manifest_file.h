@@ -1,5 +1,5 @@
-// A node's manifest on its disk. One that cannot be read is put aside and tried again at each
-// start, since the sector may come back. For the node's thread only.
+// A node's manifest on its disk. One that cannot be read is put aside and tried again, since
+// the sector may come back. For the node's thread only.
 #pragma once
 
 #include "io/env.h"
@@ -20,6 +20,10 @@ class ManifestFile {
   Task<Loaded> load();
   // One at a time. Throws kDiskFailure.
   Task<> save(Manifest manifest);
+  // The one that was put aside, if it could not be read before and can be now.
+  Task<std::optional<Manifest>> read_aside();
+  // All that is saved from now on includes it. Not during a save.
+  void note_aside_taken() { aside_ = Aside::kRead; }
   bool exists() const { return checksum_.has_value(); }
   // Whether the disk still has what was last loaded or saved. Not during a save.
   Task<bool> is_intact();

@@ -13,10 +13,12 @@ class Remnants {
  public:
   bool empty() const { return replicas_.empty() && files_.empty(); }
 
-  // Each later start tries it again.
   void keep(SavedReplica replica) { replicas_.push_back(std::move(replica)); }
   // `label` is none if the file's footer cannot be read.
   void keep(FileId file, std::optional<SegmentLabel> label) { files_[file] = std::move(label); }
+
+  const std::vector<SavedReplica>& replicas() const { return replicas_; }
+  void forget_replica(size_t index) { replicas_.erase(replicas_.begin() + index); }
 
   void add_to(Manifest& manifest) const;
   // Lets go of all that cannot hold any of these keys.

@@ -358,7 +358,49 @@ Task<> ReplicaStore::check_files() {
   co_await save();
 }
 
+Task<> ReplicaStore::revive_manifest() {
+  std::optional<Manifest> earlier = co_await manifest_.read_aside();
+  // One of format 1 names no history, and only a start can check it.
+  if (!earlier || earlier->histories.empty() || !check_history_) co_return;
+  for (const Stamp history : earlier->histories) {
+    co_await check_history_(history);
+  }
+  const auto turn = co_await save_turn_.acquire();
+  for (SavedReplica& saved : earlier->replicas) {
+    remnants_.keep(std::move(saved));
+  }
+  manifest_.note_aside_taken();
+}
+
+Task<> ReplicaStore::revive_remnants(std::function<void(const Replica&)> on_revived) {
+  for (const FileId id : std::set(files_.spared())) {
+    if (!files_.spared().contains(id)) continue;
+    Result<SegmentPtr> segment = co_await attempt(files_.reopen(id));
+    if (segment && !(*segment)->label().through) staged_.emplace(id, segment.take());
+  }
+  for (size_t index = remnants_.replicas().size(); index-- > 0;) {
+    SavedReplica saved = remnants_.replicas()[index];
+    const Result<> opened = co_await attempt([&]() -> Task<> {
+      // The missing ones first, since they are likely to fail, and to do so quickly.
+      for (HeldLayer& held : saved.layers) {
+        if (!files_.find(held.file)) held.layer.segment = co_await files_.reopen(held.file);
+      }
+      for (HeldLayer& held : saved.layers) {
+        if (!held.layer.segment) held.layer.segment = co_await files_.reopen(held.file);
+      }
+    });
+    if (!opened) continue;
+    CW_PROBE("storage.remnant_revived");
+    spdlog::info("the files of range {} can be read again", saved.label.range);
+    remnants_.forget_replica(index);
+    recover(std::move(saved), {});
+    on_revived(*ReplicaPtr(replicas_.back()));
+  }
+}
+
 Task<> ReplicaStore::revive(std::function<void(const Replica&)> on_revived) {
+  co_await attempt(revive_manifest());
+  co_await revive_remnants(on_revived);
   for (const auto& [id, segment] : std::map(doubted_)) {
     if (co_await attempt(files_.scrub(id, segment))) staged_.insert(doubted_.extract(id));
   }

@@ -51,6 +51,8 @@ class ReplicaStore {
   const std::vector<Stamp>& histories() const { return histories_; }
   // Once those are checked. `newest` must cover all that any replica is given from now on.
   void take_history_from(std::function<Stamp()> newest) { newest_stamp_ = std::move(newest); }
+  // For a manifest that is read after the start. `check` throws unless the log has that history.
+  void check_history_with(std::function<Task<>(Stamp)> check) { check_history_ = std::move(check); }
 
   bool has_remnants() const { return !remnants_.empty(); }
   // The node has a sound copy of all that it should hold, but for these keys.
@@ -116,7 +118,8 @@ class ReplicaStore {
   Task<> check_files();
 
   // What looked like damage may have been a disk that was away. This checks such files again. It
-  // stages sound parts again, and makes new replicas of what the damaged ones had flushed.
+  // stages sound parts again, and makes new replicas of remnants and of what the damaged ones had
+  // flushed. Do not call keep_remnants_of meanwhile.
   Task<> revive(std::function<void(const Replica&)> on_revived);
 
   // Whether a save would remove files.
@@ -134,6 +137,8 @@ class ReplicaStore {
 
   // One that has any of `strays` was damaged, and counts so until it is revived.
   void recover(SavedReplica saved, const std::set<FileId>& strays);
+  Task<> revive_manifest();
+  Task<> revive_remnants(std::function<void(const Replica&)> on_revived);
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
   ReplicaPtr succeed(std::span<const ReplicaPtr> parents, RangeId range, KeyInterval keys);
   static SavedReplica describe(const Replica& replica);
@@ -148,6 +153,7 @@ class ReplicaStore {
   Remnants remnants_;
   std::vector<Stamp> histories_;
   std::function<Stamp()> newest_stamp_;
+  std::function<Task<>(Stamp)> check_history_;
   std::vector<ReplicaPtr> replicas_;
   // Those of them that may have writes in memory.
   mutable absl::flat_hash_set<const Replica*> unflushed_;

@@ -63,15 +63,30 @@ Task<bool> SegmentFiles::is_part_of_load(FileId id) {
 Task<> SegmentFiles::spare_if_unreadable(FileId id) {
   for (uint64_t offset = 0; true; offset += kScrubPieceBytes) {
     auto piece = co_await attempt(env_.disk().read(file_name(id), offset, kScrubPieceBytes));
-    if (!piece) break;
-    if (!*piece || (*piece)->size() < kScrubPieceBytes) co_return;
+    if (!piece || !*piece) break;
+    if ((*piece)->size() == kScrubPieceBytes) continue;
+    // The error that kept it from being opened may have passed just now.
+    Result<ImagePtr> image = co_await attempt(env_.disk().map(file_name(id)));
+    if (image && !capture([&] { return open_segment(image.take()); })) co_return;
+    break;
   }
   CW_PROBE("storage.unreadable_file_spared");
   files_.erase(id);
+  spared_.insert(id);
+}
+
+Task<SegmentPtr> SegmentFiles::reopen(FileId id) {
+  if (SegmentPtr segment = find(id)) {
+    co_await scrub(id, segment);
+    co_return segment;
+  }
+  co_await env_.disk().sync(file_name(id));
+  co_return co_await check_written(id);
 }
 
 void SegmentFiles::adopt(FileId id, SegmentPtr segment) {
-  File& file = files_.at(id);
+  spared_.erase(id);
+  File& file = files_[id];
   if (file.segment) return;
   if (has_many() && segment.use_count() == 1 && segment->image().use_count() == 1) {
     segment->image()->unmap();

@@ -32,8 +32,11 @@ class SegmentFiles {
   // that cannot be read may be, and is spared.
   Task<bool> is_part_of_load(FileId id);
   // For one of the files found that could not be opened. If that is for a read that fails, it is
-  // left on the disk for a later start.
+  // left on the disk.
   Task<> spare_if_unreadable(FileId id);
+  const std::set<FileId>& spared() const { return spared_; }
+  // Opens a file that the start could not use, and checks every byte. Throws as `write` does.
+  Task<SegmentPtr> reopen(FileId id);
   // Null if it is not open.
   SegmentPtr find(FileId id) const;
 
@@ -84,6 +87,7 @@ class SegmentFiles {
   std::map<FileId, File> files_;
   absl::flat_hash_map<const Segment*, FileId> ids_;
   std::set<FileId> saved_;
+  std::set<FileId> spared_;
 };
 
 }  // namespace chunkwise

@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import chunkwise
 import pytest
 from ledgers import FIXED_RANGES
 from live_writes import COLUMNS, ids, rows
@@ -16,6 +17,7 @@ from test_founding import nodes  # noqa: F401
 from chunkwise.command import find_program
 
 SMALL = "--set=node_memory_bytes=700M"
+OFTEN = "--set=scrub_interval=500ms"
 # Reads of `commit-log` fail if they take in its last 100 bytes.
 BAD_TAIL = r"""
 #include <filesystem>
@@ -37,8 +39,8 @@ extern "C" ssize_t pread(int file, void* to, size_t size, off_t at) {
 class Owned:
     """Nodes that the files' modes apply to."""
 
-    def __init__(self, deployment, size):
-        self.nodes, self.all = deployment, range(size)
+    def __init__(self, deployment, size, *options):
+        self.nodes, self.all, self.options = deployment, range(size), options
         if os.geteuid() == 0:
             drop = "--bounding-set=-dac_override,-dac_read_search"
             deployment.program = ["setpriv", drop, find_program()]
@@ -49,7 +51,9 @@ class Owned:
     def start(self, *first_options):
         for node in self.all:
             seeds = self.all if len(self.all) > 1 else []
-            self.nodes.start(node, seeds, SMALL, *(first_options if node == 0 else []))
+            self.nodes.start(
+                node, seeds, SMALL, *self.options, *(first_options if node == 0 else [])
+            )
 
     def set_mode(self, pattern, mode):
         for file in self.nodes.folder.glob(pattern):
@@ -191,3 +195,127 @@ def test_segments_that_fail_to_be_read_for_a_while_serve_again(start_cluster, si
             same.write(contents)
     cluster.up()
     assert ids(cluster.connect().table("t")) == list(range(120))
+
+
+def test_an_intake_folder_whose_files_cannot_be_inspected_is_not_empty(nodes):  # noqa: F811
+    owned = Owned(nodes, 1)
+    nodes.kill(0)
+    owned.set_mode("data0/intake", 0o600)
+    owned.start()
+    wait_until(lambda: "cannot open its data" in nodes.log(0), 10)
+    owned.set_mode("data0/intake", 0o700)
+    nodes.assert_has_the_writes(0)
+
+
+@pytest.mark.parametrize("name", ["intake", "segments", "commit-log"])
+def test_a_link_to_a_volume_that_is_away_is_not_a_missing_file(nodes, tmp_path, name):  # noqa: F811
+    owned = Owned(nodes, 1)
+    with nodes.connect(0) as db:
+        db.create_table("loaded", COLUMNS, ["id"]).load(rows(0, 10))
+    nodes.kill(0)
+    (tmp_path / "data0" / name).rename(tmp_path / "away")
+    (tmp_path / "data0" / name).symlink_to(tmp_path / "volume")
+    owned.start()
+    wait_until(lambda: "cannot follow" in nodes.log(0), 10)
+    (tmp_path / "away").rename(tmp_path / "volume")
+    nodes.assert_has_the_writes(0)
+
+
+@pytest.mark.parametrize(
+    "size, pattern",
+    [(1, "intake/*"), (1, "segments/*"), (1, "manifest*"), (1, "**/*"), (3, "**/*")],
+)
+def test_tables_come_back_without_a_restart(nodes, size, pattern):  # noqa: F811
+    owned = Owned(nodes, size, OFTEN, "--set=flush_interval=2s")
+    with nodes.connect(0) as db:
+        table = db.table("t")
+        flushed = table.write(rows(10, 10)).snapshot
+        wait_until(lambda: db.status()["trim_epoch"] >= flushed, what="the flush")
+        table.load(rows(20, 10))
+        table.write(rows(30, 10))
+    nodes.kill(*owned.all)
+
+    def set_mode(mode):
+        for file in nodes.folder.glob(f"data?/{pattern}"):
+            with contextlib.suppress(FileNotFoundError):
+                if file.is_file():
+                    file.chmod(mode)
+
+    set_mode(0)
+    owned.start()
+    owned.wait_for("must be copied again" if pattern != "segments/*" else "is lost")
+    time.sleep(3)
+    set_mode(0o600)
+    set_mode(0o600)  # A manifest may have been renamed meanwhile.
+    with nodes.connect(0) as db:
+        assert [row["id"] for row in db.table("t").scan(timeout=20)] == list(range(40))
+
+
+def test_an_intake_file_that_reads_short_for_a_while_is_kept(start_cluster):
+    cluster = start_cluster(1, flush_interval="600s", scrub_interval="200ms")
+    cluster.connect().create_table("t", COLUMNS, ["id"]).write(rows(0, 100))
+    (file,) = cluster.folder.glob("node1/intake/*")
+    contents = file.read_bytes()
+    os.truncate(file, 0)
+    time.sleep(3)
+    with open(file, "r+b") as same:
+        same.write(contents)
+    cluster.kill(0)
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(100))
+
+
+def test_an_intake_file_that_comes_back_after_a_start_is_read(start_cluster, tmp_path):
+    cluster = start_cluster(1, flush_interval="600s", scrub_interval="200ms")
+    cluster.connect().create_table("t", COLUMNS, ["id"]).write(rows(0, 100))
+    cluster.kill(0)
+    (file,) = cluster.folder.glob("node1/intake/*")
+    shutil.move(file, tmp_path / "away")
+    cluster.up()
+    shutil.move(tmp_path / "away", file.with_name("back"))
+    file.with_name("back").rename(file)
+    table = cluster.connect().table("t")
+    table.write(rows(100, 10))
+    assert [row["id"] for row in table.scan(timeout=20)] == list(range(110))
+
+
+@pytest.mark.parametrize("stand_in", [False, True])
+def test_nothing_is_written_where_a_folder_was(start_cluster, stand_in):
+    cluster = start_cluster(1)
+    table = cluster.connect().create_table("t", COLUMNS, ["id"])
+    table.write(rows(0, 10))
+    folder = Path(cluster.nodes[0]["dir"])
+    away = folder.rename(folder.with_name("away"))
+    if stand_in:
+        folder.mkdir()  # As under a mount point.
+    for number in range(2):
+        with contextlib.suppress(chunkwise.Error):  # It is audited.
+            table.run(chunkwise.Source("def f(t): return 1", "f"), timeout=2)
+        with pytest.raises(chunkwise.Error):
+            table.write(rows(number, 1), timeout=2)
+    assert list(folder.iterdir()) == [] if stand_in else not folder.exists()
+    away.rename(folder)
+    table.write(rows(10, 1))
+    cluster.kill(0)
+    cluster.up()
+    assert ids(cluster.connect().table("t")) == list(range(11))
+
+
+def test_down_stops_a_cluster_that_was_moved_but_not_one_that_was_copied(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+
+    def run(command, folder):
+        line = [find_program(), command, "--dir", folder]
+        return subprocess.run(line, capture_output=True, text=True, timeout=60)
+
+    (tmp_path / "copy" / "node1").mkdir(parents=True)
+    shutil.copy(cluster.folder / "cluster.json", tmp_path / "copy")
+    assert run("down", tmp_path / "copy").returncode == 0
+    assert cluster.is_running(0)
+    moved = cluster.folder.rename(f"{cluster.folder}-moved")
+    try:
+        refused, stopped = run("up", moved), run("down", moved)
+    finally:
+        moved.rename(cluster.folder)
+    assert stopped.returncode == 0 and not cluster.is_running(0)
+    assert "was moved while its nodes ran" in refused.stderr

@@ -34,13 +34,6 @@ auto release_on_failure(const std::string& name, Reserve& reserve) {
   });
 }
 
-bool is_at(const Descriptor& file, const fs::path& path) {
-  struct stat open{};
-  struct stat named{};
-  return fstat(file.get(), &open) == 0 && stat(path.c_str(), &named) == 0 &&
-         open.st_dev == named.st_dev && open.st_ino == named.st_ino;
-}
-
 }  // namespace
 
 // It holds no descriptor while its path still leads to it.
@@ -128,6 +121,7 @@ Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
 }
 
 void Folder::write(const std::string& name, uint64_t offset, std::string_view bytes) {
+  require_root();
   if (is_data(name)) reserve_.admit(root_ / name, bytes.size(), Reserve::Data::kNew, space());
   const auto on_failure = release_on_failure(name, reserve_);
   const fs::path path = prepare(name);
@@ -138,15 +132,17 @@ void Folder::write(const std::string& name, uint64_t offset, std::string_view by
 }
 
 void Folder::truncate(const std::string& name, uint64_t size) {
+  require_root();
   const fs::path path = prepare(name);
   if (ftruncate(open_to_write(name)->get(), static_cast<off_t>(size)) != 0)
     posix::fail("truncate", path);
 }
 
 void Folder::sync(const std::string& name) {
+  const OpenFile written = take_unsynced(name);
+  require_root();
   const auto on_failure = release_on_failure(name, reserve_);
   const fs::path path = prepare(name);
-  const OpenFile written = take_unsynced(name);
   const OpenFile file =
       written ? written : std::make_shared<Descriptor>(posix::open(path, O_WRONLY));
   const bool synced = fdatasync(file->get()) == 0;
@@ -154,14 +150,16 @@ void Folder::sync(const std::string& name) {
   // the file was opened, as in an earlier process. Later reads should see what the disk has.
   if (!synced || !written) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
   if (!synced) posix::fail("sync", path);
-  if (!is_at(*file, path)) {
+  if (!posix::is_at(*file, path)) {
     throw Error(ErrorCode::kDiskFailure, "cannot sync {}: it was removed or replaced",
                 path.string());
   }
   if (!is_durable(name)) make_durable(name);
+  require_root();
 }
 
 void Folder::replace(const std::string& name, std::string_view contents) {
+  require_root();
   if (is_data(name)) {
     reserve_.admit(root_ / name, contents.size(), Reserve::Data::kRewritten, space());
   } else {
@@ -170,9 +168,11 @@ void Folder::replace(const std::string& name, std::string_view contents) {
   const auto on_failure = release_on_failure(name, reserve_);
   detach(name);
   posix::replace_file(prepare(name), contents);
+  require_root();
 }
 
 void Folder::rename(const std::string& from, const std::string& to) {
+  require_root();
   detach(from);
   detach(to);
   const fs::path source = root_ / from;
@@ -184,6 +184,7 @@ void Folder::rename(const std::string& from, const std::string& to) {
 
 void Folder::remove(const std::string& name) {
   detach(name);
+  require_root();
   const fs::path path = root_ / name;
   if (unlink(path.c_str()) != 0) {
     if (errno != ENOENT) posix::fail("remove", path);
@@ -193,7 +194,9 @@ void Folder::remove(const std::string& name) {
 }
 
 std::optional<Bytes> Folder::read(const std::string& name, uint64_t offset, uint64_t size) const {
-  return posix::read_file(root_ / name, offset, size);
+  std::optional<Bytes> bytes = posix::read_file(root_ / name, offset, size);
+  if (!bytes) require_absent(name);
+  return bytes;
 }
 
 ImagePtr Folder::map(const std::string& name) {
@@ -207,16 +210,21 @@ std::vector<FileInfo> Folder::list(const std::string& folder) const {
   std::vector<FileInfo> files;
   std::error_code failure;
   fs::recursive_directory_iterator entry(root_ / folder, failure);
-  if (failure == std::errc::no_such_file_or_directory) return files;
+  if (failure == std::errc::no_such_file_or_directory) {
+    require_absent(folder);
+    return files;
+  }
   for (; !failure && entry != fs::recursive_directory_iterator(); entry.increment(failure)) {
-    std::error_code not_a_file;
-    const uint64_t size = entry->file_size(not_a_file);
-    if (not_a_file || entry->path().native().ends_with(posix::kPartialSuffix)) continue;
-    if (entry->path() == root_ / Reserve::kFile) continue;
-    files.push_back({entry->path().lexically_relative(root_), size});
+    const fs::path& path = entry->path();
+    if (path.native().ends_with(posix::kPartialSuffix) || path == root_ / Reserve::kFile) continue;
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 && errno != ENOENT) posix::fail("inspect", path);
+    if (!S_ISREG(status.st_mode)) continue;
+    files.push_back({path.lexically_relative(root_), static_cast<uint64_t>(status.st_size)});
   }
   errno = failure.value();
   if (failure) posix::fail("list", root_ / folder);
+  require_root();
   std::ranges::sort(files, {}, &FileInfo::name);
   return files;
 }
@@ -228,7 +236,20 @@ DiskSpace Folder::space() const {
   return {status.f_bavail * status.f_frsize, total, Reserve::margin(total)};
 }
 
-// The root is never made again: a node whose folder has vanished must fail, not start afresh.
+// A node whose folder has vanished must fail, not start afresh in whatever has taken its place.
+void Folder::require_root() const {
+  posix::require_same_folder(lock_, root_);
+}
+
+void Folder::require_absent(const fs::path& name) const {
+  require_root();
+  for (fs::path part = name; !part.empty(); part = part.parent_path()) {
+    const fs::path path = root_ / part;
+    std::error_code absent;
+    if (is_symlink(path, absent) && access(path.c_str(), F_OK) != 0) posix::fail("follow", path);
+  }
+}
+
 fs::path Folder::prepare(const std::string& name) {
   for (size_t end = name.find('/'); end != std::string::npos; end = name.find('/', end + 1)) {
     const std::string folder = name.substr(0, end);

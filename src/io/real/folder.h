@@ -38,6 +38,10 @@ class Folder {
   OpenFile open_to_write(const std::string& name);
   OpenFile take_unsynced(const std::string& name);  // Null if it is not open.
 
+  void require_root() const;
+  // For a name that was not found. Throws if it is only out of reach, on a volume that is away.
+  void require_absent(const posix::Path& name) const;
+
   // Also makes the folders above it.
   posix::Path prepare(const std::string& name);
   // Of a name's entry in its folder.
