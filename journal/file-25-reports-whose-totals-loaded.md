@@ -22,3 +22,10 @@ The same tester found sound files that were refused: records below a title such 
 **Tests.** `test_load_totals.py`, `test_load_headers.py`, `test_load_columns.py` and `test_frames.py` in `tests/system`.
 
 **Cost.** A list of lines takes one more reading of the file.
+
+## A total that leaves out a row
+
+An independent tester (a model) found that one voided sale or opening balance made all later `Daily total` rows load, since a group began only after a total that added up. Now a labelled row is also tried against the rows since
+the last labelled miss. If it is their exact sum, of two terms and three digits, both stop the load (`test_a_total_that_leaves_out_a_row_hides_no_others`).
+
+**Still open.** A row such as `Gross Profit` has no word for a total and lies inside the next group, whose total then misses and loads. Trying every row as a group's start would match plain files by chance.

@@ -27,3 +27,15 @@ The same trial showed that the older rule for a last row that holds half of the 
 
 **Cost.** A file with gaps has up to 10,000 rows read once more, and most plain ones show within the first thousand that they have no totals. The first reading of 2 million rows took 0.64 to 0.69 s for 0.62 to 0.72 s
 (`--dry-run`, three cores of a busy machine, three runs each in turn).
+
+## Rounded, sorted, and payments
+
+Another independent tester (a model) found three more.
+
+| how it showed | cause | fix |
+|---|---|---|
+| a card's payments and a journal's credits were refused as totals | only the gap and the numbers counted | a row with two words or dates that its group lacks is a miss. One may be an unknown word for a total |
+| 7 of 20 rollups of rounded amounts loaded | a total that is a cent off was a miss | one within a thousandth is a match, but no evidence |
+| all rollups that were sorted by amount, or had their totals in a block, loaded | groups were runs of adjacent rows | the rows with the gap stop the load if their sum is one to four times that of the rest, they are fewer, one has 14 bits, and none has a text of its own |
+
+The same 19 of 1,500 random plain files are refused before and after. A file with gaps and at most 10,000 rows is now read to its end a second time. A rollup that is both rounded and sorted may still load.

@@ -16,3 +16,9 @@ The same tester found that 15 of 40 plain files of stock moves were refused, sin
 **Not changed.** `2024.1.3` is how several countries write a date, and is read as one, with a note. `1.10` among other fractions is a number, as `250.00` beside `250.0` is. `--type COLUMN=str` keeps both.
 
 **Tests.** `test_a_value_keeps_its_meaning` and those below it in `tests/system/test_load_columns.py`, and `test_the_total_of_a_group_of_one_row_hides_no_others` in `test_load_totals.py`.
+
+## What a second tester found
+
+- Dates that were mostly `31.12.9999` or `1/1/0001` stayed as written, or were refused beside others, which 0.2 did not do. The years 1 and 9999, and any first or last day of a year, no longer count as odd.
+- Versions were looked for in each file alone. Now the files of a load are also taken together.
+- **Still open.** A column of only night shifts, as `2026-01-05 22:00-06:00`, is the same text as times in Chicago, and is read as those. A table's `float` column takes `3.10` for a number.

@@ -200,6 +200,8 @@ def column_of(load, values, options=""):
         ("€ 45,-|45,- €|3,50 €-", [45.0, 45.0, -3.5]),
         ("1.9|1.10|2.50|1.05", [1.9, 1.1, 2.5, 1.05]),
         ("1.10|1.20|1.90", [1.1, 1.2, 1.9]),
+        ("31.12.9999|31.12.4712|30.06.2023", ["9999-12-31", "4712-12-31", "2023-06-30"]),
+        ("1/1/0001|1/1/3000|6/30/2023", ["0001-01-01", "3000-01-01", "2023-06-30"]),
         ("2026/1/5|9999/12/31|2026/2/1", ["2026-01-05", "9999-12-31", "2026-02-01"]),
     ],
 )
@@ -228,3 +230,25 @@ def test_an_offset_that_may_be_the_end_of_a_span(load):
     assert [time.hour for time in column_of(load, spans, "--type v=timestamp")] == [21, 18]
     times = "2026-01-05 02:00-05:00|2026-01-05 14:00-05:00|2026-01-05T01:00-05:00"
     assert [time.hour for time in column_of(load, times)] == [7, 19, 6]
+
+
+def test_a_file_of_open_ends_or_of_codes_beside_one_of_dates(load):
+    dates = "id;v\n1;28.02.2025\n"
+    assert load([dates, "id;v\n2;31.12.9999\n"], "--key id") == [
+        (1, "2025-02-28"),
+        (2, "9999-12-31"),
+    ]
+    refusal = load([dates, "id;v\n2;3300-2-5\n"], "--key id")
+    assert "line 2" in refusal and "may be a code" in refusal
+
+
+def test_versions_in_two_files_stay_text(load):
+    loaded = load(["id;v\n1;3.8\n2;3.9\n", "id;v\n3;3.10\n4;3.11\n"], "--key id")
+    assert [value for _, value in loaded] == ["3.8", "3.9", "3.10", "3.11"]
+
+
+@pytest.mark.known_issue("file-28")
+def test_a_column_of_night_shifts_is_no_times(load):
+    shifts = "2026-01-05 22:00-06:00|2026-01-06 23:00-07:00"
+    loaded = column_of(load, shifts)
+    assert isinstance(loaded, str) or loaded == shifts.split("|")

@@ -247,6 +247,34 @@ def test_totals_without_a_word(load, rows, lines, options):
     assert len(load(text, f"{KEYLESS} --totals load")) == count
 
 
+@pytest.mark.parametrize("way", ["rounded", "by amount", "in a block", "no grand total"])
+@pytest.mark.parametrize("seed", range(5))
+def test_a_rollup_that_is_rounded_or_sorted(load, way, seed):
+    rng, rows = random.Random(seed), []
+    for region in "ABCDEF":
+        amounts = [round(rng.uniform(50, 9000), 6 if way == "rounded" else 2) for _ in range(5)]
+        rows += [*zip([region] * 5, "abcde", amounts), (region, "", sum(amounts))]
+    if way != "no grand total":
+        rows.append(("", "", sum(amount for _, item, amount in rows if item)))
+    if way != "rounded":
+        rows.sort(key=lambda row: -row[2] if way == "by amount" else row[1])
+    text = "region,item,amount\n" + "".join(f"{a},{b},{c:.2f}\n" for a, b, c in rows)
+    lines = ",".join(str(line) for line, row in enumerate(rows, 2) if not row[1])
+    assert "looks like a row of totals" in load(text, KEYLESS)
+    assert len(load(text, f"{KEYLESS} --totals {lines}")) == 30
+
+
+def test_a_payment_that_settles_the_rows_above_is_a_record(load):
+    rng, text = random.Random(0), "date,type,category,amount\n"
+    for month in range(1, 5):
+        amounts = [round(rng.uniform(3, 200), 2) for _ in range(4)]
+        for day, amount in enumerate(amounts, 1):
+            text += f"2026-0{month}-0{day},Sale,Food,{amount}\n"
+        text += f"2026-0{month}-28,Payment,,{sum(amounts):.2f}\n"
+    loaded = load(text, "--key date")
+    assert isinstance(loaded, list) and len(loaded) == 20, loaded
+
+
 def test_a_total_without_a_word_above_a_large_file(load):
     rows = "".join(f"s{i},{i % 97}\n" for i in range(50_000))
     total = sum(i % 97 for i in range(50_000))
@@ -336,3 +364,25 @@ def test_a_product_with_such_a_name_adds_up_by_chance(load, options):
 def test_a_last_total_with_a_colon_is_no_remark(load):
     text = "shop,n\nA,5\nB,7\nTotal East,12\nC,4\nD,9\nTotal West,13\nTotal:,25\n"
     assert len(load(text, KEYLESS + " --totals skip")) == 4
+
+
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize("odd_day", [0, 1])
+def test_a_total_that_leaves_out_a_row_hides_no_others(load, odd_day, options):
+    rows = []
+    for day in range(7):
+        rows += ["Voided sale,19.99"] * (day == odd_day)
+        rows += [f"Tea,{10 + day}.15", "Jam,30.20", f"Daily total,{40 + day}.35"]
+    text = "\n".join(["item,amount", *rows])
+    lines = ",".join(str(line) for line, row in enumerate(rows, 2) if "total" in row)
+    assert f"--totals {lines}," in load(text, options)
+    assert len(load(text, f"{KEYLESS} --totals {lines}")) == 15
+
+
+@pytest.mark.known_issue("file-25")
+def test_a_total_below_a_result_that_has_no_word_for_it(load):
+    text = (
+        "item,amount\nSales,5000\nFees,250\nTotal Income,5250\nGross Profit,5250\n"
+        "Rent,1200\nWages,2100\nTotal Expenses,3300\nNet Income,1950\n"
+    )
+    assert "--totals 4,8," in load(text, KEYLESS)

@@ -1,5 +1,7 @@
 #include "cli/load/bare_totals.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cmath>
 #include <ranges>
@@ -14,9 +16,13 @@ namespace {
 constexpr size_t kMostPlaces = 8;
 constexpr uint64_t kRowsSeen = 10'000;
 constexpr double kFloatShare = 1e-11;
+constexpr double kRoundingShare = 1e-3;  // A report rounds each row, and its total apart.
+constexpr int kMostLevels = 4;
+constexpr uint64_t kLeastSplitTerms = 4;
 
 // Evidence, in bits. journal/file-26-totals-without-a-word.md has the trial that set these.
 constexpr double kEnough = 9;
+constexpr double kEnoughInAnyOrder = 14;
 constexpr double kForAnotherSum = 2;
 constexpr double kForAnotherTerm = 1.5;
 constexpr double kAgainstAMiss = 4;
@@ -32,16 +38,26 @@ double bits_in(std::string_view field) {
   return std::log2(std::max(units, 1.0));
 }
 
-bool is_near(double one, double other) {
-  return std::abs(one - other) <= std::abs(one) * kFloatShare;
+bool is_near(double one, double other, double share = kFloatShare) {
+  return std::abs(one - other) <= std::abs(one) * share;
+}
+
+bool is_word_or_date(std::string_view field) {
+  return !is_absent(field) &&
+         (absl::ascii_isalpha(field[0]) || !absl::ascii_isascii(field[0]) || is_date(field));
 }
 
 }  // namespace
 
-BareTotalsFinder::BareTotalsFinder(size_t width, const std::vector<size_t>& places)
+BareTotalsFinder::BareTotalsFinder(size_t width, const std::vector<size_t>& places, uint64_t rows)
     : width_(width) {
   for (const size_t place : places | std::views::take(kMostPlaces)) {
     gaps_.push_back({.place = place, .group = Sums(2 * width), .all = Sums(2 * width)});
+    if (rows > kRowsSeen) continue;
+    splits_.push_back({.place = place,
+                       .totals = Sums(2 * width),
+                       .records = Sums(2 * width),
+                       .bits = std::vector<double>(2 * width)});
   }
 }
 
@@ -54,31 +70,53 @@ void BareTotalsFinder::add(const CsvRow& row) {
     if (const auto number = number_in(field, i % 2)) terms[i] = {*number, bits_in(field)};
   }
   if (std::ranges::count(terms, 0.0, &Term::value) == std::ssize(terms)) return;
+  Texts texts;
+  for (size_t place = 0; place < width_ && rows_seen_ <= kRowsSeen; ++place) {
+    const std::string_view field = trim(row.fields[place]);
+    if (terms[2 * place].value == 0 && terms[2 * place + 1].value == 0 && is_word_or_date(field))
+      texts.push_back(std::hash<std::string_view>()(field) + place);
+  }
+  for (Split& split : splits_) {
+    split.add(row, terms, texts);
+  }
   for (Gap& gap : gaps_) {
     if (is_absent(row.fields[gap.place])) {
       if (rows_ == 0) gap.first = terms;
       gap.first_is_outer |= rows_ == 1 && !gap.first.empty();
-      add_total(gap, terms, row.line);
+      add_total(gap, terms, texts, row.line);
       continue;
     }
     gap.groups += gap.group_rows++ == 0 ? 1 : 0;
-    for (size_t i = 0; i < terms.size(); ++i) {
-      const double value = terms[i].value;
-      if (value == 0) continue;
-      for (Sum* sum : {&gap.group[i], &gap.all[i]}) {
-        *sum = {sum->value + value, value, sum->terms + 1, sum->has_negative || value < 0};
-      }
-    }
+    add_up(terms, gap.group);
+    add_up(terms, gap.all);
+    gap.group_texts.insert(texts.begin(), texts.end());
   }
   std::erase_if(gaps_, [](const Gap& gap) { return gap.is_lost(); });
   ++rows_;
 }
 
+void BareTotalsFinder::add_up(const Terms& terms, Sums& sums) {
+  for (size_t i = 0; i < terms.size(); ++i) {
+    const double value = terms[i].value;
+    Sum& sum = sums[i];
+    if (value != 0) sum = {sum.value + value, value, sum.terms + 1, sum.has_negative || value < 0};
+  }
+}
+
+// One text of its own may be an unknown word for a total.
+void BareTotalsFinder::weigh(Case& side, const Terms& total, const Texts& texts, const Gap& gap,
+                             const std::vector<uint64_t>& at) {
+  const auto is_its_own = [&](size_t text) { return !gap.group_texts.contains(text); };
+  if (std::ranges::count_if(texts, is_its_own) > 1) return void(++side.misses);
+  side.weigh(total, gap.group, at);
+}
+
 // Of several totals in a row, the one next to the group is its own. The others are outer ones.
-void BareTotalsFinder::add_total(Gap& gap, const Terms& terms, uint64_t line) {
+void BareTotalsFinder::add_total(Gap& gap, const Terms& terms, const Texts& texts, uint64_t line) {
   if (gap.group_rows > 0) {
-    if (!gap.first.empty()) gap.above.weigh(gap.latest, gap.group, gap.block);
-    gap.below.weigh(terms, gap.group, {line});
+    if (!gap.first.empty()) weigh(gap.above, gap.latest, gap.latest_texts, gap, gap.block);
+    weigh(gap.below, terms, texts, gap, {line});
+    gap.group_texts = TextSet();
     std::ranges::fill(gap.group, Sum());
     gap.group_rows = 0;
     gap.block.clear();
@@ -86,6 +124,7 @@ void BareTotalsFinder::add_total(Gap& gap, const Terms& terms, uint64_t line) {
     gap.below.lines.push_back(line);
   }
   gap.latest = terms;
+  gap.latest_texts = texts;
   gap.block.push_back(line);
 }
 
@@ -99,13 +138,24 @@ bool BareTotalsFinder::wants_more() const {
     }
     return false;
   };
+  if (!splits_.empty()) return true;
   return rows_seen_ < kRowsSeen ? !gaps_.empty() : std::ranges::any_of(gaps_, may_yet_add_up);
 }
 
 std::vector<uint64_t> BareTotalsFinder::lines(bool at_end) const {
+  std::vector<uint64_t> lines = lines_beside_groups(at_end);
+  for (const Split& split : splits_) {
+    if (at_end && split.holds()) std::ranges::copy(split.lines, std::back_inserter(lines));
+  }
+  std::ranges::sort(lines);
+  lines.erase(std::ranges::unique(lines).begin(), lines.end());
+  return lines;
+}
+
+std::vector<uint64_t> BareTotalsFinder::lines_beside_groups(bool at_end) const {
   for (Gap gap : gaps_) {
     if (at_end && !gap.first.empty() && gap.group_rows > 0)
-      gap.above.weigh(gap.latest, gap.group, gap.block);
+      weigh(gap.above, gap.latest, gap.latest_texts, gap, gap.block);
     // An outer total may be of only some of the groups, so one that misses says nothing.
     const auto weigh_outer = [&](Case& side, const Terms& total) {
       Case more = side;
@@ -125,6 +175,7 @@ void BareTotalsFinder::Case::weigh(const Terms& total, const Sums& group,
   size_t sums = 0;
   size_t others = 0;  // Columns whose numbers are no sums, nor the group's own, as a year is.
   double best = 0;
+  bool is_rounded = false;  // That is no miss, and no evidence.
   for (size_t place = 0; place < total.size(); place += 2) {
     const auto adds_up = [&](size_t i) {
       return total[i].value != 0 && is_near(total[i].value, group[i].value);
@@ -132,6 +183,7 @@ void BareTotalsFinder::Case::weigh(const Terms& total, const Sums& group,
     const size_t i = adds_up(place + 1) || total[place].value == 0 ? place + 1 : place;
     const Sum& sum = group[i];
     if (!adds_up(i)) {
+      is_rounded |= sum.terms > 1 && is_near(total[i].value, sum.value, kRoundingShare);
       others += total[i].value != 0 && sum.terms > 0 && total[i].value != sum.last ? 1 : 0;
       continue;
     }
@@ -142,7 +194,7 @@ void BareTotalsFinder::Case::weigh(const Terms& total, const Sums& group,
     const double own = sum.terms == 2 ? std::min(total[i].bits, kMostForTwoTerms) : total[i].bits;
     best = std::max(best, own + kForAnotherTerm * static_cast<double>(more_terms));
   }
-  if (sums == 0) return void(++misses);
+  if (sums == 0 && !is_rounded) return void(++misses);
   if (best > 0 && others == 0) best += kForAnotherSum * static_cast<double>(sums - 1);
   if (others >= sums) best = std::min(best, kMostBesideOthers);
   ++matches;
@@ -156,6 +208,35 @@ bool BareTotalsFinder::Case::holds() const {
 
 bool BareTotalsFinder::Case::is_lost() const {
   return misses > matches + 3;
+}
+
+void BareTotalsFinder::Split::add(const CsvRow& row, const Terms& terms, const Texts& texts) {
+  const bool is_total = is_absent(row.fields[place]);
+  add_up(terms, is_total ? totals : records);
+  (is_total ? total_texts : record_texts).insert(texts.begin(), texts.end());
+  if (!is_total) return;
+  lines.push_back(row.line);
+  for (size_t i = 0; i < terms.size(); ++i) {
+    bits[i] = std::max(bits[i], terms[i].bits);
+  }
+}
+
+// Each level of totals counts every record once more.
+bool BareTotalsFinder::Split::holds() const {
+  if (!std::ranges::all_of(total_texts, [&](size_t text) { return record_texts.contains(text); }))
+    return false;
+  for (size_t i = 0; i < totals.size(); ++i) {
+    const Sum& sum = records[i];
+    if (bits[i] < kEnoughInAnyOrder || sum.terms < kLeastSplitTerms || std::abs(sum.value) < 1 ||
+        totals[i].terms >= sum.terms ||
+        is_near(sum.value, sum.last * static_cast<double>(sum.terms))) {
+      continue;
+    }
+    for (int levels = 1; levels <= kMostLevels; ++levels) {
+      if (is_near(totals[i].value, levels * sum.value)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace chunkwise

@@ -1,8 +1,11 @@
 // Finds totals that have no word for it, as those of SQL's ROLLUP: rows that lack what names a
 // record, and hold the sums of the rows next to them. One such row proves nothing among small
 // numbers, so most rows with the same gap must add up, and more exactly than chance would have it.
+// If they are sorted away from their groups, they still add up to a multiple of the other rows.
 // It sees a file's first rows in order. For one thread.
 #pragma once
+
+#include <unordered_set>
 
 #include "cli/load/csv_rows.h"
 
@@ -10,8 +13,8 @@ namespace chunkwise {
 
 class BareTotalsFinder {
  public:
-  // `places` are the columns that have gaps, and may name a record.
-  BareTotalsFinder(size_t width, const std::vector<size_t>& places);
+  // `places` are the columns that have gaps, and may name a record. The file has `rows`.
+  BareTotalsFinder(size_t width, const std::vector<size_t>& places, uint64_t rows);
 
   void add(const CsvRow& row);
   // False once further rows would show no more.
@@ -33,6 +36,10 @@ class BareTotalsFinder {
   // By column, and in each by decimal mark.
   using Terms = std::vector<Term>;
   using Sums = std::vector<Sum>;
+  // Hashes of words and dates. Totals only repeat those of their rows, where a payment that
+  // settles them has its own.
+  using Texts = std::vector<size_t>;
+  using TextSet = std::unordered_set<size_t>;
 
   // The case for totals on one side of their groups.
   struct Case {
@@ -51,6 +58,8 @@ class BareTotalsFinder {
     size_t place = 0;
     Sums group;
     Sums all;
+    TextSet group_texts;
+    Texts latest_texts;
     uint64_t group_rows = 0;
     uint64_t groups = 0;
     Terms first;                  // Of the file's first row, if it is one of them.
@@ -63,12 +72,31 @@ class BareTotalsFinder {
     bool is_lost() const { return below.is_lost() && (above.is_lost() || first.empty()); }
   };
 
-  static void add_total(Gap& gap, const Terms& terms, uint64_t line);
+  // All rows that lack one column, and all that have it, in any order.
+  struct Split {
+    size_t place = 0;
+    Sums totals;
+    Sums records;
+    std::vector<double> bits;  // The most of any of the totals.
+    TextSet total_texts;
+    TextSet record_texts;
+    std::vector<uint64_t> lines;
+
+    void add(const CsvRow& row, const Terms& terms, const Texts& texts);
+    bool holds() const;
+  };
+
+  static void add_up(const Terms& terms, Sums& sums);
+  static void add_total(Gap& gap, const Terms& terms, const Texts& texts, uint64_t line);
+  static void weigh(Case& side, const Terms& total, const Texts& texts, const Gap& gap,
+                    const std::vector<uint64_t>& at);
+  std::vector<uint64_t> lines_beside_groups(bool at_end) const;
 
   size_t width_;
   uint64_t rows_seen_ = 0;
   uint64_t rows_ = 0;  // Of those, the ones with numbers.
   std::vector<Gap> gaps_;
+  std::vector<Split> splits_;
 };
 
 }  // namespace chunkwise

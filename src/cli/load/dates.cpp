@@ -30,7 +30,10 @@ class MomentReader {
     const absl::CivilDay date(year_, month_, day_);
     if (year_ < 1 || date.month() != month_ || date.day() != day_) return std::nullopt;
     moment_.microseconds = (absl::CivilSecond(date) - absl::CivilSecond()) * kMicrosecondsPerSecond;
-    moment_.odd_year = year_ < kFirstUsualYear || year_ > kLastUsualYear;
+    // 31.12.9999 and 1/1/0001 stand for an open end.
+    const bool is_open_end = year_ == 1 || year_ == 9999 || absl::GetYearDay(date) == 1 ||
+                             absl::GetYearDay(date + 1) == 1;
+    moment_.odd_year = !is_open_end && (year_ < kFirstUsualYear || year_ > kLastUsualYear);
     if (text_.empty()) return moment_;
     take(',');
     moment_.has_time = true;

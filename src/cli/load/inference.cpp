@@ -229,6 +229,14 @@ Column Inference::infer_column(const std::string& name) {
     types.erase(ColumnType::kInt);
     types.erase(ColumnType::kFloat);
   }
+  const auto is_exported = [](const SurveyedFile& file) {
+    return !file.rows.header().dialect.exported.empty();
+  };
+  if (types == std::set{ColumnType::kFloat} && all.has_versions() && all.fits(kText) &&
+      std::ranges::none_of(files_, is_exported)) {
+    notes_.push_back(fmt::format("column '{}' may hold versions, so it stays text", name));
+    types = {ColumnType::kStr};
+  }
   if (all.currencies.size() > 1 && types.size() == 1 && is_number(*types.begin())) {
     types.insert(ColumnType::kStr);
   }
@@ -548,6 +556,7 @@ bool Inference::rewrites_dates(const std::string& name) {
                             "to keep them as written",
                             name));
   }
+  if (!column.short_year) throw ask(*odd, column.odd_year, "which may be a code");
   throw ask(*odd, column.short_year, "whose year has two digits");
 }
 

@@ -218,7 +218,7 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
   }
   if (places.empty()) return;
   const auto is_left_out = [&](uint64_t line) { return std::ranges::binary_search(totals_, line); };
-  BareTotalsFinder finder(columns_.size(), places);
+  BareTotalsFinder finder(columns_.size(), places, survey.rows);
   bool at_end = false;
   read_blocks(kFewRows, [&](const TextBlock& block) {
     read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
@@ -232,7 +232,7 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
   const uint64_t first = *std::ranges::find_if_not(lines, is_left_out);
   throw blame(LineError(
       first, fmt::format("this looks like a row of totals, since it has a gap and holds the sum of "
-                         "the rows next to it; give the lines of all totals, as in --totals {}, or "
+                         "other rows; give the lines of all totals, as in --totals {}, or "
                          "say --totals {} if all rows are records",
                          lines_to_give(options_.totals_lines, lines, !at_end),
                          option_to_load(options_.totals_lines))));

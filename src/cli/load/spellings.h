@@ -35,7 +35,7 @@ struct Moment {
   std::optional<int> offset_minutes;  // If it names a zone.
   bool may_be_span = false;           // Its offset may be its end, as in "09:00-12:00".
   bool year_first = false;
-  bool odd_year = false;  // It is centuries away.
+  bool odd_year = false;  // It is centuries away, and no stand-in for an open end.
   char mark = 0;  // Between the day and the month, if both are numbers and come before the year.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };

@@ -21,6 +21,7 @@ constexpr size_t kMostLabels = 10'000;
 constexpr uint64_t kLeastNamesakes = 4;
 constexpr size_t kMostStarts = 64;
 constexpr uint64_t kTermsBeyondChance = 6;
+constexpr int kDigitsBeyondChance = 3;
 constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance.
 constexpr size_t kMostLinesNamed = 30;
 // A report rounds each row, and its total apart.
@@ -172,6 +173,7 @@ void TotalsFinder::add(const CsvRow& row, bool is_last) {
   if (is_first) first_ = {{row.fields.begin(), row.fields.end()}, row.line};
   const bool is_totals = !is_first && settle(row, is_last);
   if (!is_totals) add_up(row.fields);
+  if (missed_ && missed_->line == row.line) missed_start_ = sums_;
   if (first_.line != 0 && labelled_.size() < kHeadingsTried) {
     labelled_.push_back(row.line);
     heading_ = {{row.fields.begin(), row.fields.end()}, row.line};
@@ -268,6 +270,7 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
     compare(row.fields, start, suspect);
   }
   if (repeating_ > 0) compare(row.fields, repeated_, suspect);
+  check_group_after_miss(row.fields, suspect);
   const bool adds_up = suspect.match != Match::kNone;
   adding_up_ += adds_up ? 1 : 0;
   is_closed_ |= adds_up && (is_last || row.line == first_.line);
@@ -288,10 +291,31 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
       (suspect.has_own_text || suspect.has_own_number) && !is_misplaced(suspect);
   const bool is_kept = suspect.is_kept =
       !is_totals || ((!skip_ || is_like_one) && row.fields.size() >= habits_.size());
+  missed_.reset();
+  if (suspect.label_place && !suspect.has_own_text && latest_start_ != row.line) missed_ = suspect;
   if (is_suspect) suspects_.push_back(std::move(suspect));
   is_below_totals_ = is_totals;
   verdict_(row, !is_kept);
   return is_totals;
+}
+
+// A total may leave out a row, such as a voided sale. That must not hide the later ones.
+void TotalsFinder::check_group_after_miss(Fields fields, Suspect& row) {
+  if (!missed_ || row.match != Match::kNone || !row.label_place || row.has_own_text ||
+      row.line == first_.line) {
+    return;
+  }
+  const auto is_long = [&](size_t place) {
+    return std::ranges::count_if(fields[place], is_digit) >= kDigitsBeyondChance;
+  };
+  Suspect tried = row;
+  std::erase_if(tried.numbers, std::not_fn(is_long));
+  compare(fields, missed_start_, tried);
+  if (tried.match != Match::kExact || tried.terms < 2) return;
+  compare(fields, missed_start_, row);
+  if (row.match == Match::kNone) return;
+  missed_->ends_group = true;
+  suspects_.push_back(*missed_);
 }
 
 void TotalsFinder::check_small_group(Fields fields, Suspect& row) {
@@ -450,7 +474,7 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
 
 bool TotalsFinder::is_in_doubt(const Suspect& row) const {
   if (row.match != Match::kNone || row.is_half || (heads_groups_ && row.label_place)) return true;
-  if (row.repeats_group && adding_up_ + repeating_ > 1) return true;
+  if (row.ends_group || (row.repeats_group && adding_up_ + repeating_ > 1)) return true;
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;
   if (row.leads && skip_ && is_bare) return true;

@@ -69,6 +69,7 @@ class TotalsFinder {
     uint64_t terms = 0;          // Of an exact sum.
     bool is_kept = false;        // As a record, whatever it turns out to be.
     bool repeats_group = false;  // Of one row, or whose sum is zero. Alone that shows nothing.
+    bool ends_group = false;     // It is no sum, but the next such row is that of those between.
   };
 
   // How often the rows with one label add up.
@@ -81,6 +82,7 @@ class TotalsFinder {
   void learn(Fields fields);
   void check_heading();
   bool settle(const CsvRow& row, bool is_last);
+  void check_group_after_miss(Fields fields, Suspect& row);
   void check_small_group(Fields fields, Suspect& row);
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;
@@ -108,6 +110,8 @@ class TotalsFinder {
   SampledRow heading_;              // The latest of them,
   Sums heading_start_;              // and the sums there.
   bool has_namesake_ = false;       // A record has the bare word.
+  std::optional<Suspect> missed_;   // The latest row with a label, if it did not add up,
+  Sums missed_start_;               // and the sums after it.
   std::vector<Suspect> suspects_;
   std::map<std::string, Tally> tallies_;
   bool is_below_totals_ = false;   // With only remarks between,
