@@ -24,7 +24,19 @@ def values_of(name: str, array: Any) -> list[Any]:
         raise InvalidInput(f"column '{name}' of type {array.type}: {error}") from error
 
 
-def without_views(column: Any) -> Any:
+def plain_column(column: Any) -> Any:
+    """Arrow neither counts the nulls among a dictionary's values, nor joins chunks with such."""
+    column = _without_views(column)
+    pyarrow = sys.modules["pyarrow"]
+    if not pyarrow.types.is_dictionary(column.type):
+        return column
+    chunks = getattr(column, "chunks", [column])
+    if not any(chunk.dictionary.null_count for chunk in chunks):
+        return column
+    return pyarrow.chunked_array([chunk.dictionary_decode() for chunk in chunks])
+
+
+def _without_views(column: Any) -> Any:
     """Arrow can neither pick from nor decode string views, which polars gives."""
     pyarrow = sys.modules["pyarrow"]
     is_dictionary = pyarrow.types.is_dictionary(column.type)
@@ -63,7 +75,7 @@ def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = 
     pyarrow = sys.modules["pyarrow"]
     metadata = metadata or table.schema.pandas_metadata or {}
     _refuse_stand_ins(table.schema, metadata)
-    columns = list(zip(table.schema.names, map(without_views, table.columns)))
+    columns = list(zip(table.schema.names, map(plain_column, table.columns)))
     for index in metadata.get("index_columns", ()):
         if isinstance(index, str):
             if index.startswith("__index_level_"):

@@ -11,7 +11,7 @@ from array import array
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-from .arrow import values_of, with_index, without_views
+from .arrow import plain_column, values_of, with_index
 from .columns import OUT_OF_YEARS, pack_column
 from .errors import InvalidInput
 from .records import PackedColumn, pack
@@ -215,7 +215,7 @@ def _pack_ascii(name: str, series: Any) -> PackedColumn | None:
 
 def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColumn:
     kind = declared.rstrip("?")
-    column = without_views(column)
+    column = plain_column(column)
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
     if hasattr(whole, "dictionary_decode"):
         whole = whole.dictionary_decode()

@@ -207,6 +207,13 @@ def test_string_views_load_like_strings(db):
     assert list(db.load(next(_names), source, "k").scan()) == source.to_pylist()
 
 
+@pytest.mark.parametrize("chunks", [[["a", None, "b"]], [["a", None], ["b", "c"], [None, "a"]]])
+def test_nulls_among_the_values_of_a_dictionary(db, chunks):
+    tags = pyarrow.chunked_array([pyarrow.array(c).dictionary_encode("encode") for c in chunks])
+    source = pyarrow.table({"id": range(len(tags)), "tag": tags})
+    assert list(db.load(next(_names), source, "id").scan()) == source.to_pylist()
+
+
 with_pandas_3 = pytest.mark.skipif(
     int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner"
 )
