@@ -330,6 +330,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Methods that a class borrows from the library were left out](bug-methods-borrowed-from-the-library.md)
 - [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
 - [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
+- [Nulls among the values of an Arrow dictionary](bug-nulls-in-an-arrow-dictionary.md)
 - [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
 - [With one voter, a third node's writes and all reads rested on one log](bug-one-log-for-a-third-node-and-for-reads.md)
 - [On two nodes, a write was acknowledged on one log while the voters changed](bug-one-log-while-the-voters-changed.md)

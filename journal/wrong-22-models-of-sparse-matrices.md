@@ -3,11 +3,12 @@
 An independent tester (a model) found that `chunkwise.model` scores the training rows otherwise than the library if XGBoost got them as a sparse matrix, or LightGBM as an array of integers over 2**24.
 XGBoost takes absent zeros for missing values, and LightGBM rounds such an array to 32 bits. Neither model keeps that: each is byte for byte that of a dense `float64` twin.
 
-**LightGBM** is fixed where its splits show it. The twin's values are rounded already, so rounding every row is right for both. The signs are that all splits are halves, and that the large ones lie between 32-bit floats, in no coarser steps, by 20 bits of evidence.
+**LightGBM** is fixed where its splits show it. A row of only integers is then rounded, as the library would do. Rounding every row scored the twin's finer rows otherwise. The signs are that all splits are halves, and that the large ones lie between 32-bit floats, in no coarser steps, by 20 bits of evidence.
 Of 120 random models on such integers, 119 now agree on rows beside every split, and so do all 300 on `float64`. The one has few splits, all below 2**26.
 
 **XGBoost** is fixed for one-hot columns, which scikit-learn makes sparse by default. Their only split parts missing values from ones. The twin has no zeros there, so a zero is refused, with the advice to pass None.
-It takes two such features and no split just above a zero, since a dense flag may matter only when it is missing. All 150 random sparse models were refused at a zero, and none of 450 dense ones.
+It takes two such features, since a dense flag may matter only when it is missing. It takes three if a third of the columns hold numbers or any is split at 0, 0.5 or 1, and eight more for each that is split nowhere else.
+At first any such split ruled it out, so a column of ratings hid the training. A job could also catch the refusal, which now ends it as a guard's does.
 
 **Still open.** A sparse matrix of other numbers has splits like those of dense columns with NaN, whose zeros are real. A `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model
 its only trace is a short sum, which `float64` readings in sixteenths have too, and their rows are alike as well.

@@ -312,6 +312,32 @@ def test_lightgbm_on_integers_that_32_bits_do_not_hold(low, high, step, dtype):
     assert abs(trained.predict(rows.astype(dtype)) - ours).max() < 1e-6
 
 
+@pytest.mark.parametrize("dtype, kind", [("int64", "int"), ("float64", "float")])
+def test_lightgbm_rounds_a_row_of_integers_and_not_one_of_floats(table, dtype, kind):
+    rng = numpy.random.default_rng(0)
+    networks = (0xC0A800 + rng.integers(0, 200, (2000, 1))) * 256
+    trained = lightgbm.LGBMRegressor(**LGB).fit(networks.astype(dtype), networks[:, 0] // 256 % 7)
+    rows = (networks + rng.integers(127, 130, (2000, 1))).astype(dtype)
+    records = [{"id": i, "host": host} for i, [host] in enumerate(rows.tolist())]
+
+    def scores(hosts, score):
+        return [score([each.host]) for each in hosts]
+
+    hosts = table({"id": "int", "host": kind}, "id", records)
+    ours = hosts.run(scores, score=chunkwise.model(trained))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
+def test_two_dense_flags_that_matter_only_when_they_are_missing():
+    rng = numpy.random.default_rng(0)
+    numbers, flags = rng.normal(size=(2000, 2)), rng.choice([0, 1, math.nan], (2000, 2))
+    rows = numpy.column_stack([numbers, flags])
+    target = numbers[:, 0] + numpy.isnan(flags) @ [2, -2]
+    trained = xgboost.XGBRegressor(n_estimators=10, max_depth=2, n_jobs=1).fit(rows, target)
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
 @pytest.mark.parametrize("method", ["exact", "hist"])
 def test_the_zeros_of_a_sparse_one_hot_matrix_are_refused(method):
     numbers, labels = sample(1, False)
@@ -447,6 +473,33 @@ def test_a_job_is_refused_only_at_a_row_that_depends_on_the_type(table):
     huber = pipeline.make_pipeline(scaling.StandardScaler(), linear.HuberRegressor())
     with pytest.raises(chunkwise.Refused, match="dtype"):
         txns.run(scores, score=chunkwise.model(huber.fit(rows, rows.sum(axis=1))))
+
+    def careful(txns, score):
+        total = 0.0
+        for t in txns:
+            try:
+                total += score([t.a, t.b, t.c])
+            except Exception:
+                total += 0.5
+        return total
+
+    with pytest.raises(chunkwise.Refused, match="dtype"):
+        txns.run(careful, score=chunkwise.model(huber))
+
+
+@pytest.mark.parametrize("method", ["exact", "hist"])
+@pytest.mark.parametrize("values", [[0.5, 1, 1.5, 2], [0.25, 0.5, 0.75], [-2, -1, 1, 2]])
+def test_sparse_one_hot_columns_beside_one_that_is_split_near_zero(method, values):
+    rng = numpy.random.default_rng(0)
+    kinds, other = rng.integers(0, 8, 1000), rng.choice(values, 1000)
+    rows = numpy.column_stack([numpy.eye(8)[kinds], other])
+    target = kinds + other + rng.normal(size=1000)
+    trained = xgboost.XGBRegressor(tree_method=method, **XGB)
+    trained.fit(pytest.importorskip("scipy.sparse").csr_matrix(rows), target)
+    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
+        chunkwise.model(trained)(rows[0].tolist())
+    ours = list(map(chunkwise.model(trained.fit(rows, target)), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
 
 
 def test_the_example_notebook_runs(monkeypatch, tmp_path):

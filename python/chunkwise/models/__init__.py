@@ -14,7 +14,7 @@ from ..errors import InvalidInput, Refused
 from . import from_lightgbm, from_sklearn, from_xgboost
 from .forest import Cuts, Unsupported
 from .precision import Scaling, is_single
-from .scoring import Score, in_either_type, scorer, without_zeros
+from .scoring import Score, in_either_type, rounding_integers, scorer, without_zeros
 from .trial import are_alike, has_small_sums, try_out
 
 _READERS = {
@@ -53,6 +53,8 @@ def model(trained: Any, dtype: str | None = None) -> Score:
             if single is None and not are_alike(score, in_32, reading, scalings, centres):
                 # Cuts on the training values themselves part the two types on any such row.
                 score = in_either_type(score, in_32, reading.cut_at is not Cuts.ON_SINGLES)
+            if reading.rounds_integers and not before:
+                score = rounding_integers(score)
             if reading.sparse_places:
                 score = without_zeros(score, list(reading.sparse_places))
     except Unsupported as reason:

@@ -35,7 +35,7 @@ class Reading:
     has_single_weights: bool = False
     would_keep_single: Callable[[], bool] = bool  # Whether 32-bit rows give such weights.
     sparse_places: Sequence[int] = ()  # Features whose zeros seem to have been left out.
-    rounds_rows: bool = False  # To 32 bits, but only if they have the type of its training data.
+    rounds_integers: bool = False  # To 32 bits, as it seems to have done in training.
 
 
 class Unsupported(Exception):

@@ -29,16 +29,10 @@ def read(model: Any) -> Reading:
     objective, *options = dump.get("objective", "custom").split()
     factor = math.prod(float(o.partition(":")[2]) for o in options if o.startswith("sigmoid:"))
     factor /= len(dump["tree_info"]) if dump["average_output"] else 1
-
-    def read_as(cut_at: Cuts) -> Reading:
-        forest = Forest(dump["max_feature_idx"] + 1, cut_at)
-        forest.roots += [_add(forest, tree["tree_structure"], factor) for tree in dump["tree_info"]]
-        return forest.reading(0.0, _LINKS.get(objective, ""), predict)
-
-    reading = read_as(Cuts.BETWEEN_DOUBLES)
-    if _has_rounded_integers(reading):
-        reading = read_as(Cuts.BETWEEN_SINGLES)
-        reading.rounds_rows = True
+    forest = Forest(dump["max_feature_idx"] + 1, Cuts.BETWEEN_DOUBLES)
+    forest.roots += [_add(forest, tree["tree_structure"], factor) for tree in dump["tree_info"]]
+    reading = forest.reading(0.0, _LINKS.get(objective, ""), predict)
+    reading.rounds_integers = _has_rounded_integers(reading)
     return reading
 
 

@@ -68,13 +68,17 @@ def _look_exact(trees: list[dict[str, Any]]) -> bool:
 
 def _sparse_places(reading: Reading) -> list[int]:
     """Features whose only split parts missing values from ones, as a sparse one-hot column's does.
-    Dense flags and counts would have been split above their zeros."""
-    if any(cut in (0, 0.5, 1) for _, cut in reading.cuts):
-        return []
+    A dense flag may matter only when it is missing, but others would have been split above their
+    zeros. Among other splits, one at 1 may as well lie above a half."""
     beyond_one = {to_float32(cut) for cut in (2.00001, 2.000001, -9.536743e-07)}
-    others = {feature for feature, cut in reading.cuts if cut not in beyond_one}
-    places = sorted({feature for feature, _ in reading.cuts} - others)
-    return places if len(places) > 1 else []  # A dense flag may matter only when it is missing.
+    others = {(feature, cut) for feature, cut in reading.cuts if cut not in beyond_one}
+    places = {feature for feature, _ in reading.cuts} - {feature for feature, _ in others}
+    at_zero = {feature for feature, cut in others if cut in (0, 0.5, 1)}
+    flags = at_zero - {feature for feature, cut in others if cut not in (0, 0.5, 1)}
+    numbers = len({feature for feature, _ in others})
+    # scikit-learn makes a matrix sparse if less than about a third of it is filled.
+    may_be_dense = bool(at_zero) or (numbers > 0 and 3 * (numbers + 1) >= reading.width)
+    return sorted(places) if len(places) > 1 + may_be_dense + 8 * len(flags) else []
 
 
 def _add_tree(forest: Forest, tree: dict[str, Any]) -> None:

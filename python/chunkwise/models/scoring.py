@@ -1,8 +1,9 @@
 """A trained model as plain Python. It travels with the jobs that use it, like their own code."""
 
 import math
+import sys
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 from ..errors import Refused
 
@@ -86,6 +87,12 @@ def scorer(
     return score
 
 
+def _refuse(what: str) -> NoReturn:
+    """In a job the event ends it, whatever it catches. `what` completes "a job may not ..."."""
+    sys.audit("chunkwise.refuse", what)
+    raise Refused(f"a job may not {what}")
+
+
 def in_either_type(double: Score, single: Score, trusts_doubles: bool) -> Score:
     """For a pipeline that does not show its type. If `trusts_doubles`, a row that no 32-bit floats
     stand for gets the library's score for those very numbers."""
@@ -96,8 +103,8 @@ def in_either_type(double: Score, single: Score, trusts_doubles: bool) -> Score:
             if trusts_doubles and value is not None and _needs_64_bits(float(value)):
                 return found
         if abs(found - single(features)) > 5e-7:
-            raise Refused(
-                "the model's score for a row depends on the type of its training data, which it "
+            _refuse(
+                "score a row that depends on the type of the model's training data, which it "
                 'does not show; pass dtype="float64" to chunkwise.model, or dtype="float32" if '
                 "numpy.asarray(X) has that type"
             )
@@ -111,6 +118,18 @@ def _needs_64_bits(value: float) -> bool:
     return abs(value) < 1e30 and rounded(value) != value and round(value, 6) != value
 
 
+def rounding_integers(inner: Score) -> Score:
+    """LightGBM rounds an array of integers to 32 bits, and takes one of floats as it is."""
+
+    def score(features: Sequence[Any]) -> float:
+        for value in features:
+            if value is None or isinstance(value, float):
+                return inner(features)
+        return inner([rounded(float(value)) for value in features])
+
+    return score
+
+
 def without_zeros(inner: Score, places: list[int]) -> Score:
     """For a model that took the zeros of a sparse matrix for missing values."""
 
@@ -118,10 +137,10 @@ def without_zeros(inner: Score, places: list[int]) -> Score:
         found = inner(features)
         for place in places:
             if features[place] is not None and float(features[place]) == 0.0:
-                raise Refused(
-                    f"the model only tells whether the feature at {place} is missing, as XGBoost "
-                    "does after training on a sparse matrix; pass None for all zeros that the "
-                    "matrix would leave out, or 1 for this zero if the matrix was dense"
+                _refuse(
+                    f"score a zero at {place}, where the model only tells whether the feature is "
+                    "missing, as XGBoost does after training on a sparse matrix; pass None for all "
+                    "zeros that the matrix would leave out, or 1 for this zero if it was dense"
                 )
         return found
 

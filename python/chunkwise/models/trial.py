@@ -24,7 +24,6 @@ def try_out(
 ) -> None:
     import numpy
 
-    single |= reading.rounds_rows
     rows = numpy.array(_rows(reading, scalings), "float32" if single else "float64")
     theirs, ours = numpy.ravel(predict(rows.copy())), list(map(score, rows.tolist()))
     # Large numbers may differ in their last bit.

@@ -82,7 +82,7 @@ _LIBRARY = {
     "string": """Template ascii_letters ascii_lowercase ascii_uppercase capwords digits hexdigits
         printable punctuation whitespace""",
     "struct": "calcsize error pack unpack unpack_from",
-    "sys": "float_info intern maxsize setrecursionlimit stderr stdout",
+    "sys": "audit float_info intern maxsize setrecursionlimit stderr stdout",
     "textwrap": "fill indent shorten wrap",
     "types": """FunctionType GenericAlias MappingProxyType MethodType NoneType SimpleNamespace
         UnionType""",
