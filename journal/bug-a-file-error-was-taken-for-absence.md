@@ -19,8 +19,11 @@
 - A part of a load is removed as damaged only if it can be read and still does not open.
 - An unreadable `cluster-id` is not replaced, and `up` does not remove the marks of a cluster whose folder it cannot inspect.
 
+**Tried first.** A read to see whether a new intake file's name is taken, and a listing on idle nodes. Those operations on a sound disk changed the course of two seeded tests,
+`ARollingRestartCopiesNothing` (one swap) and `BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce` (4% over its bound), which thus depend on their seeds. The check is now part of the append (`Disk::extend`).
+
 **Looked at and left.** A running node gives up a part that failed its check only when it has a sound copy from a peer in hand. An unreadable `commit-log-voters` is written again from the log.
 
 **Tests.** `tests/system/test_unreadable_files.py`.
 
-**Cost.** Two or four more `stat` calls for each write or sync, and one `open` for each new intake file. A file whose `stat` fails for good keeps its node from starting until it is removed. A part that comes back and is no longer needed may stay on disk until the next start.
+**Cost.** Two to four more `stat` calls for each write or sync. A write to an intake file that was changed under the node fails, and is sent again. A file whose `stat` fails for good keeps its node from starting until it is removed. A part that comes back and is no longer needed may stay on disk until the next start.

@@ -71,6 +71,7 @@ Task<> ChunkFiles::open() {
     } else {
       // It is not removed, and each scrub tries it again.
       CW_PROBE("ingest.file_unreadable");
+      has_strangers_ = true;
       spdlog::warn("not all of {} can be read, so its writes must be copied again",
                    file_name(number));
     }
@@ -154,21 +155,24 @@ Task<> ChunkFiles::write_forever() {
 }
 
 Task<> ChunkFiles::write(Group& group) {
-  // A file may have come back since the start.
-  while (newest_size_ == 0 && co_await env_.disk().read(file_name(newest_file_), 0, 0)) {
-    start_file();
-  }
   const uint64_t start = newest_size_;
-  newest_size_ += group.size;
   files_.insert(newest_file_);
   std::vector<Future<>> steps;
   steps.reserve(group.writes.size() + 1);
   for (Bytes& bytes : group.writes) {
-    steps.push_back(env_.disk().append(file_name(newest_file_), std::move(bytes)));
+    const uint64_t size = std::exchange(newest_size_, newest_size_ + bytes.size());
+    steps.push_back(env_.disk().extend(file_name(newest_file_), size, std::move(bytes)));
   }
   steps.push_back(env_.disk().sync(file_name(newest_file_)));
   for (const Future<>& step : steps) {
-    co_await step;
+    Result<> done = co_await attempt(as_task(step));
+    if (!done && done.error().code() == ErrorCode::kStale) {
+      // It may be an older file that has come back since the start.
+      if (start == 0 && &step == &steps.front()) files_.erase(newest_file_);
+      has_strangers_ = true;
+      throw Error(ErrorCode::kDiskFailure, "{}", done.error().what());
+    }
+    done.take();
   }
   for (auto& [id, place] : group.chunks) {
     place.file = newest_file_;
@@ -222,6 +226,7 @@ Task<bool> ChunkFiles::has(ChunkId id) {
 }
 
 Task<> ChunkFiles::scrub(bool all) {
+  if (places_.empty() && !has_strangers_) co_return;
   const Time began = env_.now();
   const std::set<uint64_t> known = files_;
   auto listed = co_await attempt(list_files(env_));

@@ -41,6 +41,9 @@ class Disk {
   virtual Future<> append(std::string name, Bytes bytes) = 0;
   virtual Future<> write(std::string name, uint64_t offset, Bytes bytes) = 0;
   virtual Future<> truncate(std::string name, uint64_t size) = 0;
+  // Appends only to a file of `size` bytes; a missing one has 0. Throws kStale, having changed
+  // nothing, unless it can tell that this is so.
+  virtual Future<> extend(std::string name, uint64_t size, Bytes bytes) = 0;
   // Makes the file's existence and all earlier changes to it durable.
   virtual Future<> sync(std::string name) = 0;
 

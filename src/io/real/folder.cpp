@@ -131,6 +131,22 @@ void Folder::write(const std::string& name, uint64_t offset, std::string_view by
   posix::write_at(*file, offset, bytes, path);
 }
 
+void Folder::extend(const std::string& name, uint64_t size, std::string_view bytes) {
+  const fs::path path = root_ / name;
+  const Result<> checked = capture([&] {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0) {
+      if (errno != ENOENT) posix::fail("inspect", path);
+      require_absent(name);
+    }
+    if (std::cmp_not_equal(status.st_size, size)) {
+      throw Error(ErrorCode::kStale, "{} is not as this node left it", path.string());
+    }
+  });
+  if (!checked) throw Error(ErrorCode::kStale, "{}", checked.error().what());
+  write(name, size, bytes);
+}
+
 void Folder::truncate(const std::string& name, uint64_t size) {
   require_root();
   const fs::path path = prepare(name);

@@ -19,6 +19,7 @@ class Folder {
 
   // A write at Disk::kToEnd appends.
   void write(const std::string& name, uint64_t offset, std::string_view bytes);
+  void extend(const std::string& name, uint64_t size, std::string_view bytes);
   void truncate(const std::string& name, uint64_t size);
   void sync(const std::string& name);
   void replace(const std::string& name, std::string_view contents);

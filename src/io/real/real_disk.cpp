@@ -66,6 +66,10 @@ Future<> RealDisk::append(std::string name, Bytes bytes) {
   return write(std::move(name), kToEnd, std::move(bytes));
 }
 
+Future<> RealDisk::extend(std::string name, uint64_t size, Bytes bytes) {
+  return submit({name}, [=, this, bytes = std::move(bytes)] { folder_.extend(name, size, bytes); });
+}
+
 Future<> RealDisk::write(std::string name, uint64_t offset, Bytes bytes) {
   return submit({name},
                 [=, this, bytes = std::move(bytes)] { folder_.write(name, offset, bytes); });

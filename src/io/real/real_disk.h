@@ -15,6 +15,7 @@ class RealDisk final : public Disk {
       : folder_(root), pool_(reactor, threads) {}
 
   Future<> append(std::string name, Bytes bytes) override;
+  Future<> extend(std::string name, uint64_t size, Bytes bytes) override;
   Future<> write(std::string name, uint64_t offset, Bytes bytes) override;
   Future<> truncate(std::string name, uint64_t size) override;
   Future<> sync(std::string name) override;

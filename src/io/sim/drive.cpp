@@ -31,6 +31,14 @@ void Drive::write(const std::string& name, uint64_t offset, std::string_view byt
   if (failed) throw failure("write", name, "Input/output error");
 }
 
+void Drive::extend(const std::string& name, uint64_t size, std::string_view bytes) {
+  const auto file = files_.find(name);
+  if ((file == files_.end() ? 0 : file->second.contents.size()) != size) {
+    throw Error(ErrorCode::kStale, "{} is not as this node left it", name);
+  }
+  write(name, size, bytes);
+}
+
 void Drive::truncate(const std::string& name, uint64_t size) {
   fail_with(faults_.failed_write, "truncate", name);
   File& file = files_[name];

@@ -143,6 +143,11 @@ Future<> Process::append(std::string name, Bytes bytes) {
   return write(std::move(name), kToEnd, std::move(bytes));
 }
 
+Future<> Process::extend(std::string name, uint64_t size, Bytes bytes) {
+  return on_drive({name},
+                  [=, this, bytes = std::move(bytes)] { drive_.extend(name, size, bytes); });
+}
+
 Future<> Process::write(std::string name, uint64_t offset, Bytes bytes) {
   return on_drive({name},
                   [=, this, bytes = std::move(bytes)] { drive_.write(name, offset, bytes); });

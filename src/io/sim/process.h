@@ -58,6 +58,7 @@ class Process final : public Env, Disk, Marks, Network {
   Future<std::invoke_result_t<Operation&>> on_drive(std::initializer_list<std::string> names,
                                                     Operation operation);
   Future<> append(std::string name, Bytes bytes) override;
+  Future<> extend(std::string name, uint64_t size, Bytes bytes) override;
   Future<> write(std::string name, uint64_t offset, Bytes bytes) override;
   Future<> truncate(std::string name, uint64_t size) override;
   Future<> sync(std::string name) override;
