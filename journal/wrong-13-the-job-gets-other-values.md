@@ -39,7 +39,10 @@ Stand-ins for every job would be simpler, but pieces cannot take them, so a thre
 A further independent tester (a model) found that a quotient of spans or a Fraction's product was taken for surely NumPy's, and so was rounded otherwise than in the release. Both now get stand-ins. It also found that a column was taken for a parameter of its name,
 and what `get` finds for its key; those jobs keep plain values.
 
-**Still open.** With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
+A further independent tester (a model) found more wrong answers. A plain bool that was added to a NumPy one was checked only as an attribute or a call; now every operand is, except a running total (`Counts`).
+A Timestamp that the job had moved to a zone with summer time was an hour off; sums in such a job are now checked, and stand-ins count in UTC. A span's text with `!s` and a width, or a format in a variable, and `print` to a file are checked too.
+
+**Still open.** A plain bool that starts a total inside a list or an object, as in `s = [t.flag]` and `s[0] += t.x > LIMIT`, counts to 2. With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
 raises `TypeError`, as for a Decimal that is compared with its integer. NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 
 Tests: `tests/client/test_modules.py`, `test_foreign_values.py` and `test_stand_ins.py`.

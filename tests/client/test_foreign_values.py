@@ -12,10 +12,12 @@ from chunkwise.packing.foreign import plain_value
 numpy, pandas = map(pytest.importorskip, ["numpy", "pandas"])
 
 VALUES = """
-import datetime, functools, heapq, itertools, json, numpy, operator, pandas, statistics
+import datetime, functools, heapq, io, itertools, json, numpy, operator, pandas, statistics
+import zoneinfo
 LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
+WINTER, NY = pandas.Timestamp("2026-02-01", tz="UTC"), zoneinfo.ZoneInfo("America/New_York")
 @dataclass
 class Options:
     floor: float
@@ -258,6 +260,22 @@ HIDDEN = [
     "return [Cents() * (t.x * LIMIT) for t in rows]",
     "return [f'{round(t.x * LIMIT, 2) = }' for t in rows]",
     "c = collections.Counter({t.id: t.x * LIMIT for t in rows})\nreturn c.total()",
+    "def odd(t): return t.id % 2 == 1\nn = 0\nfor t in rows:\n    a = odd(t)\n"
+    "    b = t.n > LIMIT\n    if a + b >= 2: n += 1\nreturn n",
+    "found = []\nfor t in rows:\n    a = t.name.endswith('1')\n    a += t.n > LIMIT\n"
+    "    found.append(int(a))\nreturn found",
+    "found = []\nfor t in rows:\n    a = t.n > LIMIT\n    a += t.name.endswith('1')\n"
+    "    found.append(int(a))\nreturn found",
+    "return [int((t.id > 3 and t.x > 0) + (t.n > LIMIT)) for t in rows]",
+    "return [int([t.name.endswith('1')][0] + (t.n > LIMIT)) for t in rows]",
+    "return (WINTER.astimezone(NY) + datetime.timedelta(60)).isoformat()",
+    "return (WINTER.replace(tzinfo=NY) + datetime.timedelta(35, 9000)).isoformat()",
+    "day = WINTER.astimezone(NY)\nday -= datetime.timedelta(200)\nreturn day.isoformat()",
+    "return (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER.astimezone(NY)).total_seconds()",
+    "return repr(LIMIT), (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER).total_seconds()",
+    "return f'{WEEK!s:>20}'",
+    "text = '%s ago'\nreturn text % WEEK",
+    "out = io.StringIO()\nprint(RATES, file=out)\nreturn out.getvalue()",
 ]
 
 
@@ -291,6 +309,10 @@ def test_an_overflow_in_the_library_is_refused(notebook):
 
 
 PARALLEL = [
+    "n = 0\nfor t in rows: n += t.n > LIMIT\nreturn int(n)",
+    "return counts(rows)",
+    "c = collections.Counter()\nfor t in rows: c[t.name] += t.n > LIMIT\nreturn int(c['n1'])",
+    "end = WINTER.astimezone(NY) + WEEK\nreturn sum(1 for t in rows if t.n < end.day)",
     "return [t.id for t in rows if t.x > LIMIT / 5]",
     "return collections.Counter(t.name for t in rows if t.x * RATES.get(t.name, 1) > 1)",
     "return collections.Counter(t.n > LIMIT for t in rows).most_common()",

@@ -12,6 +12,7 @@ import operator
 import random
 import statistics
 import types
+import zoneinfo
 
 import pytest
 
@@ -53,6 +54,7 @@ OTHERS = [
     *(decimal.Decimal("1.5"), fractions.Fraction(1, 3), datetime.timedelta(hours=5), {1}, 1j),
     *(datetime.datetime(2026, 2, 3), datetime.datetime(2026, 2, 3, tzinfo=datetime.UTC)),
     datetime.date(2026, 1, 1),
+    datetime.datetime(2026, 3, 7, 2, 30, tzinfo=zoneinfo.ZoneInfo("America/New_York")),
 ]
 BINARY = "add sub mul truediv floordiv mod pow and_ or_ xor lshift rshift eq ne lt le gt ge".split()
 UNARY = """-x; +x; ~x; abs(x); bool(x); int(x); float(x); str(x); repr(x); f"{x}"; f"{x:>9.2f}"
@@ -100,6 +102,12 @@ def outcome(plain, function, *arguments):
     return [(type(x).__name__, isinstance(x, int), repr(plain(x))) for x in results]
 
 
+def plain_in_any_zone(value):
+    plain = foreign.plain_value(value)
+    is_left = isinstance(plain, pandas.Timestamp) and not plain.nanosecond
+    return plain.to_pydatetime() if is_left else plain
+
+
 def differences(values, calls):
     of, plain_of = stand_ins(values)
     found, answered = [], 0
@@ -109,7 +117,7 @@ def differences(values, calls):
         except Refusal:
             continue
         answered += 1
-        if ours != (theirs := outcome(foreign.plain_value, function, *arguments)):
+        if ours != (theirs := outcome(plain_in_any_zone, function, *arguments)):
             found.append(f"{name} of {arguments}: {ours}, not {theirs}")
     assert answered > len(values)
     return "\n".join(found)

@@ -9,6 +9,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from .foreign import is_numpy_number
+from .foreign_routes import bindings, name_of
 
 _ARITHMETIC = ast.Add, ast.Sub, ast.Mult, ast.Pow, ast.Div, ast.FloorDiv, ast.Mod
 _EMPTY = {"{}", "Counter()", "defaultdict(float)", "defaultdict(int)"}
@@ -83,21 +84,54 @@ def _is_last_returned(use: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> bool:
 def converted_uses(body: list[ast.AST]) -> Iterator[ast.AST]:
     """The uses of a variable after `x = float(x)` or the like, here and in inner functions."""
     nodes = [node for statement in body for node in ast.walk(statement)]
-    bindings = collections.Counter(n.arg for n in nodes if isinstance(n, ast.arg))
+    bound = collections.Counter(n.arg for n in nodes if isinstance(n, ast.arg))
     for node in nodes:
         if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load):
-            bindings[node.id] += 1
+            bound[node.id] += 1
         elif isinstance(node, ast.Global | ast.Nonlocal):
-            bindings.update(node.names)
+            bound.update(node.names)
     for place, statement in enumerate(body):
         match statement:
             case ast.FunctionDef(_, _, inner) | ast.ClassDef(_, _, _, inner):
                 yield from converted_uses(list(inner))
             case ast.Assign(
                 [ast.Name(name)], ast.Call(ast.Name("float" | "int") | ast.Attribute(_, "item"))
-            ) if bindings[name] == 1:
+            ) if bound[name] == 1:
                 later = (node for each in body[place + 1 :] for node in ast.walk(each))
                 yield from (node for node in later if getattr(node, "id", "") == name)
+
+
+class Counts:
+    """Tells running totals, which a check would keep from folding, from what may be a bool."""
+
+    def __init__(self, nodes: list[ast.AST]) -> None:
+        self._given: dict[str, list[ast.expr]] = collections.defaultdict(list)  # By target's text.
+        self._filled: set[str] = set()
+        for node in nodes:
+            if isinstance(node, ast.arg):
+                self._given[node.arg].append(_UNKNOWN)
+            for target, value, depth in bindings(node):
+                self._given[ast.unparse(target)].append(_UNKNOWN if depth else value)
+                if isinstance(target, ast.Subscript):
+                    self._filled.add(ast.unparse(target.value))
+
+    def has(self, node: ast.expr, seen: frozenset[str] = frozenset()) -> bool:
+        match node:
+            case ast.Constant(value):
+                return type(value) in (int, float)
+            case ast.BinOp(_, op):
+                return isinstance(op, _ARITHMETIC)
+            case ast.IfExp(_, first, second):
+                return self.has(first, seen) and self.has(second, seen)
+            case ast.Call(ast.Attribute(container, "get"), [_, default]):
+                return ast.unparse(container) in self._filled and self.has(default, seen)
+            case ast.Call(ast.Name("max" | "min"), given):
+                return all(self.has(each, seen) for each in given)
+            case ast.Call(function):
+                return name_of(function) in ("float", "int", "len", "sum")
+        text = ast.unparse(node)
+        values = self._given.get(text, [_UNKNOWN])
+        return text in seen or all(self.has(each, seen | {text}) for each in values)
 
 
 class Certain:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from .agreed import IS_NEWER
-from .foreign_certain import Certain, converted_uses
+from .foreign_certain import Certain, Counts, converted_uses
 from .snippets import Edit, span
 from .values import SUPPORT
 
@@ -22,7 +22,7 @@ ALIAS = "_numpy_checks"  # Its name in the job's modules.
 # `doubt` returns only in a run that has stand-ins, and each edit then does what the job says.
 _HEAD = f"""\
 import builtins
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 IS_PLAIN = not {SUPPORT}.has_stand_ins
 plain = builtins if IS_PLAIN else {SUPPORT}
@@ -35,6 +35,12 @@ def holds(x, kinds):
     if not isinstance(x, (list, tuple, set, frozenset)):
         return not (x is None or isinstance(x, (str, int, float, date, timedelta, Decimal)))
     return any([isinstance(each, kinds) or holds(each, kinds) for each in x])
+def skips_an_hour(x, y, z):
+    if type(x) is not datetime: x, y = y, x
+    if not IS_PLAIN or type(x) is not datetime or x.tzinfo is None: return False
+    if type(y) is datetime: return x.tzinfo is y.tzinfo and x.utcoffset() != y.utcoffset()
+    real = z.astimezone(timezone.utc).astimezone(z.tzinfo)
+    return x.utcoffset() != z.utcoffset() or z.utcoffset() != real.utcoffset()
 def item(x):
     return x if type(x) is float or type(x) is int or type(x) is bool else x.item()
 def numpy_round(x, digits):
@@ -83,6 +89,11 @@ _CHECKS = {
     "total": ("x", "if type(x) is float or (FLAG and is_wide(x)): doubt()", "x"),
     "no_integer": ("x", "if type(x) is int: doubt()", "x"),
     "no_bool": ("x", "if type(x) is bool: doubt()", "x"),
+    "addend": ("x, y", "if type(x) is bool: doubt()", "y"),
+    "no_text": ("x", "if isinstance(x, str): doubt()", "x"),
+    # pandas counts the hours that pass, and datetime those on the clock.
+    "later": ("x, y", "if skips_an_hour(x, y, x + y): doubt()", "x + y"),
+    "earlier": ("x, y", "if skips_an_hour(x, y, x - y): doubt()", "x - y"),
     "no_span": ("x", "if type(x) is timedelta: doubt()", "x"),
     "shown": ("x", "if not isinstance(x, (str, int, float)) and holds(x, KINDS): doubt()", "x"),
     "shown_time": ("x", "if not isinstance(x, (str, int, float, date)): doubt()", "x"),
@@ -125,6 +136,13 @@ class Flow(NamedTuple):
 
 def _is_number(node: ast.AST) -> bool:
     return isinstance(node, ast.Constant) and isinstance(node.value, int | float)
+
+
+def _gives_a_zone(node: ast.AST) -> bool:
+    match node:
+        case ast.Call(ast.Attribute(_, name), _, keywords):
+            return name == "astimezone" or any(each.arg == "tzinfo" for each in keywords)
+    return False
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -177,6 +195,8 @@ class Checks:
         """`nodes` are all of the job's. `libraries` is from foreign.py."""
         self._flow, self._libraries, self._needs_stand_ins = flow, libraries, needs_stand_ins
         self._sure = Certain(params, variables, nodes)
+        self._counts = Counts(nodes)
+        self._changes_zones = any(_gives_a_zone(node) and flow.time(node) for node in nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
         self._hidden.update(n.arg for n in nodes if isinstance(n, ast.arg))
@@ -248,7 +268,17 @@ class Checks:
                 if flow.number(node):
                     return self._unchecked()
                 return self._in_place_of(_OF_TIMES[type(op)], node)
-            case ast.AugAssign(left, op, right) if type(op) in _OF_TIMES:
+            case ast.BinOp(left, ast.Mod(), right) if flow.time(right):
+                if flow.number(node):
+                    return self._unchecked()
+                return self._on_parts("no_text", [left])
+            case ast.BinOp(_, ast.Add() | ast.Sub() as op) if self._changes_zones and flow.time(
+                node
+            ):
+                if flow.truth(node.left) or flow.truth(node.right):
+                    return self._unchecked()
+                return self._in_place_of("later" if isinstance(op, ast.Add) else "earlier", node)
+            case ast.AugAssign(left, op, right) if type(op) in _OF_TIMES or self._changes_zones:
                 if flow.time(left) or flow.time(right):
                     return self._unchecked()
             case ast.Call(ast.Attribute(value, "total_seconds")) if flow.time(value):
@@ -258,11 +288,13 @@ class Checks:
                 return self._plan_operation(node, left, op, right)
             case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
                 return self._plan_update(left, op, right)
-            case ast.FormattedValue(value, _, None):
+            case ast.FormattedValue(value, conversion, spec) if not spec or conversion == ord("s"):
                 return self._plan_text([value])
             case ast.Call(_, given) if any(isinstance(each, ast.Starred) for each in given):
                 pass
-            case ast.Call(ast.Name("print"), given):
+            case ast.Call(ast.Name("print"), given, keywords):
+                if any(each.arg == "file" for each in keywords):
+                    return self._plan_text(given)
                 return self._on_parts("no_span", filter(flow.time, given))
             case ast.Call(ast.Name("str" | "format") | ast.Attribute(_, "format"), given):
                 return self._plan_text([*given, *(each.value for each in node.keywords)])
@@ -300,10 +332,9 @@ class Checks:
             return self._in_place_of("power", node, is_integer)
         if is_integer and isinstance(op, ast.Mult | ast.Pow | ast.LShift):
             return self._around("fits")
-        if isinstance(op, ast.Add | ast.Sub):  # Not a total, which a check would keep from folding.
+        if isinstance(op, ast.Add | ast.Sub):
             others = (b for a, b in ((left, right), (right, left)) if self._flow.truth(a))
-            fresh = (each for each in others if isinstance(each, ast.Attribute | ast.Call))
-            return self._on_parts("no_bool", [e for e in fresh if ".get(" not in ast.unparse(e)])
+            return self._on_parts("no_bool", [e for e in others if not self._counts.has(e)])
         return _NOTHING
 
     def _plan_update(self, left: ast.expr, op: ast.operator, right: ast.expr) -> Plan:
@@ -313,6 +344,10 @@ class Checks:
         kind = {ast.Mult: "factor" * is_integer, ast.LShift: "shift", ast.Pow: "exponent"}.get(
             type(op)
         )
+        if isinstance(op, ast.Add | ast.Sub):
+            if self._flow.truth(left) and not self._counts.has(right):
+                return self._on_parts("no_bool", [right])
+            kind = "addend" * (self._flow.truth(right) and not self._counts.has(left))
         if not kind:
             return _NOTHING
         if any(isinstance(each, ast.Call) for each in ast.walk(left)):  # It is evaluated again.

@@ -98,12 +98,12 @@ def _leaves(target: ast.expr) -> Iterator[ast.expr]:
         yield from _leaves(target.value) if isinstance(target, ast.Starred) else [target]
 
 
-def _bindings(node: ast.AST) -> Iterator[tuple[ast.expr, ast.expr, int]]:
+def bindings(node: ast.AST) -> Iterator[tuple[ast.expr, ast.expr, int]]:
     """Targets, each with its value and how deep in that value its own lies."""
     match node:
         case ast.Assign([ast.Tuple(targets)], ast.Tuple(values)) if len(targets) == len(values):
             for target, value in zip(targets, values):
-                yield from _bindings(ast.Assign([target], value))
+                yield from bindings(ast.Assign([target], value))
         case ast.Assign(targets, value):
             yield from ((x, value, x is not each) for each in targets for x in _leaves(each))
         case ast.AugAssign(target, op, value):
@@ -184,7 +184,7 @@ class Routes:
         return is_named_list or is_new_list(node)
 
     def _note(self, node: ast.AST) -> None:
-        for target, value, depth in _bindings(node):
+        for target, value, depth in bindings(node):
             if isinstance(target, ast.Subscript):
                 self.fills.append(Fill(value, target.value))
                 continue

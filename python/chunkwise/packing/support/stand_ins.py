@@ -323,10 +323,14 @@ def _as_time(value: Any) -> Any:
 
 def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
     x, y = plain_of(left), plain_of(right)
-    for each in x, y:
-        # In a zone with summer time, pandas adds hours otherwise than datetime does.
-        if (zone := getattr(each, "tzinfo", None)) and zone.utcoffset(None) is None:
-            own._refuse(f"a time in {zone}")
+    # pandas counts the hours that pass, and datetime those on the clock.
+    zone = getattr(x, "tzinfo", None) or getattr(y, "tzinfo", None)
+    x, y = (
+        each.astimezone(datetime.UTC)
+        if isinstance(each, datetime.datetime) and each.tzinfo
+        else each
+        for each in (x, y)
+    )
     is_scaled = isinstance(x, int | float) or isinstance(y, int | float)
     try:
         result = getattr(operator, f"__{name}__")(x, y)
@@ -344,7 +348,8 @@ def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
             or _is_wide(int(exact) * 1000)
         ):
             own._refuse_operation(name, left, right)
-    return _as_time(result)
+    is_zoned = zone and isinstance(result, datetime.datetime)
+    return _as_time(result.astimezone(zone) if is_zoned else result)
 
 
 def _compare_by_day(own: _Timestamp, name: str, _left: Any, other: Any) -> Any:
