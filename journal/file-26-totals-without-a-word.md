@@ -38,4 +38,4 @@ Another independent tester (a model) found three more.
 | 7 of 20 rollups of rounded amounts loaded | a total that is a cent off was a miss | one within a thousandth is a match, but no evidence |
 | all rollups that were sorted by amount, or had their totals in a block, loaded | groups were runs of adjacent rows | the rows with the gap stop the load if their sum is one to four times that of the rest, they are fewer, one has 14 bits, and none has a text of its own |
 
-The same 19 of 1,500 random plain files are refused before and after. A file with gaps and at most 10,000 rows is now read to its end a second time. A rollup that is both rounded and sorted may still load.
+In a short trial on random plain files, the same 19 were refused before and after. A file with gaps and at most 10,000 rows is now read to its end a second time. A rollup that is both rounded and sorted may still load.
