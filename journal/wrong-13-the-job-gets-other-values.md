@@ -42,6 +42,10 @@ and what `get` finds for its key; those jobs keep plain values.
 A further independent tester (a model) found more wrong answers. A plain bool that was added to a NumPy one was checked only as an attribute or a call; now every operand is, except a running total (`Counts`).
 A Timestamp that the job had moved to a zone with summer time was an hour off; sums in such a job are now checked, and stand-ins count in UTC. A span's text with `!s` and a width, or a format in a variable, and `print` to a file are checked too.
 
+That tester also found everyday jobs that the release had got right, and that were refused or sequential. Arithmetic on a short integer, such as `year - 1`, now has plain values and a check that the result fits.
+A float32 that is only converted is taken. Plain values now also do for a model's features, `quantiles`, a helper that fills its argument, the values of a dict whose keys are NumPy's, a plain member of settings, and an error that is never raised.
+These still get stand-ins, and so are sequential: a running total of short integers, `partial`, `csv.writer`, a `repr` that is reached and, from 3.12, a `sum` over a table that mixes both kinds of float.
+
 **Still open.** A plain bool that starts a total inside a list or an object, as in `s = [t.flag]` and `s[0] += t.x > LIMIT`, counts to 2. With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
 raises `TypeError`, as for a Decimal that is compared with its integer. NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 

@@ -18,9 +18,12 @@ LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
 WINTER, NY = pandas.Timestamp("2026-02-01", tz="UTC"), zoneinfo.ZoneInfo("America/New_York")
+YEAR, MONTHS = numpy.int32(2026), list(numpy.arange(4, dtype="int32"))
+WEIGHTS, SETTINGS = list(numpy.array([0.3, 1e-9, -0.2])), {"floor": LIMIT, "fee": 0.15}
 @dataclass
 class Options:
     floor: float
+    fee: float = 0.15
     def passes(self, t): return t.n > self.floor
 OPTIONS = Options(LIMIT)
 def scaled(x, by): return x * by
@@ -128,6 +131,8 @@ def test_an_error_of_numpys_is_raised(notebook):
     [
         "sum(1 for t in rows if t.x >= SINGLE)",
         "SMALL + SMALL",
+        "[SMALL * SMALL for t in rows]",
+        "float(SINGLE * 3)",
         "COUNT ** 30",
         "str((1 - LIMIT) ** 0.5)",
         "START.quarter",
@@ -221,6 +226,12 @@ EVERYDAY = [
 ]
 CENTS = "\nreturn [round(each, 2) for each in found]"
 HIDDEN = [
+    "n = 0\nfor t in rows: n += YEAR\nreturn n, repr(YEAR - 1)",
+    "return float(SINGLE), repr(LIMIT)",
+    "try: raise ValueError(f'{LIMIT!r}')\nexcept ValueError as error: return str(error)",
+    "by = {k: LIMIT for k in MONTHS}\nreturn [round(t.x * by[1], 2) for t in rows]",
+    "SETTINGS['fee'] = LIMIT\nreturn [round(t.x * SETTINGS['fee'], 2) for t in rows]",
+    "OPTIONS.fee = LIMIT\nreturn [round(t.x * OPTIONS.fee, 2) for t in rows]",
     "def add(d, v): d.append(v)\nfound = []\nfor t in rows: add(found, t.x * LIMIT)" + CENTS,
     "found = []\nalias = found\nfor t in rows: alias.append(t.x * LIMIT)" + CENTS,
     "import heapq\nfound = []\nfor t in rows: heapq.heappush(found, t.x * LIMIT)" + CENTS,
@@ -302,6 +313,22 @@ def test_a_value_is_followed_out_of_a_function_that_is_sent_in_a_list(notebook):
     modes_of_right_answer(notebook)
 
 
+@pytest.mark.skipif(numpy.__version__ < "2", reason="a Python integer widens its numbers")
+@pytest.mark.parametrize("value", ["sum(SMALL for t in rows)", "[YEAR * 10**7 for t in rows]"])
+def test_an_overflow_of_a_short_integer_is_refused(notebook, value):
+    define(notebook, f"return {value}")
+    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+        notebook.compare()
+
+
+def test_a_model_takes_features_that_numpy_has_scaled(notebook):
+    linear = pytest.importorskip("sklearn.linear_model")
+    trained = linear.LinearRegression().fit([[0.0, 1.0], [1.0, 0.0], [2.0, 2.0]], [1.0, 2.0, 4.0])
+    notebook.module.SCORE = chunkwise.model(trained)
+    define(notebook, "return sum(1 for t in rows if SCORE([t.x / LIMIT, t.n]) > 2)")
+    assert modes_of_right_answer(notebook) == {"parallel"}
+
+
 def test_an_overflow_in_the_library_is_refused(notebook):
     define(notebook, "return int(functools.reduce(operator.mul, [COUNT] * 30))")
     with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
@@ -309,6 +336,22 @@ def test_an_overflow_in_the_library_is_refused(notebook):
 
 
 PARALLEL = [
+    "return sum(1 for t in rows if t.id + 2000 >= YEAR - 1 and abs(t.n - MONTHS[2]) <= 1)",
+    "return collections.Counter((t.id - YEAR) * 12 + t.n for t in rows)",
+    "return sum(t.x * SMALL for t in rows)",
+    "n = 0\nfor t in rows: n += t.id + 2000 >= YEAR - 1\nreturn n",
+    "cut = float(SINGLE)\nreturn sum(1 for t in rows if t.x > cut)",
+    "by = {m: 0 for m in MONTHS}\nfor t in rows:\n    if t.n in by: by[t.n] += 1\nreturn by",
+    "return statistics.quantiles([t.x / LIMIT for t in rows])",
+    "if LIMIT < 0: raise ValueError(f'{LIMIT!r}')\nreturn [t.id for t in rows if t.n > LIMIT]",
+    "assert isinstance(LIMIT, (int, float))\nreturn [t.id for t in rows if t.n > LIMIT]",
+    "def add(d, k, v): d[k] = d.get(k, 0) + v\nby = {}\n"
+    "for t in rows: add(by, t.name, t.x / LIMIT)\nreturn by",
+    "return [round(t.x * OPTIONS.fee, 2) for t in rows if t.n > OPTIONS.floor]",
+    "return [round(t.x * SETTINGS['fee'], 2) for t in rows if t.n > SETTINGS['floor']]",
+    "return ','.join(map(str, WEIGHTS)), sum(1 for t in rows if t.x > WEIGHTS[0])",
+    "return [sum(a * b for a, b in zip(WEIGHTS, (1, t.x, t.n))) for t in rows]",
+    "return sum(max(0, t.x - LIMIT / 9) for t in rows)",
     "n = 0\nfor t in rows: n += t.n > LIMIT\nreturn int(n)",
     "return counts(rows)",
     "c = collections.Counter()\nfor t in rows: c[t.name] += t.n > LIMIT\nreturn int(c['n1'])",
@@ -340,6 +383,17 @@ PARALLEL = [
 def test_ordinary_jobs_have_plain_values_and_so_are_parallel(notebook, body):
     define(notebook, body)
     assert modes_of_right_answer(notebook) == {"parallel"}
+
+
+def test_the_plain_parts_of_parameters_keep_a_job_parallel(txns):
+    def job(rows, settings, edges):
+        fees = [round(t.x * settings["fee"], 2) for t in rows if t.n > settings["floor"]]
+        return fees, list(map(str, edges))
+
+    params = {"settings": {"floor": numpy.float64(1), "fee": 1.5}, "edges": [numpy.float64(2)]}
+    submitted = txns.submit(job, params)
+    assert submitted.result() == job(list(txns.scan()), **params)
+    assert {each["mode"] for each in submitted.receipt["passes"]} == {"parallel"}
 
 
 def test_a_loop_that_has_no_stand_in_is_still_a_pass(notebook):
@@ -429,4 +483,10 @@ def test_checked_arithmetic_stays_parallel_and_native(notebook):
 @pytest.mark.known_issue("wrong-13")
 def test_a_running_total_of_numpy_integers_wraps(notebook):
     notebook.run(f"{VALUES}\ndef job(rows): return int(COUNT * 10**18 + COUNT * 10**18)")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-13")
+def test_a_total_that_starts_as_a_bool_in_a_list_stops_at_true(notebook):
+    define(notebook, "s = [rows[1].name.startswith('n')]\ns[0] += 9 > LIMIT\nreturn int(s[0])")
     notebook.compare()

@@ -25,7 +25,7 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 NUMBERS = [
     *map(numpy.float64, [0, -0.0, 1, -2.5, 2.675, 1e-7, 1e16, 1e308, 2**53, "inf", "nan"]),
     *map(numpy.int64, [0, 1, -7, 25, 2**53 + 1, 2**63 - 1, -(2**63)]),
-    *(numpy.int8(100), numpy.True_, numpy.False_),
+    *(numpy.int8(100), numpy.int8(-128), numpy.int8(3), numpy.True_, numpy.False_),
 ]
 TIMES = [
     pandas.Timestamp("2026-01-01"),

@@ -86,7 +86,10 @@ def _plan_checks(packer: Packer, params: Mapping[str, Any], text: str | None) ->
         trees.append(ast.parse(text or ""))
     variables = [(place.name, variable.value) for place, variable in packer.bound.items()]
     definitions = [value for _, value in packer.definitions]
-    return foreign_uses.plan_checks(params, variables, definitions, trees, packer.values.foreign)
+    of_models = [each.tree for each, _, module in packer.sent if module == foreign_uses.SCORING]
+    return foreign_uses.plan_checks(
+        params, variables, definitions, trees, of_models, packer.values.foreign
+    )
 
 
 def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:

@@ -20,7 +20,7 @@ def is_foreign(value: Any, module: str, name: str) -> bool:
 
 
 def is_numpy_number(value: Any) -> bool:
-    return is_foreign(value, "numpy", "float64") or is_foreign(value, "numpy", "int64")
+    return is_foreign(value, "numpy", "float64") or kind_of(value) in (Kind.INT, Kind.SHORT_INT)
 
 
 def plain_value(value: Any) -> Any:
@@ -68,9 +68,19 @@ def times_equal_dates() -> bool:
     return "pandas" in sys.modules and sys.modules["pandas"].__version__.startswith("1.")
 
 
+def short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
+    """What each type of short integer among them can hold. Nothing, if one is a uint64, which
+    gives a float with other integers."""
+    kinds = {type(each) for each in samples.get(Kind.SHORT_INT, ())}
+    limits = list(map(sys.modules["numpy"].iinfo, kinds))
+    if not limits or any(each.max >= 2**63 for each in limits):
+        return 0, -1
+    return max(each.min for each in limits), min(each.max for each in limits)
+
+
 def libraries(
     samples: Mapping[Kind, list[Any]]
-) -> tuple[dict[str, tuple[str, ...]], int, int, bool]:
+) -> tuple[dict[str, tuple[str, ...]], int, int, bool, tuple[int, int]]:
     """The arguments of `describe_libraries` in support/stand_ins.py."""
     numpy, pandas = sys.modules["numpy"], sys.modules.get("pandas")
     usual = {Kind.FLOAT: numpy.float64(1), Kind.INT: numpy.int64(1), Kind.BOOL: numpy.True_}
@@ -85,7 +95,8 @@ def libraries(
         kinds[kind.name] = type(value).__name__, kind.value, text, names
     units = {getattr(each, "unit", "") for values in samples.values() for each in values}
     grain = 10**6 if "s" in units else 1000 if "ms" in units else 1
-    return kinds, grain, int(numpy.__version__.partition(".")[0]), times_equal_dates()
+    major = int(numpy.__version__.partition(".")[0])
+    return kinds, grain, major, times_equal_dates(), short_range(samples)
 
 
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:

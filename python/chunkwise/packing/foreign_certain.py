@@ -23,7 +23,7 @@ def _has_only_numpy_items(value: Any) -> bool:
     return all(map(is_numpy_number, value.values() if isinstance(value, dict) else value))
 
 
-def _held_functions(sent: Mapping[str, list[Any]]) -> set[str]:
+def held_functions(sent: Mapping[str, list[Any]]) -> set[str]:
     """The names of those that the job may call through a value."""
     waiting = [v for name, values in sent.items() for v in values if not _is_named(v, name)]
     found, seen = set(), set()
@@ -59,7 +59,7 @@ def _only_reads(use: ast.Name, parents: Mapping[ast.AST, ast.AST]) -> bool:
         case ast.Attribute(_, "get" | "items" | "keys" | "values") | ast.Compare():
             return True
         case ast.Call(
-            ast.Name("dict" | "len" | "sorted" | "sum")
+            ast.Name("dict" | "len" | "sorted" | "sum" | "zip")
         ) | ast.For() | ast.comprehension():
             return True
     return False
@@ -146,7 +146,10 @@ class Certain:
         self._values: dict[str, list[ast.expr]] = collections.defaultdict(list)
         self._items: dict[str, list[ast.expr]] = collections.defaultdict(list)
         self._results: dict[str, list[ast.expr]] = {}
-        self._held = _held_functions(sent)
+        self._sequences = {
+            name for name, values in sent.items() if all(type(v) in (list, tuple) for v in values)
+        }
+        self._held = held_functions(sent)
         self._note_functions(set(params), nodes, parents)
         for node in nodes:
             self._note_names(node, parents)
@@ -207,13 +210,27 @@ class Certain:
             return
         user = parents[node]
         if not isinstance(node.ctx, ast.Load):
-            self._values[node.id].append(_stored(node, user))
+            self._values[node.id].append(self._item_for(node, parents) or _stored(node, user))
             self._items[node.id] += [_UNKNOWN] * (len(getattr(user, "targets", ())) > 1)
         elif isinstance(user, ast.Subscript) and user.value is node:
             if isinstance(user.ctx, ast.Store):
                 self._items[node.id].append(_stored(user, parents[user]))
         elif not _only_reads(node, parents) and not _is_last_returned(node, parents):
             self._items[node.id].append(_UNKNOWN)
+
+    def _item_for(self, target: ast.Name, parents: Mapping[ast.AST, ast.AST]) -> ast.expr | None:
+        """If a loop takes it from a list that is sent."""
+        user = parents[target]
+        loop = parents[user] if isinstance(user, ast.Tuple) else user
+        items = getattr(loop, "iter", None)
+        match user, items:
+            case ast.Tuple(targets), ast.Call(ast.Name("zip"), given) if len(given) == len(targets):
+                has_star = any(isinstance(each, ast.Starred) for each in (*given, *targets))
+                items = None if has_star else given[targets.index(target)]
+            case ast.Tuple(), _:
+                return None
+        is_sent = isinstance(items, ast.Name) and items.id in self._sequences
+        return ast.Subscript(items, _UNKNOWN) if items and is_sent else None
 
     def is_numpy(self, node: ast.AST) -> bool:
         match node:
@@ -248,6 +265,8 @@ class Certain:
                 return self.is_numpy(node) or (either(left) and either(right))
             case ast.Call(ast.Name("abs"), [operand]):
                 return either(operand)
+            case ast.Call(ast.Name("max" | "min"), [first, second], []):
+                return either(first) and either(second)
             case ast.Call(ast.Name("sum"), [items], []):
                 return self.has_numpy_items(items)
         return self.is_numpy(node)

@@ -88,6 +88,8 @@ _CHECKS = {
     ),
     "total": ("x", "if type(x) is float or (FLAG and is_wide(x)): doubt()", "x"),
     "no_integer": ("x", "if type(x) is int: doubt()", "x"),
+    "short": ("x", "if type(x) is int and (x < LEAST or x > MOST): doubt()", "x"),
+    "no_whole": ("x", "if type(x) is int or type(x) is bool: doubt()", "x"),
     "no_bool": ("x", "if type(x) is bool: doubt()", "x"),
     "addend": ("x, y", "if type(x) is bool: doubt()", "y"),
     "no_text": ("x", "if isinstance(x, str): doubt()", "x"),
@@ -128,10 +130,13 @@ class Flow(NamedTuple):
 
     number: Holds
     integer: Holds
+    short: Holds
     truth: Holds
     time: Holds
     text: Holds
     plain: set[ast.AST]
+    plain_among: Callable[[list[ast.AST]], Iterable[ast.AST]]
+    telling: set[str]  # Dumps of errors and messages, which need stand-ins once they are made.
 
 
 def _is_number(node: ast.AST) -> bool:
@@ -143,6 +148,29 @@ def _gives_a_zone(node: ast.AST) -> bool:
         case ast.Call(ast.Attribute(_, name), _, keywords):
             return name == "astimezone" or any(each.arg == "tzinfo" for each in keywords)
     return False
+
+
+def _short_checks(nodes: list[ast.AST], is_short: Holds) -> dict[ast.AST, str]:
+    """A result must fit. A running total has no check of its own, so it may only take floats."""
+    checks: dict[ast.AST, str] = {}
+    totals: set[ast.AST] = set()
+    for node in nodes:  # Each comes before its parts.
+        match node:
+            case ast.Assign([target], ast.BinOp(left, ast.Add(), right) as total) if is_short(
+                total
+            ):
+                if ast.unparse(left) == ast.unparse(target) or ".get(" in ast.unparse(left):
+                    totals.add(total)
+                    checks[right] = "no_whole"
+            case ast.AugAssign(left, op, right) if is_short(left) or is_short(right):
+                if not isinstance(op, ast.Div):
+                    checks[right] = "no_whole"
+            case ast.Call(ast.Name("sum")) if is_short(node):
+                checks[node] = "no_whole"
+            case ast.BinOp() | ast.UnaryOp() | ast.Call(ast.Name("abs" | "round")):
+                if node not in totals and is_short(node):
+                    checks.setdefault(node, "short")
+    return checks
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -196,6 +224,7 @@ class Checks:
         self._flow, self._libraries, self._needs_stand_ins = flow, libraries, needs_stand_ins
         self._sure = Certain(params, variables, nodes)
         self._counts = Counts(nodes)
+        self._short_checks: dict[ast.AST, str] = {}
         self._changes_zones = any(_gives_a_zone(node) and flow.time(node) for node in nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
@@ -206,6 +235,7 @@ class Checks:
         )
         self._functions: dict[str, str] = {}  # Their names, by their text.
         self._openings: dict[ast.AST, str] = {}  # Calls whose last argument each node becomes.
+        self._errors: set[ast.AST] = set()
         self._lines: Sequence[str] = ()
 
     def module_text(self) -> str:
@@ -220,12 +250,19 @@ class Checks:
     def edits(self, body: list[Any], lines: Sequence[str]) -> list[Edit]:
         """Insertions at one place are in the order that they must have."""
         self._lines = lines
-        self._flow.plain.update(converted_uses(body))
+        nodes = [node for statement in body for node in ast.walk(statement)]
+        self._flow.plain.update(converted_uses(body), self._flow.plain_among(nodes))
+        self._short_checks = _short_checks(nodes, self._flow.short)
+        for node in nodes:
+            error = getattr(node, "exc", None) or getattr(node, "msg", None)
+            self._errors.update([error] if error and ast.dump(error) in self._flow.telling else [])
         return [edit for node in body for edit in self._edits(node)]
 
     def _function(self, kind: str, flag: bool = False, kinds: str = "") -> str:
         parameters, check, result = _CHECKS[kind]
         body = check.replace("FLAG", str(flag)).replace("KINDS", kinds)
+        least, most = self._libraries[-1]
+        body = body.replace("LEAST", str(least)).replace("MOST", str(most))
         text = f"({parameters}):\n{body}\nreturn {result}".replace("\n", "\n    ")
         return f"{ALIAS}.{self._functions.setdefault(text, f'{kind}_{len(self._functions)}')}"
 
@@ -235,7 +272,7 @@ class Checks:
 
     def _edits(self, node: ast.AST) -> Iterator[Edit]:
         own, openings, replacements = self._plan(node)
-        calls = [each for each in (self._openings.pop(node, ""), own) if each]
+        calls = [each for each in (self._openings.pop(node, ""), self._outer(node), own) if each]
         if calls and isinstance(node, ast.expr):
             yield _start(node), "".join(calls)
         self._openings |= openings
@@ -243,11 +280,16 @@ class Checks:
         for part in ast.iter_child_nodes(node):
             if part in editable:
                 yield from self._edits(part)
-            elif any(self._plan(each) != _NOTHING for each in ast.walk(part)):
+            elif any(self._plan(each) != _NOTHING or self._outer(each) for each in ast.walk(part)):
                 self._unchecked()
         yield from replacements
         if calls and isinstance(node, ast.expr):
             yield _end(node), ")" * len(calls)
+
+    def _outer(self, node: ast.AST) -> str:
+        if node in self._errors:
+            return f"({ALIAS}.doubt() or "
+        return f"{self._function(self._short_checks[node])}(" if node in self._short_checks else ""
 
     def _around(self, kind: str, flag: bool = False) -> Plan:
         return f"{self._function(kind, flag)}(", {}, []

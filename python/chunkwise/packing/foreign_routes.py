@@ -10,7 +10,7 @@ import datetime
 import decimal
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _STORE = frozenset("add append appendleft extend insert setdefault update".split())
 _STORE_IN_FIRST = frozenset("heappush heappushpop heapreplace insort insort_left".split())
@@ -34,7 +34,8 @@ _KNOWN_CALLS = frozenset(
         *"""abs all any bisect bisect_left bisect_right bool chain Decimal date datetime divmod
         float fmean format frozenset groupby harmonic_mean heapify heappop int iter len max mean
         median median_high median_low min next pairwise pow print pstdev pvariance range stdev str
-        sum timedelta variance dumps SimpleNamespace""".split(),
+        sum timedelta variance dumps isinstance quantiles
+        SimpleNamespace""".split(),
         *_STORE_IN_FIRST,
         *_CHOOSING,
         *_CALL_THEIR_FIRST,
@@ -69,6 +70,7 @@ class Fill(NamedTuple):
 
     value: ast.expr
     container: ast.expr
+    is_key: bool = False
 
 
 def name_of(node: ast.AST) -> str:
@@ -131,8 +133,11 @@ def _parameters(function: _Function) -> list[str]:
 
 
 class Routes:
-    def __init__(self, nodes: list[ast.AST], sent: set[str], has_defaultdict: bool) -> None:
-        """`sent` are the names of the values that the client sends."""
+    def __init__(
+        self, nodes: list[ast.AST], sent: set[str], held: set[str], has_defaultdict: bool
+    ) -> None:
+        """`sent` are the names of the values that the client sends, and `held` those of the
+        functions in such values."""
         self.parents = {part: node for node in nodes for part in ast.iter_child_nodes(node)}
         self.classes = {node.name: node for node in nodes if isinstance(node, ast.ClassDef)}
         self.flows: list[tuple[ast.expr, list[str]]] = []  # With the names that may get the value.
@@ -142,8 +147,11 @@ class Routes:
         self._functions: dict[str, list[_Function]] = collections.defaultdict(list)
         self._sources: dict[str, list[tuple[ast.expr, int]]] = collections.defaultdict(list)
         self._arguments = {node.arg for node in nodes if isinstance(node, ast.arg)} - sent
-        self._variables = self._arguments | {
+        self.variables = self._arguments | {
             node.id for node in nodes if isinstance(node, ast.Name) and type(node.ctx) is ast.Store
+        }
+        self.stored = {
+            n.attr for n in nodes if isinstance(n, ast.Attribute) and isinstance(n.ctx, ast.Store)
         }
         # Those that the job's code may give to an object, a class or a module.
         self.attributes = {
@@ -167,10 +175,35 @@ class Routes:
         for node in nodes:
             if isinstance(node, ast.Subscript) and not isinstance(node.slice, ast.Slice):
                 if isinstance(node.ctx, ast.Store) or has_defaultdict:  # That keeps any key.
-                    self.fills += [Fill(node.slice, node.value)] * (not self._is_list(node.value))
-        for value, container in self.fills:
+                    self.fills += [Fill(node.slice, node.value, True)] * (
+                        not self._is_list(node.value)
+                    )
+        for value, container, _ in self.fills:
             name, steps = _root_of(container)
             self._sources[name].append((value, -steps))
+        self._passed = self._passed_values(nodes, held)
+
+    def _passed_values(self, nodes: list[ast.AST], held: set[str]) -> dict[str, list[ast.expr]]:
+        """For the parameters of functions that are only called, by name and by position."""
+        users: dict[str, list[Any]] = collections.defaultdict(list)
+        for node in nodes:
+            user = self.parents.get(node)
+            name = node.name if isinstance(node, ast.alias) else name_of(node)
+            users[name].append(user if getattr(user, "func", None) is node else None)
+        passed: dict[str, list[ast.expr]] = collections.defaultdict(list)
+        unknown = {"self", "cls"}
+        for function in (node for node in nodes if isinstance(node, ast.FunctionDef | ast.Lambda)):
+            names, name = _parameters(function), getattr(function, "name", "")
+            calls = users[name] if name and name not in held else []
+            unknown.update(each.arg for each in function.args.kwonlyargs)
+            if calls and all(
+                c and len(c.args) == len(names) and self._fits(c, function) for c in calls
+            ):
+                for place, each in enumerate(names):
+                    passed[each] += [call.args[place] for call in calls]
+            else:
+                unknown.update(e.arg for e in ast.walk(function.args) if isinstance(e, ast.arg))
+        return {name: values for name, values in passed.items() if name not in unknown}
 
     def _is_list(self, node: ast.expr) -> bool:
         def is_new_list(value: ast.expr) -> bool:
@@ -257,9 +290,10 @@ class Routes:
         """What else may be, or hold, a container that lies that deep in `node`."""
         match node:
             case ast.Name(name) | ast.Attribute(_, name):
-                if name in self._arguments or name in self._functions:
+                if name in self._functions or name in self._arguments - self._passed.keys():
                     return None
                 found = [(value, depth + deeper) for value, deeper in self._sources[name]]
+                found += [(each, depth) for each in self._passed.get(name, ())]
                 if isinstance(node, ast.Attribute):  # A constructor may have been given it.
                     found += [(each, depth) for each in self._given_to_classes]
                 return list(found)
@@ -313,7 +347,7 @@ class Routes:
             if not (is_plain or named in _KNOWN_CALLBACKS or isinstance(each, ast.Constant)):
                 return False
         if isinstance(call.func, ast.Name):
-            return name in _KNOWN_CALLS and name not in self._variables
+            return name in _KNOWN_CALLS and name not in self.variables
         is_operator = name_of(getattr(call.func, "value", call)) == "operator"
         return name in _KNOWN_CALLS | _KNOWN_METHODS and not is_operator
 

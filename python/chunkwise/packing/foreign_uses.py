@@ -18,7 +18,7 @@ from typing import Any
 
 from ..errors import Refused
 from .foreign import Kind, common_kind, kind_of, libraries, times_equal_dates
-from .foreign_certain import converted_uses
+from .foreign_certain import converted_uses, held_functions
 from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
 from .foreign_routes import COMPREHENSIONS, Routes, name_of, parts
 from .values import is_standard
@@ -26,8 +26,18 @@ from .values import is_standard
 # What these give is plain, whatever they are given.
 _MAKE_PLAIN = frozenset(
     """bool float int len range str ceil floor trunc sqrt log log10 log2 exp isnan isclose fsum
-    date time total_seconds timestamp strftime isoformat weekday item Decimal timedelta""".split()
+    date time total_seconds timestamp strftime isoformat weekday item Decimal timedelta
+    isinstance""".split()
 )
+SCORING = "chunkwise.models.scoring"  # A model takes `float` of each feature.
+_SCALARS = int, float, str, bool, type(None)
+# A value of that kind is an instance of each of these just if its plain value is.
+_SEEN_ALIKE = {
+    Kind.FLOAT: {"bool", "float", "int", "str", "Number", "Real"},
+    Kind.INT: {"bool", "float", "str", "Integral", "Number", "Real"},
+    Kind.TIME: {"date", "datetime", "str"},
+    Kind.SPAN: {"float", "int", "str", "timedelta"},
+}
 _PARTS_OF_TIMES = frozenset("year month day hour minute second days seconds".split())
 _TAKE_NO_INTEGER = frozenset("Decimal dumps timedelta".split())  # Of NumPy's.
 _SEE_ALL = frozenset("eval exec globals locals".split())
@@ -51,7 +61,9 @@ class _Sent:
         self.attributes = {name for name, _ in others}  # The names that an object may have.
         self.has_defaultdict = False
         self.has_hidden = False  # An object of the library holds such a value.
+        self.values: dict[str, list[Any]] = collections.defaultdict(list)
         for name, value in *params.items(), *others:
+            self.values[name] += [] if value is inspect.Parameter.empty else [value]
             self.bare.update([name] if kind_of(value) else [])
             self._search(name, value)
 
@@ -82,6 +94,38 @@ def _members(value: Any) -> Iterator[tuple[str, Any]]:
     yield from ((key, each) for key, each in named.items() if isinstance(key, str))
     for field in *getattr(type(value), "__slots__", ()), *getattr(value, "_fields", ()):
         yield field, getattr(value, field, None)
+
+
+def _has_plain_member(value: Any, key: Any) -> bool:
+    members = value if type(value) is dict else dict(_members(value))
+    return key in members and type(members[key]) in _SCALARS
+
+
+def _plain_uses(sent: _Sent, nodes: list[ast.AST], routes: Routes) -> Iterator[ast.AST]:
+    """Those that give nothing of a library's, as the values that are sent show."""
+    changed = {to for value, targets in routes.flows for to in targets if name_of(value) != to}
+    for fill in routes.fills:
+        changed.update(routes.names_for(fill.container) or ())
+
+    def is_always(name: str, test: Callable[[Any], Any]) -> bool:
+        values = sent.values.get(name, ())
+        return bool(values) and name not in changed and all(map(test, values))
+
+    for node in nodes:
+        match node:
+            case ast.Attribute(ast.Name(name), key) | ast.Subscript(
+                ast.Name(name), ast.Constant(str(key))
+            ):
+                if key not in routes.stored and is_always(
+                    name, lambda v: _has_plain_member(v, key)
+                ):
+                    yield from (node, getattr(node, "value"))
+            case ast.Call(ast.Name("map"), [ast.Name("str"), ast.Name(name) as items]):
+                if is_always(name, lambda v: type(v) in (list, tuple) and common_kind(v)):
+                    yield items
+            case ast.Call(ast.Name(name)):
+                if is_always(name, lambda v: getattr(v, "__module__", "") == SCORING):
+                    yield node
 
 
 def _inside(definition: Any) -> Iterator[tuple[str, Any]]:
@@ -120,9 +164,16 @@ class _Uses:
     """Of the values of one kind."""
 
     def __init__(
-        self, kind: Kind, sent: _Sent, nodes: list[ast.AST], routes: Routes, plain: set[ast.AST]
+        self,
+        kind: Kind,
+        sent: _Sent,
+        nodes: list[ast.AST],
+        routes: Routes,
+        plain: set[ast.AST],
+        with_truths: bool = True,
     ) -> None:
-        """`plain` are uses of them that have been converted."""
+        """`plain` are uses that have been converted. `with_truths` follows comparisons too."""
+        self._with_truths = with_truths and kind not in (Kind.TIME, Kind.SPAN, Kind.TEXT)
         self._kind, self._bare, self._routes, self._plain = kind, sent.bare, routes, plain
         self._names = set(sent.holders[kind])
         self._attributes = routes.attributes | sent.attributes
@@ -134,24 +185,47 @@ class _Uses:
         self._make_plain = _MAKE_PLAIN - defined
         self._unknown_fills: list[ast.expr] = []
         flows, size = list(routes.flows), None
-        for value, container in routes.fills:
+        self._valued = set(self._names)  # The other names have it only as the key of a dict.
+        keys: set[ast.AST] = set()
+        for value, container, is_key in routes.fills:
             if (names := routes.names_for(container)) is None:
                 self._unknown_fills.append(value)
+            keys.update([value] if is_key and names == {getattr(container, "id", "")} else [])
             flows.append((value, list(names or ())))
         lambdas: list[ast.expr] = [node for node in nodes if isinstance(node, ast.Lambda)]
         for definition, name in sent.definitions:
             made: list[ast.expr] = lambdas if definition == "<lambda>" else [ast.Name(definition)]
             flows += [(each, [name]) for each in made]
-        while size != (size := len(self._names) + len(self._truths) + len(self._bools)):
+        growing = self._names, self._valued, self._truths, self._bools
+        while size != (size := sum(map(len, growing))):
             for value, targets in flows:
                 self._bools.update(targets if self._is_bool(value) else ())
-                self._names.update(targets if self.holds(value) else ())
+                if self.holds(value):
+                    self._names.update(targets)
+                    self._valued.update(() if value in keys or self._is_keyed(value) else targets)
                 self._truths.update(targets if self.is_truth(value) else ())
 
+    def _is_keyed(self, value: ast.expr) -> bool:
+        """Whether it is a new dict, given to a name, whose values hold nothing."""
+        match self._routes.parents.get(value):
+            case ast.Assign([ast.Name()], ast.DictComp(_, item)):
+                return not self.holds(item)
+            case ast.Assign([ast.Name()], ast.Call(ast.Attribute(_, "fromkeys"), [_, item])):
+                return not self.holds(item)
+        return False
+
     def holds(self, node: ast.AST) -> bool:
+        match node:
+            case _ if node in self._plain:
+                return False
+            case ast.Subscript(ast.Name(name)) if name not in self._valued:
+                return False
+            case ast.Call(ast.Attribute(ast.Name(name), "get" | "values"), given):
+                if name not in self._valued and not {"get", "values"} & self._names:
+                    return any(map(self.holds, given[1:]))
         is_other = isinstance(node, ast.Attribute) and node.attr not in self._attributes
         if name_of(node) in self._names and not is_other:
-            return node not in self._plain
+            return True
         if isinstance(node, ast.Call) and name_of(node.func) in self._make_plain - self._names:
             return False
         if isinstance(node, ast.Attribute) and node.attr in _PARTS_OF_TIMES and self._is_time:
@@ -160,7 +234,7 @@ class _Uses:
             is_plain = all(
                 isinstance(op, ast.In | ast.NotIn | ast.Is | ast.IsNot) for op in node.ops
             )
-            if is_plain or self._is_time or self._kind is Kind.TEXT:
+            if is_plain or not self._with_truths:
                 return False
         if isinstance(node, ast.JoinedStr) or isinstance(getattr(node, "op", None), ast.Not):
             return False
@@ -210,7 +284,7 @@ class _Uses:
         if isinstance(op, ast.Add | ast.Sub | ast.Mult):
             if any(map(self.is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
                 return True
-        return self._kind is Kind.SHORT_INT
+        return False
 
     def _differs(self, node: ast.AST) -> bool:
         match node:
@@ -221,9 +295,7 @@ class _Uses:
             case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
                 return self._operation_differs(op, left, right)
             case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
-                return self.is_truth(operand) or (
-                    self._kind is Kind.SHORT_INT and self.holds(operand)
-                )
+                return self.is_truth(operand)
             case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
                 is_none = any(getattr(each, "value", 0) is None for each in (left, right))
                 return not is_none and (self.is_truth(left) or self.is_truth(right))
@@ -241,15 +313,22 @@ class _Uses:
                 return name in self._names or _passes_on_an_argument(node, self._routes.parents)
             case ast.Name(name):
                 return name in _SEE_ALL
-            case ast.Call(function, given, keywords):
+            case ast.Call(function, given, keywords) if node not in self._plain:
                 given = [*given, *(each.value for each in keywords)]
                 return any(map(self.holds, given)) and self._call_differs(function, given)
         return False
 
     def _call_differs(self, function: ast.expr, given: list[ast.expr]) -> bool:
         name, is_integer = name_of(function), self._kind in (Kind.INT, Kind.SHORT_INT)
-        if name in ("sum", "prod", "abs", "pow", "divmod") and self._kind is Kind.SHORT_INT:
+        if (
+            name in ("prod", "pow", "divmod", "median", "quantiles")
+            and self._kind is Kind.SHORT_INT
+        ):
             return True
+        if name == "isinstance":
+            classes = set(map(name_of, getattr(given[-1], "elts", given[-1:])))
+            is_sent = getattr(given[0], "id", "") in self._bare - self._routes.variables
+            return not (is_sent and classes <= _SEEN_ALIKE.get(self._kind, set()))
         if name == "sum" and any(map(self.holds, given[1:])):
             return True
         if name in KEEP_THE_TYPE and not isinstance(given[0], ast.GeneratorExp | ast.ListComp):
@@ -263,14 +342,40 @@ class _Uses:
             return not isinstance(text, str) or "!" in text
         return name == "str" and self._shows_items(given[0])
 
-    def is_shown_alike(self, nodes: list[ast.AST]) -> bool:
-        """Whether plain values do, with the checks of foreign_checks.py."""
-        used = (node for node in nodes if isinstance(node, ast.expr) and self.holds(node))
-        return not (
-            any(map(self.holds, self._unknown_fills))
-            or any(map(self._differs, nodes))
-            or not all(map(self._routes.is_known_use, used))
-        )
+    def _used(self, nodes: list[ast.AST]) -> Iterator[ast.expr]:
+        return (node for node in nodes if isinstance(node, ast.expr) and self.holds(node))
+
+    def telling(self, nodes: list[ast.AST]) -> Iterator[ast.AST]:
+        """Where plain values may not do, even with the checks of foreign_checks.py."""
+        yield from filter(self.holds, self._unknown_fills)
+        yield from filter(self._differs, nodes)
+        for node in self._used(nodes):
+            if not (self._routes.parents[node] in self._plain or self._routes.is_known_use(node)):
+                yield node
+
+    def is_only_converted(self, nodes: list[ast.AST]) -> bool:
+        def is_harmless(node: ast.expr) -> bool:
+            match user := self._routes.parents[node]:
+                case ast.Call(
+                    ast.Name("float")
+                ) | ast.Subscript() | ast.For() | ast.comprehension():
+                    return node not in getattr(user, "ifs", [getattr(user, "slice", None)])
+                case ast.Call(function):
+                    return node is function
+                case ast.Attribute(_, name):
+                    return name in {"item", "values", *self._names}
+            return isinstance(getattr(node, "ctx", None), ast.Store)
+
+        return all(map(is_harmless, self._used(nodes))) and not any(map(self._differs, nodes))
+
+
+def _error_around(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> ast.AST | None:
+    """The error that is raised, or the message of an `assert`, if it is part of one."""
+    while user := parents.get(node):
+        if node in (getattr(user, "exc", None), getattr(user, "msg", None)):
+            return node
+        node = user
+    return None
 
 
 def plan_checks(
@@ -278,38 +383,53 @@ def plan_checks(
     variables: list[tuple[str, Any]],
     definitions: Iterable[Any],
     trees: list[ast.AST],
+    of_models: Iterable[ast.AST],
     samples: Mapping[Kind, list[Any]],
 ) -> Checks:
     """`samples` are of the values that are sent, of each kind."""
     own = [each for each in definitions if isinstance(each, type | FunctionType)]
     sent = _Sent(params, [*variables, *(pair for each in own for pair in _inside(each))])
-    if Kind.SHORT_FLOAT in samples:
+    nodes = [node for tree in trees for node in ast.walk(tree)]
+    plain = {use for tree in trees for use in converted_uses(getattr(tree, "body"))}
+    has_defaultdict = sent.has_defaultdict or any(name_of(n) == "defaultdict" for n in nodes)
+    routes = Routes(
+        nodes,
+        {*params, *(name for name, _ in variables)},
+        held_functions(sent.values),
+        has_defaultdict,
+    )
+    plain.update(_plain_uses(sent, nodes, routes), *map(ast.walk, of_models))
+    uses = {kind: _Uses(kind, sent, nodes, routes, plain) for kind in samples}
+    is_found = not sent.has_hidden and all(sent.holders[kind] for kind in samples)
+    if (singles := uses.get(Kind.SHORT_FLOAT)) and not (
+        is_found and singles.is_only_converted(nodes)
+    ):
         raise Refused(
             f"'{next(iter(sent.holders[Kind.SHORT_FLOAT]), 'a value')}' holds "
             f"{Kind.SHORT_FLOAT.value}, which rounds whatever it meets, and the cluster has no "
             "NumPy; convert it with item() or tolist()"
         )
-    nodes = [node for tree in trees for node in ast.walk(tree)]
-    plain = {use for tree in trees for use in converted_uses(getattr(tree, "body"))}
-    has_defaultdict = sent.has_defaultdict or any(name_of(n) == "defaultdict" for n in nodes)
-    routes = Routes(nodes, {*params, *(name for name, _ in variables)}, has_defaultdict)
-    uses = {kind: _Uses(kind, sent, nodes, routes, plain) for kind in samples}
-    is_found = not sent.has_hidden and all(sent.holders[kind] for kind in samples)
+    errors = {
+        _error_around(n, routes.parents) for each in uses.values() for n in each.telling(nodes)
+    }
+    is_read = errors and any(isinstance(node, ast.ExceptHandler) and node.name for node in nodes)
     # A Fraction takes NumPy's numbers, and gives plain floats.
     words = {*(name for name, _ in sent.definitions), *map(name_of, nodes)}
     words.update(node.name for node in nodes if isinstance(node, ast.alias))
-    is_alike = (
-        is_found
-        and "Fraction" not in words
-        and all(each.is_shown_alike(nodes) for each in uses.values())
-    )
+    is_alike = is_found and "Fraction" not in words and None not in errors and not is_read
 
     def of(kinds: Iterable[Kind], test: Callable[[_Uses, ast.AST], bool]) -> Callable[..., bool]:
         chosen = [uses[kind] for kind in kinds if kind in uses and is_alike]
         return lambda node: any(test(each, node) for each in chosen)
 
     numbers = Kind.FLOAT, Kind.INT, Kind.SHORT_INT, Kind.BOOL
+    shorts = None
+    if is_alike and Kind.SHORT_INT in samples:
+        shorts = _Uses(Kind.SHORT_INT, sent, nodes, routes, plain, with_truths=False)
     flow = Flow(
+        short=shorts.holds if shorts else lambda _: False,
+        plain_among=lambda among: _plain_uses(sent, among, routes),
+        telling={ast.dump(each) for each in errors if each and is_alike},
         number=of(numbers, _Uses.holds),
         integer=of([Kind.INT, Kind.SHORT_INT], _Uses.holds),
         truth=of(numbers, _Uses.is_truth),

@@ -141,7 +141,7 @@ class _Number(_Foreign):
         if digits is None:
             return round(self._plain())
         value, digits = float(self), operator.index(digits)
-        if not math.isfinite(value) or (digits >= 0 and isinstance(self, _Integer)):
+        if not math.isfinite(value) or (digits >= 0 and isinstance(self, _Whole)):
             return self
         if abs(digits) > 22 or abs(value) > 2**53:
             self._refuse(f"`round({self}, {digits})`")
@@ -170,7 +170,7 @@ class _Boxed(_Number):
         return self._value
 
 
-class _Integer(_Boxed):
+class _Whole(_Boxed):
     __slots__ = ()
     denominator = 1
     numerator = _Number.real
@@ -188,8 +188,24 @@ class _Integer(_Boxed):
         return self._rounded(ndigits)
 
 
-class _ShortInteger(_Integer):
+class _Integer(_Whole):
+    __slots__ = ()
+
+
+class _ShortInteger(_Whole):
     """Of any other width or sign."""
+
+    __slots__ = ()
+    _range = range(0)  # What all those that were sent can hold.
+
+    def _like(self, value: Any, operation: str) -> Any:
+        if int(value) not in self._range:
+            self._refuse(f"`{operation}` of {self}")
+        return _ShortInteger(value)
+
+
+class _ShortFloat(_Float):
+    """Only a job that does nothing but convert it gets one."""
 
     __slots__ = ()
 
@@ -224,7 +240,7 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
         return NotImplemented
     if type(other) not in (int, float, bool):
         is_sequence = isinstance(other, str | bytes | list | tuple)
-        if is_sequence and name == "mul" and isinstance(own, _Integer):
+        if is_sequence and name == "mul" and isinstance(own, _Whole):
             return operation(x, y)
         is_text = isinstance(other, str) and name in ("eq", "ne")
         if not is_text and (hasattr(other, "__len__") or isinstance(other, int | float | complex)):
@@ -232,7 +248,7 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
         result = operation(x, y)  # NumPy hands any other object its plain value.
         is_boxed = name in _COMPARISONS and not is_text if own._is_numpy_1 else is_text
         return _Bool(result) if is_boxed and other is not None else result
-    if _is_wide(other) and not (isinstance(own, _Integer) and name in _COMPARISONS):
+    if _is_wide(other) and not (isinstance(own, _Whole) and name in _COMPARISONS):
         own._refuse_operation(name, left, right)
     if float in (type(x), type(y)) or name == "truediv":
         x, y = float(x), float(y)
@@ -242,7 +258,7 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
     if type(x) is type(y) is bool:
         if name in ("add", "mul", "and", "or", "xor"):
             return _Bool(operation(x, y))
-    elif _ShortInteger not in (type(left), type(right)):
+    else:
         is_whole = type(x) is not float and name in ("pow", "lshift", "rshift")
         try:
             result = None if is_whole and not 0 <= y < 64 else operation(x, y)
@@ -250,6 +266,14 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
             pass
     if type(result) not in (int, float) or _is_wide(result):
         own._refuse_operation(name, left, right)
+    kinds = {type(left), type(right)}
+    if _ShortInteger in kinds and type(x) is not float:
+        stays_short = _Integer not in kinds and not (own._is_numpy_1 and kinds & {int})
+        held = all(each in _ShortInteger._range for each in (x, y, result))
+        if not _ShortInteger._range or (stays_short and not held):
+            own._refuse_operation(name, left, right)
+        if stays_short:
+            return _ShortInteger(result)
     return _Float(result) if type(result) is float else _Integer(result)
 
 
@@ -358,11 +382,16 @@ def _compare_by_day(own: _Timestamp, name: str, _left: Any, other: Any) -> Any:
 
 
 def describe_libraries(
-    kinds: dict[str, tuple[str, str, str, str]], grain: int, major: int, times_equal_dates: bool
+    kinds: dict[str, tuple[str, str, str, str]],
+    grain: int,
+    major: int,
+    times_equal_dates: bool,
+    short_range: tuple[int, int],
 ) -> None:
     """For each class: its name, its title in a refusal, the format of its `repr`, and the names
     that the real one has. `grain` is in microseconds, and `major` is NumPy's version."""
     _Number._is_numpy_1 = major < 2
+    _ShortInteger._range = range(short_range[0], short_range[1] + 1)
     if major < 2:
         setattr(_Bool, "__index__", _Bool.__int__)
     if times_equal_dates:
@@ -377,6 +406,7 @@ def describe_libraries(
 
 _CLASSES: dict[str, Any] = {
     "FLOAT": _Float,
+    "SHORT_FLOAT": _ShortFloat,
     "INT": _Integer,
     "SHORT_INT": _ShortInteger,
     "BOOL": _Bool,
@@ -387,4 +417,4 @@ _CLASSES: dict[str, Any] = {
 _give_operators(_Number, _operate_on_numbers, _SIGNS | _COMPARISONS)
 _give_operators(_Timestamp, _operate_on_times, ["add", "sub"])
 _give_operators(_Timedelta, _operate_on_times, "add sub mul truediv floordiv mod".split())
-numbers.Integral.register(_Integer)
+numbers.Integral.register(_Whole)
