@@ -9,6 +9,10 @@ join containers of one sort.
 
 **Fix.** Being a slice now flows with a value. `+=`, `|=` and an assignment to a slice take any iterable, including an instance whose `__iter__` or `__getitem__` they call unseen.
 
+That left other gaps, each a silent wrong answer: a comparison method that returns one of the job's objects, and a letter of a letter, which was taken for nothing at all. So the flow is no longer
+trusted alone. `ClassFlow::of` adds whatever the inference finds in the register, and every step that the inference does not understand becomes a stop. Inlining, assignments, hidden members and
+settings all ask there. A test of the class at every call was only reasoned about: it would read each accumulator, and a function other than the body cannot stop.
+
 **Tests.** `near/attributes.txt`.
 
 **Cost.** Items of such containers may be tested for more classes. The 600 jobs of `tests/unseen` kept their modes.

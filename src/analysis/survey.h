@@ -15,6 +15,8 @@ struct Survey {
   ~Survey() = default;
 
   bool changes_object_in(VariableIndex variable) const;
+  // All that each of the function's registers may hold.
+  std::vector<Abstract> registers_of(FunctionIndex function) const;
 
   const Loop loop;  // With the lowered loop's registers, labels and variables.
   const Inference inference;

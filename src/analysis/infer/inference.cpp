@@ -131,6 +131,9 @@ void Inferrer::run_function(FunctionIndex index) {
 
 void Inferrer::summarise() {
   result_.nans_may_meet = !meetings_.empty();
+  for (const Frame& frame : frames_) {
+    result_.parameters.push_back(frame.parameters);
+  }
   IndexSet loaded;
   for_each_instruction(loop_.body().body, [&](const Instruction& instruction) {
     Behaviour& behaviour = result_.behaviours[&instruction];

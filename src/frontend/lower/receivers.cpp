@@ -22,7 +22,7 @@ constexpr std::array kWalkers = {"__iter__", "__getitem__"};
 
 }  // namespace
 
-ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
+ClassFlow::ClassFlow(const LoweredLoop& loop) : loop_(loop), program_(loop.program) {
   unknown_ = make();
   at(unknown_).parts = {unknown_, unknown_};
   at(unknown_).ordered = true;
@@ -75,7 +75,17 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : program_(loop.program) {
 }
 
 std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, Register reg) {
-  const Set& set = at(register_set(function, reg));
+  if (!survey_) survey_.emplace(loop_);
+  if (!inferred_.contains(function)) inferred_[function] = survey_->registers_of(function);
+  const analysis::Abstract& value = inferred_[function].at(reg);
+  Set set = at(register_set(function, reg));
+  set.rest.none |= (value.kinds & analysis::kNone) != 0;
+  set.rest.other |= (value.kinds & ~analysis::kNone) != 0;
+  for (const uint32_t id : value.objects) {
+    const analysis::Object& object = survey_->inference.heap[id];
+    if (object.kind == Kind::kObject) set.classes.insert(object.index);
+    set.rest.other |= object.kind != Kind::kObject;
+  }
   return {set.classes, set.rest};
 }
 

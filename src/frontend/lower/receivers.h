@@ -5,14 +5,19 @@
 //
 // Values that may ever meet are put in one set (Steensgaard's method). Each set has two more sets,
 // for the items and the keys of its containers, and each attribute name has a set.
+//
+// That is only a first guess at a receiver, to which `of` adds whatever the inference finds. Pieces
+// run no step that the inference does not understand, so a way that is missed here loses no class.
 #pragma once
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "analysis/plan.h"
+#include "analysis/survey.h"
 
 namespace chunkwise {
 
@@ -88,7 +93,10 @@ class ClassFlow {
   void visit_library(const Instruction& call, Id result, const std::vector<Id>& arguments);
   void lose_track(Id result, std::span<const Id> arguments);
 
+  const LoweredLoop& loop_;
   const Program& program_;
+  std::optional<analysis::Survey> survey_;  // From the first question about a receiver.
+  std::map<FunctionIndex, std::vector<analysis::Abstract>> inferred_;  // By register.
   std::vector<Set> sets_;
   Id unknown_ = 0;  // What passed through code that is not followed. It holds its own items.
   std::vector<Id> variables_;
