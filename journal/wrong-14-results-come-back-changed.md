@@ -37,12 +37,16 @@ One node on three cores of a busy machine, 500,000 records, best of three in ms,
 
 A set that seemed too large to build was still streamed in any order. Now JSON gets the order from the members' hashes, if the set only grew. Otherwise the driver tries to build it, since the
 estimate of its size is several times too high, and the job ends with `LimitExceeded` and the advice to use `sorted()` if that fails. With 64 MiB for the job, the difference of sets of 300,000 and
-200,000 ints has its order (0.18 s, against 0.09 s in release 0.2). That of 400,000 and 267,000 is refused, where the release gave the right members. Sets of texts, bytes and times have no fixed
+200,000 ints has its order (0.18 s, against 0.09 s in release 0.2). Sets of texts, bytes and times have no fixed
 order in Python, and are streamed as before.
 
 To learn whether adding gives the same table, the driver made a second one. So with 64 MiB a set of 400,000 ints could no longer be returned. Past 100,000 members the table is now sent without
 that trial. The limit there is between 500,000 and 600,000 members, a little under the release's.
 
+That refused sets whose members the release had returned, such as the difference of 400,000 and 267,000 ints. So a driver that runs out while it builds the set now gets the third start, with a page
+file of up to 16 times the limit, and a set of under two members is not built. On a busy machine, with a node of 256 MiB and sets of 3 million members, six such jobs took 5 to 23 s and had
+CPython's order; release 0.2 took 0.7 to 6 s, and none had it. Operands past the page file, or on a node that has none, are still refused.
+
 Having the client apply the operators was only reasoned about. It would get operands that may be far larger than the result.
 
-Tests: `tests/client/test_returning.py`, `tests/system/test_returned_sets.py`, `test_sent_sets.py` and `tests/system/test_command_values.py`.
+Tests: `tests/client/test_returning.py`, `tests/system/test_returned_sets.py`, `test_sent_sets.py`, `test_page_files.py` and `tests/system/test_command_values.py`.

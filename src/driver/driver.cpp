@@ -92,12 +92,13 @@ struct Lessons {
 
 class Job {
  public:
-  Job(const JobRequest& request, TableLink& table, const SendPart& send, JobOutcome& outcome)
-      : request_(request), table_(table), send_(send), outcome_(outcome) {}
+  Job(const JobRequest& request, TableLink& table, const SendPart& send, const Restarts& restarts,
+      JobOutcome& outcome)
+      : request_(request), table_(table), send_(send), restarts_(restarts), outcome_(outcome) {}
 
   // Each restart gives up something that caused it, so there are few.
-  void run(const Restarts& restarts) {
-    if (!restarts.lessons.empty()) lessons_ = decode<Lessons>(restarts.lessons);
+  void run() {
+    if (!restarts_.lessons.empty()) lessons_ = decode<Lessons>(restarts_.lessons);
     compile();
     for (;;) {
       try {
@@ -109,7 +110,7 @@ class Job {
         if (unfaithful.note) lessons_.notes.push_back(*unfaithful.note);
       }
       if (std::exchange(sending_, false)) send_({.first = true});
-      if (restarts.has_left_trace && restarts.has_left_trace()) {
+      if (restarts_.has_left_trace && restarts_.has_left_trace()) {
         throw StartElsewhere{encode(lessons_)};
       }
     }
@@ -186,8 +187,10 @@ class Job {
     const bool stays_held =
         entries && entries->held && (request_.save_as || can_stream(*entries, format));
     if (!stays_held) {
-      if (entries && entries->held && is_any_set(value))
+      if (entries && entries->held && is_any_set(value)) {
+        if (restarts_.wish_for_pages) restarts_.wish_for_pages();
         StandIn::of(value)->fill("its order in the job's result", kSortInstead);
+      }
       value = real_object(value, "the job's result");
       // A lazy result would need the table after the job has ended.
       if (PyIter_Check(value.ptr()) != 0 || Py_TYPE(value.ptr()) == Py_TYPE(table.object().ptr())) {
@@ -225,6 +228,7 @@ class Job {
   const JobRequest& request_;
   InterruptingLink table_;
   const SendPart& send_;
+  const Restarts& restarts_;
   JobOutcome& outcome_;
   bool sending_ = false;  // A run that is given up may have sent parts.
   JobSource source_;
@@ -268,7 +272,7 @@ JobOutcome run_job(const JobRequest& request, TableLink& table, SendPart send,
     release_plans();
     std::optional<JobRequest> extended;
     if (!request.tables.empty()) extended = with_second_tables(request);
-    Job(extended ? *extended : request, table, send, outcome).run(restarts);
+    Job(extended ? *extended : request, table, send, restarts, outcome).run();
     if (!outcome.exception) outcome.value.insert(0, kept);
   } catch (const Error& error) {
     fail(error);

@@ -53,6 +53,8 @@ class JobLink {
   virtual Task<MachineCode> machine_code(Bytes /*program*/) { co_return MachineCode(); }
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
+  // The driver must fit something whole, so page files may help if it runs out.
+  virtual void note_uncut_state() {}
   // Told now and then how much processor time the driver has used since the last call. Says
   // whether it should be paused until the next.
   virtual bool should_pause(Duration /*computed*/) { return false; }

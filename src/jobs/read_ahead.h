@@ -21,6 +21,7 @@ class ReadAhead final : public JobLink {
   }
   exchange::Space& space() override { return link_.space(); }
   JobMemory memory() override { return link_.memory(); }
+  void note_uncut_state() override { link_.note_uncut_state(); }
   bool should_pause(Duration computed) override { return link_.should_pause(computed); }
   uint64_t rough_size() override { return link_.rough_size(); }
   Task<> take_result(ResultPart part) override { return link_.take_result(std::move(part)); }

@@ -36,6 +36,7 @@ class Reader final : public JobLink {
     return {space_->id(), [this] { return context_.bytes_in_node(space_->id()); }, thrift_,
             point_.started};
   }
+  void note_uncut_state() override { has_uncut_state_ = true; }
   bool should_pause(Duration computed) override;
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
@@ -100,7 +101,7 @@ class Reader final : public JobLink {
   std::optional<JobOrder::Claim> claim_;
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
-  bool has_uncut_state_ = false;  // Some piece of a scratch table must fit in one process.
+  bool has_uncut_state_ = false;  // A piece of a scratch table, or a set, must fit one process.
   TableId reading_table_;
   KeySet reading_;
   std::optional<Obstacle> obstacle_;

@@ -78,7 +78,8 @@ void serve_one_job(Pipe& node, size_t untouched) {
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const auto send = [&](const ResultPart& part) { link.send(part); };
   const Restarts restarts{std::move(start.lessons),
-                          [&] { return digest_shared_state() != untouched; }};
+                          [&] { return digest_shared_state() != untouched; },
+                          [&] { node.send_now(encode(FromDriver(UncutState{}))); }};
   const Bytes outcome = encode(FromDriver(run_job(start.request, link, send, restarts)));
   if (outcome.size() > kLongMessageBytes) link.send({.outcome_bytes = outcome.size()});
   try {

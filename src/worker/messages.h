@@ -84,8 +84,14 @@ struct Compile {
   CW_FIELDS(program)
 };
 
+// The driver is about to build something that cannot be cut.
+struct UncutState {
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,
-                                JobOutcome, Compile, StartElsewhere>;
+                                JobOutcome, Compile, StartElsewhere, UncutState>;
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 

@@ -78,6 +78,9 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     } else if (const auto* drop = std::get_if<Drop>(&message)) {
       drop->table ? link.space().drop(*drop->table) : link.space().drop_runs();
       continue;
+    } else if (std::holds_alternative<UncutState>(message)) {
+      link.note_uncut_state();
+      continue;
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {

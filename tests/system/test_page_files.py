@@ -63,3 +63,17 @@ def test_a_self_join_whose_hub_is_past_the_limit_gets_page_files(start_cluster):
     assert identical(run.result(), large_jobs.triangles(payments, floor=0.01, k=20))
     assert {each["mode"] for each in run.receipt["passes"]} == {"parallel"}
     assert probe(cluster, "worker.paged") > 0
+
+
+def odd_ones_out(rows):
+    return {t.id * 7919 % 1_000_007 * 64 for t in rows} - {t.id * 128 for t in rows if t.id % 3}
+
+
+def test_a_returned_set_whose_operands_are_past_the_limit_gets_a_page_file(start_cluster):
+    cluster = start_cluster(1, workers=2, job_memory_bytes="64M")
+    rows = list(map(namedtuple("Row", "id"), range(1_000_000)))
+    table = cluster.connect().create_table("numbers", {"id": "int"}, "id")
+    table.load(row._asdict() for row in rows)
+    is_in_order = list(table.run(odd_ones_out)) == list(odd_ones_out(rows))
+    assert is_in_order
+    assert probe(cluster, "worker.paged") > 0

@@ -3,9 +3,12 @@
 import copy
 import inspect
 import json
+import shutil
+import tempfile
 from collections import defaultdict
 
 import pytest
+from local_cluster import LocalCluster
 
 import chunkwise
 
@@ -31,6 +34,10 @@ def combined(rows):
 
 def in_order(rows):
     return sorted({t.id for t in rows} - {t.id for t in rows if t.id % 3 == 1})
+
+
+def one_left(rows):
+    return {t.id for t in rows} - {t.id for t in rows if t.id != 7}
 
 
 def combined_texts(rows):
@@ -95,15 +102,33 @@ JOBS = [grown, grown_in_a_loop, frozen, combined, of_keys, shrunk, by_key, by_ke
 JOBS += [by_key_with_removals, listed, copies, nested, texts]
 
 
+def load(cluster, count):
+    table = cluster.connect().create_table("numbers", {"id": "int", "n": "int", "x": "float"}, "id")
+    table.load({"id": i, "n": i * 7919 % (count + 7), "x": i % 5 / 4} for i in range(count))
+    return table
+
+
 @pytest.fixture
 def table_of(start_cluster):
     def make(count, **settings):
-        db = start_cluster(1, hold_above=100, workers=2, **settings).connect()
-        table = db.create_table("numbers", {"id": "int", "n": "int", "x": "float"}, "id")
-        table.load({"id": i, "n": i * 7919 % (count + 7), "x": i % 5 / 4} for i in range(count))
-        return table
+        return load(start_cluster(1, hold_above=100, workers=2, **settings), count)
 
     return make
+
+
+@pytest.fixture
+def without_page_files():
+    """A folder in memory has none."""
+    if shutil.disk_usage("/dev/shm").free < 1 << 30:
+        pytest.skip("/dev/shm is too small for a node")
+    settings = {"hold_above": 100, "workers": 2, "job_memory_bytes": "64M"}
+    cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm"), 1, settings)
+    try:
+        cluster.up()
+        yield cluster
+        cluster.check_stalls()
+    finally:
+        cluster.destroy()
 
 
 def test_held_sets_come_back_in_their_order(table_of):
@@ -118,12 +143,13 @@ def test_a_set_made_from_sets_too_large_for_the_driver_has_its_order(table_of):
     assert is_in_order
 
 
-def test_a_set_whose_order_cannot_be_found_is_refused_with_the_reason(table_of):
-    table = table_of(1_000_000, job_memory_bytes="64M")
+def test_a_set_whose_order_cannot_be_found_is_refused_with_the_reason(without_page_files):
+    table = load(without_page_files, 1_000_000)
     with pytest.raises(chunkwise.LimitExceeded, match=r"order.*use sorted\(\)"):
         table.run(combined)
     assert len(table.run(in_order)) == 666_667
     assert len(table.run(combined_texts)) == 333_334
+    assert table.run(one_left) == {7}
 
 
 @pytest.mark.parametrize("job", [grown, combined])

@@ -159,7 +159,7 @@ bool has_fixed_order(const Type& members) {
 // order that Python fixes is worth a try even if the set may not fit.
 bool is_built_for_its_order(const ResultEntries& entries, ResultFormat format) {
   const HeldRemote& held = *entries.held;
-  if (!PyAnySet_Check(entries.like.ptr())) return false;
+  if (!PyAnySet_Check(entries.like.ptr()) || entries.size < 2) return false;
   if (!held.fits_with_operands() &&
       (held.can_list_in_order() || !has_fixed_order(held.key_type()))) {
     return false;
