@@ -56,8 +56,8 @@ struct Inference {
   Kinds compared = 0;  // Of kForeign and kBuilt: what the loop may compare or hash.
   std::unordered_map<const Instruction*, Behaviour> behaviours;
   std::vector<Abstract> registers;  // Of the body: all that each may hold.
-  std::vector<std::vector<Abstract>>
-      parameters;  // By function, after its captures, if it is called.
+  // By function: its captures and parameters, if it is called.
+  std::vector<std::vector<Abstract>> parameters;
 
   // By variable.
   std::vector<Abstract> variables;
