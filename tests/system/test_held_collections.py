@@ -1,6 +1,7 @@
 """What an analyst is told about the collections that stay in the cluster."""
 
 from collections import defaultdict
+from itertools import cycle
 
 import pytest
 from ledgers import FIXED_RANGES
@@ -85,3 +86,34 @@ def test_collections_too_large_for_the_driver_are_changed_and_zipped(start_clust
     submitted = table.submit(job)
     is_right = submitted.result() == job(list(table.scan()))
     assert is_right and len(submitted.receipt["passes"]) < 20
+
+
+def medals(txns):
+    rows = []
+    for t in txns:
+        rows.append([t.id * 7919 % 130_007])
+    rows.sort(reverse=True)
+    podium = [(medal, row[0]) for medal, row in zip(["gold", "silver"], rows, strict=False)]
+    return podium, rows[-1]
+
+
+def scale_in_place(txns):
+    amounts = []
+    for t in txns:
+        amounts.append(t.id)
+    last = {}
+    for t in txns:
+        last[str(t.id).ljust(200, ".")] = t.id
+    for i, (amount, weight) in enumerate(zip(amounts, cycle([1, 2]))):
+        amounts[i] = amount * weight
+    return sum(amounts), len(last)
+
+
+@pytest.mark.parametrize("job", [medals, scale_in_place])
+def test_a_zipped_list_that_cannot_stay_is_filled_alone(start_cluster, job):
+    db = start_cluster(1, workers=2, job_memory_bytes="32M").connect()
+    table = db.create_table("payments", {"id": "int"}, "id")
+    table.load({"id": i} for i in range(130_000))
+    submitted = table.submit(job)
+    assert submitted.result() == job(list(table.scan()))
+    assert "cannot stay" not in str(submitted.receipt["collections"])

@@ -18,6 +18,9 @@ namespace {
 // A longer slice stays in the cluster.
 constexpr Py_ssize_t kLongestFetchedSlice = 20'000;
 
+// The name under which an update of a real dict's copy is banned, like a model.
+constexpr const char* kUpdatedCopies = "<updated copies>";
+
 py::object slice_of(py::handle list, py::handle slice) {
   StandIn& self = *StandIn::of(list);
   Py_ssize_t start = 0;
@@ -119,8 +122,19 @@ py::object update_entries(py::handle left, py::handle right) {
   // An empty Counter takes the counts as they are.
   const char* model = counts && py::len(left) > 0 ? "with_counts" : "with_entries";
   const std::string name = stand_in_behind(is_stand_in(left) ? left : right)->name();
-  if (is_stand_in(left)) fetch_keys_of_real(left, right);
-  return gather_held(model, name, py::make_tuple(left, right.attr("items")(), !is_stand_in(left)));
+  // A copy would lack a Counter's own attributes.
+  const bool copies = !is_stand_in(left);
+  if (copies && (current_run().banned.contains(kUpdatedCopies) ||
+                 py::len(py::getattr(left, "__dict__", py::dict())) > 0)) {
+    return {};
+  }
+  if (!copies) fetch_keys_of_real(left, right);
+  try {
+    return gather_held(model, name, py::make_tuple(left, right.attr("items")(), copies));
+  } catch (const py::error_already_set& error) {
+    if (!copies || job_interrupted() || error.matches(PyExc_MemoryError)) throw;
+    give_up_model(kUpdatedCopies);  // What was done before the exception is only in the copy.
+  }
 }
 
 py::object extend_list(py::handle left, py::handle right) {

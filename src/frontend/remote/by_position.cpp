@@ -92,8 +92,11 @@ py::object zip_in_order(py::handle zip, std::span<PyObject* const> arguments, Py
   const auto must_stay = [](py::handle list) {
     return is_held_list(list) && StandIn::of(list)->must_stay();
   };
-  if (std::ranges::none_of(arguments, must_stay) || std::ranges::any_of(arguments, is_deferred))
+  if (std::ranges::none_of(arguments, must_stay) || std::ranges::any_of(arguments, is_deferred) ||
+      current_run().banned.contains(kZipsInOrder)) {
     return {};
+  }
+  current_run().has_zipped_in_order = true;
   auto [sources, keywords] = unpack_call(arguments, names);
   for (size_t i = 0; i < arguments.size(); ++i) {
     sources[i] =

@@ -17,6 +17,9 @@ namespace chunkwise {
 // The name under which stand-ins are banned, like a model.
 inline constexpr const char* kStandIns = "<stand-ins>";
 
+// Likewise for a `zip` that leaves its lists in the cluster. That is given up first.
+inline constexpr const char* kZipsInOrder = "<zips in order>";
+
 // The advice when a set is filled only for its order.
 inline constexpr const char* kSortInstead = "use sorted() on the set";
 
