@@ -155,7 +155,6 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
 - wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
 - wrong-22: [Models whose library changed the training rows](wrong-22-models-of-sparse-matrices.md)
-- wrong-40: [`is` and `id` on a second table's records](wrong-40-identity-of-a-second-tables-records.md)
 - wrong-41: [Records that pose as dicts could not be rebuilt](wrong-41-records-that-pose-as-dicts.md)
 - wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
 - wrong-43: [A job that started again kept its changes to the library](wrong-43-a-restart-kept-changes-to-the-library.md)
@@ -349,8 +348,10 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
 - [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
+- [An update from a held dict was lost whole when it raised midway](bug-updates-of-a-copy.md)
 - [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
+- [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
 
 ## Bugs: methods and decisions
 

@@ -1,7 +1,6 @@
 """What an analyst is told about the collections that stay in the cluster."""
 
 from collections import defaultdict
-from itertools import cycle
 
 import pytest
 from ledgers import FIXED_RANGES
@@ -104,13 +103,26 @@ def scale_in_place(txns):
     last = {}
     for t in txns:
         last[str(t.id).ljust(200, ".")] = t.id
-    for i, (amount, weight) in enumerate(zip(amounts, cycle([1, 2]))):
+    for i, (amount, weight) in enumerate(zip(amounts, [1, 2] * 65_000, strict=True)):
         amounts[i] = amount * weight
     return sum(amounts), len(last)
 
 
-@pytest.mark.parametrize("job", [medals, scale_in_place])
-def test_a_zipped_list_that_cannot_stay_is_filled_alone(start_cluster, job):
+def watch_list(txns):
+    last = {}
+    for t in txns:
+        last[str(t.id).ljust(200, ".")] = t.id
+    reported = []
+    for t in txns:
+        if t.id % 5 == 0:
+            reported.append(t.id * 7)
+    watched = {t.id for t in txns if t.id % 4 == 0} - {t.id for t in txns if t.id % 20 == 0}
+    watched.update(reported)
+    return [n for n in watched if n % 50_000 == 0], len(last), last.get("a")
+
+
+@pytest.mark.parametrize("job", [medals, scale_in_place, watch_list])
+def test_a_list_that_cannot_stay_is_filled_alone(start_cluster, job):
     db = start_cluster(1, workers=2, job_memory_bytes="32M").connect()
     table = db.create_table("payments", {"id": "int"}, "id")
     table.load({"id": i} for i in range(130_000))

@@ -70,7 +70,7 @@ struct TableRun {
   SoleArguments arguments;
   HoldingCall holding;
   bool holds_any_size = false;
-  bool has_zipped_in_order = false;  // Where it could have filled a list.
+  bool has_spared_list = false;  // See kSparedLists.
   std::vector<CollectionNote> notes;
 };
 

@@ -93,10 +93,10 @@ py::object zip_in_order(py::handle zip, std::span<PyObject* const> arguments, Py
     return is_held_list(list) && StandIn::of(list)->must_stay();
   };
   if (std::ranges::none_of(arguments, must_stay) || std::ranges::any_of(arguments, is_deferred) ||
-      current_run().banned.contains(kZipsInOrder)) {
+      current_run().banned.contains(kSparedLists)) {
     return {};
   }
-  current_run().has_zipped_in_order = true;
+  current_run().has_spared_list = true;
   auto [sources, keywords] = unpack_call(arguments, names);
   for (size_t i = 0; i < arguments.size(); ++i) {
     sources[i] =

@@ -132,7 +132,9 @@ py::object combine_with_smaller(std::string_view operation, py::handle left, py:
 // CPython adds a list's items one by one, as this model does. Plain ones cannot raise.
 py::object add_items(py::handle set, py::handle list) {
   const HeldEntries::Ptr items = HeldEntries::of(list);
-  if (!items || !is_plain_type(items->value_type())) return {};
+  if (!items || !is_plain_type(items->value_type()) || current_run().banned.contains(kSparedLists))
+    return {};
+  current_run().has_spared_list = true;
   if (is_stand_in(set)) {
     if (!HeldEntries::of(set)) return {};
     return gather_held("with_members", StandIn::of(set)->name(),

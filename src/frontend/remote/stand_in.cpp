@@ -280,7 +280,7 @@ void note_collection(const std::string& name, std::string text) {
 }
 
 void give_up_holding(const std::string& name, std::string_view why) {
-  if (current_run().has_zipped_in_order) give_up_model(kZipsInOrder);
+  if (current_run().has_spared_list) give_up_model(kSparedLists);
   CW_PROBE("frontend.holding_given_up");
   SourcePosition position = position_of({}, current_run().source);
   throw ModelUnfaithful{kStandIns,

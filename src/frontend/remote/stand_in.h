@@ -17,8 +17,8 @@ namespace chunkwise {
 // The name under which stand-ins are banned, like a model.
 inline constexpr const char* kStandIns = "<stand-ins>";
 
-// Likewise for a `zip` that leaves its lists in the cluster. That is given up first.
-inline constexpr const char* kZipsInOrder = "<zips in order>";
+// Likewise for leaving a list in the cluster for `zip` or `set.update`. That is given up first.
+inline constexpr const char* kSparedLists = "<spared lists>";
 
 // The advice when a set is filled only for its order.
 inline constexpr const char* kSortInstead = "use sorted() on the set";
