@@ -5,12 +5,12 @@ of an AMD EPYC that ran nothing else. The two builds ran in turn, three times ea
 
 | build | jobs a second, median | range |
 |---|--:|--:|
-| 4de5d71, release 0.2 | 485.1 | 481.2 to 494.5 |
-| d8a85d9 | 460.6 | 454.8 to 465.4 |
+| 4de5d71, release 0.2 | 460.9 | 459.9 to 469.5 |
+| f730e33 | 437.6 | 437.1 to 444.6 |
 
 That is 5% less. The 11 answers that the run checks were exact, and each of those jobs stayed parallel and native.
 
-Halfway, at 3ae30cc, it was 2.6% less (469.5 against 482.0). At that commit all 177 jobs of the workload and the wide
+At d8a85d9 it was 5% less too (460.6 against 485.1), and at 3ae30cc 2.6% less (469.5 against 482.0). At 3ae30cc all 177 jobs of the workload and the wide
 set kept their answers, and none had stopped being parallel.
 
 ## Loops that stopped being parallel for a while
