@@ -225,6 +225,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - hang-14: [A scan of many small ranges timed out, and loaded nodes seemed silent](hang-14-scans-of-small-ranges.md)
 - hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
 - hang-30: [On a slow link between nodes, a large write made healthy nodes seem silent](hang-30-slow-links-between-nodes.md)
+- hang-50: [NumPy values that make a job sequential](hang-50-numpy-values-that-make-a-job-sequential.md)
 
 ## Bugs: other promises
 
@@ -238,6 +239,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - promise-7: [A snapshot could expire under a running job](promise-7-a-snapshot-expired-under-a-job.md)
 - promise-7: [The seconds before a range counts as down](promise-7-the-seconds-before-a-range-counts-as-down.md)
 - promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
+- promise-50: [Jobs that release 0.2 answered rightly, and that are refused](promise-50-right-jobs-that-are-refused.md)
 
 ## Bugs: tests
 

@@ -490,3 +490,10 @@ def test_a_running_total_of_numpy_integers_wraps(notebook):
 def test_a_total_that_starts_as_a_bool_in_a_list_stops_at_true(notebook):
     define(notebook, "s = [rows[1].name.startswith('n')]\ns[0] += 9 > LIMIT\nreturn int(s[0])")
     notebook.compare()
+
+
+@pytest.mark.known_issue("hang-50")
+def test_a_numpy_number_in_a_partial_leaves_its_loop_parallel(notebook):
+    above = "above = functools.partial(operator.lt, LIMIT)"
+    define(notebook, f"{above}\nreturn sum(1 for t in rows if above(t.x))")
+    assert notebook.compare() == {"parallel"}

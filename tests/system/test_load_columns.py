@@ -248,6 +248,12 @@ def test_versions_in_two_files_stay_text(load):
 
 
 @pytest.mark.known_issue("file-28")
+def test_versions_that_begin_with_a_year_are_no_dates(load):
+    loaded = column_of(load, "2024.1.3|2024.2.1")
+    assert isinstance(loaded, str) or loaded == ["2024.1.3", "2024.2.1"]
+
+
+@pytest.mark.known_issue("file-28")
 def test_a_column_of_night_shifts_is_no_times(load):
     shifts = "2026-01-05 22:00-06:00|2026-01-06 23:00-07:00"
     loaded = column_of(load, shifts)

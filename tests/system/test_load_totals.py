@@ -312,6 +312,25 @@ def test_dashes_may_be_a_records_values(load):
 
 
 @pytest.mark.known_issue("file-26")
+def test_a_footer_that_counts_the_records(load):
+    rows = "".join(f"Shop {n},{n * 7 + 100},x,y\n" for n in range(18))
+    loaded = load(f"name,n,a,b\n{rows}Number of records,18,,\n", KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 18
+
+
+@pytest.mark.known_issue("file-26")
+def test_totals_that_are_marked_all(load):
+    groups = {"N": [611, 937, 254], "S": [173, 829, 466], "W": [358, 742, 595]}
+    rows = [
+        f"{a},{b},{n}"
+        for a, ns in groups.items()
+        for b, n in zip(["x", "y", "z", "ALL"], [*ns, sum(ns)])
+    ]
+    loaded = load("\n".join(["a,b,n", *rows]), KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 9
+
+
+@pytest.mark.known_issue("file-26")
 def test_totals_without_a_word_of_a_few_small_numbers(load):
     loaded = load("a,b,n\nN,,15\nN,x,6\nN,y,9\nS,,6\nS,x,6\n", KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == 3

@@ -168,6 +168,14 @@ def test_a_word_gets_the_type_of_what_the_job_computes(run, body, value):
     assert finished.stdout == in_cpython(text, value), finished.stderr
 
 
+@pytest.mark.known_issue("promise-50")
+def test_a_word_is_a_key_among_numbers_from_json(run):
+    body = "return Counter(json.loads(doc(r))['id'] for r in t)[p]"
+    text = HEAD.format(column="mcc", body=body)
+    finished = run(text, "p=1")
+    assert finished.stdout == in_cpython(text, 1), finished.stderr
+
+
 @pytest.mark.parametrize("body, word", IN_DOUBT)
 def test_a_word_with_two_readings_is_refused(run, body, word):
     finished = run(HEAD.format(column="price", body=body), f"p={word}")
