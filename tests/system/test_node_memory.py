@@ -119,7 +119,7 @@ def test_a_hot_key_s_list_that_fits_no_worker_is_named(start_cluster):
     def lengths(rows):
         notes = defaultdict(list)
         for r in rows:
-            notes[max(r.n, 90_000)].append(str(r.n).ljust(1000))
+            notes[max(r.n, 90_000)].append(str(r.n).ljust(5000))
         return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
 
     cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
