@@ -16,4 +16,4 @@ A hot key's list must still fit one worker, and the error names the variable but
 that names the cause, and does (`test_a_hot_key_s_list_that_fits_no_worker_is_named`). With a limit of 48 MiB, a hot list, set, dict, `Counter`, heap and list of records each ended so within 3 s, and a string in 12.
 
 `test_a_hot_key_s_list_that_fits_no_worker_is_named` once failed in CI because its job finished, with a list of 90 MB under a limit of 16 MiB. Why that fitted was not traced: the likely cause is that a job can pass its limit between two samples.
-The list now has 450 MB, so that the test shows the message. It passed 24 runs of 24. That does not mend the overshoot.
+That case is now the expected failure of hang-14, which depends on a race. A second one, with 450 MB, shows the message, and passed 24 runs of 24.

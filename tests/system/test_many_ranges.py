@@ -52,6 +52,18 @@ def test_the_largest_presplit_holds_no_event_loop(start_cluster):
     check_stalls(cluster)
 
 
+@pytest.mark.known_issue("hang-10", race=True)
+def test_the_largest_presplit_keeps_to_the_usual_limit_of_a_turn(start_cluster):
+    cluster = start_cluster(1, **FIXED_RANGES)
+    table = cluster.connect().create_table("t", {"n": "int"}, "n")
+    try:
+        table.presplit([{"n": n} for n in range(MOST)], total_bytes=1 << 60)
+        table.write([{"n": 1}], timeout=20)
+        cluster.check_stalls()
+    finally:
+        cluster.kill_all()
+
+
 def test_a_new_table_does_not_widen_every_other_again(start_cluster):
     cluster = start_cluster(1, flush_interval="1s", **FIXED_RANGES)
     db = cluster.connect()

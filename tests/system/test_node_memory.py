@@ -115,11 +115,14 @@ def test_one_huge_entry_does_not_swell_the_node(cluster):
 
 
 @pytest.mark.bursts
-def test_a_hot_key_s_list_that_fits_no_worker_is_named(start_cluster):
+@pytest.mark.parametrize(
+    "width", [5000, pytest.param(1000, marks=pytest.mark.known_issue("hang-14", race=True))]
+)
+def test_a_hot_key_s_list_that_fits_no_worker_is_named(start_cluster, width):
     def lengths(rows):
         notes = defaultdict(list)
         for r in rows:
-            notes[max(r.n, 90_000)].append(str(r.n).ljust(5000))
+            notes[max(r.n, 90_000)].append(str(r.n).ljust(width))
         return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
 
     cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
@@ -185,7 +188,10 @@ def test_bursts_of_large_writes_wait_for_memory(start_cluster, mib, batches):
 
 
 @pytest.mark.bursts(checks_its_own_stalls=True)
-def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(start_cluster):
+@pytest.mark.parametrize(
+    "wait", [300, pytest.param(30, marks=pytest.mark.known_issue("hang-10", race=True))]
+)
+def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(start_cluster, wait):
     cluster = start_cluster(3, workers=1, node_memory_bytes=f"{BUDGET_MIB}M")
     cluster.connect().create_table("t", {"id": "int", "data": "bytes"}, "id")
     data = os.urandom(14 << 20)
@@ -193,7 +199,7 @@ def test_a_burst_of_large_writes_that_are_read_back_stays_within_the_budget(star
     def write_and_read(number):
         with cluster.connect() as db:
             db.table("t").write([{"id": number, "data": data}], timeout=300)
-            assert all(db.table("t").get(number, timeout=300).data == data for _ in range(3))
+            assert all(db.table("t").get(number, timeout=wait).data == data for _ in range(3))
 
     with staying_within_budget(cluster), ThreadPoolExecutor(32) as pool:
         list(pool.map(write_and_read, range(32)))
