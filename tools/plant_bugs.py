@@ -39,7 +39,7 @@ BUGS = {
     ),
     # Replicas report what they have in memory as synced.
     "trim-early": Patch(
-        "src/cluster/replica_host.cpp",
+        "src/cluster/replica_host_progress.cpp",
         "synced = std::min(synced, replica->synced());",
         "synced = std::min(synced, replica->complete());",
     ),
