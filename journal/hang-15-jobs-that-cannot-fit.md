@@ -13,7 +13,11 @@ the variable or operation. But a job that runs out starts again in slower ways f
 Taking the list as an operand, as `|=` takes a set, was tried first. The order then needs the list and two tables in the driver, which is more than filling took.
 
 A hot key's list must still fit one worker, and the error names the variable but not the key. Cutting such a list was not attempted. That is a limit and no open bug: such a job is to end with an error
-that names the cause, and does (`test_a_hot_key_s_list_that_fits_no_worker_is_named`). With a limit of 48 MiB, a hot list, set, dict, `Counter`, heap and list of records each ended so within 3 s, and a string in 12.
+that names the cause, and does (`test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged`). With a limit of 48 MiB, a hot list, set, dict, `Counter`, heap and list of records each ended so within 3 s, and a string in 12.
 
-`test_a_hot_key_s_list_that_fits_no_worker_is_named` once failed in CI because its job finished, with a list of 90 MB under a limit of 16 MiB. Why that fitted was not traced: the likely cause is that a job can pass its limit between two samples.
-That case is now the expected failure of hang-14, which depends on a race. A second one, with 450 MB, shows the message, and passed 24 runs of 24.
+That test once failed in CI because its job finished, with a list of 90 MB under a limit of 16 MiB. The first guess, that the job had passed its limit between two samples, was wrong. It finished in 15 of
+73 runs, and each time four page files had been made; with a limit of 32 or 48 MiB it finished in all 16. One block of its notes barely fits 16 MiB. If all blocks get through, the hot key's piece is what runs out,
+and the job gets its third start, as documented. If one does not, the loop moves to the driver, which runs out and gets none.
+
+So the test was wrong to demand the error. It now accepts the right answer only if page files were made, and demands the error for a list of 450 MB. That the outcome varies is left open as hang-14. Giving page files
+to every job whose piece runs out would end that, but a job that merely hoards would then take 16 times its limit before it is told.

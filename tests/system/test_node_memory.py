@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import struct
 import threading
 from collections import defaultdict
@@ -29,7 +30,7 @@ def anonymous_mib(pid):
 
 
 @contextlib.contextmanager
-def staying_within_budget(cluster):
+def staying_within_budget(cluster, mib=BUDGET_MIB):
     """For the first node and all its processes."""
     pid, sizes, done = cluster.nodes[0]["pid"], [], threading.Event()
 
@@ -45,7 +46,7 @@ def staying_within_budget(cluster):
     finally:
         done.set()
         watcher.join()
-    assert max(sizes) <= BUDGET_MIB and cluster.is_running(0)
+    assert max(sizes) <= mib and cluster.is_running(0)
 
 
 @pytest.fixture
@@ -114,20 +115,42 @@ def test_one_huge_entry_does_not_swell_the_node(cluster):
         assert table.run(longest_group) == longest_group(table.scan())
 
 
-@pytest.mark.bursts
-@pytest.mark.parametrize(
-    "width", [5000, pytest.param(1000, marks=pytest.mark.known_issue("hang-14", race=True))]
-)
-def test_a_hot_key_s_list_that_fits_no_worker_is_named(start_cluster, width):
-    def lengths(rows):
-        notes = defaultdict(list)
-        for r in rows:
-            notes[max(r.n, 90_000)].append(str(r.n).ljust(width))
-        return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
+def middle_of_the_hot_list(rows, width):
+    notes = defaultdict(list)
+    for r in rows:
+        notes[max(r.n, 90_000)].append(str(r.n).ljust(width))
+    return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
 
+
+@pytest.mark.bursts
+@pytest.mark.parametrize("width", [1000, 5000])
+def test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged(start_cluster, width):
     cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
-    with pytest.raises(chunkwise.LimitExceeded, match=r"job_memory_bytes.*line \d+.*notes"):
-        numbers_in(cluster, 100_000).run(lengths)
+    table = numbers_in(cluster, 100_000)
+    try:
+        answer = table.run(middle_of_the_hot_list, width=width)
+    except chunkwise.LimitExceeded as error:
+        assert re.search(r"job_memory_bytes.*line \d+.*notes", str(error))
+    else:
+        # A block of the wider notes is over the limit, so their job never gets to the hot key.
+        assert answer == width == 1000 and probe(cluster, "worker.paged") > 0
+
+
+@pytest.mark.bursts
+@pytest.mark.known_issue("hang-14", race=True)
+def test_a_job_that_page_files_can_hold_always_gets_them(start_cluster):
+    table = numbers_in(start_cluster(3, workers=1, job_memory_bytes="16M"), 100_000)
+    assert [table.run(middle_of_the_hot_list, width=1000) for _ in range(3)] == [1000] * 3
+
+
+@pytest.mark.known_issue("hang-14", race=True)
+def test_a_job_never_has_more_than_its_limit(start_cluster):
+    cluster = start_cluster(1, workers=1, job_memory_bytes="16M")
+    table = numbers_in(cluster, 2)
+    assert table.run(total) == 1
+    idle = sum(map(anonymous_mib, family(cluster.nodes[0]["pid"])))
+    with staying_within_budget(cluster, idle + 2 * 16), pytest.raises(chunkwise.LimitExceeded):
+        table.run(lambda rows, size: (b"x" * size).count(b"xy"), size=120 << 20)
 
 
 def in_a_burst(cluster, count, path, body):
