@@ -5,17 +5,10 @@
 
 #include <map>
 
-#include "cli/load/row_file.h"
 #include "cli/load/spellings.h"
-#include "cli/load/survey.h"
+#include "cli/load/surveyed_file.h"
 
 namespace chunkwise {
-
-struct SurveyedFile {
-  RowFile rows;
-  Survey survey;
-  uint64_t lines_before = 0;  // In earlier files.
-};
 
 // How one file spells one column.
 struct Spelling {
@@ -51,14 +44,17 @@ class Inference {
   const std::vector<std::string>& notes() const { return notes_; }
 
  private:
+  // inference.cpp: the types of a new table.
   Column infer_column(const std::string& name);
   ColumnType infer_type(const SurveyedFile& file, const ColumnSurvey& column);
   std::optional<ColumnType> number_type(const SurveyedFile& file, const ColumnSurvey& column);
   void note_near_miss(const SurveyedFile& file, const ColumnSurvey& column);
-  char decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const;
-  DateOrder date_order(const SurveyedFile& file, const ColumnSurvey& column) const;
   bool holds_dates(const ColumnSurvey& column) const;
   bool is_grouped_code(const SurveyedFile& file, const ColumnSurvey& column) const;
+
+  // inference_spellings.cpp
+  char decimal_mark(const SurveyedFile& file, const ColumnSurvey& column) const;
+  DateOrder date_order(const SurveyedFile& file, const ColumnSurvey& column) const;
   void check_folders(const SurveyedFile& file, const Schema& schema) const;
   void check_numbers(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type);
   void check_times(const SurveyedFile& file, const ColumnSurvey& column);

@@ -1,0 +1,64 @@
+#include "cli/load/surveyed_file.h"
+
+#include <algorithm>
+
+namespace chunkwise {
+
+using enum Reading;
+
+Parts parts_of(const std::vector<SurveyedFile>& files, const std::string& name) {
+  Parts parts;
+  for (const SurveyedFile& file : files) {
+    const ColumnSurvey* column = file.survey.find(name);
+    if (column != nullptr && column->values > 0) parts.emplace_back(&file, column);
+  }
+  return parts;
+}
+
+std::string about(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
+                  std::string_view remark) {
+  return fmt::format("{}, line {}: column '{}' has {}{}", file.rows.path().string(), seen.line,
+                     column.name, seen.text.empty() ? "a value" : '"' + seen.text + '"', remark);
+}
+
+Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
+            std::string_view remark) {
+  return {ErrorCode::kInvalidInput, "{}", about(file, column, seen, remark)};
+}
+
+bool shows_mark(const SurveyedFile& file, Reading mark) {
+  return std::ranges::any_of(file.survey.columns, [&](const ColumnSurvey& column) {
+    return column.fits(mark) && !column.fits(mark == kPoint ? kComma : kPoint) &&
+           column.has_fraction.at(static_cast<size_t>(mark));
+  });
+}
+
+Reading likelier(const ColumnSurvey& column, Reading one, Reading other) {
+  const auto badness = [&](Reading reading) {
+    return std::pair(std::min(column.misfits(reading).count, ColumnSurvey::kMostMisfits),
+                     ~column.misfits(reading).line);
+  };
+  return badness(other) < badness(one) ? other : one;
+}
+
+const Example* code_in(const ColumnSurvey& column) {
+  if (column.identifier) return &column.identifier;
+  if (column.address && column.address.count == column.values) return &column.address;
+  const bool amounts =
+      column.has_negative || std::ranges::any_of(column.has_fraction, std::identity());
+  return column.phone && !amounts ? &column.phone : nullptr;
+}
+
+void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column) {
+  if (!column.nested) return;
+  throw fault(file, column, column.nested,
+              fmt::format(" that is a JSON array or object, which no column can hold; give its "
+                          "parts columns of their own, or say --ignore {}",
+                          column.name));
+}
+
+bool is_number(ColumnType type) {
+  return type == ColumnType::kInt || type == ColumnType::kFloat || type == ColumnType::kDecimal;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,33 @@
+// A file with its survey, and what that shows about a column. Plain values.
+#pragma once
+
+#include "cli/load/row_file.h"
+#include "cli/load/survey.h"
+
+namespace chunkwise {
+
+struct SurveyedFile {
+  RowFile rows;
+  Survey survey;
+  uint64_t lines_before = 0;  // In earlier files.
+};
+
+// A column in each file that has values in it.
+using Parts = std::vector<std::pair<const SurveyedFile*, const ColumnSurvey*>>;
+Parts parts_of(const std::vector<SurveyedFile>& files, const std::string& name);
+
+// These name the file, the line, the column and the value.
+std::string about(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
+                  std::string_view remark);
+Error fault(const SurveyedFile& file, const ColumnSurvey& column, const Example& seen,
+            std::string_view remark);
+
+// Whether some column is numbers under that decimal mark alone.
+bool shows_mark(const SurveyedFile& file, Reading mark);
+Reading likelier(const ColumnSurvey& column, Reading one, Reading other);
+// A value that shows the column to hold codes or addresses, though all read as numbers.
+const Example* code_in(const ColumnSurvey& column);
+void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column);
+bool is_number(ColumnType type);
+
+}  // namespace chunkwise
