@@ -48,7 +48,7 @@ def run_program(*arguments: object, environment: Mapping[str, str] | None = None
                         print(said, end="", file=sys.stderr)
                     else:
                         complaint += said
-            except KeyboardInterrupt:  # A notebook interrupts only its own process.
+            except BaseException:  # A notebook interrupts only its own process.
                 program.terminate()
                 raise
         output.seek(0)

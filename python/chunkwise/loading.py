@@ -6,6 +6,7 @@ import json
 import os
 import re
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
@@ -13,10 +14,10 @@ from typing import Any
 from .arrow import open_parquet, read_partitioned, values_of, with_index
 from .batches import Columns, dicts_in, is_arrow, is_frame, pack_batch
 from .command import run_program
-from .errors import Error, InvalidInput
+from .errors import Cancelled, Error, InvalidInput
 from .progress import ProgressBar
 from .records import CONTENT_TYPE, count_in
-from .transport import Request, Transport
+from .transport import Attempt, Request, Transport
 from .writers import Ack, new_id
 
 FIRST_PAGE_RECORDS = 1000
@@ -141,7 +142,7 @@ def load_pages(
     on_staged: Callable[[bytes], None] = lambda page: None,
 ) -> Ack:
     """`timeout` is for each page, and for the commit."""
-    load = new_id()
+    load, abandoned = new_id(), threading.Event()
 
     def post(verb: str, body: bytes = b"", **query: object) -> Request:
         headers = {"Content-Type": CONTENT_TYPE}
@@ -150,27 +151,38 @@ def load_pages(
         )
 
     def stage(number: int, page: bytes) -> int:
-        reply = transport.call(post("stage", page, page=number), timeout, STAGE_SHARE)[0]
+        request = post("stage", page, page=number)
+
+        def send(attempt: Attempt) -> bytes:
+            if abandoned.is_set():
+                raise Cancelled("the load was abandoned")
+            return transport.send(attempt, request)[0]
+
+        reply = transport.fail_over(send, timeout, STAGE_SHARE + request.transfer_seconds())
         on_staged(page)
         return int(json.loads(reply)["records"])
 
     staged: list[Future[int]] = []
     sent = 0
+    pool = ThreadPoolExecutor(PAGES_IN_FLIGHT)
     try:
-        with ThreadPoolExecutor(PAGES_IN_FLIGHT) as pool, ProgressBar() as bar:
+        with ProgressBar() as bar:
             for number, page in enumerate(pages):
                 if number >= PAGES_IN_FLIGHT:
                     sent += staged[number - PAGES_IN_FLIGHT].result()
                     bar.show(f"loading: {sent} records", sent / total if total else None)
                 staged.append(pool.submit(stage, number, page))
-        records = sum(future.result() for future in staged)
+            records = sum(future.result() for future in staged)
         commit = post("commit", pages=len(staged))
         reply = transport.fail_over(
             lambda attempt: transport.send(attempt, commit)[0], timeout, STAGE_SHARE, True
         )
     except BaseException:
+        abandoned.set()
         # It cannot undo a commit. If it fails too, the cluster drops the pages after a while.
         with contextlib.suppress(Error):
             transport.call(post("abandon"), ABANDON_TIMEOUT)
         raise
+    finally:
+        pool.shutdown(wait=False)  # The cluster refuses a page that arrives after the abandon.
     return Ack(json.loads(reply)["snapshot"], records)
