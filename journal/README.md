@@ -296,6 +296,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [With pandas 1, a Timestamp equalled no date](bug-a-timestamp-equalled-no-date.md)
 - [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
 - [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
+- [An abandoned Python `load` went on until its timeout](bug-an-abandoned-load-went-on.md)
 - [A copy could be compacted with an expiry by a column that it lacked](bug-an-expiry-by-a-column-that-a-copy-lacked.md)
 - [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)
 - [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
@@ -344,7 +345,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
 - [Repairs queued behind merges](bug-repairs-queued-behind-merges.md)
 - [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
+- [The totals of a rollup loaded if their gaps said `(null)`](bug-rollups-marked-null.md)
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
+- [Skipping one file's units dropped another's first record](bug-skipping-units-dropped-another-files-record.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
 - [Stalled scans held up their own user's other clients](bug-stalled-scans-held-up-their-own-user.md)
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)

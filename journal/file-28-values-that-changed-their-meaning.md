@@ -13,7 +13,7 @@
 
 The same tester found that 15 of 40 plain files of stock moves were refused, since the running sum of small signed numbers met a row of `Colgate Total`. A phrase whose rows are like the records, and mostly add up to nothing, is now a record's name.
 
-**Not changed.** `2024.1.3` is how several countries write a date, and is read as one, with a note. `1.10` among other fractions is a number, as `250.00` beside `250.0` is. `--type COLUMN=str` keeps both.
+**Not changed.** `1.10` among other fractions is a number, as `250.00` beside `250.0` is. `--type COLUMN=str` keeps it.
 
 **Tests.** `test_a_value_keeps_its_meaning` and those below it in `tests/system/test_load_columns.py`, and `test_the_total_of_a_group_of_one_row_hides_no_others` in `test_load_totals.py`.
 
@@ -21,4 +21,18 @@ The same tester found that 15 of 40 plain files of stock moves were refused, sin
 
 - Dates that were mostly `31.12.9999` or `1/1/0001` stayed as written, or were refused beside others, which 0.2 did not do. The years 1 and 9999, and any first or last day of a year, no longer count as odd.
 - Versions were looked for in each file alone. Now the files of a load are also taken together.
-- **Still open.** A column of only night shifts, as `2026-01-05 22:00-06:00`, is the same text as times in Chicago, and is read as those. A table's `float` column takes `3.10` for a number.
+
+## Three that stayed open at first
+
+Each text has two readings, so the load now stops and names `--type`. None of these rules picks a reading.
+
+| how it showed | it stops if | what settles it |
+|---|---|---|
+| night shifts, as `2026-01-05 22:00-06:00`, loaded as times in Chicago | every value of the load could be a shift of up to 16 hours, or of 24 | one with seconds, a `T`, or an end that is further off |
+| versions such as `2024.1.3` loaded as dates | every value of the load has the year first, dots, and a last part of one digit | one such as `2024.1.15` or `2024.01.03`, or dates in the table |
+| a table's `float` column took `3.9` and `3.10` for numbers | a new table would have kept the column as text | a fraction such as `.05` or `.50`; JSON |
+
+A `decimal` column keeps `3.10` as written, and takes it unasked.
+
+**Cost.** Evening times without seconds in an American zone need `--type`, and so do unpadded dotted dates that all fall before the tenth of their months. The random files of `test_round_trips.py` have neither.
+The last five tests of `tests/system/test_load_columns.py` show it.

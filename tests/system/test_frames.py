@@ -290,3 +290,24 @@ def test_a_sorted_table_that_was_passed_on_and_outlives_its_frame(db, text):
     gc.collect()
     with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
         db.load(next(_names), pyarrow.table(ranked), "id")
+
+
+@pytest.mark.known_issue("file-29")
+def test_a_sorted_table_of_text_whose_only_frame_was_made_from_it(db):
+    ranked = pyarrow.Table.from_pandas(indexed(s=["c", "a", "b"])).sort_by("s")
+    shown = ranked.to_pandas()
+    gc.collect()
+    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+        db.load(next(_names), ranked, shown.index.name)
+
+
+@with_pandas_3
+@pytest.mark.known_issue("file-29")
+def test_a_sorted_table_with_text_whose_numbers_came_back_from_pandas(db):
+    frame = indexed(usd=[31.5, 11.5, 21.5], s=["c", "a", "b"])
+    ranked = pyarrow.Table.from_pandas(frame).sort_by("usd")
+    ranked = ranked.set_column(0, "usd", pyarrow.array(ranked["usd"].to_pandas().round()))
+    del frame
+    gc.collect()
+    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
+        db.load(next(_names), ranked, "id")

@@ -349,3 +349,13 @@ def test_a_later_file_and_a_table_that_exists_get_the_same_checks(load, table, r
     existing = table({"shop": "str", "city": "str?", "n": "str?"}, "shop")
     assert f"0.csv, line {line}: " in load(header + rows, table=existing)
     assert list(existing.scan()) == []
+
+
+def test_skipping_one_files_units_drops_no_record_of_another(load):
+    units, closed = "shop,a,b\n,(kg),(m)\nPub,1,2\n", "shop,a,b\nInn,shut,shut\nBar,5,6\n"
+    options = "--key shop --second-header skip"
+    for texts in [units, closed], [closed, units]:
+        refusal = load(texts, options)
+        assert "1.csv, line 2: " in refusal and "differs from line 2 of" in refusal
+    alike, plain = "B,Shop,A\n(m),,(kg)\n4,Bar,3\n", "shop,a,b\nInn,5,6\n"
+    assert load([units, plain, alike], options) == [("Bar", 3, 4), ("Inn", 5, 6), ("Pub", 1, 2)]

@@ -405,3 +405,13 @@ def test_a_total_below_a_result_that_has_no_word_for_it(load):
         "Rent,1200\nWages,2100\nTotal Expenses,3300\nNet Income,1950\n"
     )
     assert "--totals 4,8," in load(text, KEYLESS)
+
+
+@pytest.mark.parametrize("null", ["(null)", "(NULL)", "[null]", "[NULL]", "<null>", "<NULL>"])
+def test_a_rollup_as_a_tool_for_sql_marks_it(load, null):
+    text = "a,b,n\nN,x,611\nN,y,937\nN,~,1548\nS,x,173\nS,y,829\nS,~,1002\n~,~,2550\n"
+    text = text.replace("~", null)
+    assert "looks like a row of totals" in load(text, KEYLESS)
+    assert "--totals 4,7," in load(text[: text.rindex(f"{null},{null}")], KEYLESS)
+    assert len(load(text, f"{KEYLESS} --totals 4,7,8")) == 4
+    assert load(f"id,s,n\n1,{null},{null}\n2,x,5\n", "--key id") == [(1, null, None), (2, "x", 5)]

@@ -77,11 +77,7 @@ Column Inference::infer_column(const std::string& name) {
     types.erase(ColumnType::kInt);
     types.erase(ColumnType::kFloat);
   }
-  const auto is_exported = [](const SurveyedFile& file) {
-    return !file.rows.header().dialect.exported.empty();
-  };
-  if (types == std::set{ColumnType::kFloat} && all.has_versions() && all.fits(kText) &&
-      std::ranges::none_of(files_, is_exported)) {
+  if (types == std::set{ColumnType::kFloat} && may_hold_versions(parts_of(files_, name))) {
     notes_.push_back(fmt::format("column '{}' may hold versions, so it stays text", name));
     types = {ColumnType::kStr};
   }
@@ -127,7 +123,7 @@ std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,
   if (code_in(column) != nullptr || column.beyond_int || column.currencies.size() > 1)
     return std::nullopt;
   if (!column.fits(kPoint) && !column.fits(kComma)) return std::nullopt;
-  if (column.has_versions() && column.fits(kText) && file.rows.header().dialect.exported.empty()) {
+  if (may_hold_versions({{&file, &column}})) {
     notes_.push_back(
         about(file, column, column.tenth_version, ", which may be a version, so it stays text"));
     return std::nullopt;

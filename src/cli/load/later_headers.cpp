@@ -154,6 +154,11 @@ void LaterHeaders::find_second_header() {
   }
 }
 
+const SampledRow* LaterHeaders::skipped_row() const {
+  if (!skips_header_ || second_lines_.empty()) return nullptr;
+  return &*std::ranges::find(header_.first_rows, second_lines_[0], &SampledRow::line);
+}
+
 bool LaterHeaders::is_left_out(const CsvRow& row, Above& above, Findings& findings) const {
   if (row.is_exported()) {
     if (!loads_all_ && row.quoted[0] != 0 && is_quoted_header(row.fields)) {

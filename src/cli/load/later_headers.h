@@ -41,6 +41,8 @@ class LaterHeaders {
 
   // Throws kInvalidInput for a row that may be either, unless --second-header settles it.
   bool is_left_out(const CsvRow& row, Above& above, Findings& findings) const;
+  // The row under the header that --second-header skip leaves out, if there is one.
+  const SampledRow* skipped_row() const;
   // At the file's end. `named` are the lines that --totals gives.
   static void finish(const Above& above, std::set<uint64_t> named);
 

@@ -137,6 +137,7 @@ class Loader {
     for (const std::filesystem::path& path : options_.files) {
       files_.push_back({RowFile(path, options_, in_header, names_)});
     }
+    check_second_headers();
     map_blocks(
         files_, {kSmallBlockBytes, kMostWriteRecords},
         [&](size_t file, const TextBlock& block, uint64_t /*number*/) {
@@ -155,6 +156,15 @@ class Loader {
       rows_ += file.survey.rows;
     }
     bar_.clear();
+  }
+
+  void check_second_headers() const {
+    const RowFile* first = nullptr;
+    for (const SurveyedFile& file : files_) {
+      if (!file.rows.skips_second_header()) continue;
+      if (first == nullptr) first = &file.rows;
+      file.rows.check_second_header(*first);
+    }
   }
 
   // The JSON members that --type spells are columns, whichever file has them.

@@ -131,6 +131,28 @@ void RowFile::settle(Survey& survey, ColumnNames& names) {
   if (options_.totals != "load" && header_.dialect.exported.empty()) check_for_bare_totals(survey);
 }
 
+void RowFile::check_second_header(const RowFile& other) const {
+  const SampledRow& ours = *later_headers_.skipped_row();
+  const SampledRow& theirs = *other.later_headers_.skipped_row();
+  const auto field = [](const SampledRow& row, size_t place) {
+    return place < row.fields.size() ? trim(row.fields[place]) : "";
+  };
+  bool agrees = false;
+  for (size_t place = 0; place < columns_.size(); ++place) {
+    const auto there = std::ranges::find(other.columns_, columns_[place]);
+    if (columns_[place].empty() || there == other.columns_.end()) continue;
+    agrees = field(ours, place) == field(theirs, there - other.columns_.begin());
+    if (!agrees) break;
+  }
+  if (agrees) return;
+  throw blame(LineError(
+      ours.line, fmt::format("this looks like a second header, but differs from line {} of {}, so "
+                             "one of them may be a record; load those files apart, with "
+                             "--second-header skip to leave the row out, or --second-header load "
+                             "to keep it",
+                             theirs.line, other.path_.string())));
+}
+
 void RowFile::name_members(Survey& survey, ColumnNames& names) {
   const std::vector<ColumnSurvey>& members = survey.columns;
   std::ranges::transform(members, std::back_inserter(header_.fields), &ColumnSurvey::name);

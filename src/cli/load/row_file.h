@@ -25,6 +25,9 @@ class RowFile {
   Survey survey(const TextBlock& block, const std::vector<std::string>& key) const;
   // Decides what takes the whole file: the names of JSON members, and which rows are totals.
   void settle(Survey& survey, ColumnNames& names);
+  bool skips_second_header() const { return later_headers_.skipped_row() != nullptr; }
+  // The user may have seen only the one that `other` skips, and this file's may be a record.
+  void check_second_header(const RowFile& other) const;
   // Cells have their names in the table.
   void read(const TextBlock& block, const LineSink& sink) const;
 

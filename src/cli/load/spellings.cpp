@@ -97,9 +97,10 @@ std::string_view trim(std::string_view text) {
 }
 
 bool is_missing_marker(std::string_view text) {
-  constexpr std::array<std::string_view, 9> kMarkers = {"NULL", "null", "None", "NA", "N/A",
-                                                        "n/a",  "#N/A", "\\N",  "-"};
-  return text.size() <= 4 && !text.empty() && !is_digit(text.back()) &&
+  constexpr std::array<std::string_view, 15> kMarkers = {
+      "NULL", "null",   "None",   "NA",     "N/A",    "n/a",    "#N/A",  "\\N",
+      "-",    "(null)", "(NULL)", "[null]", "[NULL]", "<null>", "<NULL>"};
+  return text.size() <= 6 && !text.empty() && !is_digit(text.back()) &&
          std::ranges::count(kMarkers, text) > 0;
 }
 

@@ -166,6 +166,7 @@ void ColumnSurvey::add_version(std::string_view text, uint64_t line) {
 void ColumnSurvey::add_time(const Moment& moment, std::string_view text, uint64_t line) {
   if (moment.cut_short) fine_time.add(text, line);
   if (moment.may_be_span) span.add(text, line);
+  if (moment.may_be_shift) shift.add(text, line);
   if (!moment.offset_minutes) without_zone.add(text, line);
   if (moment.offset_minutes.value_or(0) != 0) off_utc.add(text, line);
 }
@@ -183,6 +184,7 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
     spelled_date.add(text, line);
     if (moment->odd_year) odd_year.add(text, line);
   }
+  if (moment->may_be_version) dated_version.add(text, line);
   has_dotted_date |= moment->mark == '.';
   add_time(*moment, text, line);
   if (moment->short_year) {
@@ -203,14 +205,14 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_empty_string |= later.has_empty_string;
   if (later.short_year) short_year_mark = later.short_year_mark;
   for (const auto example :
-       {&ColumnSurvey::identifier,   &ColumnSurvey::long_whole,   &ColumnSurvey::two_numbers,
-        &ColumnSurvey::two_dates,    &ColumnSurvey::short_year,   &ColumnSurvey::fine_time,
-        &ColumnSurvey::not_utf8,     &ColumnSurvey::long_number,  &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups,  &ColumnSurvey::address,      &ColumnSurvey::nested,
-        &ColumnSurvey::off_utc,      &ColumnSurvey::without_zone, &ColumnSurvey::given,
-        &ColumnSurvey::beyond_int,   &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
-        &ColumnSurvey::spelled_date, &ColumnSurvey::span,         &ColumnSurvey::odd_year,
-        &ColumnSurvey::tenth_version}) {
+       {&ColumnSurvey::identifier,    &ColumnSurvey::long_whole,   &ColumnSurvey::two_numbers,
+        &ColumnSurvey::two_dates,     &ColumnSurvey::short_year,   &ColumnSurvey::fine_time,
+        &ColumnSurvey::not_utf8,      &ColumnSurvey::long_number,  &ColumnSurvey::phone,
+        &ColumnSurvey::many_groups,   &ColumnSurvey::address,      &ColumnSurvey::nested,
+        &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
+        &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
+        &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::odd_year,
+        &ColumnSurvey::tenth_version, &ColumnSurvey::shift,        &ColumnSurvey::dated_version}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {

@@ -49,6 +49,15 @@ const Example* code_in(const ColumnSurvey& column) {
   return column.phone && !amounts ? &column.phone : nullptr;
 }
 
+bool may_hold_versions(const Parts& parts) {
+  ColumnSurvey all;
+  for (const auto& [file, column] : parts) {
+    if (!column->fits(kText) || !file->rows.header().dialect.exported.empty()) return false;
+    all.merge(*column);
+  }
+  return all.has_versions();
+}
+
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column) {
   if (!column.nested) return;
   throw fault(file, column, column.nested,

@@ -27,6 +27,8 @@ bool shows_mark(const SurveyedFile& file, Reading mark);
 Reading likelier(const ColumnSurvey& column, Reading one, Reading other);
 // A value that shows the column to hold codes or addresses, though all read as numbers.
 const Example* code_in(const ColumnSurvey& column);
+// Whether it counts from 3.9 to 3.10 in these files together. JSON and exports have numbers.
+bool may_hold_versions(const Parts& parts);
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column);
 bool is_number(ColumnType type);
 
