@@ -71,7 +71,6 @@ Task<> ChunkFiles::open() {
     } else {
       // It is not removed, and each scrub tries it again.
       CW_PROBE("ingest.file_unreadable");
-      has_strangers_ = true;
       spdlog::warn("not all of {} can be read, so its writes must be copied again",
                    file_name(number));
     }
@@ -169,7 +168,6 @@ Task<> ChunkFiles::write(Group& group) {
     if (!done && done.error().code() == ErrorCode::kStale) {
       // It may be an older file that has come back since the start.
       if (start == 0 && &step == &steps.front()) files_.erase(newest_file_);
-      has_strangers_ = true;
       throw Error(ErrorCode::kDiskFailure, "{}", done.error().what());
     }
     done.take();
@@ -226,7 +224,6 @@ Task<bool> ChunkFiles::has(ChunkId id) {
 }
 
 Task<> ChunkFiles::scrub(bool all) {
-  if (places_.empty() && !has_strangers_) co_return;
   const Time began = env_.now();
   const std::set<uint64_t> known = files_;
   auto listed = co_await attempt(list_files(env_));

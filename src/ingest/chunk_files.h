@@ -87,7 +87,6 @@ class ChunkFiles {
   std::map<ChunkId, Place> places_;
   std::map<ChunkId, Epoch> commits_;  // A third holder may hear of one before it has the chunk.
   std::set<uint64_t> files_;          // Those that it has made or read. It removes no other.
-  bool has_strangers_ = false;        // It has met another.
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

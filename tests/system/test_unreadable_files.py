@@ -279,6 +279,47 @@ def test_an_intake_file_that_comes_back_after_a_start_is_read(start_cluster, tmp
     assert [row["id"] for row in table.scan(timeout=20)] == list(range(110))
 
 
+def test_an_intake_file_that_comes_back_is_read_without_a_write(start_cluster, tmp_path):
+    cluster = start_cluster(1, flush_interval="600s", scrub_interval="200ms")
+    cluster.connect().create_table("t", COLUMNS, ["id"]).write(rows(0, 100))
+    cluster.kill(0)
+    (file,) = cluster.folder.glob("node1/intake/*")
+    file.rename(tmp_path / "away")
+    cluster.up()
+    table = cluster.connect().table("t")
+    (tmp_path / "away").rename(file)
+    assert [row["id"] for row in table.scan(timeout=20)] == list(range(100))
+
+
+@pytest.mark.parametrize("name", ["intake", "segments"])
+def test_nothing_is_written_where_a_volume_in_the_folder_was(start_cluster, tmp_path, name):
+    cluster = start_cluster(1, flush_interval="600s")
+    cluster.command("down")
+    volume, point = tmp_path / "volume", Path(cluster.nodes[0]["dir"], name)
+    volume.mkdir()
+    point.mkdir(exist_ok=True)
+    mount, unmount = ["mount", "--bind", volume, point], ["umount", "--lazy", point]
+    if subprocess.run(mount).returncode:
+        pytest.skip("this user cannot mount a folder")
+    try:
+        cluster.up()
+        table = cluster.connect().create_table("t", COLUMNS, ["id"])
+        add = table.write if name == "intake" else table.load
+        add(rows(0, 10))
+        subprocess.run(unmount, check=True)
+        for number in range(2):
+            with pytest.raises(chunkwise.Error):
+                add(rows(number, 1), timeout=3)
+        assert list(point.iterdir()) == []
+        subprocess.run(mount, check=True)
+        add(rows(10, 1))
+        cluster.kill(0)
+        cluster.up()
+        assert ids(cluster.connect().table("t")) == list(range(11))
+    finally:
+        subprocess.run(unmount)
+
+
 @pytest.mark.parametrize("stand_in", [False, True])
 def test_nothing_is_written_where_a_folder_was(start_cluster, stand_in):
     cluster = start_cluster(1)

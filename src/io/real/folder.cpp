@@ -222,7 +222,7 @@ ImagePtr Folder::map(const std::string& name) {
   return image;
 }
 
-std::vector<FileInfo> Folder::list(const std::string& folder) const {
+std::vector<FileInfo> Folder::list(const std::string& folder) {
   std::vector<FileInfo> files;
   std::error_code failure;
   fs::recursive_directory_iterator entry(root_ / folder, failure);
@@ -230,6 +230,7 @@ std::vector<FileInfo> Folder::list(const std::string& folder) const {
     require_absent(folder);
     return files;
   }
+  if (!failure) hold_if_volume(folder);
   for (; !failure && entry != fs::recursive_directory_iterator(); entry.increment(failure)) {
     const fs::path& path = entry->path();
     if (path.native().ends_with(posix::kPartialSuffix) || path == root_ / Reserve::kFile) continue;
@@ -255,6 +256,23 @@ DiskSpace Folder::space() const {
 // A node whose folder has vanished must fail, not start afresh in whatever has taken its place.
 void Folder::require_root() const {
   posix::require_same_folder(lock_, root_);
+  std::unique_lock lock(mutex_);
+  const std::map<std::string, OpenFile> volumes = volumes_;
+  lock.unlock();
+  for (const auto& [folder, volume] : volumes) {
+    posix::require_same_folder(*volume, root_ / folder);
+  }
+}
+
+void Folder::hold_if_volume(const std::string& folder) {
+  if (folder == kScratchFolder) return;
+  const fs::path path = root_ / folder;
+  const auto opened = std::make_shared<Descriptor>(posix::open(path, O_RDONLY | O_DIRECTORY));
+  struct statx status{};
+  if (statx(opened->get(), "", AT_EMPTY_PATH, 0, &status) != 0) posix::fail("inspect", path);
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  const std::lock_guard lock(mutex_);
+  volumes_.try_emplace(folder, opened);
 }
 
 void Folder::require_absent(const fs::path& name) const {

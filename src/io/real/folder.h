@@ -27,7 +27,7 @@ class Folder {
   void remove(const std::string& name);
   std::optional<Bytes> read(const std::string& name, uint64_t offset, uint64_t size) const;
   ImagePtr map(const std::string& name);
-  std::vector<FileInfo> list(const std::string& folder) const;
+  std::vector<FileInfo> list(const std::string& folder);
   DiskSpace space() const;
 
  private:
@@ -39,7 +39,9 @@ class Folder {
   OpenFile open_to_write(const std::string& name);
   OpenFile take_unsynced(const std::string& name);  // Null if it is not open.
 
+  // Throws unless the root, and each volume in it that has been listed, is still at its path.
   void require_root() const;
+  void hold_if_volume(const std::string& folder);
   // For a name that was not found. Throws if it is only out of reach, on a volume that is away.
   void require_absent(const posix::Path& name) const;
 
@@ -54,7 +56,8 @@ class Folder {
   posix::Path root_;
   Descriptor lock_;
   Reserve reserve_{root_};
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::map<std::string, OpenFile> volumes_;
   std::map<std::string, OpenFile> unsynced_;
   std::set<std::string> durable_names_;
   std::map<std::string, std::weak_ptr<FileImage>> images_;
