@@ -261,6 +261,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [An outer loop over a Counter missed a key after `-=`](bug-a-counter-lost-keys-under-an-outer-loop.md)
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [A file error was taken for absence](bug-a-file-error-was-taken-for-absence.md)
+- [A folder's own volume was unmounted unnoticed](bug-a-volume-in-the-folder-was-unmounted.md)
 - [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)

@@ -14,4 +14,6 @@ Found by the developers (models): `Scheduling.ANodeThatFallsBehindGivesItsShares
 | recalled work keeps its place, whatever the round has had on that node | 1.32 | 1.55 |
 | **the last holder is late sooner** | 1.24 | 1.47 |
 
+Later changes moved those seeds, and that test passed without the fix. `TheLastHolderIsRecalledSoonAfterTheOthersHaveAnswered` times the recall itself: 645 ms or less, against 691.
+
 **Cost.** None seen: even rounds take 151 ms before and after, and nothing is done twice. It was measured only in the simulator.

@@ -17,6 +17,7 @@ Nothing bounded the sum of presplits, and each range takes up to 3.5 KiB on a no
 number is refused. Each node counts only the presplits that it has under way itself.
 
 The tests are in `tests/system/test_many_ranges.py`. They allow turns of 0.1 s, since one node's usual 17 ms once became 39 on a busy machine.
+`tests/ingest/replica_host_test.cpp` checks the shared epoch without a clock: idle replicas keep step, and none passes what it was given.
 
 **Cost.** A presplit of over 8,192 cuts is no longer one change: if it fails, the table may have only some of them. Repeating it mends that. A node of 256 MiB takes 52,000 ranges.
 

@@ -20,7 +20,7 @@ A peer that stops is given up as soon as before. A holder also fetches a chunk o
 
 **Not taken.** For every call, this would let a busy link stretch the deadlines that callers pass as timeouts. Following each call's own bytes needs a message ahead of every large reply.
 
-**Test.** `tests/system/test_slow_links.py`. **Cost.** On a link that is busy half of the time, such a call to a peer whose disk hangs is given up after twice as long. Writes and deliveries ask another holder meanwhile, as before.
+**Tests.** `tests/system/test_slow_links.py`, and `Rpc.OnlyACallThatCarriesDataWaitsWhileDataMovesToItsPeer` in the simulator. **Cost.** On a link that is busy half of the time, such a call to a peer whose disk hangs is given up after twice as long. Writes and deliveries ask another holder meanwhile, as before.
 
 ## What is left
 

@@ -12,5 +12,6 @@ flush of what was already taken in, or for a merge. Each of those failed again a
 whoever is stopped from writing can still delete. The refusal is final if their tables are a third of what is used; it was a third of the disk.
 
 **Test.** `test_a_user_s_deletes_leave_room_for_an_administrator` failed in 2 runs of 3 before, and in none of 5 since.
+`DiskShare.WritesStopFirstAndDeletesBeforeAMergeWouldNotFit` shows the rule in the simulator, and fails without it.
 
 **Cost.** On a disk that is only a few ranges large, an analyst's share is smaller. Elsewhere the earlier rule comes first.

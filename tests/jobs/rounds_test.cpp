@@ -205,6 +205,24 @@ TEST(Scheduling, ANodeThatFallsBehindGivesItsSharesBackUnstarted) {
   }
 }
 
+TEST(Scheduling, TheLastHolderIsRecalledSoonAfterTheOthersHaveAnswered) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    JobCluster cluster(
+        {.seed = seed, .nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
+    cluster.set_time_per_record(1ms);
+    cluster.scan(0);
+    cluster.scan(0);
+    cluster.node(4).executor.time_per_record *= 10;
+    const ProbeCount recalled("jobs.recalled");
+    const Time began = cluster.simulator.now();
+    const auto job = cluster.start(0, {JobCluster::round()});
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return recalled() > 0; }, 30s));
+    // An even share takes 500 ms, and any holder is late at 1.35 times that.
+    EXPECT_LT(cluster.simulator.now() - began, 675ms) << seed;
+    cluster.check(cluster.wait(job));
+  }
+}
+
 TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
   JobCluster cluster({});
   cluster.set_time_per_record(10us);
