@@ -309,6 +309,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
 - [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
 - [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
+- [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
 - [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
 - [Segments that had just been copied into place counted as synced](bug-copied-segments-were-not-synced.md)
 - [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)

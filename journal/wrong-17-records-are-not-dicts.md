@@ -23,6 +23,7 @@ That is all in the slots of the class (`cpython/second_records.h`). Methods in i
 
 **Still open, and no fix is possible.** In a job with no such use, going through a record gives its values, `in` finds them, and it is a tuple for `isinstance`. The release promises `[1, "cd"]` for `list(a)`, and a run on `scan`'s dicts gives
 `["id", "home"]`. One program cannot get both, and a refusal would end programs such as `writer.writerow(a)`.
+Taking a job that subscripts the first table's records for one that wants dicts was only reasoned about: the release ran such jobs on named tuples too, so it would be a guess.
 
 Test: `tests/system/test_second_records.py`.
 

@@ -5,7 +5,16 @@ import tables
 from harness import check, split
 from test_language import load
 
-KINDS = ["attributes", "top_k", "timing", "shared_elements", "names", "types", "statements"]
+KINDS = [
+    "attributes",
+    "top_k",
+    "timing",
+    "shared_elements",
+    "names",
+    "types",
+    "statements",
+    "orders",
+]
 
 
 @pytest.mark.parametrize("source", [case for kind in KINDS for case in load(f"near/{kind}.txt")])

@@ -285,6 +285,7 @@ void install_tripwires() {
                   Sees::kState);
   wire_attributes("types.ModuleType", {"__dict__"}, Sees::kState, is_job_namespace);
   wire_attributes("functools.partial", {"keywords", "__setstate__", "__reduce__"}, Sees::kState);
+  wire_attributes("_collections_abc.dict_keys", {"mapping"}, Sees::kState);
   wire_attributes("types.GeneratorType", {"gi_frame", "gi_yieldfrom"}, Sees::kIdentity);
   wire_attributes("types.TracebackType", {"tb_frame"}, Sees::kIdentity);
   wire_attributes("types.CodeType", {"co_code", "co_consts", "co_names", "co_firstlineno"},

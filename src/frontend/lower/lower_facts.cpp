@@ -204,13 +204,15 @@ void Lowerer::describe_uses(VariableIndex index, ClassFlow& flow) {
   facts.leaders = find_leaders(index);
   const auto resolve = [&](const Node& callee) { return library_callee(*frame, callee); };
   const bool rebound = assumptions_.assigned.contains(result_.places[index]);
-  const OrderHolder holder = holder_of(flow, index, facts.value, rebound);
   facts.values_measured = assumptions_.closes_groups && facts.used_after && !rebound &&
                           facts.value.kind() >= Kind::kDict &&
                           facts.value.kind() <= Kind::kDefaultDict &&
                           facts.value.items().size() <= 1 && !Models::get().holds(*frame->loop) &&
                           values_only_measured(*frame->loop, name, resolve);
-  facts.layout_seen = facts.used_after && order_seen_after(*frame->loop, name, holder, resolve);
+  facts.layout_seen =
+      facts.used_after &&
+      order_seen_after(*frame->loop, name, holder_of(flow, index, facts.value, rebound), source_,
+                       resolve);
 }
 
 void Lowerer::describe_model_lists() {

@@ -20,6 +20,11 @@ bool only_inspects(const Class& type) {
 // The library and `+=` may go through an instance by these, unseen.
 constexpr std::array kWalkers = {"__iter__", "__getitem__"};
 
+bool reaches_order(const analysis::Heap& heap, const analysis::Abstract& value) {
+  constexpr analysis::Kinds kOrdered = analysis::kSets | analysis::kinds_of(Kind::kList);
+  return (heap.object_kinds(heap.reach(value)) & kOrdered) != 0;
+}
+
 }  // namespace
 
 ClassFlow::ClassFlow(const LoweredLoop& loop) : loop_(loop), program_(loop.program) {
@@ -74,15 +79,19 @@ ClassFlow::ClassFlow(const LoweredLoop& loop) : loop_(loop), program_(loop.progr
   }
 }
 
-std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, Register reg) {
+const analysis::Survey& ClassFlow::survey() {
   if (!survey_) survey_.emplace(loop_);
-  if (!inferred_.contains(function)) inferred_[function] = survey_->registers_of(function);
+  return *survey_;
+}
+
+std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, Register reg) {
+  if (!inferred_.contains(function)) inferred_[function] = survey().registers_of(function);
   const analysis::Abstract& value = inferred_[function].at(reg);
   Set set = at(register_set(function, reg));
   set.rest.none |= (value.kinds & analysis::kNone) != 0;
   set.rest.other |= (value.kinds & ~analysis::kNone) != 0;
   for (const uint32_t id : value.objects) {
-    const analysis::Object& object = survey_->inference.heap[id];
+    const analysis::Object& object = survey().inference.heap[id];
     if (object.kind == Kind::kObject) set.classes.insert(object.index);
     set.rest.other |= object.kind != Kind::kObject;
   }
@@ -102,17 +111,29 @@ bool ClassFlow::holds_order(Id id, std::set<Id>& visited) {
 
 bool ClassFlow::is_flat_below(VariableIndex variable, int depth) {
   Id id = variables_[variable];
-  for (; depth > 0; --depth) {
+  for (int level = 0; level < depth; ++level) {
     id = items(id);
   }
   std::set<Id> visited;
-  return at(id).classes.empty() && !holds_order(items(id), visited) &&
-         !holds_order(keys(id), visited);
+  if (!at(id).classes.empty() || holds_order(items(id), visited) || holds_order(keys(id), visited))
+    return false;
+  const analysis::Heap& heap = survey().inference.heap;
+  analysis::Abstract value = survey().inference.variables[variable];
+  for (int level = 0; level < depth; ++level) {
+    value = heap.item(value, nullptr);
+  }
+  return std::ranges::none_of(value.objects, [&](uint32_t object) {
+    return reaches_order(heap, heap.contents(heap[object]));
+  });
 }
 
 bool ClassFlow::has_flat_keys(VariableIndex variable) {
   std::set<Id> visited;
-  return !holds_order(keys(variables_[variable]), visited);
+  if (holds_order(keys(variables_[variable]), visited)) return false;
+  const analysis::Inference& inference = survey().inference;
+  return std::ranges::none_of(inference.variables[variable].objects, [&](uint32_t dict) {
+    return reaches_order(inference.heap, inference.heap[dict].keys);
+  });
 }
 
 ClassFlow::Id ClassFlow::make() {

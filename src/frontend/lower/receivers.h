@@ -6,8 +6,8 @@
 // Values that may ever meet are put in one set (Steensgaard's method). Each set has two more sets,
 // for the items and the keys of its containers, and each attribute name has a set.
 //
-// That is only a first guess at a receiver, to which `of` adds whatever the inference finds. Pieces
-// run no step that the inference does not understand, so a way that is missed here loses no class.
+// That is only a first guess, to which each answer adds whatever the inference finds. Pieces run no
+// step that the inference does not understand, so a way that is missed here loses no class or set.
 #pragma once
 
 #include <array>
@@ -67,6 +67,8 @@ class ClassFlow {
     bool is_assigned = false;
   };
 
+  const analysis::Survey& survey();
+
   Id make();
   Id find(Id id);
   Set& at(Id id) { return sets_[find(id)]; }
@@ -95,7 +97,7 @@ class ClassFlow {
 
   const LoweredLoop& loop_;
   const Program& program_;
-  std::optional<analysis::Survey> survey_;  // From the first question about a receiver.
+  std::optional<analysis::Survey> survey_;  // From the first question that needs it.
   std::map<FunctionIndex, std::vector<analysis::Abstract>> inferred_;  // By register.
   std::vector<Set> sets_;
   Id unknown_ = 0;  // What passed through code that is not followed. It holds its own items.

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/schema.h"
 #include "cpython/convert.h"
+#include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/place.h"
 #include "frontend/source/rewrite.h"
@@ -48,6 +49,8 @@ void add_words(const Node& node, Names& words) {
   const auto add_attribute = [&](const std::string& name) { words.insert({name, "." + name}); };
   if (node.kind == Syntax::kName) words.insert(node.word("id"));
   if (node.type == "alias") words.insert(node.word("name"));
+  if (node.kind == Syntax::kFunctionDef && is_special(node.word("name")))
+    words.insert(node.word("name"));
   if (node.kind == Syntax::kAttribute) add_attribute(node.word("attr"));
   std::ranges::for_each(node.words("kwd_attrs"), add_attribute);
   if (node.kind != Syntax::kConstant || !PyUnicode_Check(node.constant.ptr())) return;

@@ -25,8 +25,8 @@ struct CompiledUnit {
   std::unordered_map<PyObject*, const Node*> definitions;
   bool uses_getattr = false;
 
-  // The names, attribute names and short strings of each top-level function and class. Those of all
-  // other code are under the empty name.
+  // The names, attribute names, special methods and short strings of each top-level function and
+  // class. Those of all other code are under the empty name.
   std::map<std::string, Names> words;
 };
 

@@ -1,8 +1,10 @@
 #include "frontend/uses/order_uses.h"
 
 #include <algorithm>
+#include <map>
 
 #include "frontend/source/scopes.h"
+#include "frontend/source/source.h"
 #include "frontend/uses/liveness.h"
 
 namespace chunkwise {
@@ -18,13 +20,16 @@ bool sorts(const Node& statement, std::string_view name) {
   if (statement.kind != Syntax::kExpr || statement.at("value").kind != Syntax::kCall) return false;
   const Node& call = statement.at("value");
   const Node& function = call.at("func");
+  const auto reads_list = [&](const Node* keyword) { return mentions(*keyword, name); };
   return function.kind == Syntax::kAttribute && function.word("attr") == "sort" &&
-         function.at("value").is_name(name) && at_most_reversed(call);
+         function.at("value").is_name(name) && at_most_reversed(call) &&
+         std::ranges::none_of(call.list("keywords"), reads_list);
 }
 
 class OrderUses {
  public:
-  explicit OrderUses(const Resolver& resolve) : resolve_(resolve) {}
+  OrderUses(const JobSource& source, const Resolver& resolve)
+      : source_(source), resolve_(resolve) {}
 
   // Whether nothing that is done with the value of `use` shows an order.
   bool hidden(const Node& use, OrderHolder holder) {
@@ -33,11 +38,11 @@ class OrderUses {
     const OrderHolder inner =
         holder == OrderHolder::kDictOfFlat ? OrderHolder::kFlat : OrderHolder::kUnknown;
     if (use.word("ctx") == "Store") return user.kind != Syntax::kAugAssign;
-    if (use.role == "test") return true;
+    if (use.role == "test") return is_plainly_measured(holder);
     if (use.role == "iter") return is_dict;
     switch (user.kind) {
       case Syntax::kUnaryOp:
-        return true;
+        return user.word("op") == "Not" && is_plainly_measured(holder);
       case Syntax::kCompare:
         return &use == user.list("comparators").back() &&
                user.words("ops").back().ends_with("In") && holder != OrderHolder::kUnknown;
@@ -45,8 +50,9 @@ class OrderUses {
         if (use.role != "value") return false;
         return is_dict ? hidden(user, inner) : holder == OrderHolder::kFlat && takes_least(user);
       case Syntax::kBinOp:
-        return (holder == OrderHolder::kFlat && is_taken_from_set(use)) ||
-               hidden(user, OrderHolder::kUnknown);
+        return is_plainly_combined(user) &&
+               ((holder == OrderHolder::kFlat && is_taken_from_set(use)) ||
+                hidden(user, OrderHolder::kUnknown));
       case Syntax::kAttribute:
         return is_dict && user.role == "func" && hidden_by_method(user, inner);
       case Syntax::kCall:
@@ -57,6 +63,20 @@ class OrderUses {
   }
 
  private:
+  // The job's own special methods may look at anything in their operands.
+  bool is_plainly_measured(OrderHolder holder) const {
+    return holder != OrderHolder::kUnknown ||
+           !(source_.has_word("__len__") || source_.has_word("__bool__"));
+  }
+
+  bool is_plainly_combined(const Node& operation) const {
+    static const std::map<std::string, std::string> methods = {
+        {"Add", "add"}, {"Sub", "sub"}, {"BitAnd", "and"}, {"BitOr", "or"}, {"BitXor", "xor"}};
+    const auto method = methods.find(operation.word("op"));
+    return method != methods.end() && !source_.has_word("__" + method->second + "__") &&
+           !source_.has_word("__r" + method->second + "__");
+  }
+
   static bool takes_least(const Node& subscript) {
     const Node& index = subscript.at("slice");
     return subscript.word("ctx") == "Load" && index.kind == Syntax::kConstant &&
@@ -78,7 +98,8 @@ class OrderUses {
     static const Names selecting = {"builtins.sorted", "builtins.min",    "builtins.max",
                                     "heapq.nlargest",  "heapq.nsmallest", "heapq.heappop"};
     const std::string function = resolve_(call.at("func"));
-    if (function == "builtins.len" || function == "builtins.bool") return true;
+    if (function == "builtins.len" || function == "builtins.bool")
+      return is_plainly_measured(holder);
     const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
     return selecting.contains(function) && holder != OrderHolder::kUnknown &&
            call.list("args").size() == arguments && at_most_reversed(call);
@@ -119,6 +140,7 @@ class OrderUses {
     return all;
   }
 
+  const JobSource& source_;
   const Resolver& resolve_;
   std::set<const Node*> visited_;
 };
@@ -126,9 +148,9 @@ class OrderUses {
 }  // namespace
 
 bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
-                      const Resolver& resolve) {
+                      const JobSource& source, const Resolver& resolve) {
   const bool may_be_sorted = loop.parent->scope != nullptr && holder == OrderHolder::kFlat;
-  OrderUses uses(resolve);
+  OrderUses uses(source, resolve);
   bool seen = false;
   for (const Node* statement : loop.enclosing_scope().list("body")) {
     if (may_be_sorted && statement->id > loop.id && sorts(*statement, name)) break;

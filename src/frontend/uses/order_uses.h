@@ -9,6 +9,8 @@
 
 namespace chunkwise {
 
+class JobSource;
+
 // Gives the library's name for the function of a call, or nothing.
 using Resolver = std::function<std::string(const Node&)>;
 
@@ -21,6 +23,6 @@ enum class OrderHolder : uint8_t {
 };
 
 bool order_seen_after(const Node& loop, std::string_view name, OrderHolder holder,
-                      const Resolver& resolve);
+                      const JobSource& source, const Resolver& resolve);
 
 }  // namespace chunkwise
