@@ -10,7 +10,10 @@ Of 120 random models on such integers, 119 now agree on rows beside every split,
 It takes two such features, since a dense flag may matter only when it is missing. It takes three if a third of the columns hold numbers or any is split at 0, 0.5 or 1, and eight more for each that is split nowhere else.
 At first any such split ruled it out, so a column of ratings hid the training. A job could also catch the refusal, which now ends it as a guard's does.
 
-**Still open.** A sparse matrix of other numbers has splits like those of dense columns with NaN, whose zeros are real. A `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model
+Another independent tester (a model) found that feature names, or a scaler before the trees, hid it too. Names were taken for proof of a frame, which now takes types as well. The splits were compared with those of a 1, and now with those of what
+the scalers make of it. Behind a scaler that moves zeros, the rows were dense. `test_sparse_one_hot_columns_that_have_names_or_are_scaled` shows it.
+
+**Still open.** A sparse matrix that was given both names and types passes for a frame. A sparse matrix of other numbers has splits like those of dense columns with NaN, whose zeros are real. A `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model
 its only trace is a short sum, which `float64` readings in sixteenths have too, and their rows are alike as well.
 
 **Tests.** In `tests/system/test_models.py`: `test_lightgbm_on_integers_that_32_bits_do_not_hold`, `test_the_zeros_of_a_sparse_one_hot_matrix_are_refused`, and the expected failure `test_a_model_that_was_trained_on_a_sparse_matrix`.

@@ -502,6 +502,31 @@ def test_sparse_one_hot_columns_beside_one_that_is_split_near_zero(method, value
     assert abs(trained.predict(rows) - ours).max() < 1e-6
 
 
+@pytest.mark.parametrize("method", ["exact", "hist"])
+@pytest.mark.parametrize("way", ["named", "float64", "float32"])
+def test_sparse_one_hot_columns_that_have_names_or_are_scaled(method, way):
+    rng = numpy.random.default_rng(0)
+    kinds = rng.integers(0, 8, 1000)
+    rows, target = numpy.eye(8)[kinds], kinds + rng.normal(size=1000)
+
+    def train(matrix):
+        if way == "named":
+            data = xgboost.DMatrix(matrix, target, feature_names=list("abcdefgh"))
+            trained = xgboost.train({"tree_method": method, "nthread": 1}, data)
+            return chunkwise.model(trained), trained.predict(data)
+        last, matrix = xgboost.XGBRegressor(tree_method=method, **XGB), matrix.astype(way)
+        trained = pipeline.make_pipeline(scaling.StandardScaler(with_mean=False), last)
+        return chunkwise.model(trained.fit(matrix, target), way), trained.predict(matrix)
+
+    score, theirs = train(pytest.importorskip("scipy.sparse").csr_matrix(rows))
+    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
+        score(rows[0].tolist())
+    ours = [score([value or None for value in row]) for row in rows.tolist()]
+    assert abs(theirs - ours).max() < 1e-6
+    score, theirs = train(rows)
+    assert abs(theirs - list(map(score, rows.tolist()))).max() < 1e-6
+
+
 def test_the_example_notebook_runs(monkeypatch, tmp_path):
     """Its own cells check the alerts against pandas and XGBoost."""
     nbclient, nbformat = map(pytest.importorskip, ["nbclient", "nbformat"])

@@ -55,8 +55,10 @@ def model(trained: Any, dtype: str | None = None) -> Score:
                 score = in_either_type(score, in_32, reading.cut_at is not Cuts.ON_SINGLES)
             if reading.rounds_integers and not before:
                 score = rounding_integers(score)
-            if reading.sparse_places:
-                score = without_zeros(score, list(reading.sparse_places))
+            keeps_zeros = not any(each.forward(0.0, False) for each in scalings)
+            ones = [each.forward(1.0, False) for each in scalings]
+            if keeps_zeros and (places := reading.sparse_places(ones)):
+                score = without_zeros(score, places)
     except Unsupported as reason:
         raise Refused(f"the model {type(last).__name__} cannot be used, because {reason}") from None
     return score

@@ -34,7 +34,8 @@ class Reading:
     weights: Sequence[float] = ()  # Of a linear model.
     has_single_weights: bool = False
     would_keep_single: Callable[[], bool] = bool  # Whether 32-bit rows give such weights.
-    sparse_places: Sequence[int] = ()  # Features whose zeros seem to have been left out.
+    # The features whose zeros seem to have been left out, given what a 1 in each is scaled to.
+    sparse_places: Callable[[Sequence[float]], list[int]] = lambda ones: []
     rounds_integers: bool = False  # To 32 bits, as it seems to have done in training.
 
 

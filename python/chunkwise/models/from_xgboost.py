@@ -1,10 +1,12 @@
 """Reads XGBoost's trees, from a Booster or an estimator."""
 
+import functools
 import json
 import math
+from collections.abc import Sequence
 from typing import Any
 
-from .forest import Cuts, Forest, Reading, Unsupported, to_float32
+from .forest import Cuts, Forest, Reading, Unsupported, next_float32, to_float32
 from .from_sklearn import scores_of
 
 _LINKS = {
@@ -44,8 +46,8 @@ def read(model: Any) -> Reading:
     elif link:
         start = math.log(start)
     reading = forest.reading(to_float32(start), link, predict, adds_singles=True)
-    if not booster.feature_names:  # Those of a frame.
-        reading.sparse_places = _sparse_places(reading)
+    if not (booster.feature_names and booster.feature_types):  # A frame gives both.
+        reading.sparse_places = functools.partial(_sparse_places, reading)
     return reading
 
 
@@ -66,15 +68,27 @@ def _look_exact(trees: list[dict[str, Any]]) -> bool:
     )
 
 
-def _sparse_places(reading: Reading) -> list[int]:
+def _cuts_of_a_flag(one: float) -> tuple[set[float], set[float]]:
+    """Those that part `one`, however a scaler rounds it, from missing values and from zeros."""
+    single = to_float32(one)
+    ones = next_float32(single, -1), single, next_float32(single, 1)
+    beyond = {
+        to_float32(each + side * to_float32(each + to_float32(gap)))
+        for each in ones
+        for side, gap in ((1, 1e-5), (1, 1e-6), (-1, 1e-6))
+    }
+    return beyond, {0, *ones, *(each / 2 for each in ones)}
+
+
+def _sparse_places(reading: Reading, ones: Sequence[float]) -> list[int]:
     """Features whose only split parts missing values from ones, as a sparse one-hot column's does.
     A dense flag may matter only when it is missing, but others would have been split above their
     zeros. Among other splits, one at 1 may as well lie above a half."""
-    beyond_one = {to_float32(cut) for cut in (2.00001, 2.000001, -9.536743e-07)}
-    others = {(feature, cut) for feature, cut in reading.cuts if cut not in beyond_one}
+    beyond_one, above_zero = zip(*map(functools.cache(_cuts_of_a_flag), ones))
+    others = {(feature, cut) for feature, cut in reading.cuts if cut not in beyond_one[feature]}
     places = {feature for feature, _ in reading.cuts} - {feature for feature, _ in others}
-    at_zero = {feature for feature, cut in others if cut in (0, 0.5, 1)}
-    flags = at_zero - {feature for feature, cut in others if cut not in (0, 0.5, 1)}
+    at_zero = {feature for feature, cut in others if cut in above_zero[feature]}
+    flags = at_zero - {feature for feature, cut in others if cut not in above_zero[feature]}
     numbers = len({feature for feature, _ in others})
     # scikit-learn makes a matrix sparse if less than about a third of it is filled.
     may_be_dense = bool(at_zero) or (numbers > 0 and 3 * (numbers + 1) >= reading.width)
