@@ -246,7 +246,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
 - test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
 - test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
+- test-4: [Two random tests had been narrowed](test-4-random-tests-that-had-been-narrowed.md)
 - test-5: [Four tests that had been loosened](test-5-four-tests-that-had-been-loosened.md)
+- test-6: [What the history check left out](test-6-what-the-history-check-left-out.md)
 - test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
 
 ## Bugs: found while those were fixed
