@@ -43,12 +43,9 @@ def start_cluster(tmp_path_factory, request):
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("shared"), 3, {"range_bytes": 256 << 10})
-    try:
-        cluster.up()
+    with cluster.running():
         yield cluster
         cluster.check_stalls()
-    finally:
-        cluster.destroy()
 
 
 @pytest.fixture

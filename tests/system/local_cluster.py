@@ -83,6 +83,15 @@ class LocalCluster:
         self.stall_limit = 0.05  # Seconds.
         self._databases = []
 
+    @contextlib.contextmanager
+    def running(self):
+        """Up for the length of a `with` block, and destroyed then."""
+        try:
+            self.up()
+            yield self
+        finally:
+            self.destroy()
+
     def command(self, *arguments, check=True):
         """Runs `chunkwise ARGUMENTS --dir FOLDER`, and returns the CompletedProcess."""
         line = [find_program(), *map(str, arguments), "--dir", str(self.folder)]

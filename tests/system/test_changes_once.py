@@ -22,11 +22,8 @@ _numbers = itertools.count()
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("once"), 3, {})
-    try:
-        cluster.up()
+    with cluster.running():
         yield cluster
-    finally:
-        cluster.destroy()
 
 
 class Scene:

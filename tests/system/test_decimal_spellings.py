@@ -34,15 +34,12 @@ EXPRESSIONS = [
 def table(tmp_path_factory):
     settings = {"hold_above": 100, "workers": 2, "node_memory_bytes": "1G"}
     cluster = LocalCluster(tmp_path_factory.mktemp("decimals"), 1, settings)
-    try:
-        cluster.up()
+    with cluster.running():
         table = cluster.connect().create_table("t", {"id": "int", "x": "decimal"}, "id")
         body = json.dumps([{"id": n, "x": text} for n, text in enumerate(TEXTS)]).encode()
         with contextlib.closing(transport_to(cluster, 0)) as transport:
             transport.call(Request("POST", "/v1/tables/t/write", body), 60, 60)
         yield table
-    finally:
-        cluster.destroy()
 
 
 @pytest.mark.parametrize("expression", EXPRESSIONS)

@@ -21,11 +21,8 @@ def cluster():
     """In memory where there is room, since so many syncs would hold up other tests' disks."""
     in_memory = shutil.disk_usage("/dev/shm").free > 1 << 30
     cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm" if in_memory else None), 1, {})
-    try:
-        cluster.up()
+    with cluster.running():
         yield cluster
-    finally:
-        cluster.destroy()
 
 
 def post(cluster, path, body=None):
