@@ -5,4 +5,7 @@ the value is known to treat it as a plain one.
 
 The tester's eight jobs are parallel again, one of them in part. `functools.partial`, `csv.writer`, a `repr`, a running total of short integers and, from Python 3.12, a `sum` of both kinds of float still get stand-ins. Their answers are right.
 
-`test_a_numpy_number_in_a_partial_leaves_its_loop_parallel` in `tests/client/test_foreign_values.py` is the expected failure.
+None was given back, as none is a small change. A `partial` shifts its function's parameters, which three analyses take by position. `csv.writer` and `repr` write a NumPy number's own text, also inside a container.
+A check on a running total keeps its loop from splitting.
+
+The expected failures are in `tests/client/test_foreign_values.py`.

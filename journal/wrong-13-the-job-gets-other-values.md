@@ -46,7 +46,7 @@ That tester also found everyday jobs that the release had got right, and that we
 A float32 that is only converted is taken. Plain values now also do for a model's features, `quantiles`, a helper that fills its argument, the values of a dict whose keys are NumPy's, a plain member of settings, and an error that is never raised.
 These still get stand-ins, and so are sequential: a running total of short integers, `partial`, `csv.writer`, a `repr` that is reached and, from 3.12, a `sum` over a table that mixes both kinds of float.
 
-**Still open.** A plain bool that starts a total inside a list or an object, as in `s = [t.flag]` and `s[0] += t.x > LIMIT`, counts to 2. With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is compared with a float exactly, and a job may get an answer where NumPy
+**Still open.** A plain bool that starts a total inside a list or an object, as in `s = [t.flag]` and `s[0] += t.x > LIMIT`, counts to 2. With plain values, a total that is kept with `+` does not wrap at 64 bits: a check around each addition would keep every such loop from splitting. An integer over 2**53 is divided, or compared with a float, exactly. A negative shift raises an error where NumPy gives 0, and a job may get an answer where NumPy
 raises `TypeError`, as for a Decimal that is compared with its integer. NumPy takes a float to the power of one of its integers with vector code of its own, whose last digit depends on the processor.
 
 Tests: `tests/client/test_modules.py`, `test_foreign_values.py` and `test_stand_ins.py`.

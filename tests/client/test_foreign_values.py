@@ -321,6 +321,36 @@ def test_an_overflow_of_a_short_integer_is_refused(notebook, value):
         notebook.compare()
 
 
+@pytest.mark.skipif(numpy.__version__ < "2", reason="a Python integer widens its numbers")
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(f"t.id {sign} SMALL" for sign in ("%", "//", "-", "&")),
+        "-t.id + SMALL",
+        "t.id * 10**10 // YEAR",
+        "2**70 % COUNT",
+    ],
+)
+def test_an_operand_that_numpy_cannot_take_is_refused(notebook, value):
+    define(notebook, f"return [{value} for t in rows]")
+    with pytest.raises(OverflowError):
+        notebook.module.job(notebook.rows)
+    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+        notebook.compare()
+
+
+@pytest.mark.parametrize("value", ["{} % COUNT", "{} // COUNT", "divmod({}, COUNT)"])
+def test_a_hash_of_64_bits_that_numpy_rounds_or_rejects_is_refused(notebook, value):
+    define(notebook, f"return [{value.format('(2**63 + t.id)')} for t in rows]")
+    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+        notebook.compare()
+
+
+def test_short_integers_of_two_widths_leave_a_job_parallel(notebook):
+    define(notebook, "return [YEAR - (2000 + t.n) for t in rows if t.n % SMALL]")
+    assert modes_of_right_answer(notebook) == {"parallel"}
+
+
 def test_a_model_takes_features_that_numpy_has_scaled(notebook):
     linear = pytest.importorskip("sklearn.linear_model")
     trained = linear.LinearRegression().fit([[0.0, 1.0], [1.0, 0.0], [2.0, 2.0]], [1.0, 2.0, 4.0])
@@ -339,6 +369,8 @@ PARALLEL = [
     "return sum(1 for t in rows if t.id + 2000 >= YEAR - 1 and abs(t.n - MONTHS[2]) <= 1)",
     "return collections.Counter((t.id - YEAR) * 12 + t.n for t in rows)",
     "return sum(t.x * SMALL for t in rows)",
+    "return [t.id * 1000 - SMALL / 3 for t in rows]",
+    "return collections.Counter((t.id % COUNT, t.id // COUNT) for t in rows)",
     "n = 0\nfor t in rows: n += t.id + 2000 >= YEAR - 1\nreturn n",
     "cut = float(SINGLE)\nreturn sum(1 for t in rows if t.x > cut)",
     "by = {m: 0 for m in MONTHS}\nfor t in rows:\n    if t.n in by: by[t.n] += 1\nreturn by",
@@ -490,6 +522,44 @@ def test_a_running_total_of_numpy_integers_wraps(notebook):
 def test_a_total_that_starts_as_a_bool_in_a_list_stops_at_true(notebook):
     define(notebook, "s = [rows[1].name.startswith('n')]\ns[0] += 9 > LIMIT\nreturn int(s[0])")
     notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-13")
+@pytest.mark.parametrize(
+    "value",
+    [
+        "bool(COUNT * 2**51 + 1 > 5.0 * 2**51)",
+        "float((2**53 + 3) / COUNT)",
+        "bool(rows[1].amount > COUNT)",
+        "int(1 >> -COUNT)",
+    ],
+)
+def test_a_rare_operand_meets_a_numpy_integer(notebook, value):
+    define(notebook, f"return {value}")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-13")
+def test_a_power_with_a_numpy_exponent_has_numpys_last_digit(notebook):
+    define(notebook, "return [float((1 + t.x) ** COUNT) for t in rows]")
+    if notebook.module.job(notebook.rows) == [(1 + t.x) ** 5 for t in notebook.rows]:
+        pytest.skip("NumPy has no power of its own for this processor")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("hang-50")
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return [repr(t.x * LIMIT) for t in rows]",
+        "n = 0\nfor t in rows: n += YEAR\nreturn n",
+        "out = io.StringIO()\nwriter = csv.writer(out)\n"
+        "for t in rows: writer.writerow([t.x * LIMIT])\nreturn out.getvalue()",
+    ],
+)
+def test_a_use_that_is_not_known_leaves_its_loop_parallel(notebook, body):
+    define(notebook, f"import csv\n{body}")
+    assert modes_of_right_answer(notebook) == {"parallel"}
 
 
 @pytest.mark.known_issue("hang-50")

@@ -68,11 +68,26 @@ def times_equal_dates() -> bool:
     return "pandas" in sys.modules and sys.modules["pandas"].__version__.startswith("1.")
 
 
+def is_numpy_1() -> bool:
+    """It widens an integer to take a Python one, where NumPy 2 raises OverflowError."""
+    return bool(sys.modules["numpy"].__version__.startswith("1."))
+
+
+def _short_limits(samples: Mapping[Kind, list[Any]]) -> list[Any]:
+    kinds = {type(each) for each in samples.get(Kind.SHORT_INT, ())}
+    return list(map(sys.modules["numpy"].iinfo, kinds))
+
+
+def widest_short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
+    """No type of short integer among them holds more."""
+    limits = _short_limits(samples)
+    return min((e.min for e in limits), default=0), max((e.max for e in limits), default=0)
+
+
 def short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
     """What each type of short integer among them can hold. Nothing, if one is a uint64, which
     gives a float with other integers."""
-    kinds = {type(each) for each in samples.get(Kind.SHORT_INT, ())}
-    limits = list(map(sys.modules["numpy"].iinfo, kinds))
+    limits = _short_limits(samples)
     if not limits or any(each.max >= 2**63 for each in limits):
         return 0, -1
     return max(each.min for each in limits), min(each.max for each in limits)

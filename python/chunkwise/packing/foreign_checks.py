@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from .agreed import IS_NEWER
+from .foreign import Kind, is_numpy_1, libraries, widest_short_range
 from .foreign_certain import Certain, Counts, converted_uses
 from .snippets import Edit, span
 from .values import SUPPORT
@@ -114,6 +115,9 @@ _CHECKS = {
         "x",
     ),
 }
+# Their result may fit in a NumPy integer although an operand does not.
+_NARROWING = {ast.Add: "+", ast.Sub: "-", ast.FloorDiv: "//", ast.BitAnd: "&"}
+_CHECKS |= {op.__name__.lower(): ("x, y", "", f"x {sign} y") for op, sign in _NARROWING.items()}
 _OF_TIMES = {ast.Div: "quotient", ast.FloorDiv: "whole_quotient", ast.Mult: "product"}
 KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
 _DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
@@ -217,11 +221,12 @@ class Checks:
         params: Mapping[str, Any],
         variables: list[tuple[str, Any]],
         nodes: list[ast.AST],
-        libraries: tuple[Any, ...],
+        samples: Mapping[Kind, list[Any]],
         needs_stand_ins: bool,
     ) -> None:
-        """`nodes` are all of the job's. `libraries` is from foreign.py."""
-        self._flow, self._libraries, self._needs_stand_ins = flow, libraries, needs_stand_ins
+        """`nodes` are all of the job's. `samples` are of the values that are sent."""
+        self._flow, self._needs_stand_ins = flow, needs_stand_ins
+        self._libraries, self._widest_short = libraries(samples), widest_short_range(samples)
         self._sure = Certain(params, variables, nodes)
         self._counts = Counts(nodes)
         self._short_checks: dict[ast.AST, str] = {}
@@ -258,8 +263,10 @@ class Checks:
             self._errors.update([error] if error and ast.dump(error) in self._flow.telling else [])
         return [edit for node in body for edit in self._edits(node)]
 
-    def _function(self, kind: str, flag: bool = False, kinds: str = "") -> str:
+    def _function(self, kind: str, flag: bool = False, kinds: str = "", misfit: str = "") -> str:
         parameters, check, result = _CHECKS[kind]
+        if misfit:
+            check += f"\nif isinstance(x, int) and isinstance(y, int) and ({misfit}): doubt()"
         body = check.replace("FLAG", str(flag)).replace("KINDS", kinds)
         least, most = self._libraries[-1]
         body = body.replace("LEAST", str(least)).replace("MOST", str(most))
@@ -297,8 +304,19 @@ class Checks:
     def _on_parts(self, kind: str, parts: Iterable[ast.expr]) -> Plan:
         return "", {part: f"{self._function(kind)}(" for part in parts}, []
 
-    def _in_place_of(self, kind: str, node: ast.BinOp, flag: bool = False) -> Plan:
-        return f"{self._function(kind, flag)}(", {}, [(_sign_of(node, self._lines), ",")]
+    def _in_place_of(
+        self, kind: str, node: ast.BinOp, flag: bool = False, misfit: str = ""
+    ) -> Plan:
+        function = self._function(kind, flag, misfit=misfit)
+        return f"{function}(", {}, [(_sign_of(node, self._lines), ",")]
+
+    def _misfit(self, node: ast.expr, is_division: bool) -> str:
+        """The test for an integer `x` or `y` that NumPy refuses here, or turns into a float."""
+        if self._short_checks.get(node) == "short" and not is_numpy_1():
+            return "x < {0} or y < {0} or x > {1} or y > {1}".format(*self._widest_short)
+        if not (is_division and self._flow.integer(node)):
+            return ""
+        return f"{2**63 - 1} < x < {2**64}" if is_numpy_1() else f"x > {2**63 - 1} or x < {-2**63}"
 
     def _plan(self, node: ast.AST) -> Plan:
         flow = self._flow
@@ -327,7 +345,9 @@ class Checks:
                 return self._on_parts("seconds", [value])
         match node:
             case ast.BinOp(left, op, right) if flow.number(left) or flow.number(right):
-                return self._plan_operation(node, left, op, right)
+                return self._with_operands_checked(
+                    node, self._plan_operation(node, left, op, right)
+                )
             case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
                 return self._plan_update(left, op, right)
             case ast.FormattedValue(value, conversion, spec) if not spec or conversion == ord("s"):
@@ -361,13 +381,24 @@ class Checks:
                     return self._plan_call(node, function, first)
         return _NOTHING
 
+    def _with_operands_checked(self, node: ast.BinOp, plan: Plan) -> Plan:
+        misfit = self._misfit(
+            node, isinstance(node.op, ast.FloorDiv) and not _is_number(node.right)
+        )
+        if not misfit or type(node.op) not in _NARROWING:
+            return plan
+        own, _, replacements = self._in_place_of(
+            type(node.op).__name__.lower(), node, misfit=misfit
+        )
+        return own, plan[1], replacements
+
     def _plan_operation(
         self, node: ast.BinOp, left: ast.expr, op: ast.operator, right: ast.expr
     ) -> Plan:
         constant = getattr(right, "value", None) if _is_number(right) else None
         is_integer = self._flow.integer(left) or self._flow.integer(right)
         if isinstance(op, ast.Mod) and not constant:
-            return self._in_place_of("remainder", node)
+            return self._in_place_of("remainder", node, misfit=self._misfit(node, True))
         if isinstance(op, _DIVISIONS) and not constant:
             return self._on_parts("divisor", [right])
         if isinstance(op, ast.Pow) and type(constant) is not int:
@@ -404,7 +435,8 @@ class Checks:
             return "", {}, [(function, self._function("round", is_sure))]
         if name in ("divmod", "pow") and len(call.args) == count == 2:
             kind = name.replace("pow", "power")
-            return "", {}, [(function, self._function(kind, is_integer))]
+            misfit = self._misfit(call, name == "divmod")
+            return "", {}, [(function, self._function(kind, is_integer, misfit=misfit))]
         if name != "sum" or isinstance(getattr(first, "elt", None), ast.Compare):
             return _NOTHING
         around = f"{self._function('fits')}(" if is_integer else ""

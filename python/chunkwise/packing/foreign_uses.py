@@ -17,7 +17,7 @@ from types import FunctionType, MappingProxyType, ModuleType, SimpleNamespace
 from typing import Any
 
 from ..errors import Refused
-from .foreign import Kind, common_kind, kind_of, libraries, times_equal_dates
+from .foreign import Kind, common_kind, kind_of, times_equal_dates
 from .foreign_certain import converted_uses, held_functions
 from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
 from .foreign_routes import COMPREHENSIONS, Routes, name_of, parts
@@ -437,4 +437,4 @@ def plan_checks(
         text=of([Kind.TEXT], _Uses.holds),
         plain=plain,
     )
-    return Checks(flow, params, variables, nodes, libraries(samples), not is_alike)
+    return Checks(flow, params, variables, nodes, samples, not is_alike)
