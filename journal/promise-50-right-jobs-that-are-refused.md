@@ -1,14 +1,15 @@
 # Jobs that release 0.2 answered rightly, and that are refused
 
-Independent testers (models) compared each group of fixes with the release, and most of the needless refusals that they found [were lifted](bug-ordinary-jobs-that-were-refused.md). These are left, since a check cannot tell them from a job
+Independent testers (models) compared each group of fixes with the release, and most of the needless refusals that they found [were lifted](bug-ordinary-jobs-that-were-refused.md), and [some more later](promise-50-jobs-that-were-given-back.md). These are left, since a check cannot tell them from a job
 that would be wrong. Each refusal names its cause.
 
 | job | the wrong answer that it resembles |
 |---|---|
 | a `--param` as a key among values from JSON | [wrong-18](wrong-18-parameters-of-a-guessed-type.md): the JSON may hold the word as text |
 | `_replace(**changes)` under `except ValueError`, from Python 3.13 | [wrong-20](wrong-20-newer-pythons.md): its error has another class there |
-| an enum whose mix-in has an `__init__` | [wrong-45](wrong-45-enums-with-a-base-of-the-jobs-own.md): the member cannot always be made again |
+| `csv.writer` with `lineterminator`, from 3.12, and the other uses in `packing/changes.py` | wrong-20: some data brings out a difference, and the cluster does not watch for it |
+| an enum whose mix-in has a written `__init__`, or from 3.12 is a dataclass | [wrong-45](wrong-45-enums-with-a-base-of-the-jobs-own.md): the member cannot always be made again, and its text has changed |
 | some rows for a scaled pipeline, and some small XGBoost models | [wrong-22](wrong-22-models-of-sparse-matrices.md): a model does not say what it was trained on |
 | a returned set of numbers that operators made, and that fits no page file | [wrong-14](wrong-14-results-come-back-changed.md): its order cannot be found |
 
-`test_a_word_is_a_key_among_numbers_from_json` in `tests/system/test_word_parameters.py` is the expected failure.
+Each row has an expected failure, in `tests/client/test_versions.py` and `test_state.py`, and in `tests/system/test_word_parameters.py`, `test_models.py` and `test_returned_sets.py`.

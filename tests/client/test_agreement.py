@@ -63,13 +63,15 @@ def in_the_cluster(asked):
     return pickle.loads(done.stdout)
 
 
-def is_refused(body):
+def is_refused(body, table):
     modules = sorted(m for m in agreed.LIBRARY if re.search(rf"\b{m}\.", body))
     text = "".join(f"import {module}\n" for module in modules) + f"def job(rows):\n{body}"
     try:
-        pack_job(chunkwise.Source(text, "job"), {})
-    except chunkwise.Refused:
-        return True
+        table.run(chunkwise.Source(text, "job"))
+    except chunkwise.Refused as refusal:
+        return refusal.__cause__ is None  # Otherwise only the wording of its error is in doubt.
+    except Exception:
+        pass
     return False
 
 
@@ -98,7 +100,7 @@ def ways_to_see(call, theirs, ours):
 
 
 @pytest.mark.parametrize("part", range(4))
-def test_each_difference_is_refused(part):
+def test_each_difference_is_refused(part, txns):
     asked = probed()[part::4]
     unnoticed = {}
     for (owner, name), outcomes in in_the_cluster(asked).items():
@@ -109,7 +111,7 @@ def test_each_difference_is_refused(part):
             call, theirs = start + name + arguments, outcomes.get(arguments, outcomes.get(""))
             if theirs != ours and not MISUSES.search(call):
                 for number, body in enumerate(ways_to_see(call, theirs, ours)):
-                    if not is_refused(body):
+                    if not is_refused(body, txns):
                         unnoticed.setdefault((name, number), f"{body}\n      {theirs}, here {ours}")
     assert not unnoticed, "\n".join(unnoticed.values())
 

@@ -169,3 +169,11 @@ def test_generated_views(notebook, seed):
     notebook.run(text)
     notebook.compare()
     assert not notebook.raised
+
+
+@pytest.mark.known_issue("promise-50")
+def test_an_enum_whose_mix_in_has_an_init(notebook):
+    notebook.run("class Size:\n    def __init__(self, pairs): self.legs = 2 * pairs")
+    notebook.run("class Animal(Size, enum.Enum):\n    DOG = 2")
+    notebook.run("def job(rows): return Animal.DOG.legs")
+    notebook.compare()

@@ -112,3 +112,28 @@ def test_a_difference_that_is_on_no_list(notebook):
     notebook.run("def job(rows): return [math.hypot(t.x * 1e-308, 3e-309) for t in rows]")
     with contextlib.suppress(chunkwise.Refused):
         notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-20")
+@pytest.mark.skipif(sys.version_info < (3, 13), reason="it changed in 3.13")
+def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook):
+    notebook.run("import array")
+    notebook.run("def job(rows):\n try: return len(array.array('w'))\n except ValueError: pass")
+    with contextlib.suppress(chunkwise.Refused):
+        notebook.compare()
+
+
+@pytest.mark.known_issue("promise-50")
+@pytest.mark.parametrize(
+    "minor, body",
+    [
+        (13, "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass"),
+        (12, "return csv.writer(io.StringIO(), lineterminator='\\n').writerow(['a'])"),
+    ],
+)
+def test_a_use_that_differs_only_on_other_data(notebook, minor, body):
+    if sys.version_info.minor < minor:
+        pytest.skip(f"it changed in 3.{minor}")
+    notebook.run("import csv, io\nPoint = collections.namedtuple('Point', 'x')")
+    notebook.run(f"def job(rows):\n {body}")
+    notebook.compare()

@@ -374,6 +374,22 @@ def test_a_model_that_was_trained_on_a_sparse_matrix():
         assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
 
 
+@pytest.mark.known_issue("promise-50")
+def test_dense_flags_that_matter_only_when_they_are_missing():
+    rows = numpy.random.default_rng(0).choice([0, 1, math.nan], (1000, 3))
+    trained = xgboost.XGBRegressor(**XGB).fit(rows, numpy.isnan(rows) @ [1, 2, 4])
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
+@pytest.mark.known_issue("promise-50")
+def test_a_scaled_pipeline_that_does_not_show_its_64_bits():
+    rows, _ = payments("whole")
+    trained = pipeline.make_pipeline(scaling.StandardScaler(), linear.HuberRegressor())
+    ours = list(map(chunkwise.model(trained.fit(rows, rows.sum(axis=1))), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
 def test_rounding_is_that_of_32_bit_floats_even_at_ties():
     a, b = numpy.random.default_rng(0).normal(size=(2, 100_000)).astype("float32")
     assert [rounded(x + y) for x, y in zip(a.tolist(), b.tolist())] == (a + b).tolist()

@@ -123,12 +123,9 @@ def without_page_files():
         pytest.skip("/dev/shm is too small for a node")
     settings = {"hold_above": 100, "workers": 2, "job_memory_bytes": "64M"}
     cluster = LocalCluster(tempfile.mkdtemp(dir="/dev/shm"), 1, settings)
-    try:
-        cluster.up()
+    with cluster.running():
         yield cluster
         cluster.check_stalls()
-    finally:
-        cluster.destroy()
 
 
 def test_held_sets_come_back_in_their_order(table_of):
@@ -167,3 +164,8 @@ def test_a_set_that_only_just_fits_the_driver_is_sent(table_of):
     table = table_of(400_000, job_memory_bytes="64M")
     is_in_order = list(table.run(grown_from_a_start)) == list(grown_from_a_start(table.scan()))
     assert is_in_order
+
+
+@pytest.mark.known_issue("promise-50")
+def test_a_large_set_made_by_operators_comes_back_without_page_files(without_page_files):
+    assert len(load(without_page_files, 1_000_000).run(combined)) == 666_667

@@ -117,7 +117,9 @@ CHANGES = [
     Change(12, "Counter.total as a value (calling it is fine)", "<unbound total>"),
     Change(12, "%:z in a format", "<%:z>"),
     Change(
-        12, "the weekday from calendar.monthrange ([1] is fine)", "calendar <weekday of a month>"
+        12,
+        "the weekday from calendar.monthrange (int() of it is fine)",
+        "calendar <weekday of a month>",
     ),
     Change(
         12,
@@ -145,7 +147,6 @@ CHANGES = [
     Change(12, "that member of a path", f"pathlib {_OF_PATHS}"),
     Change(12, "the flag of b64decode", "<b64decode of 3>|<validate=>", _TYPE),
     Change(12, "csv's quoting with that option", f"writer|DictWriter {_CSV_OPTIONS}"),
-    Change(13, "base64's decoding of what follows the padding", "b64decode|urlsafe_b64decode"),
     Change(13, "array.clear", "array clear", _ATTRIBUTE),
     Change(13, "the name of re.error", f"re <name of a class> {_PATTERNS}", _TYPE),
     Change(12, "the directives of strptime", "<%Od> strptime", _VALUE),
@@ -155,7 +156,6 @@ CHANGES = [
     Change(13, "statistics.stdev of a NaN", "statistics stdev|pstdev", _ATTRIBUTE),
     Change(14, "NormalDist.cdf and overlap", "NormalDist cdf|overlap"),
     Change(14, "date.strptime and time.strptime", "<strptime of a date>", _ATTRIBUTE),
-    Change(14, "fromisoformat with 24:00", "fromisoformat", _VALUE),
     Change(14, "TopologicalSorter.prepare, called twice", "graphlib prepare", _VALUE),
     Change(14, r"\B in a pattern", r"re <\B>"),
     Change(14, r"\z in a pattern", r"re <\z>"),

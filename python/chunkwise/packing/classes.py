@@ -192,12 +192,9 @@ class Outline:
         kind = self._kind
         if issubclass(kind, enum.Enum):
             for name, member in kind.__members__.items():
-                if _is_made_by_mix_in(member):
-                    raise Refused(
-                        f"its members are made by the __init__ of {kind._member_type_.__name__}, "
-                        "and what that was given is not kept; put __init__ in the enum itself"
-                    )
-                yield self._assignment(name, member._value_)
+                value = member._value_
+                given = _arguments_of(value) if _is_made_by_mix_in(member) else value
+                yield self._assignment(name, given)
             return
         if is_named_tuple(kind):
             defaults = dict(zip(reversed(kind._fields), reversed(kind.__new__.__defaults__ or ())))
@@ -253,6 +250,24 @@ def _is_made_by_mix_in(member: Any) -> bool:
         and isinstance(mix_in.__init__, FunctionType)
         and mix_in.__init__.__code__.co_argcount > 1
     )
+
+
+def _arguments_of(value: Any) -> tuple[Any, ...]:
+    """What makes the value of an enum's member again. Only a dataclass that stores them shows."""
+    mix_in = type(value)
+    code = mix_in.__init__.__code__
+    names = code.co_varnames[1 : code.co_argcount]
+    if not (
+        is_generated(mix_in.__init__)
+        and names == tuple(field.name for field in fields_of(mix_in))
+        and all(hasattr(value, name) for name in names)
+        and not hasattr(mix_in, "__post_init__")
+    ):
+        raise Refused(
+            f"its members are made by the __init__ of {mix_in.__name__}, and what that was given "
+            "is not kept; put __init__ in the enum itself"
+        )
+    return tuple(getattr(value, name) for name in names)
 
 
 def _inherits(kind: type, field: Any) -> bool:

@@ -7,10 +7,12 @@ leaves a doubt, the job is taken to reach more.
 import ast
 import builtins
 import contextlib
+import dataclasses
+import enum
 import functools
 import re
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from .agreed import LIBRARY, WHOLE
@@ -34,6 +36,7 @@ _SELF_CONTAINED = {
     *({*dir(str)} - {"join"}),
     *(name for name in vars(builtins) if name.endswith("Error")),
 }
+_SEE_LOCALS = {("locals", 0), ("vars", 0), ("eval", 1)}  # With their numbers of arguments.
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp
 _QUOTING_OF_TEXT = "QUOTE_MINIMAL", "QUOTE_ALL", "QUOTE_NONE"
 _STRING_MARKS = {
@@ -270,6 +273,8 @@ def _hides_text(use: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> bool:
 
 def _marks_of_members(kind: object) -> Iterator[str]:
     """Those of a class that is sent, which need not be in its statement."""
+    if isinstance(kind, enum.EnumType) and dataclasses.is_dataclass(kind) and len(kind):
+        yield "<enum with a mixin>"  # The text of its members has changed.
     for member in vars(kind).values() if isinstance(kind, type) else ():
         if isinstance(member, functools.partial):
             yield "<partial in a class>"
@@ -347,7 +352,7 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
             yield "<indented docstring>"
     if isinstance(node, _COMPREHENSIONS):
         calls = {(_callee(n), len(n.args)) for n in ast.walk(node) if isinstance(n, ast.Call)}
-        if calls & {("locals", 0), ("vars", 0), ("eval", 1)}:
+        if calls & _SEE_LOCALS:
             yield "<locals in a comprehension>"
 
 
@@ -389,7 +394,7 @@ def _marks_of_name(
             yield from ["<truth of a comparison>"] * (
                 not isinstance(parents[parent], ast.Return | ast.Assign)
             )
-    if is_called and name == "monthrange" and _drops_weekday(parents[parent]):
+    if is_called and name == "monthrange" and _hides_weekday(parent, parents):
         yield "<days of a month>"
     elif name == "monthrange":
         yield "<weekday of a month>"
@@ -403,10 +408,27 @@ def _marks_of_name(
         yield from ["<shows an object>"] * isinstance(parent, ast.Call | ast.keyword)
 
 
-def _drops_weekday(user: ast.AST) -> bool:
-    if isinstance(user, ast.Assign) and isinstance(user.targets[0], ast.Tuple):
-        return _name(user.targets[0].elts[0]) == "_"
-    return isinstance(user, ast.Subscript) and ast.unparse(user.slice) in ("1", "-1")
+def _hides_weekday(call: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> bool:
+    """Whether the weekday from this monthrange, now an IntEnum, is at most used as a number."""
+    match user := parents[call]:
+        case ast.Subscript(_, ast.Constant(0)):
+            return _takes_a_number(parents[user])
+        case ast.Subscript(_, place):
+            return ast.unparse(place) in ("1", "-1")
+        case ast.Assign([ast.Tuple([ast.Name(name), _])]):
+            return name == "_" or _has_only_users(_takes_a_number, {name}, user, parents)
+    return False
+
+
+def _takes_a_number(user: ast.AST) -> bool:
+    match user:
+        case ast.BinOp(_, op):
+            return isinstance(op, ast.Add | ast.Sub | ast.Mult)
+        case ast.Compare(_, ops):
+            return not any(isinstance(op, ast.Is | ast.IsNot) for op in ops)
+        case ast.Subscript(container, _, ast.Load()):
+            return _name(container) in ("day_name", "day_abbr")
+    return _callee(user) in ("int", "range")
 
 
 def _is_class(node: ast.AST) -> bool:
@@ -421,13 +443,28 @@ def _is_only_tested(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> bool:
     """Whether this value is only compared, made an int, or asked for an attribute."""
     user = parents[node]
     if isinstance(user, ast.Assign) and all(isinstance(each, ast.Name) for each in user.targets):
-        names, scope = {*map(_name, user.targets)}, parents[user]
-        while scope in parents and not isinstance(scope, ast.FunctionDef):
-            scope = parents[scope]
-        reads = [n for n in ast.walk(scope) if isinstance(n, ast.Name) and n.id in names]
-        users = [parents[n] for n in reads if isinstance(n.ctx, ast.Load)]
-        return isinstance(scope, ast.FunctionDef) and all(map(_tests, users))
+        return _has_only_users(_tests, {*map(_name, user.targets)}, user, parents)
     return _tests(user)
+
+
+def _has_only_users(
+    test: Callable[[ast.AST], bool],
+    names: set[str],
+    scope: ast.AST,
+    parents: Mapping[ast.AST, ast.AST],
+) -> bool:
+    """Whether they are variables of the function around `scope`, and what reads them passes."""
+    while scope in parents and not isinstance(scope, ast.FunctionDef | ast.ClassDef):
+        scope = parents[scope]
+    nodes = list(ast.walk(scope))
+    if any(isinstance(n, ast.Global | ast.Nonlocal) and names & {*n.names} for n in nodes):
+        return False
+    calls = {(_callee(n), len(n.args)) for n in nodes if isinstance(n, ast.Call)}
+    if calls & _SEE_LOCALS:
+        return False
+    reads = [n for n in nodes if isinstance(n, ast.Name) and n.id in names]
+    users = [parents[n] for n in reads if isinstance(n.ctx, ast.Load)]
+    return isinstance(scope, ast.FunctionDef) and all(map(test, users))
 
 
 def _tests(user: ast.AST) -> bool:

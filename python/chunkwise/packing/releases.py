@@ -3,6 +3,7 @@
 A version number does not tell which fixes a Python has. So both sides answer the same questions.
 """
 
+import base64
 import functools
 import itertools
 import re
@@ -43,6 +44,11 @@ def _works(function: Callable[..., object], *arguments: str) -> bool:
     return True
 
 
+def _reads_padding_otherwise() -> bool:
+    validated = functools.partial(base64.b64decode, validate=True)
+    return not _works(validated, "AAAA=") or base64.b64decode("AA==AA==") != b"\0"
+
+
 # The changes that the cluster can follow (src/driver/guard/client_python.cpp): the words of which a
 # job that may reach one has any, and whether this Python has it.
 _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
@@ -52,6 +58,7 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
     "%I": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%I")),
     "uuid": ("UUID uuid", lambda: uuid.UUID("00000000-0001-7000-8000-000000000000").time == 1),
     "fractions": ("fromisoformat", lambda: not _works(datetime.fromisoformat, "2026-01-01T10.5")),
+    "base64": ("b64decode urlsafe_b64decode", _reads_padding_otherwise),
 }
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
@@ -70,8 +77,13 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
         differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
         packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")
     reached = words | {place.name for place in packer.standard}
+
+    def is_reached(name: str) -> bool:
+        """A method in a value that is sent shows only in the text."""
+        return name in reached or f".{name}" in text or bool(re.search(rf"\b{name}\b", others))
+
     for change, (users, has_it) in _LATER_CHANGES.items():
-        if any(user in reached or re.search(rf"\b{user}\b", others) for user in users.split()):
+        if any(is_reached(user) for user in users.split()):
             if has_it():
                 packer.units.add_statement(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:

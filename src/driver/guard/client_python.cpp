@@ -21,6 +21,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr uint32_t kFirstPythonToReadPastPadding = 13;
+constexpr uint32_t kFirstPythonWithHour24 = 14;
 constexpr uint32_t kFirstPythonWithNewEscapes = 14;
 constexpr uint32_t kFirstPythonWithOneUnion = 14;
 
@@ -282,27 +284,76 @@ void read_hours_after_a_space(const char* directive, const std::string& digit) {
   set(old.substr(0, old.size() - 1) + "| " + digit + ")");
 }
 
-// Fractions of an hour or a minute, empty ones, and those of an offset.
+// The `match` of a pattern, which is kept for good.
+py::handle matcher(const py::object& pattern) {
+  return py::object(library_object("re.compile")(pattern).attr("match")).release();
+}
+
+py::handle time_matcher(bool has_date, const std::string& time) {
+  const char* const date = R"((?s)(\d{4}-\d\d-\d\d|\d{8}|\d{4}-?W\d\d(-?\d)?).)";
+  return matcher(py::str((has_date ? date : "T?") + time));
+}
+
+// As in 10:30:00:5. A colon may also end the date.
+bool has_third_colon(PyObject* text, bool has_date) {
+  const auto is_colon = [&](Py_ssize_t i) { return PyUnicode_READ_CHAR(text, i) == ':'; };
+  constexpr Py_ssize_t kAfterDate = 11;
+  for (Py_ssize_t i = has_date ? kAfterDate : 0; i + 6 < PyUnicode_GET_LENGTH(text); ++i) {
+    if (is_colon(i) && is_colon(i + 3) && is_colon(i + 6)) return true;
+  }
+  return false;
+}
+
+// Only the cluster reads fractions of an hour or a minute, empty ones, those of an offset and those
+// after a colon. Only the client reads 24:00.
 template <bool kHasDate>
-void watch_iso_fractions() {
+void watch_iso_times() {
   const py::object method = library_object(kHasDate ? "datetime.datetime" : "datetime.time");
   static const PyCFunction real = PyCFunction_GetFunction(method.attr("fromisoformat").ptr());
-  static const py::handle usual =
-      library_object("re.compile")(kHasDate ? R"([-\dW]+.\d\d:?\d\d:?\d\d[.,]\d[^.,]*)"
-                                            : R"(T?\d\d:?\d\d:?\d\d[.,]\d[^.,]*)")
-          .release();
+  static const py::handle usual_fraction =
+      time_matcher(kHasDate, R"(\d\d:?\d\d:?\d\d[.,]\d[^.,]*\Z)");
+  static const py::handle hour_24 = time_matcher(kHasDate, R"(24(?!\d*[1-9]\d*\Z))");
   replace(method.attr("fromisoformat"), [](PyObject* type, PyObject* text) {
     return for_python([&] {
-      py::object time = checked(real(type, text));
+      const auto matches = [&](py::handle pattern) { return !pattern(py::handle(text)).is_none(); };
       const auto has = [&](char mark) {
         return PyUnicode_FindChar(text, mark, 0, PY_SSIZE_T_MAX, 1) >= 0;
       };
-      if ((has('.') || has(',')) && usual.attr("fullmatch")(py::handle(text)).is_none()) {
+      auto time = py::reinterpret_steal<py::object>(real(type, text));
+      if (!time) {
+        const py::error_already_set error;
+        if (followed.minor >= kFirstPythonWithHour24 && PyUnicode_Check(text) && matches(hour_24)) {
+          refuse("read the hour 24 with fromisoformat");
+        }
+        throw py::error_already_set(error);
+      }
+      if (has('.') || has(',') ? !matches(usual_fraction) : has_third_colon(text, kHasDate)) {
         refuse(fmt::format("read the fraction in {}", py::handle(text).cast<std::string>()));
       }
       return time;
     });
   });
+}
+
+// Only the cluster's stops at the padding, and takes too much of it when it validates.
+void watch_base64_padding() {
+  static const py::handle real = library_object("binascii.a2b_base64").release();
+  static const py::handle goes_on = matcher(py::bytes("[^=]*=[^A-Za-z0-9+/]*[A-Za-z0-9+/]"));
+  static const py::handle decode =
+      py::cpp_function([](py::handle text, const py::kwargs& options) {
+        const bool validates = options.contains("strict_mode") && py::bool_(options["strict_mode"]);
+        if (!validates && followed.minor >= kFirstPythonToReadPastPadding &&
+            !goes_on(text).is_none()) {
+          refuse("decode base64 that goes on after its padding");
+        }
+        py::object data = real(text, **options);
+        if (validates && py::len(text) != (py::len(data) + 2) / 3 * 4) {
+          refuse("validate base64 that has too much padding");
+        }
+        return data;
+      }).release();
+  replace(py::module_::import("binascii"), "a2b_base64",
+          py::reinterpret_borrow<py::object>(decode));
 }
 
 void read_times_of_later_uuids() {
@@ -326,7 +377,8 @@ void follow_change(std::string_view change) {
   if (change == "%H") read_hours_after_a_space("H", R"(\d)");
   if (change == "%I") read_hours_after_a_space("I", "[1-9]");
   if (change == "uuid") read_times_of_later_uuids();
-  if (change == "fractions") watch_iso_fractions<true>(), watch_iso_fractions<false>();
+  if (change == "fractions") watch_iso_times<true>(), watch_iso_times<false>();
+  if (change == "base64") watch_base64_padding();
 }
 
 }  // namespace

@@ -1,0 +1,14 @@
+# Times, base64, weekdays and enums that were refused needlessly
+
+**Found by** a developer (a model), from what the release's tests had had to give up. Release 0.2 had no check against these jobs.
+
+| job | cause | fix |
+|---|---|---|
+| `fromisoformat` under `except ValueError`, from 3.14 | that Python reads `24:00` | the cluster refuses the hour 24 when the job meets it |
+| any `b64decode`, from 3.13 | it reads on after the padding | the same for such a text |
+| `first, days = calendar.monthrange(...)`, from 3.12 | the weekday became an `IntEnum` | it is accepted if its function only adds, subtracts, multiplies or compares it, or gives it to `int`, `range` or `day_name` |
+| an enum that mixes in a dataclass, on 3.11 | a member does not keep its arguments | a generated `__init__` only stores them, so they are its fields. The rebuilt class is compared as any other |
+
+The first two rules were checked against 3.14 on [the same inputs](wrong-20-odd-fractions-and-padding.md) as the other watches. From 3.12 on, the text of such an enum's members is another, so it stays refused there.
+
+**Tests.** `times_that_cannot_be_read`, `the_hour_24*`, `base64*` and `weekday_*` in `tests/client/versions.txt`, and `enum_with_a_dataclass*` in `state.txt`.
