@@ -314,6 +314,13 @@ py::list members_of_enum(py::handle type) {
   return is_job_enum(type) ? py::list(py::reinterpret_borrow<py::object>(type)) : py::list();
 }
 
+bool names_enum_member(py::handle type, const std::string& name) {
+  return is_job_enum(type) && type.attr("__members__").contains(name) &&
+         std::all_of(type.begin(), type.end(), [&](py::handle member) {
+           return py::getattr(member, name.c_str(), py::none()).is(py::object(type[name.c_str()]));
+         });
+}
+
 bool has_member_attribute(py::handle type, const std::string& name) {
   return is_job_enum(type) && (!name.starts_with('_') || name == "_sort_order_") &&
          std::any_of(type.begin(), type.end(),

@@ -26,6 +26,9 @@ bool has_dict(py::handle type);  // Whether its instances take any attribute.
 // Whether assigning the attribute only stores it in the instance.
 bool takes_attribute(py::handle type, const std::string& name);
 
+// Whether `type` is an enum, and this attribute of any member is the member of that name.
+bool names_enum_member(py::handle type, const std::string& name);
+
 // Whether `type` is an enum whose members have an attribute of this name, beside name and value.
 bool has_member_attribute(py::handle type, const std::string& name);
 

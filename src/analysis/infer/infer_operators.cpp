@@ -380,7 +380,10 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
     } else if (type.kind == ClassKind::kEnum && is_among(name, "_name_ _value_")) {
       result.merge(heap_.attribute(object, name.substr(1, name.size() - 2)));
     } else {
-      if (type.methods.contains(name) || type.methods.contains("__getattr__") ||
+      // An enum's constants are its members' values, where an attribute gives the member.
+      const bool gives_member = type.kind == ClassKind::kEnum && type.constants.contains(name) &&
+                                !is_among(name, "name value");
+      if (gives_member || type.methods.contains(name) || type.methods.contains("__getattr__") ||
           may_inherit_from_library(type, name)) {
         unknown();
       }

@@ -326,7 +326,7 @@ void Lowerer::check_receivers() {
       const bool is_of_class = (member && is_job_class(member->owner) && needs_class(*member)) ||
                                (assigns && !takes_attribute(type, name) &&
                                 kind_of_class(type) != ClassKind::kNamedTuple);
-      if (!is_of_class && !has_member_attribute(type, name)) {
+      if (!is_of_class && !has_member_attribute(type, name) && !names_enum_member(type, name)) {
         rest.other = true;
       } else if (std::ranges::none_of(types,
                                       [&](const py::object& each) { return each.is(type); })) {

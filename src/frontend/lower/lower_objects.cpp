@@ -109,6 +109,7 @@ Operand Lowerer::attribute(const Operand& object, const std::string& name, const
     const auto member = find_member(value.object, name);
     if (name == "__class__") return Operand::live(value.object);
     if (has_member_attribute(value.object, name)) return enum_attribute(value, name);
+    if (names_enum_member(value.object, name)) return enum_member(value.object[name.c_str()]);
     if (!member || !is_job_class(member->owner) || !needs_class(*member)) return plain(value);
     if (!is_property(member->value)) {
       if (assumptions_.hidden.contains({value.object.ptr(), name}))
