@@ -93,21 +93,6 @@ void let_json_take_records() {
                            const py::args& given) { return wrap_encoder(real(*given)); });
 }
 
-void let_pprint_take_records() {
-  const py::object printer = library_object("pprint.PrettyPrinter");
-  for (const char* name : {"_format", "_safe_repr"}) {
-    const py::cpp_function method(
-        [real = py::object(printer.attr(name))](const py::args& given, const py::kwargs& keywords) {
-          const py::list arguments = given;
-          if (given.size() > 1) arguments[1] = checked(guarded([&] { return as_dict(given[1]); }));
-          const py::tuple positional = arguments;
-          return checked(call_for_wrapper(
-              [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
-        });
-    printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
-  }
-}
-
 // Whether one of dict's methods is given a record in place of a dict.
 bool meets_record(PyObject* method, PyObject* self) {
   return PyDescr_TYPE(method) == &PyDict_Type && !PyDict_Check(self) && is_any_record(self);
@@ -196,10 +181,26 @@ py::object make_record_dict(py::handle fields, const Schema& schema) {
   return made;
 }
 
+void replace_for_pprint(py::object (*replace)(py::handle)) {
+  const py::object printer = library_object("pprint.PrettyPrinter");
+  for (const char* name : {"_format", "_safe_repr"}) {
+    const py::cpp_function method([replace, real = py::object(printer.attr(name))](
+                                      const py::args& given, const py::kwargs& keywords) {
+      const py::list arguments = given;
+      if (given.size() > 1) arguments[1] = replace(given[1]);
+      const py::tuple positional = arguments;
+      return checked(call_for_wrapper(
+          [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
+    });
+    printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
+  }
+}
+
 void let_library_take_records() {
   py::module_::import("copyreg").attr("Record") = record_dict_type();
   let_json_take_records();
-  let_pprint_take_records();
+  replace_for_pprint(
+      [](py::handle value) { return checked(guarded([&] { return as_dict(value); })); });
   let_dict_take_records();
 }
 

@@ -16,6 +16,9 @@ py::handle record_dict_type();
 // One that hashes by the key of `schema`.
 py::object make_record_dict(py::handle fields, const Schema& schema);
 
+// pprint goes by the true type of each object that it meets. This gives it another to lay out.
+void replace_for_pprint(py::object (*replace)(py::handle));
+
 // For json's encoder, pprint, and dict's own methods, as in `dict.get(t, name)`. Call it once.
 void let_library_take_records();
 

@@ -17,6 +17,7 @@
 #include "driver/guard/zone_names.h"
 #include "driver/support.h"
 #include "frontend/interrupt.h"
+#include "frontend/remote/hooks.h"
 #include "frontend/source/rare_features.h"
 #include "frontend/text_of.h"
 
@@ -284,6 +285,7 @@ void install_guards() {
   guard_environment();
   guard_missing_modules();
   guard_locks();
+  let_pprint_take_stand_ins();
   install_tripwires();
   install_zone_names();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);

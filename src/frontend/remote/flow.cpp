@@ -208,6 +208,7 @@ class CollectionFlow::Tracer {
     const bool sliced = subscript.at("slice").kind == Syntax::kSlice;
     uses.whole |= sliced || subscript.word("ctx") == "Del";
     if (subscript.word("ctx") == "Load" && (sliced || (marks & kNests) != 0)) {
+      if (sliced) takers.insert(&subscript);
       reach_element(subscript, marks);
     }
   }
@@ -454,9 +455,9 @@ CollectionFlow::CollectionFlow(const SyntaxTree& tree, const Names& modelled)
 void CollectionFlow::index(const Node& node) {
   static const Names by_frame = {"f_locals", "__closure__", "__main__", "inspect", "*"};
   static const Names by_attribute = {
-      "getattr",     "vars",    "__dict__",   "asdict",       "astuple",      "attrgetter",
-      "replace",     "setattr", "property",   "methodcaller", "__getstate__", "__getattribute__",
-      "__setattr__", "__set__", "__getattr__"};
+      "getattr",     "vars",    "__dict__",    "asdict",       "astuple",       "attrgetter",
+      "replace",     "setattr", "property",    "methodcaller", "__getstate__",  "__getattribute__",
+      "__setattr__", "__set__", "__getattr__", "__reduce__",   "__reduce_ex__", "get_field"};
   const std::string name = name_of(node);
   if (!name.empty()) mentions_[name].push_back(&node);
   if (node.type == "alias") imports_.insert(node.word("name"));

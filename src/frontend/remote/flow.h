@@ -41,7 +41,7 @@ class CollectionFlow {
 
   bool may_be_stand_in(const Node& expression) const { return reached_.contains(&expression); }
   FlowHook hook_of(const Node& expression) const;
-  // Whether a call or an operator may be given a stand-in, and must go through its hook.
+  // Whether a call, an operator or a slice may be given a stand-in, and must go through its hook.
   bool takes_stand_in(const Node& node) const { return takers_.contains(&node); }
 
   // `name` is a variable's, or a dot and an attribute's. Zero if it must never hold a stand-in.

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "cpython/record_dicts.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
 #include "frontend/remote/algebra.h"
@@ -102,6 +103,14 @@ PyObject* hook_groups(PyObject* /*module*/, PyObject* view) {
   return PyObject_CallMethod(owner->original().ptr(), with_keys ? "items" : "values", nullptr);
 }
 
+PyObject* hook_slice(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  return for_python([&] {
+    CW_CHECK(count == 2);
+    if (py::object part = item_in_cluster(arguments[0], arguments[1])) return part;
+    return py::reinterpret_steal<py::object>(PyObject_GetItem(arguments[0], arguments[1]));
+  });
+}
+
 PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   return for_python([&] {
     CW_CHECK(count == 3);
@@ -120,11 +129,16 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
 
 }  // namespace
 
+void let_pprint_take_stand_ins() {
+  replace_for_pprint([](py::handle value) { return checked(hook_real(nullptr, value.ptr())); });
+}
+
 void add_stand_in_hooks(const py::dict& builtins) {
   static std::array hooks = {
-      method("<real>", hook_real, METH_O),     method("<give>", hook_give, METH_O),
-      method("<result>", hook_result, METH_O), method("<callee>", hook_callee, METH_FASTCALL),
-      method("<groups>", hook_groups, METH_O), method("<operate>", hook_operate, METH_FASTCALL)};
+      method("<real>", hook_real, METH_O),         method("<give>", hook_give, METH_O),
+      method("<result>", hook_result, METH_O),     method("<callee>", hook_callee, METH_FASTCALL),
+      method("<groups>", hook_groups, METH_O),     method("<operate>", hook_operate, METH_FASTCALL),
+      method("<slice>", hook_slice, METH_FASTCALL)};
   for (PyMethodDef& hook : hooks) {
     builtins[hook.ml_name] = checked(PyCFunction_New(&hook, nullptr));
   }

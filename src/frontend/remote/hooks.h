@@ -7,11 +7,15 @@
 //   <callee>(f, name)     f if the flow followed its arguments; else f behind <real>
 //   <groups>(d.items())   for a dict of groups, its view with the stand-ins left in
 //   <operate>(op, a, b)   a op b, or what `a op= b` assigns to the variable a
+//   <slice>(x, a:b)       x[a:b], which only here may be a stand-in
 #pragma once
 
 #include <pybind11/pybind11.h>
 
 namespace chunkwise {
+
+// It meets them in a dataclass's fields. Call it once.
+void let_pprint_take_stand_ins();
 
 void add_stand_in_hooks(const pybind11::dict& builtins);
 

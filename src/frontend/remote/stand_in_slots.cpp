@@ -62,7 +62,9 @@ PyObject* get_item(PyObject* self, PyObject* index) {
     if (const py::object key = key_of_item(state(self), index)) {
       if (auto value = state(self).find(key)) return *value ? *value : missing(self, key);
     }
-    if (py::object result = item_in_cluster(self, index)) return result;
+    // The flow has not followed a slice that comes this way.
+    if (const py::object part = item_in_cluster(self, index))
+      return real_object(part, "a slice object");
     return checked(PyObject_GetItem(whole(self, "a subscript").ptr(), index));
   });
 }

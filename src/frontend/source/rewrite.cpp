@@ -142,6 +142,10 @@ class Rewriter {
                        make("Name", target, target.attr("id"), ast_.attr("Load")()),
                        py::object(object.attr("value"))));
     }
+    if (node.kind == Syntax::kSubscript) {
+      return call("<slice>", object, py::object(object.attr("value")),
+                  py::object(object.attr("slice")));
+    }
     const bool compares = node.kind == Syntax::kCompare;
     return call("<operate>", object,
                 make("Constant", object, *operator_named(node.word(compares ? "ops" : "op"))),
