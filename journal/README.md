@@ -271,6 +271,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
 - [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
+- [A lack of descriptors hung jobs for good](bug-a-lack-of-descriptors-hung-jobs.md)
 - [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)

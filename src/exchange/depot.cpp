@@ -37,6 +37,13 @@ View view_of(const SegmentPtr& part) {
           .layers = {{.segment = part, .keys = label.keys, .through = kOnlyEpoch, .bulk = true}}};
 }
 
+// A step uses up its rows and keeps its outcome, so a caller that tried again would get the same.
+Task<Dealt> without_retries(Task<Dealt> step, NodeId self) {
+  Result<Dealt> dealt = co_await step.outcome();
+  if (dealt.ok() || dealt.error().code() < ErrorCode::kTimeout) co_return dealt.take();
+  throw lost_on(self, dealt.error().what());
+}
+
 }  // namespace
 
 Depot::Depot(Env& env, const ClusterView& view, IsDown is_down, const DepotOptions& options)
@@ -219,8 +226,8 @@ Task<Dealt> Depot::once(Step step, Begin begin) {
   Promise<Dealt>& done = entry->second;
   if (is_new) {
     // The step belongs to the table, and goes on if the caller is cut off and asks again.
-    table.tasks.spawn([&done, &stock, &table, begin = std::move(begin)]() mutable -> Task<> {
-      done.resolve(co_await attempt(begin(stock, table)));
+    table.tasks.spawn([this, &done, &stock, &table, begin = std::move(begin)]() mutable -> Task<> {
+      done.resolve(co_await attempt(without_retries(begin(stock, table), view_.self())));
     });
   } else if (step.id != 0) {
     CW_PROBE("exchange.step_asked_again");

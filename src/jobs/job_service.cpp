@@ -147,6 +147,7 @@ struct JobService::Parts {
         co_await wait_for_place(entry, point, report);
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
         CW_PROBE("jobs.driver_killed");
+        spdlog::info("job {} has no driver: {}", point.progress->job, failure->message);
         if (++kills == kMostKills) throw killed_error(context.env.address());
       } else {
         co_await result.finish(*outcome);

@@ -35,6 +35,11 @@ uint64_t add_touches(uint64_t sum, const fs::path& path) {
   return checksum({reinterpret_cast<const char*>(facts.data()), sizeof facts}, sum);
 }
 
+// What the node cannot read, its jobs cannot either. But a shortage says nothing of the file.
+void pass_over(const Error& error) {
+  if (error.code() == ErrorCode::kOverloaded) throw error;
+}
+
 }  // namespace
 
 LibraryFiles::Edition LibraryFiles::look() {
@@ -42,11 +47,12 @@ LibraryFiles::Edition LibraryFiles::look() {
   for (const fs::path& path : watched_) {
     touches = add_touches(touches, path);
   }
-  if (!watched_.empty() && touches == touches_) return edition_;
+  if (edition_ && touches == touches_) return *edition_;
+  edition_.reset();
   watched_.clear();
   touches_ = 0;
   edition_ = {read_folder(CHUNKWISE_PYTHON_STDLIB, is_module), read_folder(kZoneFolder, is_zone)};
-  return edition_;
+  return *edition_;
 }
 
 // Each path is noted before it is read, so a change meanwhile shows at the next look.
@@ -58,6 +64,8 @@ uint64_t LibraryFiles::read_folder(const fs::path& folder,
   for (fs::directory_iterator each(folder, error), end; each != end; each.increment(error)) {
     paths.insert(each->path());
   }
+  errno = error.value();
+  if (error) pass_over(capture([&] { posix::fail("list", folder); }).error());
   uint64_t sum = 0;
   for (const fs::path& path : paths) {
     const std::string name = path.filename();
@@ -70,6 +78,7 @@ uint64_t LibraryFiles::read_folder(const fs::path& folder,
     }
     touches_ = add_touches(touches_, watched_.emplace_back(path));
     auto contents = capture([&] { return posix::read_file(path).value_or(""); });
+    if (!contents.ok()) pass_over(contents.error());
     sum = checksum(contents.ok() ? *contents : "", sum);
   }
   return sum;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace chunkwise::worker {
@@ -21,6 +22,7 @@ class LibraryFiles {
   };
 
   // It reads the files again only if one of them, or of their folders, has been touched.
+  // Throws kOverloaded for want of descriptors or memory.
   Edition look();
 
  private:
@@ -29,7 +31,7 @@ class LibraryFiles {
 
   std::vector<std::filesystem::path> watched_;
   uint64_t touches_ = 0;  // A checksum of what stat says of those.
-  Edition edition_;
+  std::optional<Edition> edition_;
 };
 
 }  // namespace chunkwise::worker

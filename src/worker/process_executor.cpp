@@ -240,8 +240,8 @@ class ProcessExecutor final : public Executor {
   Task<> follow_library_files() {
     while (true) {
       co_await env_.sleep(kLibraryCheckInterval);
-      const auto edition = co_await env_.offload([files = files_] { return files->look(); });
-      if (std::exchange(edition_, edition) == edition) continue;
+      auto edition = co_await attempt(env_.offload([files = files_] { return files->look(); }));
+      if (!edition.ok() || std::exchange(edition_, *edition) == *edition) continue;
       CW_PROBE("worker.library_files_changed");
       nursery_.kill_all();
       drivers_.drop_spares();

@@ -1,8 +1,10 @@
 """Nodes whose library files differ never mix their results."""
 
 import colorsys
+import resource
 import shutil
 import subprocess
+import time
 from collections import Counter
 from datetime import datetime, timezone
 from zoneinfo import ZoneInfo
@@ -73,6 +75,18 @@ def test_zones_that_change_under_a_round(cluster, tmp_path):
     wait_until(lambda: job.done() or job.progress.get("text", "").startswith("round"))
     shutil.copyfile(ZONE, zone)
     assert job.result() == {12: RECORDS}
+
+
+def test_files_that_are_touched_while_descriptors_are_short(cluster, tmp_path):
+    module = shutil.copy(colorsys.__file__, tmp_path / "colorsys.py")
+    usual, _ = restart_last_node_with(cluster, module, colorsys.__file__)
+    node = cluster.nodes[2]["pid"]
+    limits = resource.prlimit(node, resource.RLIMIT_NOFILE)
+    resource.prlimit(node, resource.RLIMIT_NOFILE, (3, limits[1]))
+    module.touch()
+    time.sleep(3)  # It looks every second.
+    resource.prlimit(node, resource.RLIMIT_NOFILE, limits)
+    wait_until(lambda: usual.submit(total).receipt["passes"][0]["nodes"] == 3)
 
 
 def test_modules_that_differ(cluster, tmp_path):
