@@ -14,6 +14,7 @@ KINDS = [
     "types",
     "statements",
     "orders",
+    "models",
 ]
 
 

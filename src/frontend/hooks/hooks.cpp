@@ -147,6 +147,21 @@ bool takes_a_glimpse(Stack arguments) {
          py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
 }
 
+// Whether it is a generator that has a `return` with a value.
+bool returns_value(PyObject* object) {
+  if (!PyGen_Check(object)) return false;
+  const Node* const function =
+      current_run().source.definition_of(py::handle(object).attr("gi_code"));
+  if (function == nullptr || function->kind != Syntax::kFunctionDef) return false;
+  bool returns = false;
+  walk(*function, [&](const Node& node) {
+    returns |= node.kind == Syntax::kReturn && node.child("value") != nullptr &&
+               &node.enclosing_scope() == function;
+    return !returns;
+  });
+  return returns;
+}
+
 // One call of a function that may have a model, with an argument that draws on the table.
 class HookedCall {
  public:
@@ -157,7 +172,8 @@ class HookedCall {
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
     if ((name_ == "builtins.next" && !takes_iterator) ||
         (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
-        (name_ == "builtins.zip" && !zips_with_own_count(arguments)) || extends_first_argument()) {
+        (name_ == "builtins.zip" && !zips_with_own_count(arguments)) ||
+        would_lose_result(arguments)) {
       name_.clear();
     }
     std::tie(arguments_, keywords_) = unpack_call(arguments, names);
@@ -181,16 +197,20 @@ class HookedCall {
       if (!is_deferred(argument)) continue;
       arguments_[i] = Table::as_list(argument);
       // It may be the job's own function, under the name of one that only reads.
-      if (model_name(function_, receiver_).empty() || extends_first_argument())
+      if (model_name(function_, receiver_).empty())
         NativeType<Table>::of(argument.ptr()).is_handed_over = true;
     }
     return function_(*arguments_, **keywords_);
   }
 
  private:
-  // As in list.extend(items, more).
-  bool extends_first_argument() const {
-    return function_.is(library_object("builtins.list").attr("extend"));
+  // What a generator returns is in its StopIteration, which `next` and the lazy functions pass on.
+  // A model's loop swallows that.
+  bool would_lose_result(Stack arguments) const {
+    if (std::ranges::none_of(arguments, returns_value)) return false;
+    if (name_ == "builtins.next") return arguments.size() == 1;
+    const Model* const model = Models::get().find(name_, arguments.size(), {}, Where::kDriver);
+    return model != nullptr && model->lazy && current_run().source.has_word("StopIteration");
   }
 
   const Model* find(const std::string& name, size_t extra) const {

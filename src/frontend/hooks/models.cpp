@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cpython/convert.h"
+#include "cpython/objects.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/source/scopes.h"
@@ -69,7 +70,13 @@ const Model* Models::find(const std::string& name, size_t positional,
   return nullptr;
 }
 
+bool is_unbound_method(py::handle function) {
+  static const py::handle update = for_ever(library_object("collections.Counter.update"));
+  return Py_IS_TYPE(function.ptr(), &PyMethodDescr_Type) || function.is(update);
+}
+
 std::string model_name(py::handle function, py::object& receiver) {
+  if (is_unbound_method(function)) return "";
   if (PyUnicode_Check(function.ptr())) return function.cast<std::string>();
   if (auto name = model_of_sum(function)) return *name;
   const py::object self = py::getattr(function, "__self__", py::none());

@@ -47,6 +47,10 @@ class Models {
   Names last_names_;
 };
 
+// As in `set.update(items, more)`. A model would call the methods of the first argument's own
+// class.
+bool is_unbound_method(py::handle function);
+
 // The name under which `function` may have a model; else empty. For a method of a built-in
 // container, `receiver` is set to that container, which the model takes first.
 std::string model_name(py::handle function, py::object& receiver);

@@ -173,6 +173,7 @@ std::optional<Operand> Lowerer::call_with_star(const Operand& callee, const Node
 std::optional<Operand> Lowerer::call_model(const std::string& name, const py::object& callee,
                                            Arguments arguments) {
   static const Names take_functions = {"builtins.map", "builtins.filter"};
+  if (callee && is_unbound_method(callee)) return std::nullopt;
   const std::vector<Operand>& given = arguments.positional;
   const bool calls_ours =
       name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||

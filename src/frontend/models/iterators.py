@@ -39,7 +39,7 @@ def mapped(function: Function, iterable: Items, /) -> Iterator[Any]:
 @model("itertools.starmap", lazy=True)
 def star_mapped(function: Function, iterable: Items, /) -> Iterator[Any]:
     for item in iterable:
-        yield function(*item)
+        yield function(*(item if isinstance(item, tuple) else tuple(item)))
 
 
 @model("itertools.chain", lazy=True)
@@ -87,7 +87,7 @@ def dropped_while(predicate: Function, iterable: Items, /) -> Iterator[Any]:
 @model("itertools.islice", lazy=True)
 def head(iterable: Items, stop: int | None, /) -> Iterator[Any]:
     taken = 0
-    if stop is not None and (not isinstance(stop, int) or stop < 0):
+    if stop is not None and (not isinstance(stop, int) or not 0 <= stop <= 0x7FFF_FFFF_FFFF_FFFF):
         unfaithful()
     if stop != 0:
         for item in iterable:
