@@ -15,10 +15,30 @@ constexpr int64_t kLongestStepSeconds = 3600;
 constexpr int64_t kLongestRestartSeconds = 60;
 constexpr Duration kCallTimeout = 2s;
 
+struct ClockReading {
+  int64_t time = 0;
+  std::string machine;
+
+  CW_FIELDS(time, machine)
+};
+
 struct AskTime : Empty {
   static constexpr std::string_view kMethod = "cluster.ask_time";
-  using Reply = int64_t;
+  using Reply = ClockReading;
 };
+
+std::string_view host_of(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+// `readings` are the latest first.
+AgreedTime agreement_of(std::span<const ClockReading> readings, size_t majority) {
+  AgreedTime agreed{readings[majority - 1].time};
+  const auto second = std::ranges::find_if(
+      readings, [&](const ClockReading& each) { return each.machine != readings.front().machine; });
+  if (second != readings.end()) agreed.of_two_machines = std::min(agreed.of_majority, second->time);
+  return agreed;
+}
 
 // The latest time of day that the log has for the table's rule; 0 if it has none.
 int64_t recorded_time(const TableInfo& table) {
@@ -31,33 +51,39 @@ int64_t recorded_time(const TableInfo& table) {
 
 }  // namespace
 
-Task<int64_t> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters) {
+Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters) {
   // The log of a cluster of two has one member, whose clock must not decide alone.
   for (const auto& [id, node] : layout.nodes()) {
     if (voters.size() >= kCopies) break;
     if (std::ranges::count(voters, node.address) == 0) voters.push_back(node.address);
   }
-  Completions<int64_t> calls;
+  Completions<ClockReading> calls;
   for (const Address& voter : voters) {
     calls.add(env.rpc().call(voter, AskTime{}, kCallTimeout));
   }
   const size_t majority = majority_of(voters.size());
-  std::vector<int64_t> times;
+  const bool on_one_host = std::ranges::all_of(
+      voters, [&](const Address& voter) { return host_of(voter) == host_of(voters.front()); });
+  std::vector<ClockReading> readings;
   while (calls.pending() > 0) {
-    if (auto call = co_await calls.next(); call.result) times.push_back(*call.result);
-    std::ranges::sort(times, std::greater());
+    if (auto call = co_await calls.next(); call.result) readings.push_back(call.result.take());
+    std::ranges::sort(readings, std::greater(), &ClockReading::time);
+    if (readings.size() < majority) continue;
+    const AgreedTime agreed = agreement_of(readings, majority);
     // The others could move the answer no further than to the latest of these.
-    if (times.size() >= majority && times.front() - times[majority - 1] <= 1) break;
+    if ((agreed.of_two_machines || on_one_host) && readings.front().time - agreed.earliest() <= 1)
+      break;
   }
-  if (times.size() < majority) {
+  if (readings.size() < majority) {
     throw Error(ErrorCode::kUnavailable, "too few of the nodes {} told the time of day",
                 fmt::join(voters, ", "));
   }
-  co_return times[majority - 1];
+  co_return agreement_of(readings, majority);
 }
 
 Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
-                 const ClusterSettings& settings, Calendar calendar, Check check)
+                 const ClusterSettings& settings, Calendar calendar, Check check,
+                 std::string machine)
     : env_(env),
       member_(member),
       view_(view),
@@ -65,7 +91,10 @@ Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, Clu
       settings_(settings),
       check_(std::move(check)),
       service_(env.rpc()) {
-  service_.serve<AskTime>([calendar = std::move(calendar)](AskTime) { return calendar(); });
+  if (machine.empty()) machine = host_of(env.address());
+  service_.serve<AskTime>([calendar = std::move(calendar), machine](AskTime) {
+    return ClockReading{calendar(), machine};
+  });
   tasks_.spawn(expire_forever());
 }
 
@@ -78,17 +107,16 @@ Task<> Expirer::expire_forever() {
 
 Task<> Expirer::expire() {
   std::vector<TableInfo> tables;
-  const bool one_clock = has_one_clock();
-  std::erase_if(reckonings_, [&](const auto& entry) {
-    return !one_clock || view_.layout().table(entry.first) == nullptr;
-  });
+  std::erase_if(reckonings_,
+                [&](const auto& entry) { return view_.layout().table(entry.first) == nullptr; });
   for (const auto& [id, table] : view_.layout().tables()) {
     if (table.retention && !busy_.contains(id)) tables.push_back(table);
   }
   if (tables.empty()) co_return;
-  const int64_t clock = co_await agreed_time(env_, view_.layout(), member_.voters());
+  const AgreedTime agreed = co_await agreed_time(env_, view_.layout(), member_.voters());
+  has_one_clock_ = !agreed.of_two_machines;
   for (const TableInfo& table : tables) {
-    const int64_t now = one_clock ? without_jumps(table, clock) : clock;
+    const int64_t now = without_jumps(table, agreed);
     const std::optional<ExpireRecords> command = due(table, now);
     if (!table.first_write) tasks_.spawn(note_time(table, now));
     if (!command) continue;
@@ -114,30 +142,28 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
 
 // After a restart, all the time without an expiry would otherwise look like a jump.
 Task<> Expirer::note_time(TableInfo table, int64_t now) {
-  if (!has_one_clock() || now - recorded_time(table) < step_of(*table.retention)) co_return;
+  if (!has_one_clock_ || now - recorded_time(table) < step_of(*table.retention)) co_return;
   co_await attempt(
       client_.submit(NoteTime{table.id, table.retention_set, now}, env_.now() + kCallTimeout));
 }
 
-bool Expirer::has_one_clock() const {
-  const auto host = [](std::string_view address) { return address.substr(0, address.rfind(':')); };
-  return std::ranges::all_of(view_.layout().nodes(), [&](const auto& entry) {
-    return host(entry.second.address) == host(env_.address());
-  });
-}
-
-// A jump cannot be told from a long time switched off. After either, the rule goes on by the time
-// for which this node has run, so records go late and never early.
-int64_t Expirer::without_jumps(const TableInfo& table, int64_t clock) {
+// On one clock, a jump cannot be told from a long time switched off. After either, the rule goes on
+// by the time for which this node has run, so records go late and never early.
+int64_t Expirer::without_jumps(const TableInfo& table, const AgreedTime& agreed) {
+  const int64_t clock = agreed.of_majority;
   const RetentionRule& rule = *table.retention;
   const int64_t recorded = recorded_time(table);
   Reckoning& known = reckonings_[table.id];
   if (recorded == 0) {
-    known = {table.retention_set, clock, env_.now()};
+    known = {table.retention_set, agreed.earliest(), env_.now()};
   } else if (known.rule_set != table.retention_set) {
     known = {table.retention_set, recorded, env_.now()};
   }
-  const int64_t reckoned = known.time + (env_.now() - known.at) / 1s;
+  int64_t reckoned = known.time + (env_.now() - known.at) / 1s;
+  if (agreed.of_two_machines > reckoned) {
+    known.time = reckoned = *agreed.of_two_machines;
+    known.at = env_.now();
+  }
   // The last expiry may have been a whole step before a restart.
   if (clock <= reckoned + step_of(rule) + kLongestRestartSeconds) {
     if (clock > reckoned) known = {table.retention_set, clock, env_.now()};

@@ -1,7 +1,7 @@
 // Carries out the tables' retention rules: the log's leader commits an expiry for each now and
 // then. This is the one place where the time of day decides anything, and it deletes data, so it
-// takes a time that most of the log's members have reached. Where all share one machine's clock, it
-// believes no jump in that. For the node's thread only.
+// takes a time that most of the log's members have reached. Members may share a machine's clock, so
+// it believes a jump only as far as a second machine has made it. For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
@@ -10,8 +10,15 @@
 
 namespace chunkwise {
 
-// The time of day that most of the log's `voters` have reached. Throws kUnavailable.
-Task<int64_t> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters);
+struct AgreedTime {
+  int64_t of_majority = 0;                 // Most of the log's voters have reached it,
+  std::optional<int64_t> of_two_machines;  // and two machines too, if that many have answered.
+
+  int64_t earliest() const { return of_two_machines.value_or(of_majority); }
+};
+
+// Asks the log's `voters` for the time of day. Throws kUnavailable.
+Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters);
 
 class Expirer {
  public:
@@ -20,8 +27,10 @@ class Expirer {
   // day. It gives the snapshot that it read, and the expiry spares all that was written later.
   using Check = std::function<Task<Epoch>(TableInfo, int64_t)>;
 
+  // Nodes that name the same `machine` have one clock. Without a name, their hosts tell.
   Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,
-          const ClusterSettings& settings, Calendar calendar, Check check);
+          const ClusterSettings& settings, Calendar calendar, Check check,
+          std::string machine = {});
 
  private:
   // A time of day that was believed for one rule, and when that was.
@@ -36,8 +45,7 @@ class Expirer {
   Task<> expire();
   Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
   Task<> note_time(TableInfo table, int64_t now);
-  bool has_one_clock() const;
-  int64_t without_jumps(const TableInfo& table, int64_t clock);
+  int64_t without_jumps(const TableInfo& table, const AgreedTime& agreed);
   int64_t step_of(const RetentionRule& rule) const;
   std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
 
@@ -49,6 +57,7 @@ class Expirer {
   Check check_;
   std::set<TableId> busy_;  // Being checked, or resting after a failed check.
   std::map<TableId, Reckoning> reckonings_;
+  bool has_one_clock_ = false;  // When the time was last asked.
   Service service_;
   TaskGroup tasks_;
 };

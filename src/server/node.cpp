@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "balance/balancer.h"
 #include "base/checksum.h"
 #include "cluster/expirer.h"
@@ -60,6 +62,13 @@ Task<> found_and_stop(Env& env, StoreNode& store, Duration listen) {
                founded ? "the cluster is created" : "the cluster exists already");
 }
 
+// The same for all containers on a machine, as its time of day is.
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
 class Node {
  public:
   Node(RealEnv& env, const NodeOptions& options, const ServerSettings& settings, bool found)
@@ -68,7 +77,8 @@ class Node {
         balancer_(env, store_, settings.balance),
         expirer_(
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
-            [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this)),
+            [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this),
+            boot_id()),
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {

@@ -383,12 +383,41 @@ class Retention : public Writes {
               const Epoch checked = store.view().epoch();
               co_await env.sleep(check_takes);
               co_return checked;
-            });
+            },
+            machines.empty() ? "" : machines.substr(i, 1));
       }));
     }
     return expirers;
   }
+
+  std::string machines;  // A letter for each node. Without any, each is on its own.
 };
+
+TEST_F(Retention, AJumpOfTheMachineThatHasMostVotersCountsOnlyOnceAnotherHasMadeIt) {
+  machines = "aab";
+  start(3);
+  create_table();
+  std::map<char, int64_t> times{{'a', 1000}, {'b', 1000}};
+  const Duration check_takes = 0s;
+  const auto expirers = start_expirers(3, [&](int i) { return times[machines[i]]; }, check_takes);
+  write(1, {{1, 100}, {2, 990}});
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.client().set_retention(table, RetentionRule{1, 100}, deadline);
+  });
+  simulator.run_for(3s);
+  times['a'] = 1'000'000;
+  simulator.run_for(5s);
+  expect_everywhere(node(0).view().epoch(), {{2, 990}});
+  machine(2).pause();
+  simulator.run_for(10s);
+  machine(2).resume();
+  expect_everywhere(node(0).view().epoch(), {{2, 990}});
+
+  // As after a long time switched off.
+  times['b'] = 1'000'000;
+  simulator.run_for(5s);
+  expect_everywhere(node(0).view().epoch(), {});
+}
 
 TEST_F(Retention, OneWrongClockOfTwoExpiresNothing) {
   start(2);

@@ -10,6 +10,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from ledgers import connect_through
 from local_cluster import wait_until
+from test_founding import nodes  # noqa: F401
 
 CLOCK_A_YEAR_AHEAD = """
 #include <time.h>
@@ -92,9 +93,9 @@ def test_a_clock_that_jumps_before_the_first_write_expires_nothing(
     assert table.get(at) is not None
 
 
-@pytest.mark.parametrize("nodes", [1, 3])
-def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, monkeypatch, nodes):
-    cluster = start_cluster(nodes)
+@pytest.mark.parametrize("size", [1, 3])
+def test_a_wrong_clock_expires_nothing_on_one_machine(start_cluster, tmp_path, monkeypatch, size):
+    cluster = start_cluster(size)
     table = cluster.connect().create_table("t", {"at": "timestamp"}, "at")
     table.write([{"at": datetime.now(UTC)}])
     table.set_retention("at", timedelta(days=90))
@@ -124,3 +125,29 @@ def test_a_rule_that_is_set_through_a_node_whose_clock_is_behind_expires_on_time
         table.write([{"at": datetime.now(UTC) - timedelta(days=days)} for days in (1, 100)])
         table.set_retention("at", timedelta(days=90))
         wait_until(lambda: len(list(table.scan())) == 1, 20, "an expiry")
+
+
+def test_nodes_with_their_own_addresses_on_one_machine_have_one_clock(
+    nodes, tmp_path  # noqa: F811
+):
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
+    nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
+    for node in range(3):
+        nodes.start(node, range(3), *["--found"] * (node == 0))
+    nodes.wait_for_voters(3)
+    with nodes.connect(0) as db:
+        table = db.create_table("t", {"at": "timestamp"}, "at")
+        table.write([{"at": datetime.now(UTC)}])
+        table.set_retention("at", timedelta(days=90))
+    nodes.kill(0, 1, 2)
+    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}", *nodes.program]
+    for node in range(3):
+        nodes.start(node, range(3))
+    with nodes.connect(0) as db:
+
+        def has_seen_the_jump():
+            assert len(list(db.table("t").scan())) == 1
+            return any("the clock has jumped" in nodes.log(node) for node in range(3))
+
+        wait_until(has_seen_the_jump)

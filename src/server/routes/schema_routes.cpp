@@ -24,7 +24,9 @@ uint64_t units_per_second(const Column& column, std::string name) {
 
 Task<int64_t> time_of_day(const ApiCall& call) {
   StoreNode& store = call.context.store;
-  return agreed_time(call.context.env, store.view().layout(), store.log().members());
+  const AgreedTime agreed =
+      co_await agreed_time(call.context.env, store.view().layout(), store.log().members());
+  co_return agreed.earliest();
 }
 
 // Commits the command that `plan` makes for the table, and describes that table if it is still
