@@ -21,4 +21,8 @@ The tests are in `tests/system/test_many_ranges.py`. They allow turns of 0.1 s, 
 
 **Cost.** A presplit of over 8,192 cuts is no longer one change: if it fails, the table may have only some of them. Repeating it mends that. A node of 256 MiB takes 52,000 ranges.
 
+**Two ways past the bound.** An independent tester (a model) took nodes of 256 MiB to 444 with the call that `restore` cuts tables by, which was not counted, and to 347 with keys of 408 bytes.
+Both calls now go through `range_room.h`, which counts 16 copies of what a key has beyond 16 bytes. Cuts that are only suggested are thinned evenly to fit, so no restore is refused.
+Tests: `test_long_keys_leave_room_for_fewer_ranges` and `test_a_restore_makes_no_more_cuts_than_fit_the_memory`.
+
 **Left.** Dropping a table of 100,000 ranges takes turns of 0.1 to 0.2 s, and so does planning a job on it. Both are one pass over ordered maps, which would have to be shared with another thread.

@@ -94,6 +94,11 @@ std::vector<const Range*> Layout::ranges_in(TableId table, const KeyInterval& ke
   return found;
 }
 
+uint64_t Layout::cut_bytes_in(TableId table) const {
+  const auto found = cut_bytes_.find(table);
+  return found == cut_bytes_.end() ? 0 : found->second;
+}
+
 size_t Layout::count_in(TableId table) const {
   const auto* starts = find_in(starts_, table);
   return starts == nullptr ? 0 : starts->size();
@@ -153,6 +158,7 @@ void Layout::apply(const LayoutChange& change) {
   for (TableId id : change.removed_tables) {
     tables_.erase(id);
     starts_.erase(id);
+    cut_bytes_.erase(id);
   }
   for (NodeId id : change.removed_nodes) {
     remove_node(id);
@@ -205,6 +211,7 @@ void Layout::add_range(const Range& range) {
     held.insert(held.end(), range.id);
   }
   if (range.parked_after) parked_.insert(range.id);
+  cut_bytes_[range.table] += range.keys.begin.bytes.size();
 }
 
 void Layout::remove_range(RangeId id) {
@@ -216,6 +223,7 @@ void Layout::remove_range(RangeId id) {
     held_.at(holder.node).erase(id);
   }
   parked_.erase(id);
+  cut_bytes_[range.table] -= range.keys.begin.bytes.size();
 }
 
 }  // namespace chunkwise

@@ -159,6 +159,8 @@ class Layout {
   // Those that overlap `keys`, in key order. None if there is no such table.
   std::vector<const Range*> ranges_in(TableId table, const KeyInterval& keys = {}) const;
   size_t count_in(TableId table) const;
+  // Of the keys at which its ranges begin.
+  uint64_t cut_bytes_in(TableId table) const;
   std::vector<const Range*> ranges_on(NodeId node) const;
   const absl::btree_set<RangeId>& ids_on(NodeId node) const;
   size_t count_on(NodeId node) const { return ids_on(node).size(); }
@@ -190,6 +192,7 @@ class Layout {
   std::map<Address, NodeId> addresses_;
   std::map<CellId, std::vector<NodeId>> cells_;
   std::map<TableId, absl::btree_map<Key, RangeId>> starts_;
+  std::map<TableId, uint64_t> cut_bytes_;
   std::map<NodeId, absl::btree_set<RangeId>> held_;
   std::set<RangeId> parked_;
   std::set<NodeId> dedicated_;

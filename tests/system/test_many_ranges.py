@@ -1,5 +1,6 @@
 """The largest presplit, beside other tables and within the nodes' memory."""
 
+import base64
 import contextlib
 import itertools
 import json
@@ -134,3 +135,24 @@ def test_presplits_make_no_more_ranges_than_fit_the_memory(start_cluster):
     assert 10_000 < second.presplit([{"n": n} for n in range(40_000)], 1 << 60) < 15_000
     third.load([{"n": n} for n in range(1000)])
     assert third.run(len) == 1000
+
+
+def test_long_keys_leave_room_for_fewer_ranges(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES)
+    db = cluster.connect()
+    first, second = (db.create_table(name, {"k": "str"}, "k") for name in "ab")
+    sample = [{"k": f"{n:08}" + "x" * 2000} for n in range(4000)]
+    assert first.presplit(sample, 1 << 60) == 4000
+    assert 1000 < second.presplit(sample, 1 << 60) < 1500
+
+
+def test_a_restore_makes_no_more_cuts_than_fit_the_memory(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="256M", **FIXED_RANGES)
+    db = cluster.connect()
+    cuts = [base64.urlsafe_b64encode(b"%08d\0" % n).decode() for n in range(40_000)]
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        for name in "ab":
+            db.create_table(name, {"k": "str"}, "k")
+            body = json.dumps({"cuts": cuts}).encode()
+            transport.call(Request("POST", f"/v1/tables/{name}/cut", body), 60, 60)
+    assert 50_000 < cluster.status()["nodes"][0]["ranges"] < 55_000

@@ -5,6 +5,7 @@
 
 #include "base/compression.h"
 #include "server/api/backup_page.h"
+#include "server/routes/range_room.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -150,11 +151,9 @@ Task<HttpResponse> cut_table(ApiCall& call) {
     if (tokens) std::ranges::transform(*tokens, std::back_inserter(keys), parse_key);
     return keys;
   });
-  ClusterClient& client = call.context.store.client();
-  co_await client.refresh(call.deadline());
-  const Epoch epoch =
-      co_await client.presplit((co_await call.find_table()).id, std::move(cuts), call.deadline());
-  co_await call.context.store.wait_for_second_log(epoch, call.deadline());
+  co_await call.context.store.client().refresh(call.deadline());
+  const TableId table = (co_await call.find_table()).id;
+  co_await cut_within_room(call, table, std::move(cuts));
   co_return json_response(Json::object());
 }
 

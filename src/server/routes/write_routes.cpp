@@ -1,8 +1,7 @@
-#include <absl/cleanup/cleanup.h>
-
 #include "base/probe.h"
 #include "server/api/json_records.h"
 #include "server/api/packed.h"
+#include "server/routes/range_room.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -164,19 +163,6 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
   co_return response;
 }
 
-// How many ranges the table may have, beside the others' and those that this node has asked for.
-uint64_t room_for_ranges(const ApiContext& context, TableId table) {
-  // As measured on the log's leader, which keeps the most about each.
-  constexpr uint64_t kBytesPerRange = 2048;
-  constexpr uint64_t kBytesPerReplica = 1536;
-  const Layout& layout = context.store.view().layout();
-  const uint64_t nodes = std::max<size_t>(1, layout.nodes().size());
-  const uint64_t most = context.env.memory().tight_bytes() /
-                        (kBytesPerRange + kBytesPerReplica * layout.copies() / nodes);
-  const uint64_t taken = layout.ranges().size() + context.ranges_asked_for;
-  return std::max(most, taken) - taken + layout.count_in(table);
-}
-
 uint64_t ranges_wanted(const ApiCall& call, TableId table) {
   if (const auto ranges = call.number("ranges")) return *ranges;
   const std::optional<uint64_t> bytes = call.number("bytes");
@@ -215,25 +201,16 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
       co_await body.read(table.schema, Content::kKeys, [=](const Schema& schema, Operations keys) {
         return even_cuts(schema, as_deletes(schema, std::move(keys)), ranges);
       });
-  if (const uint64_t room = room_for_ranges(call.context, table.id);
-      !cuts.empty() && cuts.size() >= room) {
-    // A size only suggests how many.
-    if (!call.number("ranges")) {
-      cuts.clear();
-    } else if (!table.first_write) {
-      throw Error(ErrorCode::kLimitExceeded,
-                  "node_memory_bytes ({} MiB) leaves room for {} ranges of {}, not {}; ask for "
-                  "fewer, or raise it",
-                  call.context.env.memory().limit() >> 20, room, table.name, cuts.size() + 1);
-    }
+  // A size only suggests how many.
+  if (const uint64_t room = room_for_ranges(call.context, table.id, cuts);
+      cuts.size() >= room && call.number("ranges") && !table.first_write) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "node_memory_bytes ({} MiB) leaves room for {} ranges of {}, not {}; ask for "
+                "fewer, or raise it",
+                call.context.env.memory().limit() >> 20, room, table.name, cuts.size() + 1);
   }
-  call.context.ranges_asked_for += cuts.size();
-  const absl::Cleanup asked = [&call, count = cuts.size()] {
-    call.context.ranges_asked_for -= count;
-  };
+  co_await cut_within_room(call, table.id, std::move(cuts));
   StoreNode& store = call.context.store;
-  const Epoch epoch = co_await store.client().presplit(table.id, std::move(cuts), call.deadline());
-  co_await store.wait_for_second_log(epoch, call.deadline());
   co_return json_response({{"ranges", store.view().layout().count_in(table.id)}});
 }
 
