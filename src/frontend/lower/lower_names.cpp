@@ -54,6 +54,13 @@ bool is_cheap_twice(const Operand& operand) {
   return operand.form == Form::kRegister || operand.form == Form::kConstant;
 }
 
+// Once filled, a stand-in is only in the way.
+void drop_filled_stand_in(const Place& place) {
+  if (const py::object held = place.get(); held && is_stand_in(held) && !stand_in_behind(held)) {
+    place.set(real_object(held, ""));
+  }
+}
+
 }  // namespace
 
 Local& Lowerer::local_of(Activation& activation, const std::string& name) {
@@ -185,6 +192,7 @@ VariableIndex Lowerer::variable(const Place& place, const std::string& name,
   const auto index =
       static_cast<VariableIndex>(std::ranges::find(result_.places, place) - result_.places.begin());
   if (index == result_.places.size()) {
+    drop_filled_stand_in(place);
     result_.places.push_back(place);
     program_.variables.push_back({.name = name});
     origins_.push_back({.frame = frame});
@@ -209,10 +217,7 @@ Place Lowerer::first_name_of(const Place& place) {
 }
 
 Operand Lowerer::read_place(const Place& place, const std::string& name, const Activation* frame) {
-  // Once filled, a stand-in is only in the way.
-  if (const py::object held = place.get(); held && is_stand_in(held) && !stand_in_behind(held)) {
-    place.set(real_object(held, ""));
-  }
+  drop_filled_stand_in(place);
   const py::object object = assumptions_.assigned.contains(place) ? py::object() : place.get();
   py::object type;
   if (object) {
