@@ -316,6 +316,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
 - [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
 - [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
+- [A loop that only assigned a held collection's variable never started](bug-assigning-a-held-variable-hung.md)
 - [Models lost what a generator returned, and called a subclass's methods](bug-models-that-lost-a-result-or-a-class.md)
 - [An enum's member that was read through a member was its value](bug-a-member-through-a-member.md)
 - [A stand-in got past its hooks, as a slice or in a dataclass](bug-stand-ins-that-got-past-the-hooks.md)

@@ -7,10 +7,10 @@
 
 **Cause.** A model is a `for` loop, which swallows `StopIteration`. A method that is called on its class has the name of the bound one, whose model takes the receiver for exactly that class.
 
-**Fix.** `next` without a default has no model for a generator that returns a value. Nor has a lazy function, in a job that names `StopIteration`. No unbound method has one.
+**Fix.** `next` without a default has no model for a generator that returns a value, or for a lazy model that reads one. No unbound method has one. An iterator that is only a model's
+default keeps its own class.
 
-**Left.** A lazy function still drops that value in a job that never names `StopIteration`, as in `result = yield from map(f, generator)`. Having no model there would make every
-`enumerate` of such a generator sequential.
+**What failed.** The first fix dropped the lazy models in any job that names `StopIteration`. That cost needless passes, and missed an end that nothing catches.
 
 **Tests.** `near/models.txt`.
 

@@ -10,9 +10,9 @@
 **Fix.** The slices that the flow follows go through a hook, and only that gives a stand-in. Any other is brought to the driver, without the rest of the list. `pprint` is given the real
 collection. A job that names `__reduce__`, `__reduce_ex__` or `get_field` holds no attribute, like one that names `getattr`.
 
-**Left.** The job's own `pickle.dumps` of an object with a held attribute gives other bytes, which load as the same object. A format that a list does not take, applied to such an
-attribute by `"{0.items:>5}".format(x)`, raises the right `TypeError` with another class's name in it. Holding no attribute in jobs that pickle or format would end some that fit today.
+An assignment to a held dict's view, and `"{0.items:>5}".format(x)` on a held attribute, raised `TypeError` with the stand-in's class in the message. Both now go to the real object.
+The job's own `pickle.dumps` of an object with a held attribute gives other bytes, which load as the same object. Python fixes no such bytes, so that stays.
 
-**Tests.** The last four cases of `held_traps.txt`.
+**Tests.** `held_traps.txt`, from `sliced_by_a_slice_object` on.
 
 **Cost.** One C call for each slice of a variable that may be held. A long slice by a `slice` object must fit the driver.

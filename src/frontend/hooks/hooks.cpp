@@ -147,8 +147,10 @@ bool takes_a_glimpse(Stack arguments) {
          py::handle(arguments[1]) <= py::int_(kGlimpseRecords);
 }
 
-// Whether it is a generator that has a `return` with a value.
-bool returns_value(PyObject* object) {
+// Whether its StopIteration may hold what a generator returns. A model's loop swallows that.
+bool ends_with_value(py::handle iterator) {
+  PyObject* const object = without_shell(iterator.ptr());
+  if (NativeType<Stage>::is(object)) return NativeType<Stage>::of(object).drops_result;
   if (!PyGen_Check(object)) return false;
   const Node* const function =
       current_run().source.definition_of(py::handle(object).attr("gi_code"));
@@ -173,7 +175,7 @@ class HookedCall {
     if ((name_ == "builtins.next" && !takes_iterator) ||
         (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
         (name_ == "builtins.zip" && !zips_with_own_count(arguments)) ||
-        would_lose_result(arguments)) {
+        (name_ == "builtins.next" && arguments.size() == 1 && ends_with_value(arguments[0]))) {
       name_.clear();
     }
     std::tie(arguments_, keywords_) = unpack_call(arguments, names);
@@ -185,7 +187,9 @@ class HookedCall {
     if (use.ptr() != Py_True) fill_what_no_model_reads();
     if (py::object result = run_for_use(use)) return result;
     if (const Model* model = find(name_, receiver_ ? 1 : 0)) {
-      for (size_t i = 0; i < arguments_.size(); ++i) {
+      // Any other argument, such as a default, may come back to the job.
+      const size_t iterables = reads_second_argument(name_.substr(name_.rfind('.') + 1)) ? 2 : 1;
+      for (size_t i = 0; i < arguments_.size() && (i < iterables || model->lazy); ++i) {
         arguments_[i] = py::handle(without_shell(py::object(arguments_[i]).ptr()));
       }
       if (receiver_) arguments_.insert(0, receiver_);
@@ -204,15 +208,6 @@ class HookedCall {
   }
 
  private:
-  // What a generator returns is in its StopIteration, which `next` and the lazy functions pass on.
-  // A model's loop swallows that.
-  bool would_lose_result(Stack arguments) const {
-    if (std::ranges::none_of(arguments, returns_value)) return false;
-    if (name_ == "builtins.next") return arguments.size() == 1;
-    const Model* const model = Models::get().find(name_, arguments.size(), {}, Where::kDriver);
-    return model != nullptr && model->lazy && current_run().source.has_word("StopIteration");
-  }
-
   const Model* find(const std::string& name, size_t extra) const {
     if (current_run().banned.contains(name)) return nullptr;
     std::vector<std::string> names;
@@ -290,6 +285,7 @@ class HookedCall {
     const py::object real = function_(*harmless, **keywords_);
     // In the lazy models it is reading ahead that makes errors differ.
     Stage stage{.model = name_, .out_of_step = model.errors_differ};
+    stage.drops_result = std::any_of(arguments_.begin(), arguments_.end(), ends_with_value);
     py::list given;
     for (const py::handle argument : arguments_) {
       const bool is_held = streams_entries(argument);

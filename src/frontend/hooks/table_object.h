@@ -147,7 +147,8 @@ struct Stage {
   // If set, it is called before and after each item, and gives a model up if what is being read has
   // changed.
   std::function<void()> check;
-  uint64_t asker = 0;  // Of one that is out of step: the run of loops that takes its items.
+  bool drops_result = false;  // What it reads may end with a value, which the real one passes on.
+  uint64_t asker = 0;         // Of one that is out of step: the run of loops that takes its items.
   bool approved = false;
   bool failed = false;  // Unlike the real iterator, it cannot go on after an exception.
 };

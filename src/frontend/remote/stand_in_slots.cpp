@@ -242,6 +242,11 @@ PyObject* represent(PyObject* self) {
   return for_python([&] { return py::repr(real_object(self, "its text")); });
 }
 
+PyObject* format(PyObject* self, PyObject* spec) {
+  return for_python(
+      [&] { return checked(PyObject_Format(real_object(self, "its text").ptr(), spec)); });
+}
+
 Py_hash_t hash(PyObject* self) {
   return number_for_python([&] { return PyObject_Hash(real_object(self, "its hash").ptr()); });
 }
@@ -249,6 +254,8 @@ Py_hash_t hash(PyObject* self) {
 // An instance with a stand-in for an attribute may be compared, printed or copied by library code,
 // and an augmented assignment has no room for a hook.
 std::vector<PyType_Slot> with_common_slots(std::vector<PyType_Slot> slots) {
+  static std::array<PyMethodDef, 2> methods = {method("__format__", format, METH_O)};
+  slots.push_back({Py_tp_methods, methods.data()});
   slots.insert(
       slots.end(),
       {slot(Py_tp_richcompare, compare), slot(Py_tp_repr, represent), slot(Py_tp_hash, hash),
@@ -286,6 +293,14 @@ int view_contains(PyObject* self, PyObject* item) {
       [&] { return PySequence_Contains(real_object(self, "a search").ptr(), item); }));
 }
 
+int set_item_of_view(PyObject* self, PyObject* index, PyObject* value) {
+  return static_cast<int>(number_for_python([&] {
+    const py::object real = real_object(self, "a change to its view");
+    return value != nullptr ? PyObject_SetItem(real.ptr(), index, value)
+                            : PyObject_DelItem(real.ptr(), index);
+  }));
+}
+
 PyObject* attribute_of_view(PyObject* self, PyObject* name) {
   if (PyUnicode_CompareWithASCIIString(name, "__len__") == 0) {
     return PyObject_GenericGetAttr(self, name);
@@ -303,6 +318,7 @@ std::vector<PyType_Slot> StandIn::slots() {
 
 std::vector<PyType_Slot> StandInView::slots() {
   return with_common_slots({slot(Py_mp_subscript, on_real_objects<PyObject_GetItem>),
+                            slot(Py_mp_ass_subscript, set_item_of_view),
                             slot(Py_sq_contains, view_contains), slot(Py_mp_length, length_of_view),
                             slot(Py_tp_iter, iterate_view),
                             slot(Py_tp_getattro, attribute_of_view)});
