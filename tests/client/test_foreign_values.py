@@ -18,6 +18,7 @@ LIMIT, RATES = numpy.float64(5), {"n1": numpy.float64(1.5)}
 COUNT, SMALL, SINGLE, YES = numpy.int64(5), numpy.int8(100), numpy.float32(0.101), numpy.bool_(1)
 WEEK, START = pandas.Timedelta("7D"), pandas.Timestamp("2026-01-01")
 WINTER, NY = pandas.Timestamp("2026-02-01", tz="UTC"), zoneinfo.ZoneInfo("America/New_York")
+EXACT, EXACT_DAY = pandas.Timestamp(1767225600 * 10**9), pandas.Timedelta(86400 * 10**9)
 YEAR, MONTHS = numpy.int32(2026), list(numpy.arange(4, dtype="int32"))
 WEIGHTS, SETTINGS = list(numpy.array([0.3, 1e-9, -0.2])), {"floor": LIMIT, "fee": 0.15}
 @dataclass
@@ -150,6 +151,9 @@ def test_an_error_of_numpys_is_raised(notebook):
         "[abs(root(t.n - LIMIT)) for t in rows]",
         "float(LIMIT ** 1000.0)",
         "(START + WEEK).dayofweek",
+        "EXACT_DAY * 181.17",
+        "RATES['n1'].round(2)",
+        "[each.quarter for each in [START]]",
         "getattr(START, 'dayofweek', None)",
     ],
 )
@@ -285,6 +289,9 @@ HIDDEN = [
     "return (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER.astimezone(NY)).total_seconds()",
     "return repr(LIMIT), (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER).total_seconds()",
     "return f'{WEEK!s:>20}'",
+    "return [round(number=t.x * LIMIT, ndigits=2) for t in rows]",
+    "day = datetime.timedelta(1)\n"
+    "return [(datetime.datetime(2036, 1, 1, 0, 0, 0, t.id) - EXACT) / day for t in rows]",
     "text = '%s ago'\nreturn text % WEEK",
     "out = io.StringIO()\nprint(RATES, file=out)\nreturn out.getvalue()",
 ]
@@ -404,6 +411,7 @@ PARALLEL = [
     "return [f'{t.name}: {math.log1p(t.x / LIMIT):.2f}' for t in rows if abs(t.x - LIMIT) < 4]",
     "return max((t for t in rows), key=lambda t: scaled(t.x, LIMIT)).id",
     "return sum(1 for t in rows if datetime.timedelta(t.n) > WEEK)",
+    "return [datetime.timedelta(t.id * 9, t.n) / EXACT_DAY for t in rows]",
     "x = LIMIT\nreturn [round(t.x * 5, 2) for t in rows if t.n > x]",
     "return ['%d: %.2f' % row for row in [(t.id, t.x * LIMIT) for t in rows]]",
     "by = collections.defaultdict(list)\nfor t in rows: by[t.n].append(t.x)\n"
@@ -536,6 +544,31 @@ def test_a_total_that_starts_as_a_bool_in_a_list_stops_at_true(notebook):
 )
 def test_a_rare_operand_meets_a_numpy_integer(notebook, value):
     define(notebook, f"return {value}")
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-13")
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return int((9 > LIMIT) * rows[1].name.startswith('n') + True)",
+        "c = collections.Counter()\nfor _ in 'ab': c.update({1: 9 > LIMIT})\nreturn int(c[1])",
+    ],
+)
+def test_a_numpy_bool_that_is_not_followed_stops_at_true(notebook, body):
+    define(notebook, body)
+    notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-13")
+def test_a_tuple_is_in_an_array_that_has_one_of_its_items(txns):
+    assert txns.run(lambda rows, known: (1, 5) in known, known=numpy.array([1, 2]))
+
+
+@pytest.mark.known_issue("wrong-13")
+def test_a_timestamps_fixed_zone_keeps_its_name(notebook):
+    notebook.run(f"{VALUES}\nTOKYO = WINTER.tz_convert(zoneinfo.ZoneInfo('Etc/GMT-9'))")
+    notebook.run("def job(rows): return TOKYO.tzname()")
     notebook.compare()
 
 

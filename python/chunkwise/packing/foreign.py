@@ -13,6 +13,7 @@ from ..errors import Refused
 from .sources import find_function
 
 _READERS = "len", "zip", "enumerate"
+_NANOSECONDS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9}
 
 
 def is_foreign(value: Any, module: str, name: str) -> bool:
@@ -93,9 +94,16 @@ def short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
     return max(each.min for each in limits), min(each.max for each in limits)
 
 
+def time_units(samples: Mapping[Kind, list[Any]]) -> tuple[int, ...]:
+    """Those that a span may have in the job, in nanoseconds. A plain time brings microseconds."""
+    times = *samples.get(Kind.TIME, ()), *samples.get(Kind.SPAN, ())
+    units = {_NANOSECONDS[getattr(each, "unit", "ns")] for each in times}
+    return tuple(sorted(units | {min(each, 1000) for each in units}))
+
+
 def libraries(
     samples: Mapping[Kind, list[Any]]
-) -> tuple[dict[str, tuple[str, ...]], int, int, bool, tuple[int, int]]:
+) -> tuple[dict[str, tuple[str, ...]], tuple[int, ...], int, bool, tuple[int, int]]:
     """The arguments of `describe_libraries` in support/stand_ins.py."""
     numpy, pandas = sys.modules["numpy"], sys.modules.get("pandas")
     usual = {Kind.FLOAT: numpy.float64(1), Kind.INT: numpy.int64(1), Kind.BOOL: numpy.True_}
@@ -108,10 +116,8 @@ def libraries(
             text = ""
         names = " ".join(name for name in dir(value) if not name.startswith("_"))
         kinds[kind.name] = type(value).__name__, kind.value, text, names
-    units = {getattr(each, "unit", "") for values in samples.values() for each in values}
-    grain = 10**6 if "s" in units else 1000 if "ms" in units else 1
     major = int(numpy.__version__.partition(".")[0])
-    return kinds, grain, major, times_equal_dates(), short_range(samples)
+    return kinds, time_units(samples), major, times_equal_dates(), short_range(samples)
 
 
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:

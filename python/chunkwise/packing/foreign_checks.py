@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from .agreed import IS_NEWER
-from .foreign import Kind, is_numpy_1, libraries, widest_short_range
+from .foreign import Kind, is_numpy_1, libraries, time_units, widest_short_range
 from .foreign_certain import Certain, Counts, converted_uses
 from .snippets import Edit, span
 from .values import SUPPORT
@@ -42,6 +42,8 @@ def skips_an_hour(x, y, z):
     if type(y) is datetime: return x.tzinfo is y.tzinfo and x.utcoffset() != y.utcoffset()
     real = z.astimezone(timezone.utc).astimezone(z.tzinfo)
     return x.utcoffset() != z.utcoffset() or z.utcoffset() != real.utcoffset()
+def nanoseconds(x):
+    return ((x.days * 86400 + x.seconds) * 1000000 + x.microseconds) * 1000
 def item(x):
     return x if type(x) is float or type(x) is int or type(x) is bool else x.item()
 def numpy_round(x, digits):
@@ -59,6 +61,15 @@ _ZERO = "isinstance(y, (int, float)) and y == 0"
 _SCALED = """\
 z = x SIGN y
 if type(z) is timedelta and (z.microseconds or {}): doubt()"""
+# It takes that many units as a float. These lines are written once for each UNIT that it may have.
+_IN_UNITS = {
+    "product": "if isinstance(x, timedelta) and isinstance(y, float):\n"
+    "    if int(nanoseconds(x) // UNIT * y) * UNIT != nanoseconds(z): doubt()",
+    "quotient": "if isinstance(x, timedelta) and isinstance(y, float):\n"
+    "    if int(nanoseconds(x) // UNIT / y) * UNIT != nanoseconds(z): doubt()\n"
+    "if UNIT == 1 and isinstance(y, timedelta) and (abs(x.days) > 103 or abs(y.days) > 103):\n"
+    "    if float(nanoseconds(x)) / float(nanoseconds(y)) != z: doubt()",
+}
 _DIVIDED = _SCALED.format("z * y != x")
 # Each kind of function: its parameters, its check, and what it gives. FLAG says that the operand is
 # surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
@@ -93,6 +104,7 @@ _CHECKS = {
     "no_whole": ("x", "if type(x) is int or type(x) is bool: doubt()", "x"),
     "no_bool": ("x", "if type(x) is bool: doubt()", "x"),
     "addend": ("x, y", "if type(x) is bool: doubt()", "y"),
+    "no_scalar": ("x", "if isinstance(x, (int, float, date, timedelta)): doubt()", "x"),
     "no_text": ("x", "if isinstance(x, str): doubt()", "x"),
     # pandas counts the hours that pass, and datetime those on the clock.
     "later": ("x, y", "if skips_an_hour(x, y, x + y): doubt()", "x + y"),
@@ -138,6 +150,7 @@ class Flow(NamedTuple):
     truth: Holds
     time: Holds
     text: Holds
+    member: Holds  # Whether it may be an attribute that only the library's value has.
     plain: set[ast.AST]
     plain_among: Callable[[list[ast.AST]], Iterable[ast.AST]]
     telling: set[str]  # Dumps of errors and messages, which need stand-ins once they are made.
@@ -227,6 +240,7 @@ class Checks:
         """`nodes` are all of the job's. `samples` are of the values that are sent."""
         self._flow, self._needs_stand_ins = flow, needs_stand_ins
         self._libraries, self._widest_short = libraries(samples), widest_short_range(samples)
+        self._time_units = time_units(samples)
         self._sure = Certain(params, variables, nodes)
         self._counts = Counts(nodes)
         self._short_checks: dict[ast.AST, str] = {}
@@ -265,6 +279,8 @@ class Checks:
 
     def _function(self, kind: str, flag: bool = False, kinds: str = "", misfit: str = "") -> str:
         parameters, check, result = _CHECKS[kind]
+        for unit in self._time_units if kind in _IN_UNITS else ():
+            check += "\n" + _IN_UNITS[kind].replace("UNIT", str(unit))
         if misfit:
             check += f"\nif isinstance(x, int) and isinstance(y, int) and ({misfit}): doubt()"
         body = check.replace("FLAG", str(flag)).replace("KINDS", kinds)
@@ -350,6 +366,12 @@ class Checks:
                 )
             case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
                 return self._plan_update(left, op, right)
+            case ast.Attribute(value, _, ast.Load()) if flow.member(node):
+                return self._on_parts("no_scalar", [value])
+            case ast.Call(ast.Name("round" | "pow"), _, keywords) if flow.number(node) and any(
+                each.arg in ("number", "exp") for each in keywords
+            ):
+                return self._unchecked()
             case ast.FormattedValue(value, conversion, spec) if not spec or conversion == ord("s"):
                 return self._plan_text([value])
             case ast.Call(_, given) if any(isinstance(each, ast.Starred) for each in given):

@@ -278,6 +278,13 @@ class _Uses:
         is_number = isinstance(value, ast.BinOp) and not self._is_time and self.holds(value)
         return is_number or (isinstance(value, ast.Name) and value.id in self._bare)
 
+    def may_lack(self, node: ast.AST) -> bool:
+        """Whether only the data tells if this attribute is one that the plain value lacks."""
+        if not isinstance(node, ast.Attribute) or node.attr not in self._lacking:
+            return False
+        is_common = node.attr in self._attributes or hasattr(list, node.attr)
+        return not is_common and self.holds(node.value)
+
     def _operation_differs(self, op: ast.operator, left: ast.expr, right: ast.expr) -> bool:
         if self._is_time or not (self.holds(left) or self.holds(right)):
             return False
@@ -435,6 +442,7 @@ def plan_checks(
         truth=of(numbers, _Uses.is_truth),
         time=of([Kind.TIME, Kind.SPAN], _Uses.holds),
         text=of([Kind.TEXT], _Uses.holds),
+        member=of(Kind, _Uses.may_lack),
         plain=plain,
     )
     return Checks(flow, params, variables, nodes, samples, not is_alike)

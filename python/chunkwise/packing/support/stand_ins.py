@@ -289,7 +289,7 @@ class _Text(_Foreign, str):
 class _Time(_Foreign):
     __slots__ = ()
     _text = ""
-    _grain = datetime.timedelta.resolution  # The coarsest unit among those that were sent.
+    _units: tuple[int, ...] = ()  # Those that a span may have, in nanoseconds.
 
 
 class _Timestamp(_Time, datetime.datetime):
@@ -345,6 +345,14 @@ def _as_time(value: Any) -> Any:
     return value
 
 
+def _nanoseconds(span: datetime.timedelta) -> int:
+    return span // datetime.timedelta.resolution * 1000
+
+
+def _units_of(*spans: datetime.timedelta) -> list[int]:
+    return [unit for unit in _Time._units if not any(_nanoseconds(x) % unit for x in spans)]
+
+
 def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
     x, y = plain_of(left), plain_of(right)
     # pandas counts the hours that pass, and datetime those on the clock.
@@ -364,14 +372,23 @@ def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
         span, factor = (x, y) if own is left else (y, x)
         if type(factor) is bool or _ShortInteger in (type(left), type(right)):
             own._refuse_operation(name, left, right)
-        ticks = span // datetime.timedelta.resolution
-        exact = ticks * factor if name == "mul" else ticks / factor
+        scale = operator.mul if name == "mul" else operator.truediv
+        before, after = _nanoseconds(span), _nanoseconds(result)
         if (
-            exact != result // datetime.timedelta.resolution
-            or result % own._grain
-            or _is_wide(int(exact) * 1000)
+            scale(before // 1000, factor) != after // 1000
+            or _is_wide(after)
+            or any(after % unit for unit in own._units)
+            or type(factor) is float
+            and any(int(scale(before // u, factor)) * u != after for u in _units_of(span))
         ):
             own._refuse_operation(name, left, right)
+    elif name == "truediv" and type(x) is type(y):  # It divides floats.
+        results = {
+            float(_nanoseconds(x) // u) / float(_nanoseconds(y) // u) for u in _units_of(x, y)
+        }
+        if len(results) != 1:
+            own._refuse_operation(name, left, right)
+        return results.pop()
     is_zoned = zone and isinstance(result, datetime.datetime)
     return _as_time(result.astimezone(zone) if is_zoned else result)
 
@@ -383,20 +400,20 @@ def _compare_by_day(own: _Timestamp, name: str, _left: Any, other: Any) -> Any:
 
 def describe_libraries(
     kinds: dict[str, tuple[str, str, str, str]],
-    grain: int,
+    units: tuple[int, ...],
     major: int,
     times_equal_dates: bool,
     short_range: tuple[int, int],
 ) -> None:
     """For each class: its name, its title in a refusal, the format of its `repr`, and the names
-    that the real one has. `grain` is in microseconds, and `major` is NumPy's version."""
+    that the real one has. `major` is NumPy's version."""
     _Number._is_numpy_1 = major < 2
     _ShortInteger._range = range(short_range[0], short_range[1] + 1)
     if major < 2:
         setattr(_Bool, "__index__", _Bool.__int__)
     if times_equal_dates:
         _give_operators(_Timestamp, _compare_by_day, _COMPARISONS)
-    _Time._grain = datetime.timedelta(microseconds=grain)
+    _Time._units = units
     for key, (name, title, text, names) in kinds.items():
         kind = _CLASSES[key]
         kind.__name__ = kind.__qualname__ = name
