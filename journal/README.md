@@ -141,6 +141,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
 - wrong-12: [Types were assumed](wrong-12-assumed-types.md)
 - wrong-13: [An operand that NumPy's integer cannot take got an answer](wrong-13-operands-that-do-not-fit.md)
+- wrong-13: [Spans in nanoseconds, and members that only NumPy has](wrong-13-spans-and-members.md)
 - wrong-13: [The job did not get what the client had](wrong-13-the-job-gets-other-values.md)
 - wrong-14: [A changed object came back as the client's unchanged one](wrong-14-changed-objects-came-back-unchanged.md)
 - wrong-14: [Results came back changed](wrong-14-results-come-back-changed.md)
@@ -153,6 +154,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - wrong-18: [`--param` missed columns that the job reached indirectly](wrong-18-words-that-reach-a-column-indirectly.md)
 - wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
 - wrong-20: [Odd fractions of a second, and base64's padding](wrong-20-odd-fractions-and-padding.md)
+- wrong-20: [A `Flag` dropped unknown bits, and other changes of patch releases](wrong-20-flags-and-patch-releases.md)
 - wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
 - wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
 - wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)

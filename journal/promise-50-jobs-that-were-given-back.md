@@ -6,6 +6,7 @@
 |---|---|---|
 | `fromisoformat` under `except ValueError`, from 3.14 | that Python reads `24:00` | the cluster refuses the hour 24 when the job meets it |
 | any `b64decode`, from 3.13 | it reads on after the padding | the same for such a text |
+| `csv.writer(out, lineterminator="\n")`, from 3.12 | it quotes any line break | [the same](wrong-20-flags-and-patch-releases.md) for such a field |
 | `first, days = calendar.monthrange(...)`, from 3.12 | the weekday became an `IntEnum` | it is accepted if its function only adds, subtracts, multiplies or compares it, or gives it to `int`, `range` or `day_name` |
 | an enum that mixes in a dataclass, on 3.11 | a member does not keep its arguments | a generated `__init__` only stores them, so they are its fields. The rebuilt class is compared as any other |
 

@@ -18,5 +18,5 @@ An independent tester (a model) then found that Python 3.12.15 reads a space bef
 It also found three needless refusals, which are gone: a UUID whose version is a constant up to 5, `csv` with a quoting that reads no numbers, and the built-in `type` beside `fields`.
 `_replace(**changes)` under `except ValueError` stays refused from 3.13, where its error is a `TypeError`.
 
-**Still open.** An accepted name can still be used in a way that differs. The search left `hypot` of numbers under 1e-308, the order of a set of IP networks, a few letters in `idna` and in patterns that ignore case, and catching the error of a misuse. No list can be shown to be whole.
+**Still open.** An accepted name can still be used in a way that differs. The search left `hypot` of numbers under 1e-308, a few letters in `idna` and in patterns that ignore case, and catching the error of a misuse. No list can be shown to be whole.
 Only running the client's own Python in the cluster would close this, and [that was tried](rebuild-and-compare.md#a-cluster-on-a-newer-python).

@@ -98,6 +98,49 @@ def test_another_patch_release_is_refused(notebook, monkeypatch, expression, ref
         notebook.compare()
 
 
+FLAGS = """
+def outcome(call):
+    try: return repr(call())
+    except (TypeError, ValueError) as error: return type(error).__name__
+def job(rows):
+    found = []
+    for base in enum.Flag, enum.IntFlag:
+        for boundary in None, *enum.FlagBoundary:
+            for members in SHAPES:
+                K = base("K", members, boundary=boundary)
+                for n in range(-70, 70):
+                    found += map(outcome, [lambda: K(n), lambda: K(n) is K(n), lambda: list(K(n))])
+                    found += map(outcome, [lambda: ~K(n), lambda: K(n) | K(1)])
+    return found
+SHAPES = {"C": 4, "A": 1, "N": 0, "AC": 5}, {"A": 1, "R": 48}, {"R": 6, "A": 2}, {"A": 1, "X": -4}
+"""
+
+
+def test_flags_combine_as_here(notebook):
+    notebook.module.allow_any_library()
+    notebook.run(FLAGS)
+    notebook.compare()
+    assert not notebook.raised
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="Python 3.11.2 drops such bits")
+def test_flags_with_a_mask_are_sent_and_come_back(notebook):
+    notebook.run("class Zone(enum.Flag):\n    A, REGION = 1, 48\nSENT = Zone(49)")
+    notebook.run("class Bits(enum.IntFlag):\n    A, REGION = 1, 48")
+    notebook.run("def job(rows): return SENT, SENT.value, Zone.REGION | Zone.A, Bits(48 + 64)")
+    notebook.compare()
+    assert not notebook.raised
+
+
+@pytest.mark.parametrize("value", ["str(a)", "a.exploded, a.reverse_pointer", "a.is_loopback"])
+def test_an_ipv4_address_that_is_written_as_ipv6_acts_as_here(notebook, value):
+    notebook.module.allow_any_library()
+    notebook.run(f"import ipaddress\ndef seen(a): return {value}")
+    addresses = "(ipaddress.ip_address(f'::ffff:{120 + t.n}.0.0.1') for t in rows)"
+    notebook.run(f"def job(rows): return [seen(a) for a in {addresses}]")
+    assert notebook.compare() == {"parallel"}
+
+
 def test_a_possessive_group_matches_as_here(notebook):
     notebook.run("import re\ndef job(rows): return re.findall('(?:ab?c)*+', 'aca')")
     try:
@@ -110,6 +153,15 @@ def test_a_possessive_group_matches_as_here(notebook):
 @pytest.mark.skipif(sys.version_info < (3, 12), reason="it changed in 3.12")
 def test_a_difference_that_is_on_no_list(notebook):
     notebook.run("def job(rows): return [math.hypot(t.x * 1e-308, 3e-309) for t in rows]")
+    with contextlib.suppress(chunkwise.Refused):
+        notebook.compare()
+
+
+@pytest.mark.known_issue("wrong-20")
+@pytest.mark.skipif(sys.version_info[:3] == (3, 11, 2), reason="this is the cluster's Python")
+def test_a_difference_of_a_patch_release_that_is_not_asked_about(notebook):
+    notebook.module.allow_any_library()
+    notebook.run("class Level(enum.Enum):\n    LOW = 1\ndef job(rows): return dir(Level.LOW)")
     with contextlib.suppress(chunkwise.Refused):
         notebook.compare()
 
@@ -128,7 +180,7 @@ def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook):
     "minor, body",
     [
         (13, "try: return tuple(Point(1)._replace(**{'x': 2}))\n except ValueError: pass"),
-        (12, "return csv.writer(io.StringIO(), lineterminator='\\n').writerow(['a'])"),
+        (12, "return csv.writer(io.StringIO(), skipinitialspace=True).writerow(['a'])"),
     ],
 )
 def test_a_use_that_differs_only_on_other_data(notebook, minor, body):

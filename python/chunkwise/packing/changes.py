@@ -50,7 +50,7 @@ _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_rela
 )
 _HINTS = "get_type_hints|__annotations__|fields"
 _REWORKED = "pathlib|ipaddress|NormalDist|array|Random|graphlib|urllib|Fraction"
-_CSV_OPTIONS = "<lineterminator=>|<skipinitialspace=>|<dialect=>"
+_CSV_OPTIONS = "<an odd end of lines>|<skipinitialspace=>|<dialect=>"
 _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expand"
 
 CHANGES = [
@@ -58,12 +58,30 @@ CHANGES = [
     Change(12, "builtins.sum (plain sum is fine)", "builtins <builtins.sum>"),
     Change(12, "locals or eval in a comprehension", "<locals in a comprehension>"),
     Change(12, "what __import__ may find", "<imports by text>"),
-    Change(12, "what computed code may reach (eval of given text is fine)", "<computed code>"),
-    Change(12, "what a computed name may reach in that module", f"<computed name> {_REWORKED}"),
-    Change(14, "grouping after the point", "<.6_>|<computed format> <format>|format", _VALUE),
+    Change(
+        12,
+        "what computed code may reach (eval of given text is fine)",
+        "<computed code>",
+    ),
+    Change(
+        12,
+        "what a computed name may reach in that module",
+        f"<computed name> {_REWORKED}",
+    ),
+    Change(
+        14,
+        "grouping after the point",
+        "<.6_>|<computed format> <format>|format",
+        _VALUE,
+    ),
     Change(12, "the depth of a RecursionError", "RecursionError"),
     Change(12, "a slice as a key", "slice", _TYPE),
-    Change(12, "a flag that is no bool or int", "<splitlines of 1>|<any value as a flag>", _TYPE),
+    Change(
+        12,
+        "a flag that is no bool or int",
+        "<splitlines of 1>|<any value as a flag>",
+        _TYPE,
+    ),
     Change(12, "the set of methods of numbers", f"hasattr|<getattr of 3> {_NEW_ATTRIBUTES}"),
     Change(12, "the set of methods of numbers", _NEW_ATTRIBUTES, _ATTRIBUTE),
     Change(13, "exec, or a change to locals()", "<changes locals>|<exec of 1>"),
@@ -93,23 +111,51 @@ CHANGES = [
     Change(14, "the text of a type hint", f"Optional|Union {_HINTS} <shows an object>"),
     Change(12, "the module of a made dataclass", "make_dataclass __module__"),
     Change(12, "UserDict.get with __missing__", "UserDict <def __missing__> get"),
-    Change(12, "the name of a lambda in a comprehension", "<Lambda> <ListComp> __qualname__"),
     Change(
-        12, "the class of an error in __set_name__", "<def __set_name__> <Raise> <ClassDef>", _ANY
+        12,
+        "the name of a lambda in a comprehension",
+        "<Lambda> <ListComp> __qualname__",
+    ),
+    Change(
+        12,
+        "the class of an error in __set_name__",
+        "<def __set_name__> <Raise> <ClassDef>",
+        _ANY,
     ),
     Change(13, "auto() after a member that is a text", "<auto beside a text>"),
-    Change(13, "super() in a dataclass with slots", "dataclass <slots=> <super of 0>", _TYPE),
+    Change(
+        13,
+        "super() in a dataclass with slots",
+        "dataclass <slots=> <super of 0>",
+        _TYPE,
+    ),
     Change(14, "the class of Optional and Union", "Optional|Union UnionType"),
     Change(14, "the class of Optional and Union", "<class of a union>"),
-    Change(14, "the class of Optional and Union", f"Optional|Union {_HINTS} <class of a hint>"),
+    Change(
+        14,
+        "the class of Optional and Union",
+        f"Optional|Union {_HINTS} <class of a hint>",
+    ),
     Change(13, "the error of _replace", "<_replace of a dict>", f"{_VALUE} {_TYPE}"),
     Change(14, "pow of three with __rpow__", "__rpow__ <pow of 3>", _TYPE),
-    Change(12, "whether a slice or a read-only view hashes", "Hashable slice|MappingProxyType"),
+    Change(
+        12,
+        "whether a slice or a read-only view hashes",
+        "Hashable slice|MappingProxyType",
+    ),
     # The library.
-    Change(12, "csv's numbers with an escape", "reader|DictReader <quoting by type> <escapechar=>"),
+    Change(
+        12,
+        "csv's numbers with an escape",
+        "reader|DictReader <quoting by type> <escapechar=>",
+    ),
     Change(14, "the versions of a UUID", "UUID <version over 5>", _VALUE),
     Change(13, "hashlib with data=", "hashlib <data=>", _TYPE),
-    Change(12, "suppress of an exception group", "suppress ExceptionGroup|BaseExceptionGroup"),
+    Change(
+        12,
+        "suppress of an exception group",
+        "suppress ExceptionGroup|BaseExceptionGroup",
+    ),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
     Change(14, "reduce with initial=", "reduce <initial=>", _TYPE),
     Change(12, "statistics.fmean with weights", "fmean <fmean of 2>|<weights=>"),
@@ -128,7 +174,10 @@ CHANGES = [
         unless="<days of a month>",
     ),
     Change(
-        12, "what Fraction accepts", "Fraction <format>|format|Fraction|limit_denominator", _ANY
+        12,
+        "what Fraction accepts",
+        "Fraction <format>|format|Fraction|limit_denominator",
+        _ANY,
     ),
     Change(12, "a float as a bound of a random integer", "<float as a bound>"),
     Change(12, "the errors of random", "random randint|randrange|expovariate", _ANY),

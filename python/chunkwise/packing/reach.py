@@ -21,10 +21,25 @@ from .values import SUPPORT, Global, is_standard
 
 _WATCHED = ValueError, TypeError, AttributeError, ZeroDivisionError
 _VALUE_ERRORS = "StatisticsError JSONDecodeError AddressValueError CycleError".split()
-_OTHER_ERRORS = {*LIBRARY["decimal"], "error", "ZoneInfoNotFoundError", "FrozenInstanceError"}
-_WORDLESS = {"KeyError", "StopIteration", "AssertionError"}  # Their text is the job's own.
-_COPIED_BY_WRAPS = "__annotate__", "__type_params__"  # They turn up among the names of values.
-_OF_TOTALS = ").Counter", f"{SUPPORT}.sum"  # What versions.py writes for a call of total().
+_OTHER_ERRORS = {
+    *LIBRARY["decimal"],
+    "error",
+    "ZoneInfoNotFoundError",
+    "FrozenInstanceError",
+}
+_WORDLESS = {
+    "KeyError",
+    "StopIteration",
+    "AssertionError",
+}  # Their text is the job's own.
+_COPIED_BY_WRAPS = (
+    "__annotate__",
+    "__type_params__",
+)  # They turn up among the names of values.
+_OF_TOTALS = (
+    ").Counter",
+    f"{SUPPORT}.sum",
+)  # What versions.py writes for a call of total().
 _SHOWING = "str repr ascii format print writerow writerows pformat pp pprint saferepr".split()
 _BY_TEXT = {"getattr", "hasattr", "attrgetter", "methodcaller", "eval", "exec"}
 # A call of one of these runs none of the job's other code, such as a generator or a key function.
@@ -36,7 +51,11 @@ _SELF_CONTAINED = {
     *({*dir(str)} - {"join"}),
     *(name for name in vars(builtins) if name.endswith("Error")),
 }
-_SEE_LOCALS = {("locals", 0), ("vars", 0), ("eval", 1)}  # With their numbers of arguments.
+_SEE_LOCALS = {
+    ("locals", 0),
+    ("vars", 0),
+    ("eval", 1),
+}  # With their numbers of arguments.
 _COMPREHENSIONS = ast.ListComp, ast.SetComp, ast.DictComp
 _QUOTING_OF_TEXT = "QUOTE_MINIMAL", "QUOTE_ALL", "QUOTE_NONE"
 _STRING_MARKS = {
@@ -92,7 +111,10 @@ def reach_of(
     words.update(_marks_of_string(values), *map(_marks_of_members, definitions))
     named: set[str] = set()
     if words & _BY_TEXT:
-        strings = {*(text for part in parts for text in part.strings), *_strings_in(values)}
+        strings = {
+            *(text for part in parts for text in part.strings),
+            *_strings_in(values),
+        }
         named = {text for each in strings for text in each.split(".") if text.isidentifier()}
         if words & {"eval", "exec"}:
             parts += map(_summary, _parsed(strings))
@@ -108,7 +130,11 @@ def reach_of(
     ]
     for place in places:
         words.update(
-            (*place.module.split("."), place.name.strip("_"), f"<{place.module}.{place.name}>")
+            (
+                *place.module.split("."),
+                place.name.strip("_"),
+                f"<{place.module}.{place.name}>",
+            )
         )
     words.update(name for name in named if name not in _COPIED_BY_WRAPS)
     defined = frozenset().union(*(part.defined for part in parts))
@@ -309,6 +335,11 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
         yield f"<{node.arg}=>"
         if node.arg == "version" and getattr(node.value, "value", None) not in range(1, 6):
             yield "<version over 5>"
+        if node.arg == "lineterminator" and getattr(node.value, "value", 0) not in (
+            "\n",
+            "\r\n",
+        ):
+            yield "<an odd end of lines>"
         if node.arg == "quoting" and _name(node.value) not in _QUOTING_OF_TEXT:
             yield "<quoting by type>"
         is_bool = isinstance(getattr(node.value, "value", None), bool)
@@ -369,7 +400,10 @@ def _is_union(node: ast.AST) -> bool:
         return any(
             ast.unparse(e) in ("None", "int", "float", "str") for e in (node.left, node.right)
         )
-    return isinstance(node, ast.Subscript) and _name(node.value) in ("Optional", "Union")
+    return isinstance(node, ast.Subscript) and _name(node.value) in (
+        "Optional",
+        "Union",
+    )
 
 
 def _marks_of_name(
@@ -480,7 +514,10 @@ def _marks_of_call(call: ast.Call, parent: ast.AST | None) -> Iterator[str]:
     if name == "dir" or (name == "vars" and call.args and _is_class(call.args[0])):
         yield from ["<lists a class>"] * _is_listed(parent)
     if name == "locals" and isinstance(parent, ast.Subscript | ast.Attribute):
-        if not isinstance(parent.ctx, ast.Load) or _name(parent) in ("update", "setdefault"):
+        if not isinstance(parent.ctx, ast.Load) or _name(parent) in (
+            "update",
+            "setdefault",
+        ):
             yield "<changes locals>"
     if name in ("randrange", "randint"):
         for node in (node for argument in call.args for node in ast.walk(argument)):
@@ -497,4 +534,9 @@ def _shown_by(node: ast.AST) -> list[ast.expr]:
 
 
 def _is_plainly_scalar(node: ast.expr) -> bool:
-    return isinstance(node, ast.Constant) or _callee(node) in ("len", "int", "float", "round")
+    return isinstance(node, ast.Constant) or _callee(node) in (
+        "len",
+        "int",
+        "float",
+        "round",
+    )

@@ -4,7 +4,11 @@ A version number does not tell which fixes a Python has. So both sides answer th
 """
 
 import base64
+import csv
+import enum
 import functools
+import io
+import ipaddress
 import itertools
 import re
 import sys
@@ -28,11 +32,23 @@ _OF_ADDRESSES = (
 _QUESTIONS = [
     ("email.utils", "parseaddr", "{}.parseaddr('a@b.org)<c@d.org>')"),
     ("email.utils", "getaddresses", "{}.getaddresses(['a@b.org)<c@d.org>'])"),
-    ("html.parser", "HTMLParser", "getattr({}.HTMLParser, 'RCDATA_CONTENT_ELEMENTS', ())"),
+    (
+        "html.parser",
+        "HTMLParser",
+        "getattr({}.HTMLParser, 'RCDATA_CONTENT_ELEMENTS', ())",
+    ),
     ("html.parser", "HTMLParser", "{}.HTMLParser.CDATA_CONTENT_ELEMENTS"),
     ("urllib.parse", "urlparse urlsplit urljoin", "{}.urlsplit(' http://a/b').scheme"),
-    ("urllib.parse", "urlunparse urlunsplit geturl", "{}.urlunsplit(('', '', '//a', '', ''))"),
-    ("http.cookies", "SimpleCookie BaseCookie", "hasattr({}, '_has_control_character')"),
+    (
+        "urllib.parse",
+        "urlunparse urlunsplit geturl",
+        "{}.urlunsplit(('', '', '//a', '', ''))",
+    ),
+    (
+        "http.cookies",
+        "SimpleCookie BaseCookie",
+        "hasattr({}, '_has_control_character')",
+    ),
 ]
 
 
@@ -49,16 +65,45 @@ def _reads_padding_otherwise() -> bool:
     return not _works(validated, "AAAA=") or base64.b64decode("AA==AA==") != b"\0"
 
 
+def _quotes_any_line_break() -> bool:
+    csv.writer(written := io.StringIO(), lineterminator="\n").writerow(["a\rb"])
+    return '"' in written.getvalue()
+
+
+_OF_IPV6 = "ip_address ip_network ip_interface IPv6Address IPv6Network IPv6Interface"
 # The changes that the cluster can follow (src/driver/guard/client_python.cpp): the words of which a
 # job that may reach one has any, and whether this Python has it.
 _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
     "textwrap": ("wrap fill shorten", lambda: textwrap.wrap("a bbb", 2)[0] == "a"),
-    "tee": ("tee", lambda: all(itertools.tee(it)[0] is not it for it in itertools.tee("a"))),
+    "tee": (
+        "tee",
+        lambda: all(itertools.tee(it)[0] is not it for it in itertools.tee("a")),
+    ),
     "%H": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%H")),
     "%I": ("strptime", lambda: _works(datetime.strptime, "T 5", "T%I")),
-    "uuid": ("UUID uuid", lambda: uuid.UUID("00000000-0001-7000-8000-000000000000").time == 1),
-    "fractions": ("fromisoformat", lambda: not _works(datetime.fromisoformat, "2026-01-01T10.5")),
+    "uuid": (
+        "UUID uuid",
+        lambda: uuid.UUID("00000000-0001-7000-8000-000000000000").time == 1,
+    ),
+    "fractions": (
+        "fromisoformat",
+        lambda: not _works(datetime.fromisoformat, "2026-01-01T10.5"),
+    ),
     "base64": ("b64decode urlsafe_b64decode", _reads_padding_otherwise),
+    "csv": ("writer DictWriter", _quotes_any_line_break),
+    "flags": ("Flag IntFlag", lambda: vars(enum.Flag)["_boundary_"] is enum.STRICT),
+    "mapped text": (
+        _OF_IPV6,
+        lambda: "." in str(ipaddress.ip_address("::ffff:7f00:1")),
+    ),
+    "mapped kinds": (
+        _OF_IPV6,
+        lambda: ipaddress.ip_address("::ffff:7f00:1").is_loopback,
+    ),
+    "network hash": (
+        "ip_network ip_interface IPv4Network IPv6Network IPv4Interface IPv6Interface",
+        lambda: hash(ipaddress.ip_network("0.0.0.0/0")) != 0,
+    ),
 }
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
@@ -85,7 +130,7 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     for change, (users, has_it) in _LATER_CHANGES.items():
         if any(is_reached(user) for user in users.split()):
             if has_it():
-                packer.units.add_statement(packer.home, f"{SUPPORT}.follow_change({change!r})")
+                packer.units.add_independent(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
         if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"

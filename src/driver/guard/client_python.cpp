@@ -15,8 +15,10 @@
 #include "cpython/versioned_sort.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/later_library.h"
 #include "driver/guard/new_characters.h"
 #include "frontend/interrupt.h"
+#include "frontend/source/rare_features.h"
 
 namespace chunkwise {
 namespace {
@@ -61,6 +63,26 @@ void replace(py::handle function, PyCFunction body) {
           : reinterpret_cast<PyMethodDescrObject*>(function.ptr())->d_method;
   undoings().emplace_back(
       [method, old = std::exchange(method->ml_meth, body)] { method->ml_meth = old; });
+}
+
+// Exchanges each value with the one that its class has. So doing it again undoes it.
+void exchange(std::vector<Member>& members) {
+  for (auto& [owner, name, value] : members) {
+    auto* const type = reinterpret_cast<PyTypeObject*>(owner.ptr());
+    const py::handle all = type->tp_dict;
+    const py::object given = std::exchange(value, all.contains(name) ? all[name] : py::object());
+    if (given) {
+      all[name] = given;
+    } else {
+      all.attr("pop")(name, py::none());
+    }
+    PyType_Modified(type);
+  }
+}
+
+void replace(std::vector<Member> members) {
+  exchange(members);
+  undoings().emplace_back([members]() mutable { exchange(members); });
 }
 
 // False with Python's error set.
@@ -164,15 +186,8 @@ void show_unions_with_bars() {
         }
         return py::str(" | ").attr("join")(names);
       }).ptr());
-  const auto store = [](const py::object& method) {
-    auto* const type =
-        reinterpret_cast<PyTypeObject*>(library_object("typing._UnionGenericAlias").ptr());
-    py::handle(type->tp_dict)["__repr__"] = method;
-    PyType_Modified(type);
-  };
-  undoings().emplace_back(
-      [store, old = library_object("typing._UnionGenericAlias.__repr__")] { store(old); });
-  store(py::reinterpret_borrow<py::object>(show));
+  replace({{library_object("typing._UnionGenericAlias"), "__repr__",
+            py::reinterpret_borrow<py::object>(show)}});
 }
 
 void watch_patterns() {
@@ -356,6 +371,56 @@ void watch_base64_padding() {
           py::reinterpret_borrow<py::object>(decode));
 }
 
+// Only the client's writer quotes a field for a line break that is not in its terminator.
+void check_line_breaks(py::handle dialect, py::handle row) {
+  const py::object terminator = dialect.attr("lineterminator");
+  for (const py::handle field : row) {
+    if (!PyUnicode_Check(field.ptr())) continue;
+    const auto has = [&](const py::object& mark) {
+      return !mark.is_none() && PyUnicode_Contains(field.ptr(), mark.ptr()) > 0;
+    };
+    const auto has_other = [&](char mark) {
+      return PyUnicode_FindChar(field.ptr(), mark, 0, PY_SSIZE_T_MAX, 1) >= 0 &&
+             !terminator.contains(py::str(&mark, 1));
+    };
+    if (!has_other('\r') && !has_other('\n')) continue;
+    const auto quotes = [&](const char* rule) {
+      return library_object(rule).equal(dialect.attr("quoting"));
+    };
+    bool is_special = has(dialect.attr("delimiter"));
+    is_special |= has(dialect.attr("quotechar")) && py::bool_(dialect.attr("doublequote"));
+    for (const py::handle mark : terminator)
+      is_special |= has(py::reinterpret_borrow<py::object>(mark));
+    if (quotes("csv.QUOTE_NONE") || (quotes("csv.QUOTE_MINIMAL") && !is_special)) {
+      refuse("rely on csv's quoting of a line break that is not in its lineterminator");
+    }
+  }
+}
+
+void watch_csv_rows() {
+  const py::object type = library_object("_csv.Writer");
+  const py::object method = type.attr("writerow");
+  static const PyCFunction real =
+      reinterpret_cast<PyMethodDescrObject*>(method.ptr())->d_method->ml_meth;
+  static constexpr PyCFunction kWriteRow = [](PyObject* self, PyObject* row) {
+    return for_python([&] {
+      if (Py_TYPE(row)->tp_iter == nullptr && PySequence_Check(row) == 0)
+        return checked(real(self, row));  // It has an error of its own for that.
+      const py::object fields = checked(PySequence_Fast(row, "iterable expected"));
+      check_line_breaks(py::handle(self).attr("dialect"), fields);
+      return checked(real(self, fields.ptr()));
+    });
+  };
+  replace(method, kWriteRow);
+  replace(type.attr("writerows"), [](PyObject* self, PyObject* rows) {
+    return for_python([&]() -> py::object {
+      for (const py::handle row : py::iter(rows))
+        checked(kWriteRow(self, row.ptr()));
+      return py::none();
+    });
+  });
+}
+
 void read_times_of_later_uuids() {
   const py::object property = library_object("uuid.UUID").attr("time");
   const py::object real = property.attr("fget");
@@ -379,12 +444,11 @@ void follow_change(std::string_view change) {
   if (change == "uuid") read_times_of_later_uuids();
   if (change == "fractions") watch_iso_times<true>(), watch_iso_times<false>();
   if (change == "base64") watch_base64_padding();
+  if (change == "csv") watch_csv_rows();
+  replace(later_members(change));
 }
 
-}  // namespace
-
-void follow_client(const ClientPython& client) {
-  if (client == followed) return;
+void follow(const ClientPython& client) {
   for (const auto& undo : std::exchange(undoings(), {}))
     undo();
   followed = client;
@@ -411,6 +475,14 @@ void follow_client(const ClientPython& client) {
     watch_ranges("_BaseNetwork", {});
     forget_global_addresses();
   }
+}
+
+}  // namespace
+
+void follow_client(const ClientPython& client) {
+  if (client == followed) return;
+  if (client.later_changes.empty() && followed.later_changes.empty()) return follow(client);
+  change_library_as_workers_do([&] { follow(client); });
 }
 
 ClientPython followed_client() {

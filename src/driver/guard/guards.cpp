@@ -11,6 +11,7 @@
 #include "cpython/records.h"
 #include "cpython/second_records.h"
 #include "driver/guard/callers.h"
+#include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
@@ -279,6 +280,7 @@ void check_import(const std::string& module) {
 
 void install_guards() {
   note_frozen_modules();
+  make_later_members();
   guard_system_modules();
   guard_dates();
   guard_randomness();

@@ -151,12 +151,26 @@ size_t digest_of(const std::vector<py::object>& tables) {
   return digest;
 }
 
+size_t digest_of_library() {
+  static const auto& tables = *new std::vector<py::object>(changeable_parts_of_library());
+  return digest_of(tables);
+}
+
+size_t& unpatched_digest() {
+  static size_t digest = digest_of_library();
+  return digest;
+}
+
 }  // namespace
 
 bool library_is_patched() {
-  static const auto& tables = *new std::vector<py::object>(changeable_parts_of_library());
-  static const size_t unpatched = digest_of(tables);
-  return digest_of(tables) != unpatched;
+  return unpatched_digest() != digest_of_library();
+}
+
+void change_library_as_workers_do(const std::function<void()>& change) {
+  const bool was_patched = library_is_patched();
+  change();
+  if (!was_patched) unpatched_digest() = digest_of_library();
 }
 
 namespace {

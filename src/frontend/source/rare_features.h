@@ -3,6 +3,7 @@
 // is used (driver/guard/tripwires.h), and the job starts again.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -35,6 +36,8 @@ void require_second_tables_as_dicts();
 // Workers have a standard library of their own, so a job that has patched one of the classes that
 // they use may run no pass. The first call, before any job, notes what those hold.
 bool library_is_patched();
+// Makes a change that is no such patch.
+void change_library_as_workers_do(const std::function<void()>& change);
 
 // Set while the splitter itself looks into the job's objects.
 inline bool splitter_is_looking = false;
