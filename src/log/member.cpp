@@ -46,6 +46,7 @@ class LogMember::Impl {
     if (!raft_) return {.address = env_.address(), .waiting = disk_trouble_};
     LogStatus status = raft_->status();
     status.applied = applied_;
+    if (has_lost_its_vote()) status.waiting.clear();
     if (!disk_trouble_.empty()) status.waiting = disk_trouble_;
     return status;
   }
@@ -104,6 +105,14 @@ class LogMember::Impl {
   }
 
  private:
+  // No leader tells it so, and the state of its old log then holds nobody up.
+  bool has_lost_its_vote() const {
+    const std::vector<Address>& voters = landmark_.voters();
+    return !voters.empty() && !raft::Tally(voters.size()).needs_witnesses() &&
+           std::ranges::count(voters, env_.address()) == 0 &&
+           raft_->log().membership().epoch <= landmark_.stamp().epoch;
+  }
+
   Task<> start() {
     Result<raft::Start> start = co_await attempt(load());
     if (!start) env_.halt(start.error().what());

@@ -52,6 +52,22 @@ std::string why_it_waits(LogCluster& log, size_t index) {
   return log.member(index).status().waiting;
 }
 
+TEST(OldVoters, OneThatWasReplacedTakesNoBlameForALaterOutage) {
+  for (const bool is_emptied : {false, true}) {
+    LogCluster log(1, 3, 1);
+    log.write("kept");
+    log.node(2).crash();
+    log.set_voters({"n0", "n1", "n3"});
+    if (is_emptied) log.node(2).restore_disk({});
+    start(log, 2);
+    log.simulator.run_for(5s);
+    log.node(0).crash();
+    log.node(1).crash();
+    EXPECT_EQ(why_it_waits(log, 2), "");
+    EXPECT_THAT(failure_of([&] { log.write("late"); }).what(), Not(HasSubstr("n2 has")));
+  }
+}
+
 TEST(OldVoters, AFounderThatIsBackFirstWaitsForItsSeeds) {
   LogCluster log(1, 1, 2);
   const DiskCopy alone = log.node(0).copy_disk();
