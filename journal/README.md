@@ -269,6 +269,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
 - [A file error was taken for absence](bug-a-file-error-was-taken-for-absence.md)
 - [A folder's own volume was unmounted unnoticed](bug-a-volume-in-the-folder-was-unmounted.md)
+- [A former member was blamed for an outage](bug-a-former-member-was-blamed.md)
 - [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
 - [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
 - [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
@@ -280,6 +281,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
 - [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
+- [An audit event's copies were sent only once](bug-audit-copies-were-sent-once.md)
 - [A node that was alone in its cell kept no copies of its audit record](bug-a-lone-node-kept-no-audit-copies.md)
 - [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
 - [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)

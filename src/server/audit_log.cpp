@@ -28,17 +28,6 @@ constexpr size_t kMostWaiting = 100'000;
 constexpr size_t kFiles = 8;
 constexpr size_t kMostParameterBytes = 2000;
 constexpr size_t kDigestDigits = 16;
-constexpr size_t kFurtherCopies = 2;
-constexpr size_t kCopyBytes = 1 << 20;  // A message ends with the line that passes this.
-
-struct CopyEvents {
-  static constexpr std::string_view kMethod = "server.copy_audit_events";
-  using Reply = Empty;
-
-  std::vector<std::string> lines;
-
-  CW_FIELDS(lines)
-};
 
 bool has_member(const Json& event, const char* name, const std::string& value) {
   return event.contains(name) && event[name] == value;
@@ -236,7 +225,7 @@ class AuditLog::Files {
 AuditLog::AuditLog(RealEnv& env, const ClusterView& view, const std::filesystem::path& folder,
                    uint64_t total_bytes)
     : env_(env),
-      view_(view),
+      copier_(env, view),
       files_(std::make_shared<Files>(folder, total_bytes, env.credentials())),
       service_(env.rpc()) {
   service_.serve<CopyEvents>([this](CopyEvents copy) {
@@ -322,7 +311,7 @@ Task<> AuditLog::share() {
   for (std::string& line : own) {
     keep({std::move(line)});
   }
-  co_await send_copies(std::move(copies));
+  co_await copier_.send(std::move(copies));
 }
 
 Task<bool> AuditLog::write() {
@@ -338,37 +327,6 @@ Task<bool> AuditLog::write() {
   }
   if (written > 0) written_.notify();
   co_return written == count;
-}
-
-// The next live nodes: first those that will keep them, and of those first the cell's own.
-std::vector<Address> AuditLog::copy_holders() const {
-  std::vector<const NodeInfo*> nodes;
-  for (const auto& [id, node] : view_.layout().nodes()) {
-    if (id != view_.self() && !view_.is_suspect(id)) nodes.push_back(&node);
-  }
-  const auto end = nodes.begin() + static_cast<ptrdiff_t>(std::min(nodes.size(), kFurtherCopies));
-  std::ranges::partial_sort(nodes, end, {}, [&](const NodeInfo* node) {
-    return std::tuple(node->draining || !view_.can_store(node->id), node->cell != view_.cell(),
-                      node->id < view_.self(), node->id);
-  });
-  std::vector<Address> addresses;
-  std::transform(nodes.begin(), end, std::back_inserter(addresses),
-                 [](const NodeInfo* node) { return node->address; });
-  return addresses;
-}
-
-Task<> AuditLog::send_copies(std::vector<std::string> lines) {
-  const std::vector<Address> addresses = copy_holders();
-  for (auto line = lines.begin(); line != lines.end();) {
-    CopyEvents copy;
-    for (size_t bytes = 0; line != lines.end() && bytes < kCopyBytes; ++line) {
-      bytes += copy.lines.emplace_back(std::move(*line)).size();
-    }
-    for (const Address& address : addresses) {
-      env_.rpc().notify(address, copy);
-      co_await env_.yield();
-    }
-  }
 }
 
 Task<std::vector<Finding>> AuditLog::search(Inquiry inquiry) {

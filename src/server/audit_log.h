@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "io/real/real_env.h"
+#include "server/audit_copier.h"
 #include "server/inquiry.h"
 #include "server/job_report.h"
 
@@ -41,11 +42,9 @@ class AuditLog {
   void keep(Line line);
   // False if the disk failed.
   Task<bool> write();
-  std::vector<Address> copy_holders() const;
-  Task<> send_copies(std::vector<std::string> lines);
 
   RealEnv& env_;
-  const ClusterView& view_;
+  AuditCopier copier_;
   std::shared_ptr<Files> files_;
   std::vector<Event> waiting_;
   Lines unwritten_;

@@ -86,3 +86,23 @@ def test_events_and_their_copies_outlive_a_power_cut(start_cluster, tmp_path, mo
     for node, name in zip(cluster.nodes, ["events", "copies"], strict=True):
         synced = Path(node["dir"], "audit", f"{name}.jsonl.synced")
         wait_until(lambda file=synced: file.exists() and "ledger" in file.read_text(), 20)
+
+
+@pytest.mark.parametrize("size", [3, 6])
+def test_an_event_whose_next_nodes_have_just_stopped_gets_its_copies(start_cluster, size):
+    cluster = start_cluster(size, node_memory_bytes="500M")
+    wait_until(lambda: len(cluster.status()["log"]["voters"]) == min(size, 5))
+    addresses = [node["address"] for node in cluster.nodes]
+    server, *others = (addresses.index(node["address"]) for node in cluster.status()["nodes"])
+    db = connect_through(cluster, server)
+    table = db.create_table("t", {"id": "int"}, "id")
+    cluster.kill(*others[: size // 3])
+    db.drop_table(table.name)
+    files = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes]
+
+    def copies():
+        return sum(file.exists() and "DELETE" in file.read_text() for file in files)
+
+    wait_until(lambda: copies() >= size // 3, 20)
+    cluster.up()
+    wait_until(lambda: copies() >= 2, 20)
