@@ -60,3 +60,31 @@ def test_a_job_that_timed_out_names_them_too(ids):
     with pytest.raises(chunkwise.Error, match=cause):
         job.result()
     assert job.receipt["costs"]["records"] >= RECORDS
+
+
+def subtracts(records):
+    left = set(range(20_000))
+    for r in records:
+        left -= {r.id % 9_000}
+    return len(left)
+
+
+def toggles(records):
+    odd = set()
+    for r in records:
+        odd ^= {r.id % 4_000}
+    return len(odd)
+
+
+def compares(records):
+    known = set(range(20_000))
+    return sum(known.isdisjoint([r.id * 7]) + known.issubset([r.id]) for r in records)
+
+
+@pytest.mark.parametrize("function", [subtracts, toggles, compares])
+def test_a_small_operand_does_not_copy_a_large_set(ids, function):
+    job = ids.submit(function)
+    assert job.result() == function(ids.scan())
+    costs = job.receipt["costs"]
+    assert costs["records"] >= RECORDS and costs["python_records"] == 0
+    assert sum(line["allocated_bytes"] for line in costs["lines"]) < 2_000 * RECORDS

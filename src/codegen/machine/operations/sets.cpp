@@ -81,9 +81,9 @@ Selection intersection(const Call& call, Cell set, Cell other) {
 }
 
 // CPython takes a few members out of a copy, which leaves gaps.
-Selection difference(const Call& call, Cell set, Cell other, bool in_place) {
+Selection difference(const Call& call, Cell set, Cell other) {
   Machine& machine = call.machine;
-  if (in_place || !is(other, kSets) || !shows_order(call)) {
+  if (!is(other, kSets) || !shows_order(call)) {
     return {select(machine, set, as_set(machine, other), false)};
   }
   if (table_of(set).size / 4 <= table_of(other).size) {
@@ -92,6 +92,18 @@ Selection difference(const Call& call, Cell set, Cell other, bool in_place) {
   const Cell copy = set_from(machine, Tag::kSet, set, true);
   return {select(machine, members_in_order(machine, copy), other, false),
           has_known_order(machine, copy) ? Table::kOnlyListed : Table::kUnknownLayout};
+}
+
+// As in CPython, `-=` and `^=` take time only for the members of `other`.
+void take_out(Machine& machine, Cell set, Cell other, bool adds_the_rest) {
+  std::vector<Cell> rest;
+  for (const Cell member : items_of(machine, as_set(machine, other), SetOrder::kIgnored)) {
+    if (!erase(machine, table_of(set), member) && adds_the_rest) rest.push_back(member);
+  }
+  add_all(machine, set, rest);
+  // CPython may lay the set out anew even if no member went.
+  table_of(set).first_slots = Table::kUnknownLayout;
+  ++table_of(set).version;
 }
 
 char symbol_of(std::string_view name) {
@@ -120,10 +132,12 @@ Cell combine(const Call& call) {
     if (!in_place) result = set_from(machine, call[0].tag, call[0], shows_order(call));
     if (!shows_order(call)) table_of(result).first_slots = Table::kUnknownLayout;
     if (call[1] != call[0]) merge_into(machine, result, call[1]);
+  } else if (in_place && symbol != '&') {
+    take_out(machine, result, call[1], symbol == '^');
   } else {
     Selection kept;
     if (symbol == '&') kept = intersection(call, call[0], call[1]);
-    if (symbol == '-') kept = difference(call, call[0], call[1], in_place);
+    if (symbol == '-') kept = difference(call, call[0], call[1]);
     if (symbol == '^') {
       const Cell other = as_set(machine, call[1]);
       kept.members = select(machine, call[0], other, false);
@@ -142,9 +156,13 @@ Cell relate(const Call& call) {
   require_whole(call[1]);
   const Cell other = as_set(call.machine, call[1]);
   const bool superset = call.operation.name == "issuperset";
-  const Cell part = superset ? other : call[0];
-  const auto outside = std::ssize(select(call.machine, part, superset ? call[0] : other, false));
-  return Cell::boolean(outside == (call.operation.name == "isdisjoint" ? table_of(part).size : 0));
+  const bool disjoint = call.operation.name == "isdisjoint";
+  const bool swaps = disjoint ? table_of(other).size < table_of(call[0]).size : superset;
+  const Cell part = swaps ? other : call[0];
+  const Cell whole = swaps ? call[0] : other;
+  if (table_of(part).size > table_of(whole).size) return Cell::boolean(false);
+  const auto outside = std::ssize(select(call.machine, part, whole, false));
+  return Cell::boolean(outside == (disjoint ? table_of(part).size : 0));
 }
 
 Cell make_literal(const Call& call) {
