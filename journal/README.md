@@ -258,6 +258,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: found while those were fixed
 
+- [A small operand copied a large set](bug-a-small-operand-copied-a-large-set.md)
+- [A value that only an exit reads was stale](bug-a-value-that-only-an-exit-reads.md)
 - [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)

@@ -379,46 +379,6 @@ bool must_keep(const Instruction& instruction, const Behaviour& behaviour) {
   }
 }
 
-// The driver runs a stop's whole record again, so a piece need not run what leads only to the stop.
-// But the driver must then find all that this code reads.
-void drop_before_stops(Loop& loop, const Inference& inference, Block& block, bool in_try) {
-  const auto expose = [&](const auto& is_read) {
-    for (VariableIndex variable = 0; variable < inference.reach.size(); ++variable) {
-      if (is_read(variable))
-        loop.facts[variable].used_after = loop.facts[variable].layout_seen = true;
-    }
-  };
-  const auto goes_on = [](const Instruction& statement) {
-    bool holds = exits_of(statement).empty();
-    for_each_within(statement, [&](const Instruction& inner) { holds &= inner.op != Op::kStop; });
-    return holds;
-  };
-  for (size_t i = 0; i < block.size(); ++i) {
-    for (size_t j = 0; j < block[i].blocks.size(); ++j) {
-      drop_before_stops(loop, inference, block[i].blocks[j],
-                        in_try || (block[i].op == Op::kTry && j == 0));
-    }
-    if (block[i].op != Op::kStop) continue;
-    // A stop with a reason stands for code that was never analysed.
-    if (!block[i].name.empty()) expose([](VariableIndex) { return true; });
-    // Within a kTry, an exception may yet avoid the stop.
-    for (size_t j = i; j > 0 && !in_try && goes_on(block[j - 1]); --j) {
-      for_each_within(block[j - 1], [&](const Instruction& doomed) {
-        const Behaviour& behaviour = inference.of(doomed);
-        expose([&](VariableIndex variable) {
-          return behaviour.loads.contains(variable) ||
-                 std::ranges::any_of(behaviour.arguments, [&](const Abstract& argument) {
-                   return inference.heap.mutable_reach(argument).intersects(
-                       inference.reach[variable]);
-                 });
-        });
-      });
-      block[j - 1] = {.op = Op::kStop, .name = block[i].name, .line = block[i].line};
-    }
-    return;
-  }
-}
-
 size_t size_of(const Function& function) {
   size_t count = 0;
   for_each_instruction(function.body, [&](const Instruction&) { ++count; });
@@ -434,7 +394,7 @@ void simplify(Loop& loop, const std::optional<IndexSet>& driver_variables) {
     const Inference inference(loop);
     const bool changed = Propagator(loop, inference, driver_variables).run();
     const size_t size = size_of(loop.body());
-    drop_before_stops(loop, inference, loop.body().body, false);
+    drop_before_stops(loop, inference);
     slice(loop, inference, [&](const Instruction& instruction, bool /*in_try*/) {
       return must_keep(instruction, inference.of(instruction));
     });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_set>
 
 #include "analysis/infer/inference.h"
 #include "analysis/loop.h"
@@ -16,9 +17,19 @@ namespace chunkwise::analysis {
 // again until it changes. For those, that would tie together updates that are better seen apart.
 void simplify(Loop& loop, const std::optional<IndexSet>& driver_variables = std::nullopt);
 
-// Keeps the instructions that `is_root` accepts, and what they depend on. `inference` is spent.
-void slice(Loop& loop, const Inference& inference,
-           const std::function<bool(const Instruction&, bool in_try)>& is_root);
+using IsRoot = std::function<bool(const Instruction&, bool in_try)>;
+using Instructions = std::unordered_set<const Instruction*>;
+
+// The instructions that `is_root` accepts, and what they depend on.
+Instructions slice_of(const Loop& loop, const Inference& inference, const IsRoot& is_root);
+// Keeps only those. `inference` is spent.
+void slice(Loop& loop, const Inference& inference, const IsRoot& is_root);
+
+// The driver runs a stop's whole record again, so a piece need not run what leads only to the stop.
+// But the driver must then find all that this code depends on, which counts as used after the loop.
+void drop_before_stops(Loop& loop, const Inference& inference);
+// Only notes that, for stops without a reason. It comes before any rewrite that drops idle reads.
+void keep_for_exits(Loop& loop);
 
 // Makes branches plainer, without regard to types. Says whether anything changed.
 bool straighten(Function& function);

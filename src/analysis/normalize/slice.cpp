@@ -1,14 +1,10 @@
 // Dead code elimination, and slicing in general.
-#include <unordered_set>
-
 #include "analysis/edit.h"
 #include "analysis/liveness.h"
 #include "analysis/normalize/simplify.h"
 
 namespace chunkwise::analysis {
 namespace {
-
-using IsRoot = std::function<bool(const Instruction&, bool in_try)>;
 
 class Slicer {
  public:
@@ -19,6 +15,8 @@ class Slicer {
       mark(body, false);
     } while (grew_);
   }
+
+  const Instructions& kept() const { return kept_; }
 
   void sweep(Block& block) const {
     Block result;
@@ -86,7 +84,7 @@ class Slicer {
   const Inference& inference_;
   const IsRoot& is_root_;
   const Liveness liveness_;
-  std::unordered_set<const Instruction*> kept_;
+  Instructions kept_;
   IndexSet labels_;
   IndexSet registers_;
   IndexSet variables_;
@@ -95,6 +93,10 @@ class Slicer {
 };
 
 }  // namespace
+
+Instructions slice_of(const Loop& loop, const Inference& inference, const IsRoot& is_root) {
+  return Slicer(loop.body().body, inference, is_root).kept();
+}
 
 void slice(Loop& loop, const Inference& inference, const IsRoot& is_root) {
   Slicer(loop.body().body, inference, is_root).sweep(loop.body().body);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "analysis/normalize/simplify.h"
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
@@ -80,6 +81,7 @@ void add_named_columns(const Value& value, const Schema& schema, IndexSet& colum
 std::optional<Specialised> specialise(const Loop& original) {
   if (!has_instruction(original, may_be_specialised)) return std::nullopt;
   Loop loop = original;
+  keep_for_exits(loop);
   promote_privates(loop, own_variables(loop));
   Subject subject(loop);
   for (int attempt = 0; attempt < kMostAttempts; ++attempt) {

@@ -101,7 +101,7 @@ void Lowerer::describe_variables() {
           is_only_indexed_from_now(nest_, result_.places[index], program_.variables[index].name));
   }
   // The driver runs code that was not lowered, which may look at anything.
-  if (stops_for_code_ || raise_reads_state_) return;
+  if (stops_for_code_ || stop_reads_state_) return;
   ClassFlow flow(result_.lowered);
   for (VariableIndex index = 0; index < facts.size(); ++index) {
     describe_uses(index, flow);

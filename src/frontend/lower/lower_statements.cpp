@@ -98,7 +98,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kContinue:
       return out_->jump(here_->loops.back().again);
     case Syntax::kReturn:
-      return here_->on_return ? here_->on_return(value_or_none(node)) : out_->stop("");
+      return here_->on_return ? here_->on_return(value_or_none(node)) : return_in_driver(node);
     case Syntax::kRaise:
       return raise(node.child("exc"), [&] {
         if (node.child("exc") == nullptr) {
@@ -141,6 +141,28 @@ void Lowerer::statement(const Node& node) {
   }
 }
 
+// The driver works out the value. The stop is preceded by reads of this turn's locals that it will
+// use, so that what they were made from is kept for it (analysis/normalize/stops.cpp).
+void Lowerer::return_in_driver(const Node& node) {
+  const auto read = [&](const auto& self, const Operand& value) -> void {
+    stop_reads_state_ |= value.form == Form::kClosure || value.form == Form::kGenerator;
+    if (value.form == Form::kRegister) out_->value({.op = Op::kMove, .arguments = {value.reg}});
+    for (const Operand& item : value.items) {
+      self(self, item);
+    }
+  };
+  if (const Node* value = node.child("value")) {
+    // If it raises, the driver goes on in a handler that pieces may never reach.
+    stop_reads_state_ |= out_->try_depth() > 0 && value->kind != Syntax::kConstant;
+    for (const auto& [name, local] : here_->locals) {
+      if (local.place || !mentions(*value, name)) continue;
+      if (local.operand) read(read, *local.operand);
+      if (local.reg != kNoRegister) read(read, Operand::in(local.reg));
+    }
+  }
+  out_->stop("");
+}
+
 // Where nothing in the loop can catch it, the driver may as well build the exception too.
 void Lowerer::raise(const Node* detail, const std::function<Register()>& exception) {
   if (out_->try_depth() > 0 || function_ != program_.body) {
@@ -149,7 +171,7 @@ void Lowerer::raise(const Node* detail, const std::function<Register()>& excepti
   if (detail != nullptr) {
     walk(*detail, [&](const Node& node) {
       const bool is_class = node.role == "func" && node.parent == detail;
-      raise_reads_state_ = raise_reads_state_ || (node.kind == Syntax::kName && !is_class);
+      stop_reads_state_ = stop_reads_state_ || (node.kind == Syntax::kName && !is_class);
       return true;
     });
   }

@@ -148,6 +148,7 @@ class Lowerer {
   void for_statement(const Node& node);
   void loop_body(const Node& node, Activation::Loop exits);
 
+  void return_in_driver(const Node& node);
   void raise(const Node* detail, const std::function<Register()>& exception);
 
   // lower_try.cpp
@@ -353,7 +354,7 @@ class Lowerer {
   std::optional<VariableIndex> unused_dict_;
 
   std::map<VariableIndex, BestOnly> best_only_;
-  bool raise_reads_state_ = false;
+  bool stop_reads_state_ = false;  // In a way that the program does not show.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
   bool stops_for_code_ = false;     // Some statement was not lowered.
