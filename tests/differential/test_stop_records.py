@@ -31,7 +31,7 @@ ENDINGS = {
     "pair": "pair = (t.k, got); at = t.seq\nif at == 211: return pair",
     "either": "if t.seq < 9: got = 0\nif t.seq == 211: return got",
     "lazy": "each = (n for n in [got])\nif t.seq == 211: return list(each)",
-    "break_in_try": "try:\n  if t.seq == 211: found = got; break\n  1 / t.k\nexcept Exception: pass",
+    "break_in_try": "try:\n  if t.seq == 211: found = got; break\n  1 / t.k\nexcept: pass",
     "handler": "try:\n  if t.seq == 211: return int('x')\nexcept ValueError: found = got",
     "finally": "try:\n  if t.seq == 211: return 1\nfinally:\n  if t.seq == 211: print(got)",
     "tested": "if got is not None and t.seq == 211: return got",
