@@ -280,6 +280,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
 - [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
 - [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
+- [A late grant landed on the next table of its name](bug-a-late-grant-landed-on-the-next-table.md)
 - [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
 - [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
 - [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)

@@ -9,3 +9,6 @@ Found by an independent tester (a model).
 **Fix.** Every change names its token's digest, and the log refuses it unless that token is still there.
 
 **Test.** `test_a_token_that_is_being_revoked_makes_no_new_one`. **Cost.** A digest in each such command.
+
+**Saves.** Another tester (a model) saw a `save` replace a table 25 s after its token was revoked: the job built its own change, without the token. It now has it.
+Test: `test_a_save_needs_its_token_when_it_commits`. A save that is running when its token is replaced must be run again.

@@ -37,6 +37,7 @@ struct ReadPoint {
   std::function<Task<>(ResultPart)> take_part;
   // For a job that saves its result: which attempt of what change it is.
   ChangeAttempt attempt;
+  std::string token;  // As in ClientChange.
 };
 
 // Throws kInvalidInput if the table is newer than the snapshot.

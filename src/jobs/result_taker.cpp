@@ -28,7 +28,7 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       pass_on_(point.take_part),
       save_as_(request.explain ? std::nullopt : request.save_as),
       format_(request.result_format),
-      change_{point.attempt, std::move(user)},
+      change_{.attempt = point.attempt, .user = std::move(user), .token = point.token},
       began_(point.snapshot.stamp.epoch) {
   if (!save_as_) return;
   if (!change_.attempt.id) change_.attempt = context.store.client().new_attempt();

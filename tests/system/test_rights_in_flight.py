@@ -58,6 +58,43 @@ def test_a_save_needs_its_right_when_it_commits(start_cluster):
     assert list(target.scan()) == [{"key": 1}]
 
 
+def test_a_save_needs_its_token_when_it_commits(start_cluster):
+    cluster = start_cluster(1, workers=1)
+    db = cluster.connect()
+    _, ann = add_user(cluster, "ann")
+    with ann, ThreadPoolExecutor(1) as pool:
+        ann.create_table("target", {"key": "int"}, "key").write([{"key": 1}])
+        own = ann.create_table("own", {"n": "int"}, "n")
+        own.write([{"n": n} for n in range(100_000)])
+        job = chunkwise.Source("def f(t): return {sum(r.n for r in t)}", "f")
+        wait_until(lambda: own.run(job) and cluster.processes(0), what="a worker")
+        cluster.stall(0)
+        try:
+            saving = pool.submit(own.save, job, to="target", mode="replace")
+            wait_until(lambda: any(job.state == "running" for job in db.jobs()))
+            db.users.revoke_token("ann", "all")
+        finally:
+            cluster.release(0)
+        assert isinstance(saving.exception(), chunkwise.Denied)
+    assert list(db.table("target").scan()) == [{"key": 1}]
+
+
+def test_a_late_grant_gives_no_right_on_a_later_table_of_its_name(start_cluster):
+    cluster = start_cluster(1)
+    db, other = cluster.connect(), cluster.connect()
+    _, ann = add_user(cluster, "ann")
+    began = other.create_table("t", {"n": "int"}, "n").write([{"n": 1}]).snapshot
+    db.drop_table("t")
+    db.create_table("t", {"n": "int"}, "n")
+    headers = {"Authorization": f"Bearer {cluster.token}", "Chunkwise-Began": began}
+    with ann, closing(http.client.HTTPConnection(cluster.nodes[0]["address"], timeout=60)) as link:
+        link.request("POST", "/v1/users/ann/grant", '{"table": "t", "right": "read"}', headers)
+        assert link.getresponse().status == 503
+        assert ann.tables() == []
+        other.users.grant("ann", "read", "t")  # It has yet to see the new table.
+        assert [table.name for table in ann.tables()] == ["t"]
+
+
 def test_jobs_and_results_go_with_the_right_on_a_second_table(shared_cluster, db, numbers):
     def endless(records, other):
         while True:

@@ -174,6 +174,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   ReadPoint point = co_await call.open_table();
   co_await open_second_tables(call, request, point);
   point.attempt = attempt;
+  point.token = call.context.access.digest_in(call.request.header("authorization"));
   if (!call.says_when_it_began()) point.attempt.first_tried_after = point.snapshot.stamp.epoch;
   HttpResponse response = response_for(point, kJsonType);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {

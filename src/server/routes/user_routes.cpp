@@ -212,28 +212,30 @@ Task<HttpResponse> grant(ApiCall& call) {
   const Right right = parse_right(body.text("right"));
   Access& access = call.context.access;
   bool raised = false;
-  const ChangeOutcome outcome =
-      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
-        change.right = Right::kAdmin;
-        if (body.text("table") == kAllTables) {
-          co_await access.require_admin(call.user, call.deadline());
-        } else {
-          const TableInfo found =
-              co_await call.context.store.client().find_table(body.text("table"), call.deadline());
-          co_await access.require(call.user, Right::kAdmin, found, call.deadline());
-          change.table = found.id;
-        }
-        const TableId table = change.table;
-        change.note = table.value;
-        call.note_setting(change, "right of " + call.subject);
-        co_return co_await edit_user(
-            call, change, call.subject, [&](std::optional<UserInfo>& user) {
-              UserInfo& info = existing(user, call.subject);
-              raised =
-                  std::exchange(table ? info.rights[table] : info.on_all_tables, right) < right;
-              if (table && right == Right::kNone) info.rights.erase(table);
-            });
-      });
+  const ChangeOutcome outcome = co_await call.change_once([&](ClientChange change)
+                                                              -> Task<ChangeOutcome> {
+    change.right = Right::kAdmin;
+    if (body.text("table") == kAllTables) {
+      co_await access.require_admin(call.user, call.deadline());
+    } else {
+      const TableInfo found =
+          co_await call.context.store.client().find_table(body.text("table"), call.deadline());
+      co_await access.require(call.user, Right::kAdmin, found, call.deadline());
+      // It names no id, and may have been meant for an earlier table of that name.
+      if (call.says_when_it_began() && found.created > change.attempt.first_tried_after) {
+        throw Error(ErrorCode::kCancelled, "table {} was made after the first attempt", found.name);
+      }
+      change.table = found.id;
+    }
+    const TableId table = change.table;
+    change.note = table.value;
+    call.note_setting(change, "right of " + call.subject);
+    co_return co_await edit_user(call, change, call.subject, [&](std::optional<UserInfo>& user) {
+      UserInfo& info = existing(user, call.subject);
+      raised = std::exchange(table ? info.rights[table] : info.on_all_tables, right) < right;
+      if (table && right == Right::kNone) info.rights.erase(table);
+    });
+  });
   // If it was as wanted already, another attempt or request may have only just lowered it.
   if (!raised) co_await outlast_leases(call);
   const Right in_effect = access.right_on(call.subject, TableId{outcome.note});
