@@ -21,3 +21,5 @@ Independent testers (models) saw these once, or only read them.
 | thousands of tiny ranges repair slowly | steadily, at 60 a second: 3,000 were whole 54 s after one of four nodes died, on a busy machine. A node copies `copies_per_node` at a time, whatever their size. Left, as a matter of speed |
 | repairs wait for the memory of merges | [fixed](bug-repairs-queued-behind-merges.md) |
 | a backup's page is slower than `snapshot_retention` | [fixed](bug-a-slow-page-lost-its-snapshot.md) |
+| two jobs hung after a shortage of descriptors | [fixed](bug-a-lack-of-descriptors-hung-jobs.md) |
+| a lone node said that its log lacked its last entry, after an outage of its device and an abort of ext4 | not reproduced, and the cause is unknown. By reading: the mark, the landmark and every answer follow the entry's sync, and after a failed write or sync the next write replaces the whole file. By trial: three writers ran on an ext4 image whose writes failed for 2 ms to 1 s, which was aborted, or both. After `fsck` and a restart, 34 runs of 34 had every acknowledged write. A device that drops what it has reported as synced would give that error, and rightly; it was not tried |
