@@ -375,6 +375,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [An update from a held dict was lost whole when it raised midway](bug-updates-of-a-copy.md)
 - [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
+- [A `try` saw the errors of a model inside a sort key or a recursive helper](bug-try-around-a-function-that-is-not-inlined.md)
+- [A count of Decimals, changed keyword defaults, and a cached function's table](bug-counts-defaults-and-cached-tables.md)
 - [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
 
 ## Bugs: methods and decisions

@@ -6,7 +6,9 @@ from harness import check, split
 from test_language import load, run
 
 
-@pytest.mark.parametrize("source", load("exactness.txt") + load("rebuilt_classes.txt"))
+@pytest.mark.parametrize(
+    "source", load("exactness.txt") + load("rebuilt_classes.txt") + load("caught.txt")
+)
 def test_gets_the_answer_of_cpython(source):
     assert run("import decimal\n" + source).passes
 

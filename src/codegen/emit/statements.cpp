@@ -216,6 +216,10 @@ class FunctionEmitter {
   }
 
   [[noreturn]] void emit_raise(Ref raised) {
+    // No handler takes it.
+    if (raised->constant.kind() == Kind::kLibrary &&
+        raised->constant.text() == "builtins.BaseException")
+      f_.give_up();
     if (raised->is(Tag::kLibrary)) raised = emit_call(f_, raised, {});
     f_.raise(f_.expect(raised, Tag::kException)->payload);
   }

@@ -134,9 +134,7 @@ PyObject* hook_is(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t c
 // The model of zip reads a count's state by advancing it, so nothing else may hold it.
 bool zips_with_own_count(Stack arguments) {
   return std::ranges::any_of(arguments, [](PyObject* argument) {
-    return Py_REFCNT(argument) == 1 &&
-           library_name(py::type::handle_of(argument)) == "itertools.count" &&
-           !py::repr(argument).contains(",") && !py::repr(argument).contains(".");
+    return Py_REFCNT(argument) == 1 && Place::is_counter(argument);
   });
 }
 

@@ -296,6 +296,7 @@ SourceLine Lowerer::line_of(const Node& node) {
 }
 
 void Lowerer::check_assumptions() {
+  outdated_ = outdated_ || (lets_errors_out_ && assumptions_.catches);
   for (const Place& place : settled_) {
     outdated_ = outdated_ || assumptions_.assigned.contains(place);
   }

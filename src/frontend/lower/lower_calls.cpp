@@ -287,7 +287,10 @@ Operand Lowerer::default_of(const Operand& function, const std::string& paramete
   PyObject* value = nullptr;
   if (position >= signature.positional) {
     PyObject* defaults = PyFunction_GET_KW_DEFAULTS(function.object.ptr());
-    if (defaults != nullptr) value = PyDict_GetItemString(defaults, parameter.c_str());
+    if (defaults != nullptr) {
+      rely_on_defaults(defaults);
+      value = PyDict_GetItemString(defaults, parameter.c_str());
+    }
   } else if (PyObject* defaults = PyFunction_GET_DEFAULTS(function.object.ptr())) {
     const size_t first = signature.positional - PyTuple_GET_SIZE(defaults);
     if (position >= first) value = PyTuple_GET_ITEM(defaults, position - first);
@@ -450,14 +453,16 @@ void Lowerer::run_generator(const Operand& generator, std::function<void(const O
     throw Unsupported{"a generator that is used more than once"};
   }
   const std::vector<const Activation*> callers = inlining_;
+  const bool reads_ahead = callee.callable.is(Models::get().helper("grouped"));
   const auto run = [&](const Emitter::Wrapper& as_consumer) {
     callee.on_yield = [&](const Operand& item) {
       const Scoped stack(inlining_, callers);
       as_consumer([&] { consume(item); });
     };
-    stop_on("builtins.StopIteration", [&] { inline_body(callee, callee.function->list("body")); });
+    stop_on(reads_ahead ? "builtins.BaseException" : "builtins.StopIteration",
+            [&] { inline_body(callee, callee.function->list("body")); });
   };
-  if (callee.callable.is(Models::get().helper("grouped"))) return run_ahead(run);
+  if (reads_ahead) return run_ahead(run);
   run([](const Body& body) { body(); });
 }
 

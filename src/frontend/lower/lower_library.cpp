@@ -190,18 +190,22 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
                        given);
   }
   const Model* model = Models::get().find(name, given.size(), arguments.names, Where::kBody);
-  if (model == nullptr || (model->errors_differ && out_->try_depth() > 0)) return std::nullopt;
+  if (model == nullptr || (model->errors_differ && model->lazy && out_->try_depth() > 0))
+    return std::nullopt;
   if (!calls_ours && std::ranges::none_of(given, is_generator) &&
       !(model->lazy && is_better_inlined(name))) {
     return std::nullopt;
   }
   const bool may_wait = model->lazy && (call_site_ == nullptr || !is_surely_started(*call_site_));
   if (may_wait && !check_early(*model, arguments)) return std::nullopt;
-  if (name == "functools.reduce" && out_->try_depth() > 0) {
+  if (name == "functools.reduce" && may_be_caught()) {
     stop_on("builtins.TypeError", [&] { require_iterable(given[1]); });
   }
   if (model->takes_function) arguments.prepend(Operand::live(callee));
-  return call_function(Operand::live(model->function), std::move(arguments));
+  Operand result;
+  const auto run = [&] { result = call_function(Operand::live(model->function), arguments); };
+  model->errors_differ && !model->lazy ? stop_on("builtins.BaseException", run) : run();
+  return result;
 }
 
 std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,

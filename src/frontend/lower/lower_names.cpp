@@ -258,6 +258,13 @@ void Lowerer::write_place(const Place& place, const std::string& name, const Ope
   out_->effect({.op = Op::kStore, .arguments = {source}, .index = variable(place, name, frame)});
 }
 
+// For a dict of keyword defaults that is built into the program.
+void Lowerer::rely_on_defaults(py::handle defaults) {
+  if (assumptions_.whole.contains(defaults.ptr()))
+    throw Unsupported{"a call of a function whose dict of defaults the loop uses too"};
+  exploded_.insert(defaults.ptr());
+}
+
 Operand Lowerer::read_object(const py::object& object, const std::string& name) {
   if (object.is_none()) return Operand::none();
   if (is_stand_in(object) && stand_in_behind(object) == nullptr) {

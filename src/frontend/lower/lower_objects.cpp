@@ -371,6 +371,8 @@ Operand Lowerer::construct(const py::object& type, Arguments arguments) {
 Operand Lowerer::construct_from_fields(const py::object& type, Arguments arguments) {
   const std::vector<FieldOfClass> fields = fields_of(type);
   const auto wrong = [&] { return Unsupported{"these arguments for " + name_for_people(type)}; };
+  const py::object defaults = py::getattr(type.attr("__init__"), "__kwdefaults__", py::none());
+  if (!defaults.is_none()) rely_on_defaults(defaults);
   std::vector<std::string> names;
   std::vector<Operand> values;
   size_t positions = 0;

@@ -219,10 +219,16 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
 }
 
 std::vector<Operand> Lowerer::unpack(const Operand& value, uint32_t count) {
-  const bool lazy = value.form == Form::kGenerator && out_->try_depth() == 0;
-  const Register source = reg(lazy ? call_helper("to_list", {value}) : value);
-  const Operand all =
-      Operand::in(out_->value({.op = Op::kUnpack, .arguments = {source}, .index = count}));
+  Operand all;
+  const auto take = [&](const Operand& source) {
+    all = Operand::in(out_->value({.op = Op::kUnpack, .arguments = {reg(source)}, .index = count}));
+  };
+  if (value.form == Form::kGenerator) {
+    // CPython takes only one item too many.
+    stop_on("builtins.BaseException", [&] { take(call_helper("to_list", {value})); });
+  } else {
+    take(value);
+  }
   std::vector<Operand> parts;
   for (uint32_t i = 0; i < count; ++i) {
     parts.push_back(subscript(all, Operand::constant(py::int_(i))));

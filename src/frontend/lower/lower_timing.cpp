@@ -175,14 +175,15 @@ bool takes_some(const Node& call) {
 
 // A container takes the items as they come. A list of them imitates that.
 Operand Lowerer::update_from(const Operand& container, const Operand& generator) {
-  if (assumptions_.keeps_step || out_->try_depth() > 0)
-    throw Unsupported{"update with this generator; use a for statement"};
+  if (assumptions_.keeps_step) throw Unsupported{"update with this generator; use a for statement"};
   ReadAhead span{.function = function_};
   Operand items;
   Operand result;
-  span.ahead = out_->marked_block([&] { items = call_helper("to_list", {generator}); });
-  span.overtaken = {
-      out_->marked_block([&] { result = call_builtin_method(container, "update", {{items}}); })};
+  stop_on("builtins.BaseException", [&] {
+    span.ahead = out_->marked_block([&] { items = call_helper("to_list", {generator}); });
+    span.overtaken = {
+        out_->marked_block([&] { result = call_builtin_method(container, "update", {{items}}); })};
+  });
   read_aheads_.push_back(std::move(span));
   return result;
 }

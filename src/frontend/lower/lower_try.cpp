@@ -13,14 +13,27 @@ bool Lowerer::in_try(const Node& statement) const {
   return false;
 }
 
+// Whether a handler in the loop may see what is raised here, if need be through a call.
+bool Lowerer::may_be_caught() {
+  if (out_->try_depth() > 0) return true;
+  if (function_ == program_.body) return false;
+  lets_errors_out_ = lets_errors_out_ || !assumptions_.catches;
+  return assumptions_.catches;
+}
+
 // For an error that CPython would raise otherwise than `body` does, and the job might catch.
 void Lowerer::stop_on(const char* error, const Body& body) {
-  if (out_->try_depth() == 0) return body();
-  out_->try_except({out_->constant(Value::library(error))}, body,
-                   [&](Register) { out_->stop(""); });
+  if (!may_be_caught()) return body();
+  out_->try_except({out_->constant(Value::library(error))}, body, [&](Register) {
+    if (function_ == program_.body) return out_->stop("");
+    // A function with a kStop is not split. No handler in a piece takes this, so it stops too.
+    const Register uncaught = out_->constant(Value::library("builtins.BaseException"));
+    out_->effect({.op = Op::kRaise, .arguments = {uncaught}});
+  });
 }
 
 void Lowerer::try_statement(const Node& node) {
+  assumptions_.catches = true;
   if (node.list("finalbody").empty()) return try_except(node);
   out_->try_finally([&] { try_except(node); },
                     [&] {
@@ -62,6 +75,7 @@ void Lowerer::with_statement(const Node& node) {
       !manager.list("keywords").empty() || manager.list("args").empty()) {
     throw Unsupported{"a with statement"};
   }
+  assumptions_.catches = true;
   out_->try_except(
       exception_classes(arguments_of(manager).positional), [&] { statements(node.list("body")); },
       [](Register) {});

@@ -29,6 +29,7 @@ struct Assumptions {
   Names stored_methods;
   Names set_unseen;            // Attributes that are assigned by code that is not inlined.
   bool has_operators = false;  // Some class has a special method.
+  bool catches = false;        // Some try statement may be around a function that is not inlined.
   // Calls such as `update(generator)` that turn out to be of the job's own functions.
   std::set<const Node*> own_consumers;
   std::set<Place> closed_over;  // As in LiveLoop.
@@ -127,6 +128,7 @@ class Lowerer {
   void write_place(const Place& place, const std::string& name, const Operand& value,
                    const Activation* frame = nullptr);
   VariableIndex variable(const Place& place, const std::string& name, const Activation* frame);
+  void rely_on_defaults(py::handle defaults);
   Operand read_object(const py::object& object, const std::string& name);
   std::optional<py::object> settled_value(const Operand& operand);
   Register reg(const Operand& operand);
@@ -153,6 +155,7 @@ class Lowerer {
 
   // lower_try.cpp
   bool in_try(const Node& statement) const;
+  bool may_be_caught();
   void stop_on(const char* error, const Body& body);
   void try_statement(const Node& node);
   void try_except(const Node& node);
@@ -355,6 +358,7 @@ class Lowerer {
 
   std::map<VariableIndex, BestOnly> best_only_;
   bool stop_reads_state_ = false;  // In a way that the program does not show.
+  bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
 
   bool inlines_iterators_ = false;  // Some that it could have left to the library.
   bool stops_for_code_ = false;     // Some statement was not lowered.

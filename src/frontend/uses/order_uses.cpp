@@ -1,11 +1,12 @@
 #include "frontend/uses/order_uses.h"
 
 #include <algorithm>
-#include <map>
 
+#include "base/text.h"
 #include "frontend/source/scopes.h"
 #include "frontend/source/source.h"
 #include "frontend/uses/liveness.h"
+#include "frontend/uses/operators.h"
 
 namespace chunkwise {
 namespace {
@@ -70,11 +71,8 @@ class OrderUses {
   }
 
   bool is_plainly_combined(const Node& operation) const {
-    static const std::map<std::string, std::string> methods = {
-        {"Add", "add"}, {"Sub", "sub"}, {"BitAnd", "and"}, {"BitOr", "or"}, {"BitXor", "xor"}};
-    const auto method = methods.find(operation.word("op"));
-    return method != methods.end() && !source_.has_word("__" + method->second + "__") &&
-           !source_.has_word("__r" + method->second + "__");
+    return among(operation.word("op"), {"Add", "Sub", "BitAnd", "BitOr", "BitXor"}) &&
+           !may_be_overloaded(operation, source_);
   }
 
   static bool takes_least(const Node& subscript) {

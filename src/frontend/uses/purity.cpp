@@ -7,6 +7,7 @@
 #include "frontend/classes.h"
 #include "frontend/place.h"
 #include "frontend/source/scopes.h"
+#include "frontend/uses/operators.h"
 
 namespace chunkwise {
 namespace {
@@ -20,6 +21,16 @@ bool only_looks(const Node& use) {
   if (user.kind == Syntax::kAttribute)
     return readers.contains(user.word("attr")) && user.role == "func";
   return user.kind == Syntax::kCompare || user.kind == Syntax::kBinOp || use.role == "iter";
+}
+
+// Whether such a use may hand the container to a special method of the job's, which can change it.
+bool may_reach_method(const Node& use, const JobSource& source) {
+  const Node& user = *use.parent;
+  if (user.kind == Syntax::kSubscript) return use.role != "value";
+  if (user.kind == Syntax::kBinOp) return may_be_overloaded(user, source);
+  // A job whose other comparisons change something is not split at all.
+  return user.kind == Syntax::kCompare && source.has_word("__contains__") &&
+         (use.role == "left" || user.list("comparators").size() > 1);
 }
 
 // A literal, a display of immutable literals, or a compiled pattern.
@@ -150,7 +161,8 @@ class Purity {
       if ((node.is_name(name) || bound_name(node) == name) &&
           owner_of(name, node.enclosing_scope()) == owner) {
         if (bound_name(node) == name) bindings.push_back(&node);
-        looked_at = looked_at && (bound_name(node) == name || only_looks(node));
+        looked_at = looked_at && (bound_name(node) == name ||
+                                  (only_looks(node) && !may_reach_method(node, source_)));
       }
       return true;
     });

@@ -1,0 +1,18 @@
+# A `try` saw the errors of a model inside a sort key or a recursive helper
+
+Found by an independent tester (a model). Under the loop's `try`, `update(generator)` in a recursive helper lost the entries before an error. In a sort key,
+`time.gmtime` raised where CPython does not, `groupby` read ahead into an error, and `dict(generator)` gave another message. Release 0.2 did the same.
+
+The lowering asked how many `try` statements were open in the function that it was writing, and a function that is not inlined starts with none. `groupby` had
+the same mistake in another form: it asked where the iterator was made, not where it is read.
+
+`may_be_caught` now takes any `try` or `suppress` of the loop to be around every such function. Models whose errors differ, `update` and the unpacking of a
+generator all go through `stop_on`, which leaves the failing record to the driver. So they also split right inside a `try` now.
+
+What failed: a plain stop inside the function. The analysis does not split a loop that calls a function with a stop, so any loop with a `try` and a key such as
+`sum(int(c) for c in s)` became sequential. The function raises `BaseException` instead, which no handler in a piece takes.
+
+Cost: a record on which such a model fails inside such a function is run by the driver, and a loop with very many of them runs sequentially. Loops without a
+`try` are lowered as before. It was not timed.
+
+Tests: `language/caught.txt`, and the cases `*_a_try` of `language/functions.txt`, which must stay parallel.

@@ -1,0 +1,22 @@
+// What the source shows of the job's own operators.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "frontend/source/source.h"
+
+namespace chunkwise {
+
+// Whether a binary operation may run a special method of the job's, for either operand.
+inline bool may_be_overloaded(const Node& operation, const JobSource& source) {
+  static const std::map<std::string, std::string> methods = {
+      {"Add", "add"},       {"Sub", "sub"},           {"Mult", "mul"},   {"MatMult", "matmul"},
+      {"Div", "truediv"},   {"FloorDiv", "floordiv"}, {"Mod", "mod"},    {"Pow", "pow"},
+      {"LShift", "lshift"}, {"RShift", "rshift"},     {"BitAnd", "and"}, {"BitOr", "or"},
+      {"BitXor", "xor"}};
+  const std::string& method = methods.at(operation.word("op"));
+  return source.has_word("__" + method + "__") || source.has_word("__r" + method + "__");
+}
+
+}  // namespace chunkwise
