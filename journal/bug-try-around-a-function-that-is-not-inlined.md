@@ -13,6 +13,7 @@ What failed: a plain stop inside the function. The analysis does not split a loo
 `sum(int(c) for c in s)` became sequential. The function raises `BaseException` instead, which no handler in a piece takes.
 
 Cost: a record on which such a model fails inside such a function is run by the driver, and a loop with very many of them runs sequentially. Loops without a
-`try` are lowered as before. It was not timed.
+`try` are lowered as before. The key above under a `try`, over 400,000 records in memory, took 0.135 and 0.147 s before, and 0.117 and 0.140 s after,
+timed in turn.
 
 Tests: `language/caught.txt`, and the cases `*_a_try` of `language/functions.txt`, which must stay parallel.
