@@ -13,6 +13,18 @@ That is 5% less. The 11 answers that the run checks were exact, and each of thos
 At d8a85d9 it was 5% less too (460.6 against 485.1), and at 3ae30cc 2.6% less (469.5 against 482.0). At 3ae30cc all 177 jobs of the workload and the wide
 set kept their answers, and none had stopped being parallel.
 
+## Answers and modes
+
+Each of the 11 jobs of the fixed mix and the 166 of the wide set ran once on each build, with the same parameters: 300,000 records, one node, four cores of a busy machine.
+
+| build | answered | every pass parallel | every pass native |
+|---|--:|--:|--:|
+| 4de5d71, release 0.2 | 177 | 174 | 176 |
+| f4ab122 | 177 | 174 | 176 |
+
+Each job had the same answer, modes and engines on both. The answers were compared with each other, and not with CPython's. On both, `shoppers_also_visit` is sequential and
+not native, and `suspicious_rings` and `labelling_sample` are partly parallel. None of the 600 jobs of `tests/unseen` changed its modes or engines between 345e493 and f4ab122.
+
 ## Loops that stopped being parallel for a while
 
 An independent tester (a model) found four kinds that release 0.2 ran rightly and in parallel, and that a fix turned away without need. Each fix was then narrowed. The times are of
