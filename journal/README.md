@@ -263,6 +263,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)
 - [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
 - [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)
+- [A cancelled save had been made](bug-a-cancelled-save-had-been-made.md)
 - [A client in a zip refused jobs](bug-a-client-in-a-zip-refused-jobs.md)
 - [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
 - [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)

@@ -89,6 +89,16 @@ Error killed_error(const Address& node) {
           node, kMostKills};
 }
 
+Task<JobOutcome> unless_cancelled(Task<JobOutcome> work, Future<std::string> cancelled) {
+  Completions<JobOutcome> first;
+  first.add(std::move(work));
+  first.add([&]() -> Task<JobOutcome> {
+    const std::string message = co_await cancelled;
+    throw Error(ErrorCode::kCancelled, "{}", message);
+  });
+  co_return (co_await first.next()).result.take();
+}
+
 // Clients know nothing of the codes that nodes use among themselves.
 JobFailure failure_of(const Error& error) {
   if (error.code() == ErrorCode::kCorrupt) return {ErrorCode::kInternal, error.what()};
@@ -269,8 +279,9 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   point.take_part = [&result](ResultPart part) { return result.take(std::move(part)); };
   jobs::Reader reader(parts_->context, parts_->head, parts_->spans, point, user);
   JobReport report;
-  auto outcome = co_await attempt(
-      until(point.deadline, parts_->drive(*this, point, user, request, reader, result, report)));
+  Task<JobOutcome> work = parts_->drive(*this, point, user, request, reader, result, report);
+  if (point.cancelled) work = unless_cancelled(std::move(work), *point.cancelled);
+  auto outcome = co_await attempt(until(point.deadline, std::move(work)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
   } else {

@@ -38,6 +38,8 @@ struct ReadPoint {
   // For a job that saves its result: which attempt of what change it is.
   ChangeAttempt attempt;
   std::string token;  // As in ClientChange.
+  // Ends such a job with this message, unless some attempt turns out to have saved its result.
+  std::optional<Future<std::string>> cancelled;
 };
 
 // Throws kInvalidInput if the table is newer than the snapshot.

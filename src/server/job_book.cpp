@@ -106,6 +106,7 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
   job->tables = {point.table.id};
   std::ranges::transform(point.second_tables, std::back_inserter(job->tables), &TableInfo::id);
   job->is_retried_save = request.save_as && point.attempt.number > 0;
+  if (job->is_retried_save) point.cancelled = job->cancelled.future();
   job->request = std::make_shared<const JobRequest>(std::move(request));
   job->progress = point.progress;
   job->started = point.started;
@@ -189,7 +190,15 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
 
 void JobBook::cancel(JobEntry& job, std::string_view why) {
   if (job.progress->committing) return;
-  stop(job, {ErrorCode::kCancelled, fmt::format("the job was cancelled: {}", why)});
+  std::string message = fmt::format("the job was cancelled: {}", why);
+  if (!job.is_retried_save) return stop(job, {ErrorCode::kCancelled, std::move(message)});
+  // Only the log can say whether an earlier attempt has saved the result.
+  job.cancelled.set(std::move(message));
+}
+
+void JobBook::abandon(JobEntry& job) {
+  if (job.progress->committing) return;
+  stop(job, {ErrorCode::kCancelled, "the job was cancelled: its client went away"});
 }
 
 void JobBook::give_up(JobEntry& job, std::string_view why) {

@@ -34,6 +34,7 @@ struct JobEntry {
   bool keep = false;  // Its reply can be picked up.
   Time wanted_until;  // For that, a drained node stays this long.
   bool is_retried_save = false;
+  Promise<std::string> cancelled;  // For such a save, which is not just stopped.
   bool audited_running = false;
   int followers = 0;
 
@@ -59,6 +60,8 @@ class JobBook {
   JobPtr start(ReadPoint point, std::string user, JobRequest request, bool keep);
   // Does nothing to a job that has ended, or is committing its result.
   void cancel(JobEntry& job, std::string_view why);
+  // The same, but always at once, since the job may be sending parts to a call that has ended.
+  void abandon(JobEntry& job);
   // Ends a job that this node cannot go on with, but another could.
   void give_up(JobEntry& job, std::string_view why);
 

@@ -3,7 +3,9 @@
 Each test makes a change, lets another client build on it or undo it, and only then lets the retry
 or the late copy arrive. That must alter nothing."""
 
+import http.client
 import itertools
+import json
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -380,3 +382,35 @@ def test_a_new_clients_first_write_can_move_on_after_writers_were_forgotten(star
         writing = pool.submit(link.db.table("t").write, [{"key": 1, "value": 9}], timeout=10)
         link.caught().cut()
         assert writing.result().records == 1
+
+
+@pytest.mark.parametrize("first_is_late", [False, True])
+def test_a_cancelled_retry_of_a_save_reports_what_became_of_the_first_attempt(
+    cluster, first_is_late
+):
+    db, name = cluster.connect(), f"t{next(_numbers)}"
+    table = db.create_table(name, COLUMNS, "key")
+    short, endless = (table.write([{"key": key, "value": 0}]).snapshot for key in (1, 2))
+    source = "def f(t):\n    n = len(t)\n    while n > 1:\n        pass\n    return {0: n}"
+    body = json.dumps({"source": source, "function": "f", "save_as": {"table": f"{name}_new"}})
+
+    def send(number, snapshot):
+        link = http.client.HTTPConnection(cluster.nodes[0]["address"], timeout=60)
+        headers = {"Chunkwise-Attempt": f"7.{number}", "Chunkwise-Began": endless}
+        headers["Authorization"] = f"Bearer {cluster.token}"
+        link.request("POST", f"/v1/tables/{name}/jobs?snapshot={snapshot}", body, headers)
+        return link.getresponse()
+
+    with send(1, endless) as retry:
+        assert retry.status == 200
+        job = retry.headers["Chunkwise-Job"]
+        wait_until(lambda: any(each.id == job and each.state == "running" for each in db.jobs()))
+        if not first_is_late:
+            assert json.load(send(0, short))["value"] == 1
+        db.cancel(job)
+        report = json.load(retry)
+    if first_is_late:
+        assert report["error"]["code"] == "Cancelled" and "error" in json.load(send(0, short))
+    else:
+        assert report.get("value") == 1, report
+    assert (f"{name}_new" in [each.name for each in db.tables()]) != first_is_late

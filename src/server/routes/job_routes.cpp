@@ -193,7 +193,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
     co_return response;
   }
   const absl::Cleanup on_leaving = [&] {
-    if (!keep) book.cancel(*job, "its client went away");
+    if (!keep) book.abandon(*job);
   };
   const JobEntry::Follower following(job);
   // Its signs of life would keep a client that retries from going to a node that can finish the
