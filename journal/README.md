@@ -323,6 +323,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
 - [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
 - [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
+- [Arrow could not join the dictionaries of a column](bug-dictionaries-that-outgrew-their-indices.md)
+- [Lists such as `2,10` became fractions (file-65)](bug-lists-with-commas-became-numbers.md)
 - [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
 - [A loop that only assigned a held collection's variable never started](bug-assigning-a-held-variable-hung.md)
 - [Models lost what a generator returned, and called a subclass's methods](bug-models-that-lost-a-result-or-a-class.md)
@@ -369,9 +371,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
 - [Skipping one file's units dropped another's first record](bug-skipping-units-dropped-another-files-record.md)
 - [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+- [Rows of `Total` loaded if they were sorted among the records](bug-sorted-totals-with-a-word.md)
 - [Stalled scans held up their own user's other clients](bug-stalled-scans-held-up-their-own-user.md)
 - [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
 - [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
+- [`to_pandas` dropped the attributes that its first item lacked](bug-to-pandas-dropped-attributes.md)
 - [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
 - [An update from a held dict was lost whole when it raised midway](bug-updates-of-a-copy.md)
 - [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)

@@ -35,5 +35,5 @@ Each text has two readings, so the load now stops and names `--type`. None of th
 A `decimal` column keeps `3.10` as written, and takes it unasked.
 
 **Cost.** Evening times without seconds in an American zone need `--type`, and so do unpadded dotted dates that all fall before the tenth of their months. The random files of `test_round_trips.py` have neither.
-The last five tests of `tests/system/test_load_columns.py` show it.
+`test_versions_that_begin_with_a_year_are_no_dates` and the four below it in `tests/system/test_load_columns.py` show it.
 The first reading of 2 million rows took 0.67 to 0.75 s for 0.68 to 0.74 s (`--dry-run`, three cores of a busy machine, four runs each in turn).

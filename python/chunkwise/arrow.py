@@ -25,15 +25,18 @@ def values_of(name: str, array: Any) -> list[Any]:
 
 
 def plain_column(column: Any) -> Any:
-    """Arrow neither counts the nulls among a dictionary's values, nor joins chunks with such."""
+    """Arrow neither counts the nulls among a dictionary's values, nor joins chunks with such, or
+    with more values between them than their indices count."""
     column = _without_views(column)
     pyarrow = sys.modules["pyarrow"]
     if not pyarrow.types.is_dictionary(column.type):
         return column
     chunks = getattr(column, "chunks", [column])
-    if not any(chunk.dictionary.null_count for chunk in chunks):
-        return column
-    return pyarrow.chunked_array([chunk.dictionary_decode() for chunk in chunks])
+    if any(chunk.dictionary.null_count for chunk in chunks):
+        return pyarrow.chunked_array([chunk.dictionary_decode() for chunk in chunks])
+    if len(chunks) > 1 and column.type.index_type.bit_width < 32:
+        return column.cast(pyarrow.dictionary(pyarrow.int32(), column.type.value_type))
+    return column
 
 
 def _without_views(column: Any) -> Any:

@@ -122,14 +122,14 @@ def _names_in(item: Any) -> list[Any] | None:
     """Those of its parts, if it has named ones."""
     if dataclasses.is_dataclass(item):
         return [field.name for field in dataclasses.fields(item)]
-    if isinstance(item, SimpleNamespace):
-        return list(vars(item))
     return list(item._fields) if isinstance(item, tuple) and hasattr(item, "_fields") else None
 
 
 def _columns_of(items: Sequence[Any], name: str) -> list[tuple[Any, Sequence[Any]]]:
     """Items that are all alike give a column for each part; any others give one."""
     kinds = set(map(type, items))
+    if items and all(issubclass(kind, SimpleNamespace) for kind in kinds):
+        return _columns_of(list(map(vars, items)), name)
     if items and all(issubclass(kind, Mapping) for kind in kinds):
         names = dict.fromkeys(key for item in items for key in item)
         return [(key, [item.get(key) for item in items]) for key in names]

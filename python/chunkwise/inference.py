@@ -94,9 +94,9 @@ def _of_arrow(kind: Any) -> str | None:
 
 def _of_series(series: Any) -> Guess:
     if hasattr(series.dtype, "pyarrow_dtype"):
-        kind = _of_arrow(series.dtype.pyarrow_dtype)
-    else:
-        kind = _BY_DTYPE_KIND.get(series.dtype.kind) or _of_values(series.dropna())[0]
+        column = arrow.plain_column(series.array.__arrow_array__())
+        return _of_arrow(column.type), column.null_count > 0
+    kind = _BY_DTYPE_KIND.get(series.dtype.kind) or _of_values(series.dropna())[0]
     return kind, bool(series.isna().any())
 
 

@@ -214,6 +214,21 @@ def test_nulls_among_the_values_of_a_dictionary(db, chunks):
     assert list(db.load(next(_names), source, "id").scan()) == source.to_pylist()
 
 
+def test_chunks_whose_dictionaries_together_outgrow_their_indices(db):
+    def month(first):
+        shops = pandas.Categorical([f"s{n}" for n in range(first, first + 100)])
+        return pyarrow.table({"id": range(first, first + 100), "shop": pyarrow.array(shops)})
+
+    source = pyarrow.concat_tables([month(0), month(100)])
+    assert list(db.load(next(_names), source, "id").scan()) == source.to_pylist()
+
+
+def test_a_frame_with_nulls_among_the_values_of_a_dictionary(db):
+    tags = pandas.arrays.ArrowExtensionArray(pyarrow.array(["a", None]).dictionary_encode("encode"))
+    made = db.load(next(_names), pandas.DataFrame({"id": [1, 2], "tag": tags}), "id")
+    assert [record.tag for record in made.scan()] == ["a", None]
+
+
 with_pandas_3 = pytest.mark.skipif(
     int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner"
 )

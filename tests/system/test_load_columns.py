@@ -3,6 +3,7 @@
 import json
 from datetime import UTC, datetime
 from decimal import Decimal
+from types import SimpleNamespace
 
 import pandas
 import pytest
@@ -292,3 +293,28 @@ def test_versions_for_a_float_column_of_a_table_stop_the_load(load, table):
     assert into_floats("id,v\n1,12.50\n2,3.10\n3,3.9\n") == [(1, 12.5), (2, 3.1), (3, 3.9)]
     assert into_floats("id,v\n1,3.10\n") == [(1, 3.1)]
     assert into_floats('{"id": 1, "v": 3.9}\n{"id": 2, "v": 3.10}\n') == [(1, 3.9), (2, 3.1)]
+
+
+def test_commas_beside_a_column_with_decimal_points_may_be_those_of_lists(load, table):
+    text = 'id,v,price\n1,"1,3",12.50\n2,2,3.75\n3,"2,10",4.10\n'
+    floats = table({"id": "int", "v": "float", "price": "float"}, "id")
+    for refusal in load(text, "--key id"), load(text, table=floats):
+        assert "line 2: column 'v' has \"1,3\", which may be a list" in refusal
+    assert [row[1] for row in load(text, "--key id --type v=str")] == ["1,3", "2", "2,10"]
+    for option in "--type v=float", "--decimal comma":
+        assert [row[1] for row in load(text, f"--key id {option}")] == [1.3, 2, 2.1]
+    assert [row[1] for row in load(text.replace("2,10", "2,05"), "--key id")] == [1.3, 2, 2.05]
+
+
+@pytest.mark.known_issue("file-65")
+def test_lists_of_two_numbers_in_a_file_without_decimal_points(load):
+    loaded = load('id,v\n1,"1,3"\n2,2\n3,"2,10"\n', "--key id")
+    assert isinstance(loaded, str) or [value for _, value in loaded] == ["1,3", "2", "2,10"]
+
+
+def test_a_frame_of_namespaces_has_the_attributes_of_all():
+    items = [SimpleNamespace(id=1), SimpleNamespace(id=2, limit=5)]
+    for each in items, items[::-1]:
+        frame = chunkwise.to_pandas(each).sort_values("id")
+        assert list(frame.columns) == ["id", "limit"]
+        assert frame["limit"].fillna(0).tolist() == [0, 5]

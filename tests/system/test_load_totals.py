@@ -415,3 +415,41 @@ def test_a_rollup_as_a_tool_for_sql_marks_it(load, null):
     assert "--totals 4,7," in load(text[: text.rindex(f"{null},{null}")], KEYLESS)
     assert len(load(text, f"{KEYLESS} --totals 4,7,8")) == 4
     assert load(f"id,s,n\n1,{null},{null}\n2,x,5\n", "--key id") == [(1, null, None), (2, "x", 5)]
+
+
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize(
+    "rows, lines",
+    [
+        ("Ohio,,120 Texas,,343 Total,,968 Utah,,505", "4"),
+        ("N,Tea,61 N,Total,154 N,Wine,93 S,Tea,17 S,Total,99 S,Wine,82", "3,6"),
+        ("N,x,61 N,y,93 S,x,17 S,y,82 W,x,5 W,y,9 N,Total,154 S,Total,99 W,Total,14", "8,9,10"),
+        ("N,Tea,61.17 N,Total,154.51 N,Wine,93.33 S,Tea,17.5 S,Total,99.75 S,Wine,82.25", "3,6"),
+        ("N,x,12.5 N,y,7.25 N_Ergebnis,,19.75 S,x,3.5 S,y,8.1 S_Ergebnis,,11.6", "4,7"),
+    ],
+)
+def test_totals_with_a_word_may_be_sorted_anywhere(load, rows, lines, options):
+    text = "a,b,n\n" + rows.replace(" ", "\n").replace("_", " ")
+    kept = load(text, f"{KEYLESS} --totals {lines}")
+    assert len(kept) == len(rows.split()) - len(lines.split(","))
+    said = load(text, options)
+    assert (said == kept and "skip" in options) or "looks like a row of totals" in said
+
+
+@pytest.mark.parametrize("options", [KEYLESS, KEYLESS + " --totals skip"])
+@pytest.mark.parametrize("above", [["Average,322.67"], ["Min,120", "Average,322.67"]])
+def test_a_total_among_other_figures_below_the_table(load, above, options):
+    rows = ["state,n", "Ohio,120", "Texas,343", "Utah,505", *above, "Total,968", "Max,505"]
+    assert f"line {len(rows) - 1}: this looks like a row of" in load("\n".join(rows), options)
+    lines = ",".join(map(str, range(5, len(rows) + 1)))
+    assert len(load("\n".join(rows), f"{KEYLESS} --totals {lines}")) == 3
+
+
+@pytest.mark.known_issue("file-26")
+@pytest.mark.parametrize(
+    "rows, records",
+    [("N,x,12 N,y,8 N,z,5 N,Total,26 S,x,11 S,y,14 S,Total,24", 5), ("N,x,5 S,y,6 By:_ONS,,", 2)],
+)
+def test_small_rounded_totals_and_a_remark_that_nothing_sets_apart(load, rows, records):
+    loaded = load("a,b,n\n" + rows.replace(" ", "\n").replace("_", " "), KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == records

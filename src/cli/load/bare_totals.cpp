@@ -16,13 +16,15 @@ namespace {
 constexpr size_t kMostPlaces = 8;
 constexpr uint64_t kRowsSeen = 10'000;
 constexpr double kFloatShare = 1e-11;
-constexpr double kRoundingShare = 1e-3;  // A report rounds each row, and its total apart.
+constexpr double kRoundingShare = 1e-3;   // A report rounds each row, and its total apart.
+constexpr double kShareWithAWord = 1e-4;  // Likewise, for all totals together.
 constexpr int kMostLevels = 4;
 constexpr uint64_t kLeastSplitTerms = 4;
 
 // Evidence, in bits. journal/file-26-totals-without-a-word.md has the trial that set these.
 constexpr double kEnough = 9;
 constexpr double kEnoughInAnyOrder = 14;
+constexpr double kEnoughWithAWord = 6;
 constexpr double kForAnotherSum = 2;
 constexpr double kForAnotherTerm = 1.5;
 constexpr double kAgainstAMiss = 4;
@@ -49,20 +51,28 @@ bool is_word_or_date(std::string_view field) {
 
 }  // namespace
 
-BareTotalsFinder::BareTotalsFinder(size_t width, const std::vector<size_t>& places, uint64_t rows)
+BareTotalsFinder::BareTotalsFinder(size_t width, const std::vector<size_t>& places,
+                                   const std::set<size_t>& labelled, uint64_t rows)
     : width_(width) {
-  for (const size_t place : places | std::views::take(kMostPlaces)) {
-    gaps_.push_back({.place = place, .group = Sums(2 * width), .all = Sums(2 * width)});
-    if (rows > kRowsSeen) continue;
+  const auto split_at = [&](size_t place, bool is_labelled) {
+    if (rows > kRowsSeen) return;
     splits_.push_back({.place = place,
+                       .is_labelled = is_labelled,
                        .totals = Sums(2 * width),
                        .records = Sums(2 * width),
                        .bits = std::vector<double>(2 * width)});
+  };
+  for (const size_t place : places | std::views::take(kMostPlaces)) {
+    gaps_.push_back({.place = place, .group = Sums(2 * width), .all = Sums(2 * width)});
+    split_at(place, false);
+  }
+  for (const size_t place : labelled | std::views::take(kMostPlaces)) {
+    split_at(place, true);
   }
 }
 
-void BareTotalsFinder::add(const CsvRow& row) {
-  ++rows_seen_;
+void BareTotalsFinder::add(const CsvRow& row, bool is_known) {
+  rows_seen_ += is_known ? 0 : 1;
   if (row.fields.size() < width_) return;
   Terms terms(2 * width_);
   for (size_t i = 0; i < terms.size(); ++i) {
@@ -77,8 +87,9 @@ void BareTotalsFinder::add(const CsvRow& row) {
       texts.push_back(std::hash<std::string_view>()(field) + place);
   }
   for (Split& split : splits_) {
-    split.add(row, terms, texts);
+    if (!is_known || split.is_labelled) split.add(row, terms, texts);
   }
+  if (is_known) return;
   for (Gap& gap : gaps_) {
     if (is_absent(row.fields[gap.place])) {
       if (rows_ == 0) gap.first = terms;
@@ -211,9 +222,10 @@ bool BareTotalsFinder::Case::is_lost() const {
 }
 
 void BareTotalsFinder::Split::add(const CsvRow& row, const Terms& terms, const Texts& texts) {
-  const bool is_total = is_absent(row.fields[place]);
+  const bool is_total =
+      is_absent(row.fields[place]) || (is_labelled && is_label_of_totals(row.fields[place]));
   add_up(terms, is_total ? totals : records);
-  (is_total ? total_texts : record_texts).insert(texts.begin(), texts.end());
+  if (!is_labelled) (is_total ? total_texts : record_texts).insert(texts.begin(), texts.end());
   if (!is_total) return;
   lines.push_back(row.line);
   for (size_t i = 0; i < terms.size(); ++i) {
@@ -227,13 +239,16 @@ bool BareTotalsFinder::Split::holds() const {
     return false;
   for (size_t i = 0; i < totals.size(); ++i) {
     const Sum& sum = records[i];
-    if (bits[i] < kEnoughInAnyOrder || sum.terms < kLeastSplitTerms || std::abs(sum.value) < 1 ||
-        totals[i].terms >= sum.terms ||
+    const bool is_enough = is_labelled
+                               ? bits[i] >= kEnoughWithAWord
+                               : bits[i] >= kEnoughInAnyOrder && sum.terms >= kLeastSplitTerms;
+    if (!is_enough || std::abs(sum.value) < 1 || totals[i].terms >= sum.terms ||
         is_near(sum.value, sum.last * static_cast<double>(sum.terms))) {
       continue;
     }
     for (int levels = 1; levels <= kMostLevels; ++levels) {
-      if (is_near(totals[i].value, levels * sum.value)) return true;
+      if (is_near(totals[i].value, levels * sum.value, is_labelled ? kShareWithAWord : kFloatShare))
+        return true;
     }
   }
   return false;

@@ -1,10 +1,12 @@
 // Finds totals that have no word for it, as those of SQL's ROLLUP: rows that lack what names a
 // record, and hold the sums of the rows next to them. One such row proves nothing among small
 // numbers, so most rows with the same gap must add up, and more exactly than chance would have it.
-// If they are sorted away from their groups, they still add up to a multiple of the other rows.
+// If they are sorted away from their groups, they still add up to a multiple of the other rows,
+// and so do sorted totals that have a word.
 // It sees a file's first rows in order. For one thread.
 #pragma once
 
+#include <set>
 #include <unordered_set>
 
 #include "cli/load/csv_rows.h"
@@ -13,10 +15,13 @@ namespace chunkwise {
 
 class BareTotalsFinder {
  public:
-  // `places` are the columns that have gaps, and may name a record. The file has `rows`.
-  BareTotalsFinder(size_t width, const std::vector<size_t>& places, uint64_t rows);
+  // `places` are the columns that have gaps, and may name a record. In the `labelled` ones a record
+  // has a word for totals. The file has `rows`.
+  BareTotalsFinder(size_t width, const std::vector<size_t>& places,
+                   const std::set<size_t>& labelled, uint64_t rows);
 
-  void add(const CsvRow& row);
+  // `is_known` says that the row is left out for its word.
+  void add(const CsvRow& row, bool is_known);
   // False once further rows would show no more.
   bool wants_more() const;
   // The lines of such totals among the rows so far. `at_end` says that those are all.
@@ -75,6 +80,7 @@ class BareTotalsFinder {
   // All rows that lack one column, and all that have it, in any order.
   struct Split {
     size_t place = 0;
+    bool is_labelled = false;  // A word for totals counts as a gap, and less evidence will do.
     Sums totals;
     Sums records;
     std::vector<double> bits;  // The most of any of the totals.

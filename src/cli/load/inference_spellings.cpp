@@ -341,6 +341,12 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
   if (is_number(type)) {
     spelling.decimal_mark = decimal_mark(file, column);
     check_numbers(file, column, type);
+    if (spelling.decimal_mark == ',' && options_.decimal_mark.empty() && !column.has_no_list &&
+        file.rows.header().dialect.delimiter != ';' && shows_mark(file, kPoint)) {
+      ask_for_type(file, column, column.list, type,
+                   "which may be a list, since another column has decimal points",
+                   "take its comma for a decimal mark");
+    }
     spelling.may_round = type == ColumnType::kFloat && column.long_number;
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));

@@ -194,6 +194,10 @@ void RowFile::find_totals(Survey& survey) {
   const LineSink add = [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); };
   const auto add_row = cells_for(add);
   const auto take = [&](const CsvRow& row, bool is_totals) {
+    for (size_t place = 0; !is_totals && place < std::min(row.fields.size(), columns_.size());
+         ++place) {
+      if (is_label_of_totals(row.fields[place])) labelled_.insert(place);
+    }
     if (!is_totals) return add_row(row);
     totals_.push_back(row.line);
     if (first_totals_.size() == kMostNamed) return;
@@ -238,13 +242,13 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
                              (column->fits(Reading::kComma) && column->has_fraction[1]);
     if (!has_amounts) places.push_back(place);
   }
-  if (places.empty()) return;
+  if (places.empty() && labelled_.empty()) return;
   const auto is_left_out = [&](uint64_t line) { return std::ranges::binary_search(totals_, line); };
-  BareTotalsFinder finder(columns_.size(), places, survey.rows);
+  BareTotalsFinder finder(columns_.size(), places, labelled_, survey.rows);
   bool at_end = false;
   read_blocks(kFewRows, [&](const TextBlock& block) {
     read_rows(block, [&](const CsvRow& row, bool /*is_last*/) {
-      if (!is_left_out(row.line) || !may_be_totals(row, false)) finder.add(row);
+      finder.add(row, is_left_out(row.line) && may_be_totals(row, false));
     });
     at_end = block.is_last;
     return finder.wants_more();
@@ -253,7 +257,8 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
   if (std::ranges::all_of(lines, is_left_out)) return;
   const uint64_t first = *std::ranges::find_if_not(lines, is_left_out);
   throw blame(LineError(
-      first, fmt::format("this looks like a row of totals, since it has a gap and holds the sum of "
+      first, fmt::format("this looks like a row of totals, since it has a gap or such a word, and "
+                         "holds the sum of "
                          "other rows; give the lines of all totals, as in --totals {}, or "
                          "say --totals {} if all rows are records",
                          lines_to_give(options_.totals_lines, lines, !at_end),

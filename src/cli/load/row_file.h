@@ -60,6 +60,7 @@ class RowFile {
   LaterHeaders later_headers_;
   std::vector<uint64_t> totals_;  // The lines of those left out, in order.
   std::vector<std::string> first_totals_;
+  std::set<size_t> labelled_;  // The columns in which a row that is kept has a word for totals.
 };
 
 }  // namespace chunkwise

@@ -54,6 +54,15 @@ bool may_be_date(std::string_view text) {
   return has_mark(1) || has_mark(2) || has_mark(4);
 }
 
+// Of one or two whole numbers.
+bool may_be_list(std::string_view text) {
+  if (take_digits(text).empty()) return false;
+  if (text.empty()) return true;
+  if (!text.starts_with(',')) return false;
+  text.remove_prefix(1);
+  return !text.starts_with('0') && !take_digits(text).empty() && text.empty();
+}
+
 bool is_address(const Number& number) {
   if (number.grouped_by != '.' || number.group_marks != 3) return false;
   for (std::string_view rest = number.plain; rest.size() >= 3; rest.remove_suffix(3)) {
@@ -128,7 +137,9 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
     if (++readings == 1) add_shape(*number, text, line);
   }
   if (!has_no_version_) add_version(text, line);
+  has_no_list = has_no_list || !may_be_list(text);
   if (!marked) return;
+  if (!has_no_list) list.add(text, line);
   has_comma |= text.find(',') != text.npos;
   if (readings == 2) two_numbers.add(text, line);
 }
@@ -212,7 +223,8 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
         &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
         &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
         &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::odd_year,
-        &ColumnSurvey::tenth_version, &ColumnSurvey::shift,        &ColumnSurvey::dated_version}) {
+        &ColumnSurvey::tenth_version, &ColumnSurvey::shift,        &ColumnSurvey::dated_version,
+        &ColumnSurvey::list}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -225,6 +237,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_no_version_ |= later.has_no_version_;
   majors_of_tens_ |= later.majors_of_tens_;
   majors_of_ones_ |= later.majors_of_ones_;
+  has_no_list |= later.has_no_list;
   has_comma |= later.has_comma;
   has_time |= later.has_time;
   has_dotted_date |= later.has_dotted_date;

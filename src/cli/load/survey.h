@@ -49,6 +49,7 @@ struct ColumnSurvey {
   Example many_groups;    // Whole, in three or more groups by dots or spaces.
   Example address;        // Such as 192.168.100.200.
   Example tenth_version;  // Such as 3.10.
+  Example list;           // Such as 2,10.
   Example nested;         // A JSON array or object.
   Example two_numbers;    // It is another number under each decimal mark.
   Example two_dates;
@@ -66,6 +67,7 @@ struct ColumnSurvey {
   Example odd_year;       // Among the spelled dates.
   Example not_utf8;
   bool has_comma = false;
+  bool has_no_list = false;  // A number such as 2,05 or -1.
   bool has_negative = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.

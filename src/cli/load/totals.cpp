@@ -21,6 +21,7 @@ constexpr size_t kMostLabels = 10'000;
 constexpr uint64_t kLeastNamesakes = 4;
 constexpr size_t kMostStarts = 64;
 constexpr uint64_t kTermsBeyondChance = 6;
+constexpr uint64_t kLeastTermsOfSummary = 3;
 constexpr int kDigitsBeyondChance = 3;
 constexpr size_t kHeadingsTried = 3;  // Among many, some would add up by chance.
 constexpr size_t kMostLinesNamed = 30;
@@ -42,7 +43,7 @@ bool is_totals_word(std::string_view word) {
       "totale",         "totales",       "totaux",   "totalt",    "soustotal",   "somme",
       "suma",           "summa",         "razem",    "celkem",    "toplam",      "итого",
       "всего",          "合计",          "合計",     "总计",      "総計",        "小计",
-      "小計",           "합계"};
+      "小計",           "합계",          "ergebnis"};
   return words.contains(word);
 }
 
@@ -143,6 +144,10 @@ bool may_be_totals(const CsvRow& row, bool is_last) {
                              [](auto f) { return is_absent(f) || is_number(f); });
 }
 
+bool is_label_of_totals(std::string_view field) {
+  return label_in(field) != Label::kNone;
+}
+
 bool holds_sums(const CsvRow& row) {
   return !is_remark(row.fields) && std::ranges::any_of(row.fields, is_number) &&
          may_be_totals(row, true);
@@ -223,6 +228,9 @@ void TotalsFinder::finish() {
     if (remarks_.empty() && named_.empty()) advice = "say --totals skip";
   } else if (row.match != Match::kNone || row.repeats_group) {
     doubt = ", but may be a record that happens to hold their sum";
+  } else if (row.is_in_summary) {
+    doubt = ", and the rows around it like a summary, as of an average";
+    advice = "give --totals the lines of all such rows";
   } else if (row.is_half) {
     doubt = ", but the other rows add up to twice as much, so some may be subtotals";
     advice = "give --totals the lines of all totals";
@@ -241,7 +249,9 @@ void TotalsFinder::add_up(Fields fields) {
       if (number == 0) continue;
       sums_[place].at(mark).value += number;
       ++sums_[place].at(mark).terms;
-      habits_[place].last_term.at(mark) = number;
+      auto& last = habits_[place].last_terms.at(mark);
+      std::shift_right(last.begin(), last.end(), 1);
+      last[0] = number;
     }
   }
 }
@@ -272,6 +282,7 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   if (repeating_ > 0) compare(row.fields, repeated_, suspect);
   check_group_after_miss(row.fields, suspect);
   const bool adds_up = suspect.match != Match::kNone;
+  suspect.is_in_summary = !adds_up && is_in_summary(row.fields, suspect);
   adding_up_ += adds_up ? 1 : 0;
   is_closed_ |= adds_up && (is_last || row.line == first_.line);
   const bool is_totals = adds_up || is_surely_totals(suspect);
@@ -341,6 +352,23 @@ void TotalsFinder::check_small_group(Fields fields, Suspect& row) {
   }
 }
 
+bool TotalsFinder::is_in_summary(Fields fields, const Suspect& row) const {
+  if (!row.is_alone || row.has_own_text || has_namesake_ || row.line == first_.line) return false;
+  for (const size_t place : row.numbers) {
+    if (std::ranges::count_if(fields[place], is_digit) < kDigitsBeyondChance) continue;
+    for (const size_t mark : {0U, 1U}) {
+      const double number = number_in(fields[place], mark).value_or(0);
+      Sum sum = sums_[place].at(mark);
+      for (const double term : habits_[place].last_terms.at(mark)) {
+        if (sum.terms <= kLeastTermsOfSummary) break;
+        sum = {sum.value - term, sum.terms - 1};
+        if (number != 0 && is_near(number, sum.value, kFloatShare)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) const {
   const Fields fields = row.fields;
   const auto [label, label_place] = find_label(fields, is_last);
@@ -404,7 +432,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
       match = Match::kExact;
       most_terms = std::max(most_terms, terms);
       counts_on |=
-          terms == 2 && is_near(2 * number, 3 * habits_[place].last_term.at(mark), kFloatShare);
+          terms == 2 && is_near(2 * number, 3 * habits_[place].last_terms.at(mark)[0], kFloatShare);
     }
     best = std::max(best, match);
     progressions += counts_on ? 1 : 0;
@@ -453,7 +481,7 @@ bool TotalsFinder::is_a_records_name(const Suspect& row) const {
 }
 
 bool TotalsFinder::is_surely_totals(const Suspect& row) const {
-  if (skip_ && row.is_kept) return false;
+  if ((skip_ && row.is_kept) || row.is_in_summary) return false;
   if (heads_groups_ || row.repeats_group || (row.is_half && row.match == Match::kNone))
     return false;
   if (row.match == Match::kNone) {
@@ -474,7 +502,8 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
 
 bool TotalsFinder::is_in_doubt(const Suspect& row) const {
   if (row.match != Match::kNone || row.is_half || (heads_groups_ && row.label_place)) return true;
-  if (row.ends_group || (row.repeats_group && adding_up_ + repeating_ > 1)) return true;
+  if (row.ends_group || row.is_in_summary || (row.repeats_group && adding_up_ + repeating_ > 1))
+    return true;
   const bool is_bare = row.is_alone && !row.has_text;
   if (row.leads && row.is_last && (skip_ || is_bare)) return true;
   if (row.leads && skip_ && is_bare) return true;

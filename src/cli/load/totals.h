@@ -15,6 +15,9 @@ namespace chunkwise {
 // Cheap, and needs no other row. `is_last` is for a row that only remarks may follow.
 bool may_be_totals(const CsvRow& row, bool is_last);
 
+// Whether it has a word such as "Total", alone or in a phrase.
+bool is_label_of_totals(std::string_view field);
+
 // Whether a row that --totals names is more than a remark below the table.
 bool holds_sums(const CsvRow& row);
 
@@ -45,7 +48,7 @@ class TotalsFinder {
     bool has_values = false;
     bool lacks_digits = false;  // Some field does.
     size_t last_hash = 0;
-    std::array<double, 2> last_term{};
+    std::array<std::array<double, 4>, 2> last_terms{};  // By decimal mark, the latest first.
   };
 
   enum class Match : uint8_t { kNone, kRounded, kExact };
@@ -69,6 +72,7 @@ class TotalsFinder {
     uint64_t terms = 0;          // Of an exact sum.
     bool is_kept = false;        // As a record, whatever it turns out to be.
     bool repeats_group = false;  // Of one row, or whose sum is zero. Alone that shows nothing.
+    bool is_in_summary = false;  // It is the sum of all but the last few rows, such as "Average".
     bool ends_group = false;     // It is no sum, but the next such row is that of those between.
   };
 
@@ -84,6 +88,7 @@ class TotalsFinder {
   bool settle(const CsvRow& row, bool is_last);
   void check_group_after_miss(Fields fields, Suspect& row);
   void check_small_group(Fields fields, Suspect& row);
+  bool is_in_summary(Fields fields, const Suspect& row) const;
   Suspect describe(const CsvRow& row, bool is_last) const;
   void compare(Fields fields, const Sums& start, Suspect& row) const;
   bool is_misplaced(const Suspect& row) const;
