@@ -325,6 +325,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
 - [Arrow could not join the dictionaries of a column](bug-dictionaries-that-outgrew-their-indices.md)
 - [Lists such as `2,10` became fractions (file-65)](bug-lists-with-commas-became-numbers.md)
+- [`Q1.11` and `Q11.1` became one column, and two leads that stay open (file-66)](bug-numbered-names-were-merged.md)
 - [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
 - [A loop that only assigned a held collection's variable never started](bug-assigning-a-held-variable-hung.md)
 - [Models lost what a generator returned, and called a subclass's methods](bug-models-that-lost-a-result-or-a-class.md)

@@ -318,3 +318,18 @@ def test_a_frame_of_namespaces_has_the_attributes_of_all():
         frame = chunkwise.to_pandas(each).sort_values("id")
         assert list(frame.columns) == ["id", "limit"]
         assert frame["limit"].fillna(0).tolist() == [0, 5]
+
+
+def test_names_whose_digits_are_parted_otherwise_are_two_columns(load, table):
+    two = [(1, 5, None), (2, None, 6)]
+    assert load(["id,Q1.11\n1,5\n", "id,Q11.1\n2,6\n"], "--key id") == two
+    assert load('{"id": 1, "Q1.11": 5}\n{"id": 2, "Q11.1": 6}\n', "--key id") == two
+    answers = table({"id": "int", "Q1_11": "int?"}, "id")
+    assert "no column 'q11_1'" in load("id,Q11.1\n1,5\n", table=answers)
+    assert load("id,q1.11\n1,5\n", table=answers) == [(1, 5)]
+
+
+@pytest.mark.known_issue("file-66")
+def test_the_type_date_is_for_strings_in_json_too(load):
+    loaded = load('{"id": 1, "day": "31.01.2026"}', "--key id --type day=date")
+    assert isinstance(loaded, str) or loaded == [(1, "2026-01-31")]

@@ -453,3 +453,13 @@ def test_a_total_among_other_figures_below_the_table(load, above, options):
 def test_small_rounded_totals_and_a_remark_that_nothing_sets_apart(load, rows, records):
     loaded = load("a,b,n\n" + rows.replace(" ", "\n").replace("_", " "), KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == records
+
+
+@pytest.mark.known_issue("file-66")
+def test_a_payout_on_the_day_of_its_charges_is_a_record(load):
+    rng, text = random.Random(0), "date,type,customer,amount\n"
+    for day in range(1, 5):
+        amounts = [round(rng.uniform(3, 200), 2) for _ in range(4)]
+        text += "".join(f"2026-01-0{day},charge,Ann,{amount}\n" for amount in amounts)
+        text += f"2026-01-0{day},payout,,{sum(amounts):.2f}\n"
+    assert isinstance(load(text, KEYLESS), list)

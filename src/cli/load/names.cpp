@@ -55,6 +55,24 @@ std::string signs_of(std::string_view heading) {
   return signs;
 }
 
+// As "Q1.11" and "Q11.1" do, which have the same digits.
+bool differ_in_numbers(std::string_view one, std::string_view other) {
+  const auto numbers_in = [](std::string_view text) {
+    std::vector<std::string_view> numbers;
+    while (!text.empty()) {
+      if (is_digit(text[0])) {
+        numbers.push_back(take_digits(text));
+      } else {
+        text.remove_prefix(1);
+      }
+    }
+    return numbers;
+  };
+  const auto ours = numbers_in(one);
+  const auto theirs = numbers_in(other);
+  return ours.size() == theirs.size() && ours != theirs;
+}
+
 // None unless it begins with three of the letters A to Z.
 std::optional<size_t> start_of(std::string_view text) {
   if (text.size() < 3 || !std::ranges::all_of(text.substr(0, 3), absl::ascii_isalpha)) return {};
@@ -119,6 +137,7 @@ std::string ColumnNames::resolve(std::string_view heading, bool keep_case) const
   const std::string* alike = nullptr;
   for (const std::string& name : known_) {
     if (fold_name(name) != folded || (alike != nullptr && *alike == name)) continue;
+    if (differ_in_numbers(name, heading)) continue;
     if (alike != nullptr) {
       throw Error(ErrorCode::kInvalidInput,
                   "\"{}\" may be the column '{}' or '{}'; spell it as one of them", heading, *alike,
@@ -143,6 +162,7 @@ std::vector<std::string> ColumnNames::name_all(const std::vector<std::string>& h
     if (name.empty()) name = unnamed(i);
     for (size_t other = 0; other < headings.size(); ++other) {
       if (other == i || left_out[other] || folded[other] != folded[i]) continue;
+      if (differ_in_numbers(headings[other], headings[i])) continue;
       if (!together(i, other)) {
         if (other < i && std::ranges::count(known_, name) == 0) name = names[other];
       } else if (headings[other] == name && keep_case && is_column_name(headings[i])) {

@@ -257,12 +257,12 @@ void RowFile::check_for_bare_totals(const Survey& survey) const {
   if (std::ranges::all_of(lines, is_left_out)) return;
   const uint64_t first = *std::ranges::find_if_not(lines, is_left_out);
   throw blame(LineError(
-      first, fmt::format("this looks like a row of totals, since it has a gap or such a word, and "
-                         "holds the sum of "
-                         "other rows; give the lines of all totals, as in --totals {}, or "
-                         "say --totals {} if all rows are records",
-                         lines_to_give(options_.totals_lines, lines, !at_end),
-                         option_to_load(options_.totals_lines))));
+      first,
+      fmt::format("this looks like a row of totals, since it has a gap or such a word, and holds "
+                  "the sum of other rows; say --totals {} if all rows are records, as payments "
+                  "are, or give the lines of all totals, as in --totals {}, to leave them out",
+                  option_to_load(options_.totals_lines),
+                  lines_to_give(options_.totals_lines, lines, !at_end))));
 }
 
 std::vector<std::string> RowFile::notes(const Survey& survey) const {
