@@ -25,4 +25,8 @@ The tests are in `tests/system/test_many_ranges.py`. They allow turns of 0.1 s, 
 Both calls now go through `range_room.h`, which counts 16 copies of what a key has beyond 16 bytes. Cuts that are only suggested are thinned evenly to fit, so no restore is refused.
 Tests: `test_long_keys_leave_room_for_fewer_ranges` and `test_a_restore_makes_no_more_cuts_than_fit_the_memory`.
 
+**A layout that could not be sent.** The same tester made 35,000 ranges with keys of 4,008 bytes on a node of 6 GiB. After a restart it never joined, since a node gets the whole layout in one message of at most 256 MiB.
+Presplits now stop at half of that. Test: `test_presplits_stop_before_the_layout_outgrows_a_message`. Sending the layout in parts would remove the cause, and was not tried. Ordinary splits are not counted against the bound,
+and neither are presplits that are under way on other nodes.
+
 **Left.** Dropping a table of 100,000 ranges takes turns of 0.1 to 0.2 s, and so does planning a job on it. Both are one pass over ordered maps, which would have to be shared with another thread.

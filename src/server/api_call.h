@@ -26,7 +26,8 @@ struct ApiContext {
   std::multiset<std::string> attempts;  // The Chunkwise-Attempt of each request under way.
   // For clients that name no writer. Reusing them keeps real writers in the log's memory.
   std::vector<BatchId> idle_writers;
-  uint64_t range_bytes_asked_for = 0;  // Of memory, by presplits that are under way.
+  uint64_t ranges_asked_for = 0;     // By presplits that are under way,
+  uint64_t cut_bytes_asked_for = 0;  // and the bytes of their keys.
 };
 
 // For the bodies of routes that take them with ApiCall::take_body. Throws kInvalidInput.

@@ -156,3 +156,13 @@ def test_a_restore_makes_no_more_cuts_than_fit_the_memory(start_cluster):
             body = json.dumps({"cuts": cuts}).encode()
             transport.call(Request("POST", f"/v1/tables/{name}/cut", body), 60, 60)
     assert 50_000 < cluster.status()["nodes"][0]["ranges"] < 55_000
+
+
+def test_presplits_stop_before_the_layout_outgrows_a_message(start_cluster):
+    cluster = start_cluster(1, node_memory_bytes="4G", **FIXED_RANGES)
+    cluster.connect().create_table("t", {"k": "str"}, "k")
+    keys = json.dumps([[f"{n:08}" + "x" * 4000] for n in range(17_000)]).encode()
+    request = Request("POST", "/v1/tables/t/presplit", keys, {"ranges": 17_000})
+    with contextlib.closing(transport_to(cluster, 0)) as transport:
+        with pytest.raises(chunkwise.LimitExceeded, match=r"room for 16\d\d\d ranges"):
+            transport.call(request, 60, 60)

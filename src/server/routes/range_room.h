@@ -1,4 +1,5 @@
-// Keeps the ranges that clients ask for within the nodes' memory. For the node's thread only.
+// Keeps the ranges that clients ask for within the nodes' memory, and within what a node can be
+// sent when it starts. For the node's thread only.
 #pragma once
 
 #include "server/api_call.h"

@@ -205,8 +205,8 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
   if (const uint64_t room = room_for_ranges(call.context, table.id, cuts);
       cuts.size() >= room && call.number("ranges") && !table.first_write) {
     throw Error(ErrorCode::kLimitExceeded,
-                "node_memory_bytes ({} MiB) leaves room for {} ranges of {}, not {}; ask for "
-                "fewer, or raise it",
+                "node_memory_bytes ({} MiB) and the limit on all ranges together leave room for {} "
+                "ranges of {}, not {}; ask for fewer",
                 call.context.env.memory().limit() >> 20, room, table.name, cuts.size() + 1);
   }
   co_await cut_within_room(call, table.id, std::move(cuts));
