@@ -66,7 +66,7 @@ void replace(py::handle function, PyCFunction body) {
 }
 
 // Exchanges each value with the one that its class has. So doing it again undoes it.
-void exchange(std::vector<Member>& members) {
+void exchange(std::vector<LibraryMember>& members) {
   for (auto& [owner, name, value] : members) {
     auto* const type = reinterpret_cast<PyTypeObject*>(owner.ptr());
     const py::handle all = type->tp_dict;
@@ -80,7 +80,7 @@ void exchange(std::vector<Member>& members) {
   }
 }
 
-void replace(std::vector<Member> members) {
+void replace(std::vector<LibraryMember> members) {
   exchange(members);
   undoings().emplace_back([members]() mutable { exchange(members); });
 }

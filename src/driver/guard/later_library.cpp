@@ -112,8 +112,8 @@ def __hash__(self):
 MEMBERS = [(_BaseNetwork, "__hash__", __hash__)]
 )";
 
-std::map<std::string_view, std::vector<Member>>& members_by_change() {
-  static auto& all = *new std::map<std::string_view, std::vector<Member>>;
+std::map<std::string_view, std::vector<LibraryMember>>& members_by_change() {
+  static auto& all = *new std::map<std::string_view, std::vector<LibraryMember>>;
   return all;
 }
 
@@ -136,9 +136,9 @@ void make_later_members() {
   define("network hash", "ipaddress", kNetworkHash);
 }
 
-std::vector<Member> later_members(std::string_view change) {
+std::vector<LibraryMember> later_members(std::string_view change) {
   const auto found = members_by_change().find(change);
-  return found == members_by_change().end() ? std::vector<Member>() : found->second;
+  return found == members_by_change().end() ? std::vector<LibraryMember>() : found->second;
 }
 
 }  // namespace chunkwise

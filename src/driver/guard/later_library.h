@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-struct Member {
+struct LibraryMember {
   py::object owner;  // A class.
   py::str name;
   py::object value;  // Null if the class lacks it.
@@ -19,6 +19,6 @@ struct Member {
 void make_later_members();
 
 // Empty if the change is not of this kind.
-std::vector<Member> later_members(std::string_view change);
+std::vector<LibraryMember> later_members(std::string_view change);
 
 }  // namespace chunkwise
