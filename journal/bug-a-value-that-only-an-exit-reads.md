@@ -13,7 +13,8 @@ that its value names. One inside a `try` keeps all state, as its handler may be 
 
 **Tried.** Keeping only what the next slice removes fails, since a store that is dropped in a later round hides the dependence. Keeping every collection in the slice would make `if key in seen: return t` hand back
 `seen` with its order. The first version missed loops with a list or an inner loop, as specialising drops idle reads before that analysis runs; it now runs first.
+A second tester then found the same in a `raise`'s cause, and in a class that is a local variable. Those now keep all state, as its arguments did.
 
-**Test.** `tests/differential/test_stop_records.py`: 17 kinds of state, 10 ways to end, each with and without specialising.
+**Test.** `tests/differential/test_stop_records.py`: 17 kinds of state, 11 ways to end, each with and without specialising.
 
 **Cost.** Two more slices for a loop with an exit, as it is planned. Seventeen jobs that end early, such as the first duplicate or a running total that passes a limit, kept their modes and engines.

@@ -28,6 +28,7 @@ ENDINGS = {
     "return": "if t.seq == 211: return t.seq, got",
     "break": "if t.seq == 211: found = got; break",
     "raise": "if t.seq == 211: raise ValueError(got)",
+    "class": "kind = KeyError if got in (0, None) else OSError\nif t.seq == 211: raise kind('x')",
     "pair": "pair = (t.k, got); at = t.seq\nif at == 211: return pair",
     "either": "if t.seq < 9: got = 0\nif t.seq == 211: return got",
     "lazy": "each = (n for n in [got])\nif t.seq == 211: return list(each)",
@@ -74,3 +75,17 @@ def test_the_first_pair_that_passes_a_test(pairs, test, body):
     source = "from itertools import pairwise\ndef job(txns):\n  " + body.format(pairs, test)
     run = check(source, tables.awkward(), cuts=(3, 60))
     assert run.exception is None and "sequential" not in run.modes
+
+
+def test_the_cause_of_an_exception():
+    source = """
+        def job(txns):
+            last = 0
+            try:
+                for t in txns:
+                    got, last = last, t.seq
+                    if t.seq == 211: raise ValueError("x") from KeyError(got)
+            except ValueError as error:
+                return error.__cause__.args
+        """
+    assert check(source, tables.awkward(), cuts=(3, 60)).modes == {"parallel"}

@@ -100,7 +100,7 @@ void Lowerer::statement(const Node& node) {
     case Syntax::kReturn:
       return here_->on_return ? here_->on_return(value_or_none(node)) : return_in_driver(node);
     case Syntax::kRaise:
-      return raise(node.child("exc"), [&] {
+      return raise({node.child("exc"), node.child("cause")}, [&] {
         if (node.child("exc") == nullptr) {
           if (here_->handling.empty()) throw Unsupported{"a bare raise outside except"};
           return here_->handling.back();
@@ -117,7 +117,7 @@ void Lowerer::statement(const Node& node) {
       });
     case Syntax::kAssert:
       return when(condition(node.at("test")), {}, [&] {
-        raise(node.child("msg"), [&] {
+        raise({node.child("msg")}, [&] {
           Arguments message;
           if (node.child("msg") != nullptr) message.prepend(expression(node.at("msg")));
           return emit_call(Op::kCallLibrary, "builtins.AssertionError", message).reg;
@@ -164,14 +164,17 @@ void Lowerer::return_in_driver(const Node& node) {
 }
 
 // Where nothing in the loop can catch it, the driver may as well build the exception too.
-void Lowerer::raise(const Node* detail, const std::function<Register()>& exception) {
+void Lowerer::raise(std::initializer_list<const Node*> details,
+                    const std::function<Register()>& exception) {
   if (out_->try_depth() > 0 || function_ != program_.body) {
     return out_->effect({.op = Op::kRaise, .arguments = {exception()}});
   }
-  if (detail != nullptr) {
+  for (const Node* detail : details) {
+    if (detail == nullptr) continue;
     walk(*detail, [&](const Node& node) {
-      const bool is_class = node.role == "func" && node.parent == detail;
-      stop_reads_state_ = stop_reads_state_ || (node.kind == Syntax::kName && !is_class);
+      if (node.kind != Syntax::kName) return true;
+      const bool is_callee = node.role == "func" && node.parent == detail;
+      stop_reads_state_ |= !is_callee || owner_of(node.word("id"), *here_->function) != nullptr;
       return true;
     });
   }

@@ -151,7 +151,8 @@ class Lowerer {
   void loop_body(const Node& node, Activation::Loop exits);
 
   void return_in_driver(const Node& node);
-  void raise(const Node* detail, const std::function<Register()>& exception);
+  void raise(std::initializer_list<const Node*> details,
+             const std::function<Register()>& exception);
 
   // lower_try.cpp
   bool in_try(const Node& statement) const;
