@@ -8,6 +8,8 @@
 
 **Fix.** If every value may be a list and another column has decimal points, the load stops. One such as `2,05` or `-1,5` settles it. Stopping at files with semicolons too refused ordinary ones of the tests.
 
+**Cost.** A file with tabs or commas that has `12,50` in one column and `1.5` in another may need `--type`.
+
 **Still open.** Without such a column, the file is what a German spreadsheet saves with commas between its fields. And `101,102,103` is how thousands are written.
 
 **Tests.** `test_commas_beside_a_column_with_decimal_points_may_be_those_of_lists` in `tests/system/test_load_columns.py`. The next is an expected failure.

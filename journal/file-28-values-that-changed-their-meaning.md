@@ -34,6 +34,8 @@ Each text has two readings, so the load now stops and names `--type`. None of th
 
 A `decimal` column keeps `3.10` as written, and takes it unasked.
 
-**Cost.** Evening times without seconds in an American zone need `--type`, and so do unpadded dotted dates that all fall before the tenth of their months. The random files of `test_round_trips.py` have neither.
+**Cost.** Evening times without seconds in an American zone need `--type`, as a daily close at `16:00-05:00` does, and so do unpadded dotted dates that all fall before the tenth of their months.
+So do amounts for a `float` column that have `4.10` beside `4.9` and nothing else to tell them by. A tester (a model) met all three. They are kept, since the other reading changed values with status 0.
+The random files of `test_round_trips.py` have neither.
 `test_versions_that_begin_with_a_year_are_no_dates` and the four below it in `tests/system/test_load_columns.py` show it.
 The first reading of 2 million rows took 0.67 to 0.75 s for 0.68 to 0.74 s (`--dry-run`, three cores of a busy machine, four runs each in turn).

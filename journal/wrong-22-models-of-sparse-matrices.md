@@ -11,7 +11,7 @@ It takes two such features, since a dense flag may matter only when it is missin
 At first any such split ruled it out, so a column of ratings hid the training. A job could also catch the refusal, which now ends it as a guard's does.
 
 Another independent tester (a model) found that feature names, or a scaler before the trees, hid it too. Names were taken for proof of a frame, which now takes types as well. The splits were compared with those of a 1, and now with those of what
-the scalers make of it. Behind a scaler that moves zeros, the rows were dense. `test_sparse_one_hot_columns_that_have_names_or_are_scaled` shows it.
+the scalers make of it too. Both are needed, since a `MaxAbsScaler` makes a 1 of any weight. Behind a scaler that moves zeros, the rows were dense. `test_sparse_one_hot_columns_that_have_names_or_are_scaled` shows it.
 
 **Still open.** A sparse matrix that was given both names and types passes for a frame. A sparse matrix of other numbers has splits like those of dense columns with NaN, whose zeros are real. A `StandardScaler` on `float16` is refused before trees, whose splits then have few bits. Before a linear model
 its only trace is a short sum, which `float64` readings in sixteenths have too, and their rows are alike as well.

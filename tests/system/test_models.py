@@ -543,6 +543,18 @@ def test_sparse_one_hot_columns_that_have_names_or_are_scaled(method, way):
     assert abs(theirs - list(map(score, rows.tolist()))).max() < 1e-6
 
 
+def test_sparse_one_hot_columns_that_are_scaled_to_one():
+    kinds = numpy.random.default_rng(0).integers(0, 8, 1000)
+    rows = 0.25 * numpy.eye(8)[kinds]
+    last = xgboost.XGBRegressor(tree_method="hist", **XGB)
+    trained = pipeline.make_pipeline(scaling.MaxAbsScaler(), last)
+    trained.fit(pytest.importorskip("scipy.sparse").csr_matrix(rows), kinds)
+    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
+        chunkwise.model(trained)(rows[0].tolist())
+    ours = list(map(chunkwise.model(trained.fit(rows, kinds)), rows.tolist()))
+    assert abs(trained.predict(rows) - ours).max() < 1e-6
+
+
 def test_the_example_notebook_runs(monkeypatch, tmp_path):
     """Its own cells check the alerts against pandas and XGBoost."""
     nbclient, nbformat = map(pytest.importorskip, ["nbclient", "nbformat"])

@@ -71,7 +71,8 @@ def _look_exact(trees: list[dict[str, Any]]) -> bool:
 def _cuts_of_a_flag(one: float) -> tuple[set[float], set[float]]:
     """Those that part `one`, however a scaler rounds it, from missing values and from zeros."""
     single = to_float32(one)
-    ones = next_float32(single, -1), single, next_float32(single, 1)
+    # A MaxAbsScaler makes a 1 of any weight.
+    ones = next_float32(single, -1), single, next_float32(single, 1), 1.0
     beyond = {
         to_float32(each + side * to_float32(each + to_float32(gap)))
         for each in ones

@@ -43,7 +43,7 @@ bool is_totals_word(std::string_view word) {
       "totale",         "totales",       "totaux",   "totalt",    "soustotal",   "somme",
       "suma",           "summa",         "razem",    "celkem",    "toplam",      "итого",
       "всего",          "合计",          "合計",     "总计",      "総計",        "小计",
-      "小計",           "합계",          "ergebnis"};
+      "小計",           "합계"};
   return words.contains(word);
 }
 
