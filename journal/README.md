@@ -383,6 +383,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
 - [A `try` saw the errors of a model inside a sort key or a recursive helper](bug-try-around-a-function-that-is-not-inlined.md)
 - [A count of Decimals, changed keyword defaults, and a cached function's table](bug-counts-defaults-and-cached-tables.md)
+- [A total that a handler or a sort key added to was lost](bug-a-handlers-total-was-lost.md)
 - [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
 
 ## Bugs: methods and decisions

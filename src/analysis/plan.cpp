@@ -75,6 +75,24 @@ std::string find_stateful_factory(const Loop& loop) {
                                    loop.names_of(used)));
 }
 
+// The driver replays a log on copies of the variables. But there a live function that is called as
+// a value, or as a special method, is the job's own, and uses the real ones. These would differ.
+IndexSet rebound_under_live_calls(const Loop& loop, const Inference& inference) {
+  IndexSet in_live_functions;
+  IndexSet in_indirect_calls;
+  for (const Function& function : loop.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      const auto found = inference.behaviours.find(&step);
+      if (found == inference.behaviours.end()) return;
+      const IndexSet used = found->second.loads | found->second.stores;
+      if (function.is_live) in_live_functions.merge(used);
+      if (found->second.runs_job_code && step.op != Op::kCallFunction)
+        in_indirect_calls.merge(used);
+    });
+  }
+  return in_live_functions & in_indirect_calls & inference.rebound;
+}
+
 const Instruction* find_certain_stop(const Loop& loop) {
   for (const Instruction& statement : loop.body().body) {
     if (statement.op == Op::kStop && !statement.name.empty()) return &statement;
@@ -287,6 +305,13 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
     return needs_filled(loop, whole);
   }
   Classification classes = classify(loop, preferences);
+  if (const IndexSet shared = rebound_under_live_calls(loop, inference) & classes.split.logged;
+      !shared.empty()) {
+    return sequential(
+        at(loop.line, fmt::format("a function that is used as a value reads or assigns {}, which "
+                                  "the loop changes; call it by its name",
+                                  loop.names_of(shared))));
+  }
   separate_zero_addends(classes.split.loop);
   if (loop.group && !((loop.group->state & inference.written) - classes.carried).empty()) {
     return sequential(at(loop.line, "its groups depend on one another"));
