@@ -384,6 +384,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A `try` saw the errors of a model inside a sort key or a recursive helper](bug-try-around-a-function-that-is-not-inlined.md)
 - [A count of Decimals, changed keyword defaults, and a cached function's table](bug-counts-defaults-and-cached-tables.md)
 - [A total that a handler or a sort key added to was lost](bug-a-handlers-total-was-lost.md)
+- [A key function of `max` ended a job with "two rows have the same key"](bug-logs-joined-by-an-inlined-function.md)
 - [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
 
 ## Bugs: methods and decisions

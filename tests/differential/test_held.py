@@ -97,3 +97,30 @@ def ids_and(rest):
 )
 def test_zip_and_update_leave_a_large_list_in_the_cluster(rest):
     assert_nothing_came_to_the_driver(run_held(ids_and(rest), tables.awkward()))
+
+
+def test_an_inlined_key_folds_one_container_and_logs_another():
+    source = """
+        from collections import defaultdict
+        class Total:
+            def __init__(self, n=0):
+                self.n = n
+                self.top = 0
+        def job(txns):
+            nested, totals, seen = defaultdict(dict), {}, {5}
+            def score(p):
+                seen.add(p // 3)
+                totals.setdefault(p, Total()).n += p
+                return p % 5
+            for t in txns:
+                best = max([t.account, 1], key=score)
+                try:
+                    if t.seq % 7 in nested:
+                        nested[t.seq % 7].pop(t.seq % 7, 0)
+                except ZeroDivisionError:
+                    seen.discard(t.seq)
+            return len(totals), totals[5].n
+    """
+    rows = [{"account": i // 4, "seq": i % 4} for i in range(300)]
+    table = tables.Table({"account": "int", "seq": "int"}, ["account", "seq"], rows)
+    assert check(source, table, cuts=[40], thresholds=[0]).passes

@@ -152,7 +152,8 @@ IndexSet variables_in(const Function& function) {
 
 std::vector<Log> find_logs(const Split& split, const IndexSet& state, const IndexSet& excluded) {
   const Loop& loop = split.loop;
-  const IndexSet hidden = hidden_state(loop, state);
+  // Code that calls a function is logged, with all that the function uses. So no fold has a part.
+  const IndexSet hidden = hidden_state(loop, state & split.logged);
   struct Part {
     IndexSet sinks;
     IndexSet variables;
@@ -162,7 +163,9 @@ std::vector<Log> find_logs(const Split& split, const IndexSet& state, const Inde
     const Function& handler = loop.program.functions[loop.program.sinks[sink].handler];
     // That of a Log::has_entries takes nothing.
     if (handler.parameters < loop.program.sinks[sink].keys) continue;
-    Part part{{sink}, (variables_in(handler) & state) | hidden};
+    Part part{{sink}, variables_in(handler) & state};
+    const bool is_fold = !part.variables.empty() && !part.variables.intersects(split.logged);
+    if (!is_fold) part.variables.merge(hidden);
     std::erase_if(parts, [&](const Part& other) {
       if (!other.variables.intersects(part.variables)) return false;
       part.sinks.merge(other.sinks);

@@ -222,16 +222,13 @@ std::vector<Operand> Lowerer::unpack(const Operand& value, Nodes targets) {
 }
 
 std::vector<Operand> Lowerer::unpack(const Operand& value, uint32_t count) {
-  Operand all;
-  const auto take = [&](const Operand& source) {
-    all = Operand::in(out_->value({.op = Op::kUnpack, .arguments = {reg(source)}, .index = count}));
-  };
+  Operand source = value;
   if (value.form == Form::kGenerator) {
-    // CPython takes only one item too many.
-    stop_on("builtins.BaseException", [&] { take(call_helper("to_list", {value})); });
-  } else {
-    take(value);
+    source = may_be_caught() ? call_helper("to_unpack", {value, Operand::constant(py::int_(count))})
+                             : call_helper("to_list", {value});
   }
+  const Operand all =
+      Operand::in(out_->value({.op = Op::kUnpack, .arguments = {reg(source)}, .index = count}));
   std::vector<Operand> parts;
   for (uint32_t i = 0; i < count; ++i) {
     parts.push_back(subscript(all, Operand::constant(py::int_(i))));

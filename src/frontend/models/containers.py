@@ -91,6 +91,16 @@ def to_list(iterable: Items, /) -> list[Any]:
     return items
 
 
+def to_unpack(iterable: Items, count: int) -> list[Any]:
+    """What unpacking takes: at most one item too many."""
+    items = []
+    for item in iterable:
+        items.append(item)
+        if len(items) > count:
+            break
+    return items
+
+
 def gather_some(iterable: Items, limit: int | None) -> tuple[list[Any], int]:
     """The first `limit` items, and how many there are in all."""
     items: list[Any] = []
