@@ -28,8 +28,10 @@ def pytest_xdist_make_scheduler(config, log):
 def pytest_collection_modifyitems(items):
     """`known_issue(name)` marks a test that shows an open bug of the README's "Known issues".
 
-    It must fail, so that a fix shows, unless `race=True` says that it cannot force its race."""
+    It must fail, so that a fix shows, unless `race=True` says that it cannot force its race.
+    With `raises`, any other exception fails the test."""
     for item in items:
         for issue in item.iter_markers("known_issue"):
             strict = not issue.kwargs.get("race", False)
-            item.add_marker(pytest.mark.xfail(reason=issue.args[0], strict=strict))
+            raises = issue.kwargs.get("raises")
+            item.add_marker(pytest.mark.xfail(reason=issue.args[0], strict=strict, raises=raises))
