@@ -130,7 +130,7 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     for change, (users, has_it) in _LATER_CHANGES.items():
         if any(is_reached(user) for user in users.split()):
             if has_it():
-                packer.units.add_independent(packer.home, f"{SUPPORT}.follow_change({change!r})")
+                packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
         if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"

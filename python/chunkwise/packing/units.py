@@ -37,9 +37,15 @@ class Units:
     def __init__(self) -> None:
         self._openings: dict[str, _Unit] = {}  # The first unit of each module.
         self._rest: list[_Unit] = []
+        self._settings: list[str] = []
 
     def open(self, module: str) -> None:
         self._openings.setdefault(module, _Unit(module, VALUES_FILENAME))
+
+    def add_setting(self, module: str, statement: str) -> None:
+        """For a statement that changes the library, and so comes before any value is built."""
+        self.open(module)
+        self._settings.append(statement)
 
     def add_independent(self, module: str, statement: str) -> None:
         """For a statement that needs nothing of the job's. These all run first."""
@@ -66,7 +72,12 @@ class Units:
         return list(self._openings)
 
     def to_json(self) -> list[dict[str, str]]:
-        return [unit.to_json() for unit in (*self._openings.values(), *self._rest)]
+        units = [*self._openings.values(), *self._rest]
+        if self._settings:
+            units.insert(0, _Unit(units[0].module, VALUES_FILENAME))
+            for statement in self._settings:
+                units[0].append(statement)
+        return [unit.to_json() for unit in units]
 
     def _last(self) -> tuple[str, str] | None:
         return (self._rest[-1].module, self._rest[-1].filename) if self._rest else None
