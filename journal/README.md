@@ -258,6 +258,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: found while those were fixed
 
+- [A global set of IP networks lost its members](bug-networks-were-hashed-before-the-change.md)
+- [A stand-in freed itself](bug-a-stand-in-freed-itself.md)
 - [A small operand copied a large set](bug-a-small-operand-copied-a-large-set.md)
 - [A value that only an exit reads was stale](bug-a-value-that-only-an-exit-reads.md)
 - [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)

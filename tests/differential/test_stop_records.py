@@ -89,3 +89,18 @@ def test_the_cause_of_an_exception():
                 return error.__cause__.args
         """
     assert check(source, tables.awkward(), cuts=(3, 60)).modes == {"parallel"}
+
+
+@pytest.mark.parametrize("limit", [0, 999])
+def test_a_search_of_a_dict_that_a_list_of_rules_has_filled(limit):
+    source = """
+        def job(txns, limit):
+            last = {}
+            def note(t): last[t.k] = t.x
+            def ignore(t): pass
+            rules = [note, ignore]
+            for t in txns:
+                for rule in rules: rule(t)
+            return any(x > limit for k, x in last.items())
+        """
+    check(source, tables.awkward(), cuts=[60], thresholds=[0], limit=limit)

@@ -35,6 +35,7 @@ py::object borrowed(py::handle object) {
 py::object StandIn::make(py::object original, std::shared_ptr<Remote> remote, std::string name) {
   py::object object = NativeType<StandIn>::make({std::move(original), std::move(name)});
   StandIn& self = NativeType<StandIn>::of(object.ptr());
+  self.object_ = object;
   self.remote_ = std::move(remote);
   current_run().stand_ins.insert(&self);
   return object;
@@ -127,6 +128,8 @@ void StandIn::catch_up(std::shared_ptr<Remote> remote) {
 }
 
 void StandIn::replace(std::shared_ptr<Remote> remote) {
+  // What it lets go of may be all that holds it, as a put-off loop does through a function's cell.
+  const py::object alive = borrowed(object_);
   catch_up(std::move(remote));
   known_.clear();
   ahead_ = {};

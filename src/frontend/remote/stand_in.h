@@ -84,6 +84,7 @@ class StandIn {
   bool fetch(std::span<const py::object> keys);
   void apply_overlay();
 
+  py::handle object_;  // The one that this is in.
   py::object original_;
   std::string name_;
   std::shared_ptr<Remote> remote_;
