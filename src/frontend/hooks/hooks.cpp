@@ -155,8 +155,9 @@ bool ends_with_value(py::handle iterator) {
   if (function == nullptr || function->kind != Syntax::kFunctionDef) return false;
   bool returns = false;
   walk(*function, [&](const Node& node) {
-    returns |= node.kind == Syntax::kReturn && node.child("value") != nullptr &&
-               &node.enclosing_scope() == function;
+    const Node* const value = node.kind == Syntax::kReturn ? node.child("value") : nullptr;
+    returns |=
+        value != nullptr && value->constant.ptr() != Py_None && &node.enclosing_scope() == function;
     return !returns;
   });
   return returns;
