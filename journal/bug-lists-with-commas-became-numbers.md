@@ -6,9 +6,9 @@
 
 **Cause.** A column that only decimal commas fit was judged alone.
 
-**Fix.** If every value may be a list and another column has decimal points, the load stops. One such as `2,05` or `-1,5` settles it. Stopping at files with semicolons too refused ordinary ones of the tests.
+**Fix.** If every value may be a list and another column has decimal points, the load stops. One such as `2,05` or `-1,5` settles it. That is only for files with commas between their fields: with semicolons or tabs it refused ordinary ones.
 
-**Cost.** A file with tabs or commas that has `12,50` in one column and `1.5` in another may need `--type`.
+**Cost.** Such a file that has `12,50` in one column and `1.5` in another may need `--type`.
 
 **Still open.** Without such a column, the file is what a German spreadsheet saves with commas between its fields. And `101,102,103` is how thousands are written.
 

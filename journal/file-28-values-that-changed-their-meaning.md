@@ -24,18 +24,12 @@ The same tester found that 15 of 40 plain files of stock moves were refused, sin
 
 ## Three that stayed open at first
 
-Each text has two readings, so the load now stops and names `--type`. None of these rules picks a reading.
+A table's `float` column took `3.9` and `3.10` for numbers. The load now stops and names `--type` wherever a new table would have kept the column as text. A `decimal` column keeps `3.10` as written, and takes it unasked.
+The price is that amounts with `4.10` beside `4.9`, and no fraction such as `.05` or `.50`, need that option. `test_versions_for_a_float_column_of_a_table_stop_the_load` shows it.
 
-| how it showed | it stops if | what settles it |
+**Still open.** Two rules were tried and undone, since a tester (a model) showed that they stopped ordinary files. Each bug has an expected failure.
+
+| bug | the load stopped if | which also stopped |
 |---|---|---|
-| night shifts, as `2026-01-05 22:00-06:00`, loaded as times in Chicago | every value of the load could be a shift of up to 16 hours, or of 24 | one with seconds, a `T`, or an end that is further off |
-| versions such as `2024.1.3` loaded as dates | every value of the load has the year first, dots, and a last part of one digit | one such as `2024.1.15` or `2024.01.03`, or dates in the table |
-| a table's `float` column took `3.9` and `3.10` for numbers | a new table would have kept the column as text | a fraction such as `.05` or `.50`; JSON |
-
-A `decimal` column keeps `3.10` as written, and takes it unasked.
-
-**Cost.** Evening times without seconds in an American zone need `--type`, as a daily close at `16:00-05:00` does, and so do unpadded dotted dates that all fall before the tenth of their months.
-So do amounts for a `float` column that have `4.10` beside `4.9` and nothing else to tell them by. A tester (a model) met all three. They are kept, since the other reading changed values with status 0.
-The random files of `test_round_trips.py` have neither.
-`test_versions_that_begin_with_a_year_are_no_dates` and the four below it in `tests/system/test_load_columns.py` show it.
-The first reading of 2 million rows took 0.67 to 0.75 s for 0.68 to 0.74 s (`--dry-run`, three cores of a busy machine, four runs each in turn).
+| night shifts, as `2026-01-05 22:00-06:00`, load as times in Chicago | every value could be a shift of up to 16 hours | a daily close in New York, `16:00-05:00` |
+| versions such as `2024.1.3` load as dates | every value had the year first, dots, and a last part of one digit | the first days of months, `2025.1.1` |

@@ -17,8 +17,6 @@ constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 constexpr int kFirstUsualYear = 1500;
 constexpr int kLastUsualYear = 2200;
 constexpr int kWesternmostMinutes = 12 * 60;
-constexpr int kDayMinutes = 24 * 60;
-constexpr int kLongestShiftMinutes = 16 * 60;
 constexpr std::array<absl::string_view, 12> kMonths = {
     "january", "february", "march",     "april",   "may",      "june",
     "july",    "august",   "september", "october", "november", "december"};
@@ -100,9 +98,7 @@ class MomentReader {
     if (digits == 4) {
       moment_.year_first = true;
       year_ = day_;
-      const size_t day_digits = take_number(day_, 2);
-      moment_.may_be_version = mark == '.' && day_digits == 1 && text_.empty();
-      return day_digits > 0;
+      return take_number(day_, 2) > 0;
     }
     moment_.mark = mark;
     if (order == DateOrder::kMonthFirst) std::swap(day_, month_);
@@ -154,8 +150,6 @@ class MomentReader {
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
     if (is_like_a_time && hours * 60 + minutes > kWesternmostMinutes) return false;
     moment_.may_be_span = is_like_a_time && hours * 60 + minutes > minute_of_day_;
-    const int length = (hours * 60 + minutes - minute_of_day_ + kDayMinutes) % kDayMinutes;
-    moment_.may_be_shift = is_like_a_time && length <= kLongestShiftMinutes;
     moment_.offset_minutes = sign * (hours * 60 + minutes);
     moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;

@@ -248,14 +248,9 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
 void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column) {
   ask_for_type(file, column, column.fine_time, ColumnType::kTimestamp,
                "and a timestamp keeps no digits below a microsecond", "drop them");
-  const bool has_spans = 2 * column.span.count > column.values;
-  const auto has_only_shifts = [](auto part) {
-    return part.second->shift.count == part.second->values;
-  };
-  if (has_spans ||
-      (column.shift && std::ranges::all_of(parts_of(files_, column.name), has_only_shifts))) {
-    ask_for_type(file, column, has_spans ? column.span : column.shift, ColumnType::kTimestamp,
-                 "which may be a span of time", "take its end for an offset from UTC");
+  if (2 * column.span.count > column.values) {
+    ask_for_type(file, column, column.span, ColumnType::kTimestamp, "which may be a span of time",
+                 "take its end for an offset from UTC");
   }
   for (const auto& [each, part] : parts_of(files_, column.name)) {
     if (!part->off_utc) continue;
@@ -307,12 +302,6 @@ bool Inference::rewrites_dates(const std::string& name) {
   };
   const auto odd = std::ranges::find_if_not(parts, is_all_dates);
   if (odd == parts.end()) {
-    const auto has_only_versions = [](auto part) {
-      return part.second->dated_version.count == part.second->values;
-    };
-    if (stored_values == 0 && std::ranges::all_of(parts, has_only_versions)) {
-      throw ask(*spelled, spelled->second->dated_version, "which may be a date or a version");
-    }
     if (stored_values == 0 || stores_dates) return true;
     throw ask(*spelled, spelled->second->spelled_date,
               "but the table has other text than dates such as 2026-01-31 there");
@@ -342,7 +331,7 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
     spelling.decimal_mark = decimal_mark(file, column);
     check_numbers(file, column, type);
     if (spelling.decimal_mark == ',' && options_.decimal_mark.empty() && !column.has_no_list &&
-        file.rows.header().dialect.delimiter != ';' && shows_mark(file, kPoint)) {
+        file.rows.header().dialect.delimiter == ',' && shows_mark(file, kPoint)) {
       ask_for_type(file, column, column.list, type,
                    "which may be a list, since another column has decimal points",
                    "take its comma for a decimal mark");

@@ -34,10 +34,8 @@ struct Moment {
   bool cut_short = false;             // It had digits below a microsecond, other than zeros.
   std::optional<int> offset_minutes;  // If it names a zone.
   bool may_be_span = false;           // Its offset may be its end, as in "09:00-12:00".
-  bool may_be_shift = false;          // Also if that is on the next day, as in "22:00-06:00".
   bool year_first = false;
-  bool may_be_version = false;  // As "2024.1.3" may.
-  bool odd_year = false;        // It is centuries away, and no stand-in for an open end.
+  bool odd_year = false;  // It is centuries away, and no stand-in for an open end.
   char mark = 0;  // Between the day and the month, if both are numbers and come before the year.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };

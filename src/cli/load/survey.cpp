@@ -177,7 +177,6 @@ void ColumnSurvey::add_version(std::string_view text, uint64_t line) {
 void ColumnSurvey::add_time(const Moment& moment, std::string_view text, uint64_t line) {
   if (moment.cut_short) fine_time.add(text, line);
   if (moment.may_be_span) span.add(text, line);
-  if (moment.may_be_shift) shift.add(text, line);
   if (!moment.offset_minutes) without_zone.add(text, line);
   if (moment.offset_minutes.value_or(0) != 0) off_utc.add(text, line);
 }
@@ -195,7 +194,6 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
     spelled_date.add(text, line);
     if (moment->odd_year) odd_year.add(text, line);
   }
-  if (moment->may_be_version) dated_version.add(text, line);
   has_dotted_date |= moment->mark == '.';
   add_time(*moment, text, line);
   if (moment->short_year) {
@@ -223,8 +221,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
         &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
         &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
         &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::odd_year,
-        &ColumnSurvey::tenth_version, &ColumnSurvey::shift,        &ColumnSurvey::dated_version,
-        &ColumnSurvey::list}) {
+        &ColumnSurvey::tenth_version, &ColumnSurvey::list}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {

@@ -61,10 +61,8 @@ struct ColumnSurvey {
   Example fine_time;  // It has digits below a microsecond.
   Example off_utc;    // A time with an offset other than zero.
   Example without_zone;
-  Example span;           // Its offset may be its end.
-  Example shift;          // Even on the next day.
-  Example dated_version;  // Such as 2024.1.3.
-  Example odd_year;       // Among the spelled dates.
+  Example span;      // Its offset may be its end.
+  Example odd_year;  // Among the spelled dates.
   Example not_utf8;
   bool has_comma = false;
   bool has_no_list = false;  // A number such as 2,05 or -1.
