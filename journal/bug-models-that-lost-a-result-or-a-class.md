@@ -15,3 +15,5 @@ default keeps its own class.
 **Tests.** `near/models.txt`.
 
 **Cost.** Such calls, and `set.update(members, generator)` or `str.join(",", generator)` on a table, take their records in the driver. Written as `members.update(generator)`, they split.
+
+A second tester found that `return None` counted as a value, which made `next` on such a generator sequential. It no longer does.
