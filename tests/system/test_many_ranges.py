@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import statistics
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -19,9 +20,9 @@ pytestmark = pytest.mark.bursts(checks_its_own_stalls=True)
 MOST = 100_000
 
 
-def presplit(cluster, table, ranges):
+def presplit(cluster, table, ranges, node=0):
     keys = json.dumps([[n] for n in range(ranges)]).encode()
-    with contextlib.closing(transport_to(cluster, 0)) as transport:
+    with contextlib.closing(transport_to(cluster, node)) as transport:
         path = f"/v1/tables/{table.name}/presplit"
         transport.call(Request("POST", path, keys, {"ranges": ranges}), 60, 60)
 
@@ -166,3 +167,13 @@ def test_presplits_stop_before_the_layout_outgrows_a_message(start_cluster):
     with contextlib.closing(transport_to(cluster, 0)) as transport:
         with pytest.raises(chunkwise.LimitExceeded, match=r"room for 16\d\d\d ranges"):
             transport.call(request, 60, 60)
+
+
+@pytest.mark.known_issue("hang-10", race=True, raises=AssertionError)
+def test_presplits_through_several_nodes_share_one_limit(start_cluster):
+    cluster = start_cluster(3, node_memory_bytes="256M", **FIXED_RANGES)
+    tables = [cluster.connect().create_table(name, {"n": "int"}, "n") for name in "ab"]
+    with ThreadPoolExecutor() as pool:
+        calls = [pool.submit(presplit, cluster, tables[n], 30_000, n) for n in range(2)]
+    cluster.kill_all()
+    assert any(call.exception() for call in calls)
