@@ -139,6 +139,14 @@ TEST_F(RealEnvTest, OperationsOnOneFileKeepTheirOrder) {
   EXPECT_EQ(error_code_of([&] { run(disk.map("absent")); }), ErrorCode::kDiskFailure);
 }
 
+TEST_F(RealEnvTest, AListingStaysOutOfAVolumesLostAndFound) {
+  Disk& disk = env->disk();
+  run(disk.append("segments/lost+found/#12", "x"));
+  run(disk.append("segments/1", "x"));
+  EXPECT_THAT(run(disk.list("segments")),
+              testing::ElementsAre(testing::Field(&FileInfo::name, "segments/1")));
+}
+
 size_t descriptors_of(const fs::path& path) {
   return std::ranges::count_if(fs::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
     std::error_code closed_meanwhile;

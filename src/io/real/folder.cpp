@@ -233,6 +233,8 @@ std::vector<FileInfo> Folder::list(const std::string& folder) {
   if (!failure) hold_if_volume(folder);
   for (; !failure && entry != fs::recursive_directory_iterator(); entry.increment(failure)) {
     const fs::path& path = entry->path();
+    // The top of a volume has one, which only root may read.
+    if (path.filename() == "lost+found") entry.disable_recursion_pending();
     if (path.native().ends_with(posix::kPartialSuffix) || path == root_ / Reserve::kFile) continue;
     struct stat status{};
     if (stat(path.c_str(), &status) != 0 && errno != ENOENT) posix::fail("inspect", path);
