@@ -27,3 +27,12 @@ A new rule records that time too, if a second machine answers.
 **Tests.** `Retention.AJumpOfTheMachineThatHasMostVotersCountsOnlyOnceAnotherHasMadeIt` and `test_nodes_with_their_own_addresses_on_one_machine_have_one_clock`.
 
 **Cost.** The answer to `cluster.ask_time` has a second field. Where the only other machine is silent, asking takes 2 s. A rule that is set while that machine's clock is behind expires late until the clock is mended.
+
+## Containers with boot ids of their own
+
+**Found by** the tester (a model) of that fix. LXC and systemd-nspawn mount a random boot id into each container, so three of them on one machine counted as three clocks, and a jump deleted every record.
+It was shown with such a mount in a namespace, not with those programs.
+
+**Fix.** A boot id counts only if the kernel's own file gives it. Any other node may share its clock with all the rest. **Test.** The case `own_boot_ids` of the same test.
+
+**Cost.** A cluster that is all in such containers reckons like one on one machine: after a long stop its records expire late, until the rule is set again.

@@ -34,8 +34,11 @@ std::string_view host_of(std::string_view address) {
 // `readings` are the latest first.
 AgreedTime agreement_of(std::span<const ClockReading> readings, size_t majority) {
   AgreedTime agreed{readings[majority - 1].time};
-  const auto second = std::ranges::find_if(
-      readings, [&](const ClockReading& each) { return each.machine != readings.front().machine; });
+  const auto is_known = [](const ClockReading& each) { return each.machine != kUnknownMachine; };
+  const auto first = std::ranges::find_if(readings, is_known);
+  const auto second = std::find_if(first, readings.end(), [&](const ClockReading& each) {
+    return is_known(each) && each.machine != first->machine;
+  });
   if (second != readings.end()) agreed.of_two_machines = std::min(agreed.of_majority, second->time);
   return agreed;
 }

@@ -10,6 +10,9 @@
 
 namespace chunkwise {
 
+// The machine of a node that may share its clock with any other.
+inline constexpr std::string_view kUnknownMachine = "unknown";
+
 struct AgreedTime {
   int64_t of_majority = 0;                 // Most of the log's voters have reached it,
   std::optional<int64_t> of_two_machines;  // and two machines too, if that many have answered.

@@ -1,6 +1,8 @@
 #include "server/node.h"
 
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 
 #include <fstream>
 
@@ -62,10 +64,13 @@ Task<> found_and_stop(Env& env, StoreNode& store, Duration listen) {
                founded ? "the cluster is created" : "the cluster exists already");
 }
 
-// The same for all containers on a machine, as its time of day is.
+// The kernel's is the same for all containers on a machine, as its time of day is. Some containers
+// have a file of their own mounted over it, which says nothing about the machine.
 std::string boot_id() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
+  std::string id(kUnknownMachine);
+  struct statfs system{};
+  if (statfs(kPath, &system) == 0 && system.f_type == PROC_SUPER_MAGIC) std::ifstream(kPath) >> id;
   return id;
 }
 

@@ -127,9 +127,21 @@ def test_a_rule_that_is_set_through_a_node_whose_clock_is_behind_expires_on_time
         wait_until(lambda: len(list(table.scan())) == 1, 20, "an expiry")
 
 
+OWN_BOOT_ID = (
+    'id=/proc/sys/kernel/random; cat $id/uuid >"$0$$"'
+    ' && mount --bind "$0$$" $id/boot_id && exec "$@"'
+)
+
+
+@pytest.mark.parametrize("own_boot_ids", [False, True])
 def test_nodes_with_their_own_addresses_on_one_machine_have_one_clock(
-    nodes, tmp_path  # noqa: F811
+    nodes, tmp_path, own_boot_ids  # noqa: F811
 ):
+    if own_boot_ids:  # As LXC and systemd-nspawn give them.
+        container = ["unshare", "-m", "sh", "-c", OWN_BOOT_ID, str(tmp_path / "boot")]
+        if subprocess.run([*container, "true"]).returncode:
+            pytest.skip("this user cannot mount a file")
+        nodes.program = [*container, *nodes.program]
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
     subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
     nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
