@@ -20,6 +20,7 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kHandOverTimeout = 200ms;
+constexpr Duration kFoundingTimeout = 5s;
 
 Descriptor open_socket(const NodeOptions& options, const Credentials& credentials) {
   HostAndPort::parse(options.address);
@@ -93,9 +94,11 @@ class Node {
     tasks_.spawn(keep_records_once_joined(options));
   }
 
-  Task<> run_until_stopped() {
+  Task<> run_until_stopped(bool found) {
     co_await env_.reactor().wait_for_stop_signal();
     spdlog::info("stopping on a signal");
+    // --found is spent, so no later start could create the cluster.
+    if (found) co_await within(kFoundingTimeout, store_.ready());
     co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over()));
     co_await within(kHandOverTimeout, api_.flush_audit());
   }
@@ -172,7 +175,7 @@ void run_node(const NodeOptions& options) {
   }
   Node node(env, options, settings, *found);
   try {
-    env.run(node.run_until_stopped());
+    env.run(node.run_until_stopped(*found));
   } catch (const std::exception& error) {
     env.halt(error.what());
   }

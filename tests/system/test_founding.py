@@ -284,3 +284,13 @@ def test_new_credentials_installed_over_the_old_found_a_new_cluster(nodes, tmp_p
     nodes.wait_for_voters(1)
     nodes.write()
     assert "--found is ignored" not in nodes.log(0)
+
+
+def test_a_founder_that_is_stopped_at_once_has_created_its_cluster(nodes):
+    nodes.start(0, [], "--found")
+    while not any(nodes.folder.glob("keys0/founded-*")):
+        assert nodes.processes[0].poll() is None
+    nodes.processes[0].terminate()
+    nodes.processes[0].wait()
+    nodes.start(0, [], "--found")
+    nodes.write()
