@@ -8,4 +8,5 @@ Found by CI, where `test_clients_check_the_name_in_a_certificate` failed once. N
 
 **Fix.** A founder that gets a stop signal first finishes, for up to 5 s. **Test.** `test_a_founder_that_is_stopped_at_once_has_created_its_cluster`. **Cost.** That wait, in a first start only.
 
-**Left.** A kill or a power cut in that moment still spends `--found`. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history.
+**Left.** A kill or a power cut in that moment still spends `--found`, and so does a stop signal in the few milliseconds before the node handles signals. The test's first version sent its signal then,
+and failed with the fix too; it now waits for the handler. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history.
