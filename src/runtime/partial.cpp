@@ -109,7 +109,8 @@ Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bo
   // The options lead the arguments, so that a merge need not decode the live values.
   std::vector<SinkOptions> options;
   Decoder(code.arguments)(options);
-  if (options.size() != program.sinks.size()) {
+  const auto keeps_nothing = [](const SinkOptions& sink) { return sink.limit == 0; };
+  if (options.size() != program.sinks.size() || std::ranges::any_of(options, keeps_nothing)) {
     throw Error(ErrorCode::kCorrupt, "a round's arguments do not fit its program");
   }
   std::vector<Link> links;

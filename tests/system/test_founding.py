@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import signal
 import subprocess
 import time
 from pathlib import Path
@@ -289,8 +288,7 @@ def test_new_credentials_installed_over_the_old_found_a_new_cluster(nodes, tmp_p
 
 def test_a_founder_that_is_stopped_at_once_has_created_its_cluster(nodes):
     nodes.start(0, [], "--found")
-    status = Path(f"/proc/{nodes.processes[0].pid}/status")
-    while not int(status.read_text().split("SigCgt:")[1].split()[0], 16) >> signal.SIGTERM - 1 & 1:
+    while not any(nodes.folder.glob("keys0/founded-*")):
         assert nodes.processes[0].poll() is None
     nodes.processes[0].terminate()
     nodes.processes[0].wait()
