@@ -6,7 +6,10 @@ Found by CI, where `test_clients_check_the_name_in_a_certificate` failed once. N
 
 **Cause.** The record is made before the log, so that no crash can leave a cluster without one. A stop between the two ended the process at once.
 
-**Fix.** A founder that gets a stop signal first finishes, for up to 5 s. **Test.** `test_a_founder_that_is_stopped_at_once_has_created_its_cluster`. **Cost.** That wait, in a first start only.
+**Fix.** A node takes over the stop signals before it makes the record, and a founder that gets one first finishes, for up to 5 s.
+**Test.** `test_a_founder_that_is_stopped_at_once_has_created_its_cluster`, which signals as soon as the record exists. **Cost.** That wait, in a first start only.
 
-**Left.** A kill or a power cut in that moment still spends `--found`, and so does a stop signal in the few milliseconds before the node handles signals. The test's first version sent its signal then,
-and failed with the fix too; it now waits for the handler. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history.
+**What failed.** The first fix took over the signals only once the node ran, a few milliseconds after the record, and the test failed with it too. For a while the test waited for the handler
+instead. That hid the gap, so the test is back as it was.
+
+**Left.** A kill or a power cut in that moment still spends `--found`. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history.

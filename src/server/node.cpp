@@ -94,8 +94,8 @@ class Node {
     tasks_.spawn(keep_records_once_joined(options));
   }
 
-  Task<> run_until_stopped(bool found) {
-    co_await env_.reactor().wait_for_stop_signal();
+  Task<> run_until_stopped(Task<> stop_signal, bool found) {
+    co_await std::move(stop_signal);
     spdlog::info("stopping on a signal");
     // --found is spent, so no later start could create the cluster.
     if (found) co_await within(kFoundingTimeout, store_.ready());
@@ -158,9 +158,12 @@ void run_node(const NodeOptions& options) {
     std::ignore = capture(
         [&] { return FoundingRecord::of_seeds(options.credentials, options.address).claim(); });
   }
+  // Before --found is spent, so that a stop cannot come between that and the founding.
+  std::optional stop_signal = env.reactor().wait_for_stop_signal();
   const FoundingRecord record(options.credentials);
   Result<bool> found = capture([&] { return options.found && record.claim(); });
   if (!found) {
+    stop_signal.reset();  // Nothing is spent, so a signal may end the process.
     spdlog::info("this node will create the cluster and stop: {}", found.error().what());
     StoreNode store(env, options.seeds, settings.store);
     // A living cluster's leader calls out to the nodes that it misses.
@@ -175,7 +178,7 @@ void run_node(const NodeOptions& options) {
   }
   Node node(env, options, settings, *found);
   try {
-    env.run(node.run_until_stopped(*found));
+    env.run(node.run_until_stopped(std::move(*stop_signal), *found));
   } catch (const std::exception& error) {
     env.halt(error.what());
   }

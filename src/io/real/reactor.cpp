@@ -17,6 +17,14 @@ Duration thread_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+Task<> wait_for(std::unique_ptr<asio::signal_set> signals) {
+  Promise<> raised;
+  const Future<> future = raised.future();
+  signals->async_wait(
+      [raised = std::move(raised)](boost::system::error_code, int) mutable { raised.set(); });
+  co_await future;
+}
+
 }  // namespace
 
 // A descriptor that somebody else owns, known to Asio only while a task waits for it.
@@ -89,12 +97,7 @@ Task<> Reactor::wait(int descriptor, Readiness readiness) {
 }
 
 Task<> Reactor::wait_for_stop_signal() {
-  asio::signal_set signals(impl_->context, SIGTERM, SIGINT);
-  Promise<> raised;
-  const Future<> future = raised.future();
-  signals.async_wait(
-      [raised = std::move(raised)](boost::system::error_code, int) mutable { raised.set(); });
-  co_await future;
+  return wait_for(std::make_unique<asio::signal_set>(impl_->context, SIGTERM, SIGINT));
 }
 
 }  // namespace chunkwise

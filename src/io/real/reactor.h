@@ -25,7 +25,7 @@ class Reactor {
   enum class Readiness : uint8_t { kRead, kWrite };
   Task<> wait(int descriptor, Readiness readiness);
 
-  // Takes over SIGTERM and SIGINT, and waits for one.
+  // Takes over SIGTERM and SIGINT at once, and until the task is destroyed. It ends at the first.
   Task<> wait_for_stop_signal();
 
   // The most processor time that the thread has spent between two looks at its sockets and timers.
