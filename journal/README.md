@@ -258,6 +258,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: found while those were fixed
 
+- [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)
 - [A limit of zero crashed a merge](bug-a-limit-of-zero-crashed-a-merge.md)
 - [A founder that was stopped at once](bug-a-founder-was-stopped-at-once.md)
 - [A volume's lost+found kept a node from starting](bug-lost-and-found-stopped-a-start.md)

@@ -11,7 +11,7 @@ Leads of a developer (a model), left over from [a file error that was taken for 
 
 **Fix.** A folder that is a mount point when it is listed, as both are at each start, is held and compared like the top one. Every check of the files lists `intake/`; the seeded tests pass as they are.
 
-**Not covered.** A node that starts before its volume is mounted finds an empty folder, which it cannot tell from an emptied one.
+That left [a start before the volume is mounted](bug-a-node-started-before-its-volume.md).
 
 **Tests.** `test_nothing_is_written_where_a_volume_in_the_folder_was` and `test_an_intake_file_that_comes_back_is_read_without_a_write`. Both fail without the fix.
 

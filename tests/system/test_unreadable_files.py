@@ -320,6 +320,38 @@ def test_nothing_is_written_where_a_volume_in_the_folder_was(start_cluster, tmp_
         subprocess.run(unmount)
 
 
+@pytest.mark.parametrize("name", ["intake", "segments"])
+@pytest.mark.parametrize("comes_back", [True, False], ids=["mounted", "copied"])
+def test_a_start_waits_for_a_volume_in_the_folder(nodes, tmp_path, name, comes_back):  # noqa: F811
+    volume, point = tmp_path / "volume", tmp_path / "data0" / name
+    volume.mkdir()
+    point.mkdir(parents=True)
+    mount, unmount = ["mount", "--bind", volume, point], ["umount", "--lazy", point]
+    owned = Owned(nodes, 1)
+    nodes.kill(0)
+    shutil.copytree(point, volume, dirs_exist_ok=True)
+    if subprocess.run(mount).returncode:
+        pytest.skip("this user cannot mount a folder")
+    try:
+        owned.start()
+        with nodes.connect(0) as db:
+            db.table("t").load(rows(10, 10))
+            db.table("t").write(rows(20, 10))
+        nodes.kill(0)
+        subprocess.run(unmount, check=True)
+        owned.start()
+        owned.wait_for(f"{name} is not mounted")
+        if comes_back:
+            subprocess.run(mount, check=True)
+        else:
+            shutil.copytree(volume, point, dirs_exist_ok=True)
+            Path(f"{point}-is-a-volume").unlink()
+        with nodes.connect(0) as db:
+            assert ids(db.table("t")) == list(range(30))
+    finally:
+        subprocess.run(unmount)
+
+
 @pytest.mark.parametrize("stand_in", [False, True])
 def test_nothing_is_written_where_a_folder_was(start_cluster, stand_in):
     cluster = start_cluster(1)

@@ -27,6 +27,11 @@ bool is_data(const std::string& name) {
   return name.find('/') != std::string::npos;
 }
 
+// An empty file, without which a volume that is not yet mounted would look like an empty folder.
+fs::path volume_mark(fs::path folder) {
+  return folder += "-is-a-volume";
+}
+
 // The caller's next attempt then finds room.
 auto release_on_failure(const std::string& name, Reserve& reserve) {
   return absl::Cleanup([&reserve, may = !is_data(name), before = std::uncaught_exceptions()] {
@@ -228,6 +233,7 @@ std::vector<FileInfo> Folder::list(const std::string& folder) {
   fs::recursive_directory_iterator entry(root_ / folder, failure);
   if (failure == std::errc::no_such_file_or_directory) {
     require_absent(folder);
+    require_no_volume(folder);
     return files;
   }
   if (!failure) hold_if_volume(folder);
@@ -272,9 +278,21 @@ void Folder::hold_if_volume(const std::string& folder) {
   const auto opened = std::make_shared<Descriptor>(posix::open(path, O_RDONLY | O_DIRECTORY));
   struct statx status{};
   if (statx(opened->get(), "", AT_EMPTY_PATH, 0, &status) != 0) posix::fail("inspect", path);
-  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return require_no_volume(folder);
+  // A node must start on a full disk too, and the next listing tries again.
+  if (const fs::path mark = volume_mark(path); access(mark.c_str(), F_OK) != 0) {
+    std::ignore = capture([&] { posix::replace_file(mark, ""); });
+  }
   const std::lock_guard lock(mutex_);
   volumes_.try_emplace(folder, opened);
+}
+
+void Folder::require_no_volume(const std::string& folder) const {
+  const fs::path path = root_ / folder;
+  if (access(volume_mark(path).c_str(), F_OK) != 0) return;
+  throw Error(ErrorCode::kDiskFailure,
+              "the volume at {} is not mounted; mount it, or remove {} if it is gone for good",
+              path.string(), volume_mark(path).string());
 }
 
 void Folder::require_absent(const fs::path& name) const {

@@ -42,6 +42,7 @@ class Folder {
   // Throws unless the root, and each volume in it that has been listed, is still at its path.
   void require_root() const;
   void hold_if_volume(const std::string& folder);
+  void require_no_volume(const std::string& folder) const;  // Throws if one has been there.
   // For a name that was not found. Throws if it is only out of reach, on a volume that is away.
   void require_absent(const posix::Path& name) const;
 
