@@ -392,6 +392,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A total that a handler or a sort key added to was lost](bug-a-handlers-total-was-lost.md)
 - [A key function of `max` ended a job with "two rows have the same key"](bug-logs-joined-by-an-inlined-function.md)
 - [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
+- [A table matched no sequence pattern, and equalled nothing](bug-a-table-equalled-nothing.md)
+- [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
 
 ## Bugs: methods and decisions
 

@@ -87,11 +87,24 @@ PyObject* attribute(PyObject* record, PyObject* name) {
   return use_as_dict<kInDriver>(record, name);
 }
 
+bool are_reordered(py::handle type, py::handle other) {
+  const py::object names = type.attr("_fields");
+  const py::object other_names = other.attr("_fields");
+  return !names.equal(other_names) && py::set(names).equal(py::set(other_names));
+}
+
 template <bool kInDriver>
 PyObject* compare(PyObject* record, PyObject* other, int op) {
-  if ((op != Py_EQ && op != Py_NE) || !(PyDict_Check(other) || is_table_record(other))) {
-    return PyTuple_Type.tp_richcompare(record, other, op);
+  const auto as_tuples = [&] { return PyTuple_Type.tp_richcompare(record, other, op); };
+  if (op != Py_EQ && op != Py_NE) return as_tuples();
+  if (is_second_record(other) && Py_TYPE(other) != Py_TYPE(record)) {
+    return guarded([&] {
+      if (are_reordered(py::type::handle_of(record), py::type::handle_of(other)))
+        need_dicts(kInDriver);
+      return checked(as_tuples());
+    });
   }
+  if (!PyDict_Check(other) && !is_table_record(other)) return as_tuples();
   return guarded([&] {
     if (fields_of_second_record(record).equal(py::handle(other))) need_dicts(kInDriver);
     return py::bool_(op == Py_NE);
@@ -197,6 +210,18 @@ void watch_hashes(const RecordClass& first, py::handle named_tuple, bool in_driv
   if (columns.size() != names.size() || !std::ranges::all_of(columns, is_named)) return;
   watch_twin(first.type(), named_tuple, in_driver);
   watch_twin(named_tuple, first.type(), in_driver);
+}
+
+void watch_if_reordered(py::handle named_tuple, py::handle other) {
+  if (!are_reordered(named_tuple, other)) return;
+  watch_twin(named_tuple, other, true);
+  watch_twin(other, named_tuple, true);
+}
+
+bool has_reordered_twin(py::handle type) {
+  return is_second_record_class(type) &&
+         std::ranges::any_of(twin_of(type).others,
+                             [](const Twin* other) { return is_second_record_class(other->type); });
 }
 
 py::dict fields_of_second_record(py::handle record) {

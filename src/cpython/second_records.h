@@ -22,6 +22,12 @@ void make_second_record_class(py::handle named_tuple, bool in_driver);
 // hashing both kinds is a use as a dict too.
 void watch_hashes(const RecordClass& first, py::handle named_tuple, bool in_driver);
 
+// Two second tables may have the same columns in another order. Comparing their records, or hashing
+// both kinds, is then a use as a dict. Machine code and held collections go by position, and would
+// not notice, so such records stay in the driver.
+void watch_if_reordered(py::handle named_tuple, py::handle other);
+bool has_reordered_twin(py::handle type);
+
 py::dict fields_of_second_record(py::handle record);
 
 bool is_second_record_class(py::handle type);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "cpython/convert.h"
@@ -95,6 +96,10 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
   const py::object type = names.attr(class_name(table).c_str());
   make_second_record_class(type, true);
   watch_hashes(home.records, type, true);
+  for (const py::object& other : classes_) {
+    watch_if_reordered(type, other);
+  }
+  classes_.push_back(type);
   // So that the job's own pickles find the class by its qualified name.
   py::handle(PyModule_GetDict(names.ptr()))[kSecondTablesFile] = names;
   const py::object generator = names.attr(generator_name(table).c_str());
@@ -106,7 +111,9 @@ py::object SecondTables::open(const SecondTable& table, const std::string& modul
   py::object object = NativeType<Table>::make({.iterate = iterate});
   // A named tuple hashes by all its fields, and an equal record of the client's by its key.
   const py::object sent = from_support("scanned_columns");
-  if (sent && sent.contains(type.attr("_fields"))) require_second_tables_as_dicts();
+  const py::set columns(type.attr("_fields"));
+  const auto are_same = [&](py::handle others) { return columns.equal(py::set(py::iter(others))); };
+  if (sent && std::any_of(sent.begin(), sent.end(), are_same)) require_second_tables_as_dicts();
   if (has_second_tables_as_dicts()) {
     py::list records;
     for (const py::handle record : object) {

@@ -19,6 +19,7 @@ class SecondTables {
  private:
   struct Opened;
   std::vector<std::shared_ptr<Opened>> opened_;
+  std::vector<py::object> classes_;  // Of their records.
 };
 
 }  // namespace chunkwise

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/second_records.h"
 #include "frontend/place.h"
 
 namespace chunkwise {
@@ -396,6 +397,8 @@ std::string why_not_plain(py::handle type, const JobSource& source) {
   if (why.empty()) why = why_not_plain_value(type, source);
   if (why.empty() && inherits_reflected_operator(type)) why = "which inherits a reflected operator";
   if (why.empty() && hides_slot(type)) why = "which hides a slot of its base";
+  if (why.empty() && has_reordered_twin(type))
+    why = "whose columns another second table has in another order";
   if (why.empty()) return why;
   return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
 }

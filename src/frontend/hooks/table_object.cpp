@@ -158,6 +158,22 @@ PyObject* table_item(PyObject* self, Py_ssize_t index) {
   return table_subscript(self, py::int_(index).ptr());
 }
 
+// As a list of its items would. Lengths often decide, so that `txns == []` builds nothing.
+PyObject* compare_table(PyObject* self, PyObject* other, int relation) {
+  const bool are_tables = NativeType<Table>::is(other);
+  if (!are_tables && !PyList_Check(other)) Py_RETURN_NOTIMPLEMENTED;
+  return for_python([&]() -> py::object {
+    const bool has_own_rule = !are_tables && !PyList_CheckExact(other);
+    if ((relation == Py_EQ || relation == Py_NE) && !has_own_rule &&
+        (self == other || py::len(self) != py::len(other))) {
+      return py::bool_((self == other) == (relation == Py_EQ));
+    }
+    const py::object items = Table::as_list(self);
+    return checked(PyObject_RichCompare(
+        items.ptr(), are_tables ? Table::as_list(other).ptr() : other, relation));
+  });
+}
+
 // No handler of the job's may take this for an error that a list would raise too.
 PyObject* refuse_change(PyObject* name, PyObject* /*arguments*/, PyObject* /*keywords*/) {
   return for_python([&]() -> py::object {
@@ -294,9 +310,13 @@ py::object iterator_over(std::unique_ptr<RecordStream> stream) {
 }
 
 std::vector<PyType_Slot> Table::slots() {
-  return {slot(Py_tp_iter, iterate_table), slot(Py_sq_length, table_length),
-          slot(Py_sq_item, table_item), slot(Py_mp_subscript, table_subscript),
-          slot(Py_tp_getattro, attribute_of_table)};
+  return {slot(Py_tp_iter, iterate_table),
+          slot(Py_sq_length, table_length),
+          slot(Py_sq_item, table_item),
+          slot(Py_mp_subscript, table_subscript),
+          slot(Py_tp_getattro, attribute_of_table),
+          slot(Py_tp_richcompare, compare_table),
+          slot(Py_tp_hash, PyBaseObject_Type.tp_hash)};  // A cached function may be given it.
 }
 
 py::object Table::as_list(py::handle table) {
@@ -383,6 +403,8 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
                                                             .attr("Sequence")
                                                             .attr("register")(py::type::of(object_))
                                                             .release();
+  // What `match` asks for. Registering sets it only on mutable classes.
+  NativeType<Table>::type()->tp_flags |= Py_TPFLAGS_SEQUENCE;
   CW_CHECK(!the_run());
   the_run() = std::make_unique<TableRun>(
       TableRun{std::move(open), schema, source, banned, find_rare_feature(source, banned)});

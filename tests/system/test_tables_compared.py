@@ -1,0 +1,106 @@
+"""Tables match and compare as lists of `scan`'s records do, whatever the order of their columns."""
+
+import pytest
+
+import chunkwise
+
+HEAD = """
+import collections
+def shape(items):
+    match items:
+        case []:
+            return "empty"
+        case [only]:
+            return "one"
+        case [first, *_, last] if first.id > 0:
+            return last.id
+        case [first, *rest]:
+            return first.id, len(rest)
+def job(txns, ledger, bank, empty):
+    """
+WHOLE = """
+return shape(txns)
+return shape(ledger), shape(empty), shape(txns[1:])
+return txns == ledger, ledger != txns
+return txns == bank
+return ledger == bank, ledger == ledger
+return txns[:] == txns, txns == txns[:], txns != txns[:], txns == txns[::-1]
+return sorted(txns, key=lambda t: t.id) == txns
+return [t for t in txns if t.cents] == txns
+kept = [t for t in txns if t.cents]; return txns == kept, kept != txns
+return empty == [], txns == [], [] != ledger, txns == None, txns == tuple(txns)
+return txns > [], empty < txns, txns <= txns[:], ledger >= ledger[:5]
+return [txns] == [list(txns)], ledger in [[], list(ledger)]
+""".strip().splitlines()
+RECORDS = """
+theirs = {b.id: b for b in bank}; return sum(r != theirs[r.id] for r in ledger)
+theirs = {b.id: b for b in bank}; return [r.id for r in ledger if (r, 1) != (theirs[r.id], 1)]
+return sum(r == b for r, b in zip(ledger, bank))
+one = bank[7]; return [r.id for r in ledger if r == one]
+some = bank[:9]; return [r.id for r in ledger if r in some]
+return len(set(ledger) - set(bank)), len({*ledger, *bank})
+theirs = set(bank); return sum(r not in theirs for r in ledger)
+counts = collections.Counter(ledger); counts.update(bank); return len(counts)
+ours, theirs = list(ledger), list(bank); return sum(ours[t.id] == theirs[t.id] for t in txns)
+theirs = {b.id: b for b in bank}; return sum(r.cents - theirs[r.id].cents for r in ledger)
+""".strip().splitlines()
+
+
+@pytest.fixture(params=[100, 32000], ids=["held", "sent"])
+def tables(start_cluster, request):
+    db = start_cluster(1, workers=2, hold_above=request.param).connect()
+    made = {}
+    for name in ["txns", "ledger", "bank", "empty"]:
+        columns = {"bank": "id fee cents", "empty": "id"}.get(name, "id cents fee").split()
+        made[name] = db.create_table(name, dict.fromkeys(columns, "int"), "id")
+        if name != "empty":
+            made[name].load({"id": i, "cents": 7 * i + 1, "fee": 3} for i in range(1500))
+    made["bank"].write([{"id": 5, "cents": 3, "fee": 36}])  # The ledger's, by position.
+    return made
+
+
+def disagreeing(tables, bodies):
+    scanned = {name: list(table.scan()) for name, table in tables.items()}
+    others = {name: table for name, table in tables.items() if name != "txns"}
+    wrong = []
+    for body in bodies:
+        exec(HEAD + body, names := {})
+        ours = tables["txns"].run(chunkwise.Source(HEAD + body, "job"), **others)
+        if ours != names["job"](**scanned):
+            wrong.append(body)
+    return wrong
+
+
+def test_a_table_matches_and_compares_as_a_list(tables):
+    assert not disagreeing(tables, WHOLE)
+
+
+def test_records_of_two_second_tables_compare_by_name(tables):
+    assert not disagreeing(tables, RECORDS)
+
+
+def test_they_find_scanned_records_whose_columns_are_in_another_order(tables):
+    def job(txns, bank, known):
+        return [b.id for b in bank if b not in known]
+
+    known = set(tables["ledger"].scan())
+    assert tables["txns"].run(job, bank=tables["bank"], known=known) == [5]
+
+
+def test_they_stay_tuples_unless_they_are_compared(tables):
+    def job(txns, ledger, bank):
+        fees = sum(fee for _, _, fee in ledger), sum(fee for _, fee, _ in bank)
+        return fees, len(set(bank)), bank[5], sum(t.fee for t in txns)
+
+    submitted = tables["txns"].submit(job, {name: tables[name] for name in ["ledger", "bank"]})
+    assert submitted.result() == ((4500, 4533), 1500, (5, 36, 3), 4500)
+    assert submitted.receipt["passes"][-1]["mode"] == "parallel"
+
+
+@pytest.mark.known_issue("wrong-17")
+def test_records_whose_columns_have_other_names_differ(start_cluster):
+    db = start_cluster(1).connect()
+    ours, theirs = (db.create_table(name, {name: "int"}, name) for name in ["ours", "theirs"])
+    ours.write([{"ours": 1}])
+    theirs.write([{"theirs": 1}])
+    assert not ours.run(lambda _, ours, theirs: ours[0] == theirs[0], ours=ours, theirs=theirs)
