@@ -56,8 +56,10 @@ bool read_options(const Node& call, Shortlist& shortlist) {
 
 bool same_limit(const Node* left, const Node* right) {
   if (left == nullptr || right == nullptr || left->kind != right->kind) return false;
-  return left->kind == Syntax::kConstant ? left->constant.equal(right->constant)
-                                         : left->is_name(right->word("id"));
+  if (left->kind == Syntax::kConstant) return left->constant.equal(right->constant);
+  const std::string& name = right->word("id");
+  return left->is_name(name) &&
+         owner_of(name, left->enclosing_scope()) == owner_of(name, right->enclosing_scope());
 }
 
 std::optional<Shortlist> sorted_in_place(std::span<const Node* const> uses, const Node& function) {
