@@ -13,3 +13,4 @@ So it took a driver that job code had taken over. With `kFirst`, the same limit 
 
 **The same mistake elsewhere.** The fuzzer never reached withheld results, `divide_seed`, runs of floats, leaders, carried variables or results with too many rows, all of which
 a node handles for a sandbox. It now has seeds for them. [Fuzzing the decoders](fuzzing.md) has the longer runs.
+With them it found one more fault, in 140 million inputs: a signed overflow in `fuse`, of a position that a worker sends. That sum is now unsigned, like its later uses. Only the fuzzer's input shows it.

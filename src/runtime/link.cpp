@@ -112,7 +112,8 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
       if (table.size() > 0) ticks = std::max(ticks, offset + table.ticks.back() + 1);
     }
     for (WrittenRun& written : link.runs) {
-      written.run.first_position += static_cast<int64_t>(offset);
+      // Unsigned, as a sandbox may have sent any number.
+      written.run.first_position = static_cast<int64_t>(offset + written.run.first_position);
       ticks = std::max(ticks, written.run.first_position + written.ticks);
       fused.runs.push_back(written);
     }

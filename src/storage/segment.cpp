@@ -172,6 +172,10 @@ void Segment::verify() const {
         check_dictionary(bytes, described, blocks()[block].records);
       } else if (column < columns.size() && columns[column].type == ColumnType::kDecimal) {
         check_decimal_words(bytes, described, blocks()[block].records);
+      } else if (column + 1 == columns.size() + kHiddenColumns) {
+        // Readers look at the row before an older version.
+        const ColumnParts marks(bytes.data(), described, blocks()[block].records);
+        require((marks.values[0] & kOlderMark) == 0, "a block's first mark");
       }
     }
   }

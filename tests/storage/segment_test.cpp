@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "base/decimal_word.h"
 #include "io/error_code.h"
 #include "storage/model.h"
@@ -108,6 +109,25 @@ TEST(Segment, ALaterFormatIsRefusedByName) {
   std::memcpy(&bytes[end], &trailer, sizeof trailer);
   EXPECT_THAT([&] { Segment segment(make_image(bytes)); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("has format 2")));
+}
+
+TEST(Segment, ABlockThatBeginsWithAnOlderVersionIsDamaged) {
+  const View view = numbered("int", 3, 10, [](int64_t id) { return id; });
+  const auto with_marks = [&](uint8_t mark) {
+    Bytes bytes(view.layers[0].segment->image()->bytes());
+    SegmentTrailer trailer;
+    char* const end = &bytes[bytes.size() - sizeof trailer];
+    std::memcpy(&trailer, end, sizeof trailer);
+    auto footer = decode<SegmentFooter>({end - trailer.footer_size, end});
+    footer.blocks[0].columns.back().values.base = mark;
+    const Bytes encoded = encode(footer);
+    std::ranges::copy(encoded, end - encoded.size());
+    trailer.footer_checksum = checksum(encoded, trailer.format);
+    std::memcpy(end, &trailer, sizeof trailer);
+    return make_image(bytes);
+  };
+  EXPECT_NO_THROW(Segment(with_marks(kDeleteMark)).verify());
+  EXPECT_THROW(Segment(with_marks(kOlderMark)).verify(), Error);
 }
 
 TEST(Segment, NarrowAndRepeatedValuesTakeLittleSpace) {
