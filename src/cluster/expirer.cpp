@@ -68,8 +68,12 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
   const bool on_one_host = std::ranges::all_of(
       voters, [&](const Address& voter) { return host_of(voter) == host_of(voters.front()); });
   std::vector<ClockReading> readings;
+  std::set<std::string_view> hosts_heard;
   while (calls.pending() > 0) {
-    if (auto call = co_await calls.next(); call.result) readings.push_back(call.result.take());
+    if (auto call = co_await calls.next(); call.result) {
+      readings.push_back(call.result.take());
+      hosts_heard.insert(host_of(voters[call.index]));
+    }
     std::ranges::sort(readings, std::greater(), &ClockReading::time);
     if (readings.size() < majority) continue;
     const AgreedTime agreed = agreement_of(readings, majority);
@@ -81,7 +85,11 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
     throw Error(ErrorCode::kUnavailable, "too few of the nodes {} told the time of day",
                 fmt::join(voters, ", "));
   }
-  co_return agreement_of(readings, majority);
+  AgreedTime agreed = agreement_of(readings, majority);
+  for (const Address& voter : voters) {
+    if (!agreed.of_two_machines && !hosts_heard.contains(host_of(voter))) agreed.unheard = voter;
+  }
+  co_return agreed;
 }
 
 Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, ClusterClient& client,

@@ -22,11 +22,19 @@ uint64_t units_per_second(const Column& column, std::string name) {
               column.name, column.type_name());
 }
 
-Task<int64_t> time_of_day(const ApiCall& call) {
+Task<AgreedTime> time_of_day(const ApiCall& call) {
   StoreNode& store = call.context.store;
-  const AgreedTime agreed =
-      co_await agreed_time(call.context.env, store.view().layout(), store.log().members());
-  co_return agreed.earliest();
+  return agreed_time(call.context.env, store.view().layout(), store.log().members());
+}
+
+// A rule starts from the time at which it is set, even if the clocks have jumped to it.
+Task<int64_t> time_for_a_rule(const ApiCall& call) {
+  const AgreedTime agreed = co_await time_of_day(call);
+  if (!agreed.unheard) co_return agreed.earliest();
+  throw Error(ErrorCode::kUnavailable,
+              "a rule deletes by the time of day, which only one machine has told; set it once {} "
+              "answers or has been replaced",
+              *agreed.unheard);
 }
 
 // Commits the command that `plan` makes for the table, and describes that table if it is still
@@ -37,7 +45,9 @@ Task<HttpResponse> alter(ApiCall& call, std::function<Task<Command>(const TableI
         const TableInfo table = co_await call.table_for(change);
         change.note = table.id.value;
         Command command = co_await plan(table);
-        if (std::holds_alternative<SetRetention>(command)) call.note_setting(change, "retention");
+        if (std::holds_alternative<SetRetention>(command)) {
+          call.note_setting(change, "retention of " + table.name);
+        }
         co_return co_await call.make_change(change, std::move(command));
       });
   const Layout& layout = call.context.store.view().layout();
@@ -88,7 +98,7 @@ Task<HttpResponse> set_retention(ApiCall& call) {
     const RetentionRule rule{column, keep,
                              units_per_second(table.schema.columns[column], body.text("unit", "")),
                              static_cast<uint32_t>(year)};
-    const int64_t now = co_await time_of_day(call);
+    const int64_t now = co_await time_for_a_rule(call);
     if (table.schema.columns[column].type == ColumnType::kInt) {
       check_rule_can_delete(rule);
       const ReadPoint point = co_await call.open_table();
@@ -105,7 +115,7 @@ Task<HttpResponse> show_retention(ApiCall& call) {
   Json json = describe_retention(point.table);
   if (const std::optional<RetentionRule>& rule = point.table.retention) {
     const Result<> checked = co_await attempt([&]() -> Task<> {
-      const int64_t now = co_await time_of_day(call);
+      const int64_t now = (co_await time_of_day(call)).earliest();
       co_await check_no_time_is_too_early(call.context.jobs, point, *rule, now);
     });
     if (!checked) json["paused"] = checked.error().what();
