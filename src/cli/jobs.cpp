@@ -38,7 +38,11 @@ void cancel_job(const Target& target, const std::string& id) {
   const Json reply =
       target.connect()->post(fmt::format("/v1/jobs/{}/cancel", percent_encode(id)), Json::object());
   const std::string state = reply["state"];
-  fmt::print("job {} {}\n", id, state == "cancelled" ? "is cancelled" : "had ended: " + state);
+  if (state == "queued" || state == "running") {
+    fmt::print("job {0} is ending, but may have saved its result; `result {0}` says\n", id);
+  } else {
+    fmt::print("job {} {}\n", id, state == "cancelled" ? "is cancelled" : "had ended: " + state);
+  }
 }
 
 void print_audit(const Target& target, const ListOptions& options) {

@@ -194,9 +194,10 @@ struct MoveRange {
 struct BatchInfo {
   TableId table;
   BatchId id;
-  std::string user;  // Who must still have the right to write.
+  std::string user;   // Who must still have the right to write.
+  std::string token;  // As in ClientChange.
 
-  CW_GROWN_FIELDS((table, id), user)
+  CW_GROWN_FIELDS((table, id), user, token)
 };
 
 // The nodes that have synced a chunk. One that has restarted since may have lost it.

@@ -93,7 +93,7 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
   if (result.outcome) return;
   layout_.users().require(change.user, change.table, change.right);
-  if (!change.token.empty() && layout_.users().with_token(change.token) == nullptr) {
+  if (layout_.users().is_revoked(change.token)) {
     throw Error(ErrorCode::kDenied, "the token was revoked while the request was under way");
   }
   if (change.must_be_latest &&
@@ -178,7 +178,10 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
                                         bool& is_new) {
   if (auto outcome = writes_.writers.recall(batch.id)) return *outcome;
   if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
-  if (!layout_.users().allows(batch.user, batch.table, Right::kWrite)) return {BatchFate::kDenied};
+  const Users& users = layout_.users();
+  if (!users.allows(batch.user, batch.table, Right::kWrite) || users.is_revoked(batch.token)) {
+    return {BatchFate::kDenied};
+  }
   if (is_too_late(commit.chunk)) {
     CW_PROBE("cluster.chunk_expired");
     return {BatchFate::kExpired};

@@ -54,6 +54,10 @@ class Users {
   const std::map<std::string, UserInfo>& all() const { return users_; }
   const UserInfo* named(const std::string& name) const;
   const UserInfo* with_token(const std::string& digest) const;
+  // An empty digest stands for the cluster's own token.
+  bool is_revoked(const std::string& digest) const {
+    return !digest.empty() && with_token(digest) == nullptr;
+  }
   // Whether the user may take only a share of the cluster's tables and loads.
   bool has_quota(const std::string& name) const {
     const UserInfo* user = named(name);

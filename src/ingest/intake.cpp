@@ -66,8 +66,7 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
   tasks_.spawn(seal_forever());
 }
 
-Task<Epoch> Intake::write(BatchId id, TableBatch batch, std::string user, Time deadline) {
-  const BatchInfo info{batch.table, id, std::move(user)};
+Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline) {
   // Measuring reads only the codes of text fields.
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
@@ -76,10 +75,10 @@ Task<Epoch> Intake::write(BatchId id, TableBatch batch, std::string user, Time d
     auto outcome = co_await attempt(write_once(info, batch, bytes, deadline));
     if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;
     if (outcome && outcome->fate == BatchFate::kNoTable) throw table_dropped_error();
-    if (outcome && outcome->fate == BatchFate::kForgotten) throw forgotten_error(id);
+    if (outcome && outcome->fate == BatchFate::kForgotten) throw forgotten_error(info.id);
     if (outcome && outcome->fate == BatchFate::kDenied) {
       throw Error(may_have_committed ? ErrorCode::kOutcomeUnknown : ErrorCode::kDenied,
-                  "{} no longer has the write right that this needs", info.user);
+                  "{} no longer has the write right or the token that this needs", info.user);
     }
     const Error failure = outcome
                               ? Error(ErrorCode::kUnavailable, "the write took too long to store")

@@ -26,7 +26,7 @@ class Intake {
   Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
          const IngestSettings& settings);
 
-  Task<Epoch> write(BatchId id, TableBatch batch, std::string user, Time deadline);
+  Task<Epoch> write(BatchInfo info, TableBatch batch, Time deadline);
 
   // Room for `bytes` more in this node's memory. Throws kUnavailable at the deadline.
   Task<Semaphore::Permit> admit(uint64_t bytes, Time deadline);

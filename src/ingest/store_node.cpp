@@ -218,10 +218,9 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
       parts_->env, view().layout(), replicas(), request.table, request.user,
       std::ranges::all_of(rows, [&](size_t row) { return request.batch.is_delete(row); }));
   auto batch = std::make_shared<const WriteBatch>(std::move(request.batch));
+  BatchInfo info{request.table, request.id, std::move(request.user), std::move(request.token)};
   co_return co_await parts_->on_two_logs(
-      parts_->intake.write(request.id, {request.table, std::move(batch)}, std::move(request.user),
-                           deadline),
-      deadline);
+      parts_->intake.write(std::move(info), {request.table, std::move(batch)}, deadline), deadline);
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,

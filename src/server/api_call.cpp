@@ -214,7 +214,7 @@ ChangeAttempt ApiCall::change_attempt() const {
 }
 
 void ApiCall::note_setting(ClientChange& change, std::string_view setting) const {
-  change.setting = {checksum(setting, change.table.value) | 1};
+  change.setting = {checksum(setting) | 1};
   change.must_be_latest = says_when_it_began();
 }
 
@@ -224,12 +224,14 @@ Task<ChangeOutcome> ApiCall::change_once(Act act) {
   co_return outcome;
 }
 
+std::string ApiCall::token_digest() const {
+  return context.access.digest_in(request.header("authorization"));
+}
+
 Task<ChangeOutcome> ApiCall::commit_once(Act act) {
   ClusterClient& cluster = context.store.client();
   co_await cluster.refresh(deadline());
-  const ClientChange change{.attempt = change_attempt(),
-                            .user = user,
-                            .token = context.access.digest_in(request.header("authorization"))};
+  const ClientChange change{.attempt = change_attempt(), .user = user, .token = token_digest()};
   Result<ChangeOutcome> made = co_await attempt(act(change));
   while (!made && made.error().code() == ErrorCode::kStale) {
     co_await cluster.refresh(deadline());

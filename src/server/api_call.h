@@ -82,9 +82,12 @@ class ApiCall {
 
   // Which attempt of what change the request is. A body that has been taken does not count.
   ChangeAttempt change_attempt() const;
+  // Of the request's token; empty for the cluster's own.
+  std::string token_digest() const;
   bool says_when_it_began() const { return !request.header("chunkwise-began").empty(); }
   // For `act`: says what the change sets, so that a copy whose client has given up cannot undo a
-  // later change of it. A client that is still there gets kUnavailable, and begins anew.
+  // later change of it. A table goes by its name, since its id changes when a save fills it. A
+  // client that is still there gets kUnavailable, and begins anew.
   void note_setting(ClientChange& change, std::string_view setting) const;
   // Makes the change that the request asks for, unless another attempt has. `act` sees a current
   // view, fills in the ClientChange and commits it, and is called again if it throws kStale. Any
@@ -120,6 +123,7 @@ class ApiCall {
   std::string user;
   Right right = Right::kAdmin;
   std::string audited_table;  // If the path does not name it.
+  Json audited_tables;        // A job's second tables, by parameter.
   bool is_settled = false;    // Its refusal holds for its earlier attempts too.
 
  private:

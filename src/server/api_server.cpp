@@ -157,12 +157,13 @@ void ApiServer::record(const ApiRoute& route, const ApiCall& call, std::string_v
                        unsigned status) {
   if (call.user.empty() || !(route.audited || status == 403)) return;
   const std::string& target = call.request.target;
-  context_.audit.add(
-      {{"user", call.user},
-       {"table", route.is_on_table() ? call.subject : call.audited_table},
-       {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
-       {"body", body},
-       {"status", status}});
+  Json event = {{"user", call.user},
+                {"table", route.is_on_table() ? call.subject : call.audited_table},
+                {"action", fmt::format("{} {}", route.method, target.substr(0, target.find('?')))},
+                {"body", body},
+                {"status", status}};
+  if (!call.audited_tables.empty()) event["tables"] = call.audited_tables;
+  context_.audit.add(std::move(event));
 }
 
 }  // namespace chunkwise

@@ -414,3 +414,17 @@ def test_a_cancelled_retry_of_a_save_reports_what_became_of_the_first_attempt(
     else:
         assert report.get("value") == 1, report
     assert (f"{name}_new" in [each.name for each in db.tables()]) != first_is_late
+
+
+def test_cancel_does_not_say_that_a_retried_save_had_ended(cluster):
+    db, name = cluster.connect(), f"t{next(_numbers)}"
+    began = db.create_table(name, COLUMNS, "key").write([{"key": 1, "value": 0}]).snapshot
+    source = "def f(t):\n    while True:\n        pass"
+    body = json.dumps({"source": source, "function": "f", "save_as": {"table": f"{name}_new"}})
+    headers = {"Chunkwise-Attempt": "8.1", "Chunkwise-Began": began}
+    headers["Authorization"] = f"Bearer {cluster.token}"
+    with closing(http.client.HTTPConnection(cluster.nodes[0]["address"], timeout=60)) as link:
+        link.request("POST", f"/v1/tables/{name}/jobs?detach=1", body, headers)
+        job = json.load(link.getresponse())["id"]
+    assert "is ending" in cluster.command("cancel", job).stdout
+    assert "cancelled" in cluster.command("result", job, check=False).stderr

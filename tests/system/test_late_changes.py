@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import ssl
 import subprocess
 import time
 from datetime import UTC, datetime, timedelta
@@ -66,6 +67,20 @@ def test_a_write_that_waits_does_not_commit_after_its_right_has_gone(start_clust
     list(map(status_of, [begin_write(cluster, [{"n": 0}]) for _ in range(20)]))
     waiting = begin_write(cluster, [{"n": 1}], token=token)
     db.users.grant("ann", "read", "t")
+    was_there = table.get(1)
+    status_of(waiting)
+    assert table.get(1) == was_there
+
+
+def test_a_write_that_waits_does_not_commit_after_its_token_has_gone(start_cluster):
+    cluster = start_cluster(1, seal_interval="3s")
+    db = cluster.connect()
+    table = db.create_table("t", {"n": "int"}, "n")
+    token = db.users.add("ann")
+    db.users.grant("ann", "write", "t")
+    list(map(status_of, [begin_write(cluster, [{"n": 0}]) for _ in range(20)]))
+    waiting = begin_write(cluster, [{"n": 1}], token=token)
+    db.users.revoke_token("ann", "all")
     was_there = table.get(1)
     status_of(waiting)
     assert table.get(1) == was_there
@@ -163,3 +178,39 @@ def test_nodes_with_their_own_addresses_on_one_machine_have_one_clock(
             return any("the clock has jumped" in nodes.log(node) for node in range(3))
 
         wait_until(has_seen_the_jump)
+
+
+def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(nodes, tmp_path):  # noqa: F811
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
+    nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
+    program, nodes.program = nodes.program, [
+        "env",
+        f"LD_PRELOAD={tmp_path / 'clock.so'}",
+        *nodes.program,
+    ]
+    nodes.start(0, range(3), "--found")
+    nodes.start(1, range(3))
+    nodes.program = program
+    nodes.start(2, range(3))
+    nodes.wait_for_voters(3)
+
+    def is_refused_for_its_clock():
+        tls = ssl.create_default_context(cafile=nodes.login["ca_file"])
+        link = http.client.HTTPSConnection(nodes.addresses[0], timeout=60, context=tls)
+        headers = {"Authorization": f"Bearer {nodes.login['token']}"}
+        with contextlib.closing(link):
+            rule = json.dumps({"column": "at", "keep_seconds": 90 * 86400})
+            link.request("POST", "/v1/tables/t/retention", rule, headers)
+            response = link.getresponse()
+            assert response.status != 200
+            return b"only one machine" in response.read()
+
+    with nodes.connect(0) as db:
+        table = db.create_table("t", {"at": "timestamp"}, "at")
+        table.write([{"at": datetime.now(UTC)}])
+        nodes.kill(2)
+        wait_until(is_refused_for_its_clock)
+        assert len(list(table.scan())) == 1
+        nodes.start(2, range(3))
+        table.set_retention("at", timedelta(days=900))

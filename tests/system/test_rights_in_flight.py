@@ -79,6 +79,32 @@ def test_a_save_needs_its_token_when_it_commits(start_cluster):
     assert list(db.table("target").scan()) == [{"key": 1}]
 
 
+def test_a_late_grant_undoes_no_later_one_on_a_table_that_a_save_has_filled(start_cluster):
+    cluster = start_cluster(1)
+    db = cluster.connect()
+    _, ann = add_user(cluster, "ann")
+    source = db.create_table("source", {"n": "int"}, "n")
+    shape = {"to": "t", "mode": "replace", "columns": ["k", "v"], "key": ["k"]}
+    source.save(chunkwise.Source("def f(t): return {}", "f"), **shape)
+    began = source.write([{"n": 1}]).snapshot
+    db.users.grant("ann", "none", "t")
+    source.save(chunkwise.Source("def f(t): return {1: 2}", "f"), **shape)
+    headers = {"Authorization": f"Bearer {cluster.token}", "Chunkwise-Began": began}
+    with ann, closing(http.client.HTTPConnection(cluster.nodes[0]["address"], timeout=60)) as link:
+        link.request("POST", "/v1/users/ann/grant", '{"table": "t", "right": "read"}', headers)
+        assert link.getresponse().status == 503
+        assert ann.tables() == []
+
+
+def test_the_audit_names_a_second_table_that_was_refused(shared_cluster, db, numbers):
+    _, user = add_user(shared_cluster, name := f"prier_of_{numbers.name}")
+    job = {"source": "def f(t, s): pass", "function": "f", "tables": {"s": {"name": numbers.name}}}
+    with user, pytest.raises(chunkwise.Denied):
+        user.create_table(name, {"n": "int"}, "n")
+        user._transport.call(Request("POST", f"/v1/tables/{name}/jobs", json.dumps(job).encode()))
+    wait_until(lambda: [e.status for e in db.audit(table=numbers.name, user=name)] == [403])
+
+
 def test_a_late_grant_gives_no_right_on_a_later_table_of_its_name(start_cluster):
     cluster = start_cluster(1)
     db, other = cluster.connect(), cluster.connect()

@@ -87,9 +87,10 @@ void cancel_replaced_job(const ApiCall& call) {
   }
 }
 
-Task<> open_second_tables(const ApiCall& call, JobRequest& request, ReadPoint& point) {
+Task<> open_second_tables(ApiCall& call, JobRequest& request, ReadPoint& point) {
   for (SecondTable& wanted : request.tables) {
     TableInfo table = co_await call.context.store.client().find_table(wanted.name, call.deadline());
+    call.audited_tables[wanted.parameter.substr(0, kMaxNameBytes)] = table.name;
     co_await call.check_right(table);
     if (wanted.id && wanted.id != table.id) {
       throw Error(ErrorCode::kInvalidInput,
@@ -174,7 +175,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   ReadPoint point = co_await call.open_table();
   co_await open_second_tables(call, request, point);
   point.attempt = attempt;
-  point.token = call.context.access.digest_in(call.request.header("authorization"));
+  point.token = call.token_digest();
   if (!call.says_when_it_began()) point.attempt.first_tried_after = point.snapshot.stamp.epoch;
   HttpResponse response = response_for(point, kJsonType);
   if (call.flag("stream") && !keep && call.connection.takes_parts()) {

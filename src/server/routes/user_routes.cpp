@@ -229,7 +229,7 @@ Task<HttpResponse> grant(ApiCall& call) {
     }
     const TableId table = change.table;
     change.note = table.value;
-    call.note_setting(change, "right of " + call.subject);
+    call.note_setting(change, fmt::format("right of {} on {}", call.subject, body.text("table")));
     co_return co_await edit_user(call, change, call.subject, [&](std::optional<UserInfo>& user) {
       UserInfo& info = existing(user, call.subject);
       raised = std::exchange(table ? info.rights[table] : info.on_all_tables, right) < right;

@@ -156,7 +156,8 @@ Task<HttpResponse> write_batch(const ApiCall& call, const Body& body, const Tabl
       Haste::kWrite);
   const BatchId id = clients_id ? *clients_id : borrow_writer(call.context);
   HttpResponse response = co_await call.acknowledge(
-      write_or_recall(call, {table.id, id, std::move(batch), call.user}, clients_id.has_value()),
+      write_or_recall(call, {table.id, id, std::move(batch), call.user, call.token_digest()},
+                      clients_id.has_value()),
       {{"records", records}});
   call.context.metrics.count_written(records);
   if (!clients_id) call.context.idle_writers.push_back(id);
