@@ -35,8 +35,8 @@ Descriptor open_socket(const NodeOptions& options, const Credentials& credential
 }
 
 // Keeps a node from reading another cluster's files as its own. A label that is damaged, or cannot
-// be read or written, says nothing: a node must start on a bad disk too.
-Task<> claim_folder(Env& env, std::filesystem::path folder) {
+// be read or written, says nothing: a node must start on a bad disk too. Then it returns false.
+Task<bool> claim_folder(Env& env, std::filesystem::path folder) {
   const std::string name = "cluster-id";
   const auto label_for = [](std::string_view id) {
     return fmt::format("{} {:x}\n", id, checksum(id));
@@ -44,16 +44,16 @@ Task<> claim_folder(Env& env, std::filesystem::path folder) {
   const std::string ours = label_for(fmt::format("{:016x}", env.cluster_id()));
 
   Result<std::optional<Bytes>> read = co_await attempt(env.disk().read(name));
-  if (!read) co_return;
+  if (!read) co_return false;
   const Bytes found = read->value_or("");
-  if (found == ours) co_return;
+  if (found == ours) co_return true;
   if (found == label_for(found.substr(0, found.find(' ')))) {
     throw Error(
         ErrorCode::kInvalidInput,
         "{} holds the data of another cluster; use that cluster's credentials, or an empty folder",
         folder.string());
   }
-  co_await attempt(env.disk().replace(name, ours));
+  co_return (co_await attempt(env.disk().replace(name, ours))).ok();
 }
 
 // Where the founding cannot be recorded, a command line with --found never serves, and so cannot
@@ -144,7 +144,8 @@ void run_node(const NodeOptions& options) {
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,
               settings.io);
   env.memory().set_limit(settings.node_memory_bytes);
-  env.run(claim_folder(env, options.folder));
+  bool is_labelled = false;
+  env.run(as_task([&]() -> Task<> { is_labelled = co_await claim_folder(env, options.folder); }));
 
   spdlog::info("starting at {} in {}, with {} MiB of memory", options.address,
                options.folder.string(), settings.node_memory_bytes >> 20);
@@ -158,9 +159,13 @@ void run_node(const NodeOptions& options) {
     std::ignore = capture(
         [&] { return FoundingRecord::of_seeds(options.credentials, options.address).claim(); });
   }
+  const FoundingRecord record(options.credentials);
+  if (options.found && !is_labelled && !record.exists()) {
+    throw Error(ErrorCode::kDiskFailure, "cannot create a cluster, as {} cannot be written to",
+                options.folder.string());
+  }
   // Before --found is spent, so that a stop cannot come between that and the founding.
   std::optional stop_signal = env.reactor().wait_for_stop_signal();
-  const FoundingRecord record(options.credentials);
   Result<bool> found = capture([&] { return options.found && record.claim(); });
   if (!found) {
     stop_signal.reset();  // Nothing is spent, so a signal may end the process.

@@ -82,7 +82,7 @@ def nodes(tmp_path):
     deployment = Deployment(tmp_path, 3)
     yield deployment
     deployment.kill(*deployment.processes)
-    shutil.rmtree(deployment.marks())
+    shutil.rmtree(deployment.marks(), ignore_errors=True)
     for node in deployment.processes:
         print(deployment.log(node))
 
@@ -294,3 +294,22 @@ def test_a_founder_that_is_stopped_at_once_has_created_its_cluster(nodes):
     nodes.processes[0].wait()
     nodes.start(0, [], "--found")
     nodes.write()
+
+
+def test_a_folder_that_cannot_be_written_does_not_spend_found(nodes, tmp_path):
+    (obstacle := tmp_path / "data0" / "cluster-id").mkdir(parents=True)
+    nodes.start(0, [], "--found")
+    assert nodes.processes[0].wait(30) != 0 and "cannot be written" in nodes.log(0)
+    obstacle.rmdir()
+    nodes.start(0, [], "--found")
+    nodes.write()
+
+
+@pytest.mark.known_issue("promise-60", race=True)
+def test_a_founder_that_is_killed_at_once_can_still_create_its_cluster(nodes):
+    nodes.start(0, [], "--found")
+    while not any(nodes.folder.glob("keys0/founded-*")):
+        assert nodes.processes[0].poll() is None
+    nodes.kill(0)
+    nodes.start(0, [], "--found")
+    chunkwise.connect(nodes.addresses[0], timeout=4, **nodes.login).close()
