@@ -63,16 +63,17 @@ def in_the_cluster(asked):
     return pickle.loads(done.stdout)
 
 
-def is_refused(body, table):
+def is_refused_or_right(body, table):
     modules = sorted(m for m in agreed.LIBRARY if re.search(rf"\b{m}\.", body))
     text = "".join(f"import {module}\n" for module in modules) + f"def job(rows):\n{body}"
     try:
-        table.run(chunkwise.Source(text, "job"))
+        answer = table.run(chunkwise.Source(text, "job"))
     except chunkwise.Refused as refusal:
         return refusal.__cause__ is None  # Otherwise only the wording of its error is in doubt.
     except Exception:
-        pass
-    return False
+        return False
+    exec(text, names := {})
+    return isinstance(answer, str) and answer == names["job"]([])
 
 
 def as_raised(call, outcome):
@@ -111,7 +112,7 @@ def test_each_difference_is_refused(part, txns):
             call, theirs = start + name + arguments, outcomes.get(arguments, outcomes.get(""))
             if theirs != ours and not MISUSES.search(call):
                 for number, body in enumerate(ways_to_see(call, theirs, ours)):
-                    if not is_refused(body, txns):
+                    if not is_refused_or_right(body, txns):
                         unnoticed.setdefault((name, number), f"{body}\n      {theirs}, here {ours}")
     assert not unnoticed, "\n".join(unnoticed.values())
 

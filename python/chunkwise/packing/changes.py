@@ -6,6 +6,7 @@ They come from each release's notes, and from tests/client/test_agreement.py.
 import functools
 import re
 from dataclasses import dataclass
+from ipaddress import ip_address
 
 from .reach import Reach
 
@@ -41,7 +42,7 @@ _VALUE, _TYPE, _ATTRIBUTE = "ValueError", "TypeError", "AttributeError"
 _ANY = f"{_VALUE} {_TYPE} {_ATTRIBUTE}"
 _ENUM = "Enum|IntEnum|StrEnum|Flag|IntFlag"
 _ARITHMETIC = "sum|prod|operator|pow|<BinOp>|<AugAssign>"
-_OF_IPV6 = "compressed|exploded|is_reserved|is_multicast|is_link_local|is_global|is_loopback"
+_KINDS = "is_reserved|is_multicast|is_link_local|is_global|is_loopback|is_unspecified"
 _MAPPED = "an IPv4 address written as IPv6 (IPv4Address is fine)"
 _NEW_ATTRIBUTES = "is_integer|binomialvariate|ipv6_mapped|from_number|resize"
 _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_relative_to|match
@@ -52,6 +53,17 @@ _HINTS = "get_type_hints|__annotations__|fields"
 _REWORKED = "pathlib|ipaddress|NormalDist|array|Random|graphlib|urllib|Fraction"
 _CSV_OPTIONS = "<an odd end of lines>|<skipinitialspace=>|<dialect=>"
 _PATTERNS = "compile|search|match|fullmatch|findall|finditer|split|sub|subn|expand"
+
+
+def _kinds_are_followed() -> bool:
+    """The cluster can take all kinds from the IPv4 address. Some releases take only a few."""
+    plain = "240.0.0.1", "224.0.0.1", "169.254.0.1", "100.64.0.1", "127.0.0.1", "0.0.0.0"
+    return all(
+        getattr(ip_address(f"::ffff:{address}"), kind) == getattr(ip_address(address), kind)
+        for address in plain
+        for kind in _KINDS.split("|")
+    )
+
 
 CHANGES = [
     # The language and the built-ins.
@@ -192,7 +204,8 @@ CHANGES = [
     Change(12, _MAPPED, "<keeps an address> <shows an object>"),
     Change(12, _MAPPED, "ip_address <shows an object>", unless="<tests an address>"),
     Change(12, _MAPPED, "ip_network <::ffff:> <shows an object>"),
-    Change(12, _MAPPED, f"ip_address {_OF_IPV6}|is_unspecified"),
+    Change(12, _MAPPED, "ip_address compressed|exploded"),
+    *([] if _kinds_are_followed() else [Change(12, _MAPPED, f"ip_address {_KINDS}")]),
     Change(12, "that member of a path", f"pathlib {_OF_PATHS}"),
     Change(12, "the flag of b64decode", "<b64decode of 3>|<validate=>", _TYPE),
     Change(12, "csv's quoting with that option", f"writer|DictWriter {_CSV_OPTIONS}"),
