@@ -68,6 +68,7 @@ def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
         ("shop,city,n,m\nA,Ulm,2,7\nB,Rome,3,1\nTotal Wine,,5,4\nC,Ulm,4,4\n", 4),
         ("shop,city,n\nA,Ulm,2\nB,Rome,3\nTotal Wine,,5\nC,Ulm,4\nTotal,,14\n", 6),
         ("id,shop,n\n1,A,5\n2,B,6\n3,Total,11\n", 4),
+        ("id,day,item,shop\n1,2026-01-02,Pen,A\n2,2026-04-29,Tea,B\n3,,Tea,Total\n", 4),
         ("id,shop,n\n1,A,10\n2,B,20\n3,Total,30\n", 4),
         ("n,shop\n5,A\n6,B\n99,Total\n", 4),
         ("n,city,shop\n5,Ulm,A\n6,Rome,B\n11,all,Total amount\n", 4),

@@ -453,7 +453,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   row.terms = most_terms;
   // Counts and averages follow the bare word. Elsewhere such a number may be a record's.
   row.has_own_number =
-      (others > 0 && !(row.is_alone && row.leads)) || (progressions > 0 && !row.leads && sums > 1);
+      (others > 0 && !(row.is_alone && row.leads)) || (progressions > 0 && !row.leads);
 }
 
 bool TotalsFinder::is_misplaced(const Suspect& row) const {
