@@ -258,6 +258,16 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 
 ## Bugs: found while those were fixed
 
+- [A late grant undid a later one once a save had filled its table](bug-a-late-grant-passed-a-filled-table.md)
+- [The audit did not name a second table that was refused](bug-a-refused-second-table-was-not-audited.md)
+- [`cancel` said that a retried save "had ended: queued"](bug-cancel-said-that-a-save-had-ended.md)
+- [A folder that could not be written spent `--found`](bug-an-unwritable-folder-spent-found.md)
+- [`ip_address(text).is_global` was refused from Python 3.12 on](bug-kinds-of-addresses-were-refused.md)
+- [`--totals skip` left out a record whose id was 3](bug-a-third-record-was-taken-for-a-sum.md)
+- [A segment's block could begin with an older version](bug-a-block-began-with-an-older-version.md)
+- [promise-61: the audit events of a lone node get no copies later](promise-61-audit-events-of-a-lone-node.md)
+- [A retention rule was set by one clock](bug-a-rule-was-set-by-one-clock.md)
+- [A write committed with a revoked token](bug-a-write-committed-with-a-revoked-token.md)
 - [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)
 - [A limit of zero crashed a merge](bug-a-limit-of-zero-crashed-a-merge.md)
 - [A founder that was stopped at once](bug-a-founder-was-stopped-at-once.md)

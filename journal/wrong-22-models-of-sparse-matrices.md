@@ -17,3 +17,6 @@ the scalers make of it too. Both are needed, since a `MaxAbsScaler` makes a 1 of
 its only trace is a short sum, which `float64` readings in sixteenths have too, and their rows are alike as well.
 
 **Tests.** In `tests/system/test_models.py`: `test_lightgbm_on_integers_that_32_bits_do_not_hold`, `test_the_zeros_of_a_sparse_one_hot_matrix_are_refused`, and the expected failure `test_a_model_that_was_trained_on_a_sparse_matrix`.
+
+An independent tester (a model) later compared 639 small models before and after the check of weights that are scaled to one. Six went from wrong to refused. Ten dense ones with NaNs, behind
+`MinMaxScaler` or `MaxAbsScaler`, went from right to refused; they are part of promise-50.
