@@ -175,6 +175,16 @@ def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook):
         notebook.compare()
 
 
+@pytest.mark.known_issue("wrong-20")
+@pytest.mark.skipif(sys.version_info < (3, 13), reason="it changed in 3.13, and in patch releases")
+def test_an_interface_whose_ipv4_address_is_written_as_ipv6(notebook):
+    notebook.module.allow_any_library()
+    notebook.run("import ipaddress\nTEXT = '::ffff:10.0.0.1/120'")
+    notebook.run("def job(rows): return ipaddress.ip_interface(TEXT).reverse_pointer")
+    with contextlib.suppress(chunkwise.Refused):
+        notebook.compare()
+
+
 @pytest.mark.known_issue("promise-50")
 @pytest.mark.parametrize(
     "minor, body",

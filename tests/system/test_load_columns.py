@@ -299,6 +299,12 @@ def test_lists_of_two_numbers_in_a_file_without_decimal_points(load):
     assert isinstance(loaded, str) or [value for _, value in loaded] == ["1,3", "2", "2,10"]
 
 
+@pytest.mark.known_issue("file-65")
+def test_lists_of_numbers_with_three_digits(load):
+    loaded = load('id,v\n1,"101,102,103"\n2,"205,310"\n', "--key id")
+    assert isinstance(loaded, str) or [value for _, value in loaded] == ["101,102,103", "205,310"]
+
+
 def test_a_frame_of_namespaces_has_the_attributes_of_all():
     items = [SimpleNamespace(id=1), SimpleNamespace(id=2, limit=5)]
     for each in items, items[::-1]:

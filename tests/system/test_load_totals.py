@@ -475,3 +475,11 @@ def test_the_subtotals_of_german_excel(load):
     text = "ort;n\nNord;12,5\nNord;7,25\nNord Ergebnis;19,75\nOst;3,5\nOst;8,1\nOst Ergebnis;11,6\n"
     loaded = load(text, KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == 4
+
+
+@pytest.mark.known_issue("file-26")
+def test_a_total_that_is_sorted_into_a_long_file(load):
+    rows = [("Ohio" if row < 6000 else "Utah", row * row % 997 + 1) for row in range(12_000)]
+    rows.insert(6000, ("Total", sum(n for _, n in rows)))
+    loaded = load("state,n\n" + "".join(f"{state},{n}\n" for state, n in rows), KEYLESS)
+    assert isinstance(loaded, str) or len(loaded) == 12_000

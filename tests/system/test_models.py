@@ -374,6 +374,18 @@ def test_a_model_that_was_trained_on_a_sparse_matrix():
         assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
 
 
+@pytest.mark.known_issue("wrong-22")
+def test_a_sparse_one_hot_matrix_with_names_and_types():
+    numbers, labels = sample(1, False)
+    rows = numpy.column_stack([numbers[:, 0], numpy.eye(5)[numbers[:, 1].astype(int)]])
+    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
+    data = xgboost.DMatrix(matrix, labels, feature_names=[*"abcdef"], feature_types=["float"] * 6)
+    trained = xgboost.train({"nthread": 1}, data)
+    with contextlib.suppress(chunkwise.Refused):
+        ours = list(map(chunkwise.model(trained), rows.tolist()))
+        assert abs(trained.predict(data) - ours).max() < 1e-6
+
+
 @pytest.mark.known_issue("promise-50")
 def test_dense_flags_that_matter_only_when_they_are_missing():
     rows = numpy.random.default_rng(0).choice([0, 1, math.nan], (1000, 3))
