@@ -405,6 +405,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A table matched no sequence pattern, and equalled nothing](bug-a-table-equalled-nothing.md)
 - [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
 - [A list was cut to a limit that a comprehension's variable hid](bug-a-hidden-limit-cut-a-list.md)
+- [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
 
 ## Bugs: methods and decisions
 

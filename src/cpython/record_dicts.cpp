@@ -55,7 +55,8 @@ PyObject* restore_key(PyObject* object, PyObject* names) {
 PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
   PyObject* const own = PyObject_GenericGetAttr(object, name);
   PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
-  if (entry == nullptr) return own;
+  if (own != nullptr) return own;
+  if (entry == nullptr) return field_by_normal_name(object, name);
   PyErr_Clear();
   return Py_NewRef(entry);
 }
@@ -151,6 +152,19 @@ void let_dict_take_records() {
 }
 
 }  // namespace
+
+PyObject* field_by_normal_name(PyObject* record, PyObject* name) {
+  py::error_already_set missing;
+  return guarded([&] {
+    for (const auto [column, value] : py::dict(as_dict(record))) {
+      if (PyUnicode_Check(column.ptr()) && !PyUnicode_IS_ASCII(column.ptr()) &&
+          library_object("unicodedata.normalize")("NFKC", column).equal(py::handle(name))) {
+        return py::reinterpret_borrow<py::object>(value);
+      }
+    }
+    throw missing;
+  });
+}
 
 py::handle record_dict_type() {
   static PyMethodDef methods[] = {

@@ -81,7 +81,7 @@ PyObject* attribute(PyObject* record, PyObject* name) {
   PyObject* const own = PyObject_GenericGetAttr(record, name);
   if (own != nullptr || PyErr_ExceptionMatches(PyExc_AttributeError) == 0) return own;
   if (std::ranges::none_of(kChangingMethods, is) && std::ranges::none_of(kReadingMethods, is)) {
-    return nullptr;
+    return field_by_normal_name(record, name);
   }
   PyErr_Clear();
   return use_as_dict<kInDriver>(record, name);

@@ -199,6 +199,17 @@ def job(rows, accounts):
     assert accounts.run(chunkwise.Source(text, "job"), accounts=accounts) == (1500, (1, "cd"))
 
 
+@pytest.mark.parametrize("loop", LOOPS, ids=["plainly", "forgivingly", "always the same"])
+def test_a_column_whose_name_python_normalises_is_an_attribute(start_cluster, loop):
+    micros = "\N{MICRO SIGN}s"
+    db = start_cluster(1, workers=2).connect()
+    table = db.create_table("accounts", {"id": "int", micros: "int"}, "id")
+    table.load({"id": i, micros: i % 3} for i in range(1500))
+    rows = list(table.scan())
+    uses = [f"a.{micros}", f"(a['id'], a.{micros})", f"copy.copy(a).{micros}", "hasattr(a, 'ms')"]
+    assert not [use for use in uses if not agree(table, HEAD + loop.format(use), rows)]
+
+
 @pytest.mark.known_issue("wrong-17")
 @pytest.mark.parametrize("accounts", [100], indirect=True)
 def test_a_loop_over_one_gives_its_columns(accounts):
