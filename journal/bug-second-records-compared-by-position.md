@@ -6,13 +6,16 @@ Found by an independent tester (a model). With `ledger(id, cents, cur)` and `ban
 They are named tuples, and [the watch for uses as a dict](wrong-17-records-are-not-dicts.md) paired each second table only with the job's own, and with scanned records in its own order.
 
 Now comparing records of such a pair, or hashing both kinds, starts the job again on dicts. Machine code and held collections compare tuples by position in many
-places, and would not notice. So the lowering does not take those two classes (`has_reordered_twin`), and their records stay in the driver.
+places, and would not notice. So such a class has `has_reordered_twin`. The inference leaves every step that may compare or hash its records to the driver, where it
+does so for objects that go by identity (`run_special_methods`), and they are no keys for a fold or a held collection (`standard_class`).
 
-Only reasoned about: giving both tables one order would change what unpacking gives, and dicts from the start would too. A check at each place where pieces compare,
-hash or shuffle a tuple would keep the loops parallel, but one missed place is a wrong answer.
+The first fix kept the two classes out of pieces altogether. A second tester (a model) showed that two lookup tables of 13 rows then made the main loop sequential,
+100 times slower, and ended a job that had fitted.
 
-**Cost.** The loops over such a pair are sequential even if they only read fields, and what they keep must fit the driver. A join of two tables of a million records
-on four cores took 0.14 to 0.19 s before, and takes 2.6 to 3.0 s. Other jobs, and the other loops of these, pay nothing.
+Only reasoned about: giving both tables one order would change what unpacking gives, and dicts from the start would too.
+
+**Cost.** For such a pair only, steps that use a whole record, including `r[0]` and `len(r)`, run in the driver. That was not timed. A join by attributes of two tables of
+a million records on four cores took 0.14 to 0.19 s before, 2.6 to 3.0 s with the first fix, and now 0.18 to 0.23 s after a first run of 0.66 s, beside a build.
 
 **Still open, as part of wrong-17.** Records of tables whose columns have other names are equal if their values are, as the release promises of named tuples.
 

@@ -24,7 +24,7 @@ void watch_hashes(const RecordClass& first, py::handle named_tuple, bool in_driv
 
 // Two second tables may have the same columns in another order. Comparing their records, or hashing
 // both kinds, is then a use as a dict. Machine code and held collections go by position, and would
-// not notice, so such records stay in the driver.
+// not notice, so they leave that to the driver (Class::has_reordered_twin).
 void watch_if_reordered(py::handle named_tuple, py::handle other);
 bool has_reordered_twin(py::handle type);
 

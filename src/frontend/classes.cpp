@@ -397,8 +397,6 @@ std::string why_not_plain(py::handle type, const JobSource& source) {
   if (why.empty()) why = why_not_plain_value(type, source);
   if (why.empty() && inherits_reflected_operator(type)) why = "which inherits a reflected operator";
   if (why.empty() && hides_slot(type)) why = "which hides a slot of its base";
-  if (why.empty() && has_reordered_twin(type))
-    why = "whose columns another second table has in another order";
   if (why.empty()) return why;
   return fmt::format("an instance of {}, {}", type.attr("__name__").cast<std::string>(), why);
 }
@@ -432,7 +430,8 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
 Class outline_of(py::handle type) {
   Class outline{.name = type.attr("__name__").cast<std::string>(),
                 .qualified_name = type.attr("__qualname__").cast<std::string>(),
-                .kind = kind_of_class(type)};
+                .kind = kind_of_class(type),
+                .has_reordered_twin = has_reordered_twin(type)};
   for (const FieldOfClass& field : fields_of(type)) {
     if (field.is_compared) outline.fields.push_back(field.name);
   }

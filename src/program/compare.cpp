@@ -107,6 +107,7 @@ const Class* standard_class(const Value& value, Classes classes) {
     return nullptr;
   }
   const Class& type = classes[value.number()];
+  if (type.has_reordered_twin) return nullptr;
   for (const char* method :
        {"__eq__", "__ne__", "__hash__", "__lt__", "__le__", "__gt__", "__ge__"}) {
     if (type.methods.contains(method)) return nullptr;

@@ -98,12 +98,15 @@ struct Class {
   std::map<std::string, FunctionIndex> methods;     // Those that calls were not inlined for.
   std::map<std::string, FunctionIndex> properties;  // Likewise.
   std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
+  // Of a second table whose columns another has in another order. Only the driver may compare or
+  // hash its instances.
+  bool has_reordered_twin = false;
 
   // A named tuple that also acts as a dict (cpython/second_records.h).
   bool is_of_second_table() const { return qualified_name.starts_with(kSecondTablesFile); }
 
   CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, methods, properties,
-            constants)
+            constants, has_reordered_twin)
 };
 
 // What a kUnbox may find.

@@ -5,7 +5,7 @@ import pytest
 import chunkwise
 
 HEAD = """
-import collections
+import collections, itertools
 def shape(items):
     match items:
         case []:
@@ -42,6 +42,18 @@ return len(set(ledger) - set(bank)), len({*ledger, *bank})
 theirs = set(bank); return sum(r not in theirs for r in ledger)
 counts = collections.Counter(ledger); counts.update(bank); return len(counts)
 ours, theirs = list(ledger), list(bank); return sum(ours[t.id] == theirs[t.id] for t in txns)
+a, b = {r.id: r for r in ledger}, {r.id: r for r in bank}; return len(a.items() - b.items())
+a, b = {r.id: r for r in ledger}, {r.id: r for r in bank}; return sum(a[k] == b[k] for k in a)
+a, b = {r.id: r for r in ledger}, {r.id: r for r in bank}; return len({*a.values(), *b.values()})
+a, b = [r for r in ledger], [r for r in bank]; return a[9] in b, b.index(a[9]), b.count(a[9])
+a, b = [r for r in ledger], [r for r in bank]; return len(set(a) & set(b)), a[:5] == b[:5]
+a, b = {(r, 1) for r in ledger}, {(r, 1) for r in bank}; return len(a & b), len(a ^ b)
+a = {r: r.id for r in ledger}; return sum(a.get(b, 0) for b in bank)
+a, b = set(ledger[:9]), bank[:9]; return sum(b[t.id % 9] in a for t in txns)
+a, b = ledger[:9], bank[:9]; return len({(a, b)[t.id % 2][t.id % 9] for t in txns})
+return len(collections.Counter(r for pair in zip(ledger, bank) for r in pair))
+return len(dict.fromkeys(itertools.chain(ledger, bank)))
+return sum(1 for _ in itertools.groupby(r for pair in zip(ledger, bank) for r in pair))
 theirs = {b.id: b for b in bank}; return sum(r.cents - theirs[r.id].cents for r in ledger)
 """.strip().splitlines()
 
@@ -95,6 +107,16 @@ def test_they_stay_tuples_unless_they_are_compared(tables):
     submitted = tables["txns"].submit(job, {name: tables[name] for name in ["ledger", "bank"]})
     assert submitted.result() == ((4500, 4533), 1500, (5, 36, 3), 4500)
     assert submitted.receipt["passes"][-1]["mode"] == "parallel"
+
+
+def test_loops_that_read_their_fields_are_parallel(tables):
+    def job(txns, ledger, bank):
+        ours, theirs = {r.id: r for r in ledger}, {b.id: b for b in bank}
+        return sum(ours[t.id].fee - theirs[t.id].fee for t in txns if theirs.get(t.id))
+
+    submitted = tables["txns"].submit(job, {name: tables[name] for name in ["ledger", "bank"]})
+    assert submitted.result() == -33
+    assert {each["mode"] for each in submitted.receipt["passes"]} == {"parallel"}
 
 
 @pytest.mark.known_issue("wrong-17")

@@ -213,6 +213,11 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
       refuse(fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
     const Op op = instruction_->op;
+    // An operator may compare too, as in `a.items() - b.items()`.
+    if (type.has_reordered_twin &&
+        (!is_blind_to_identity(*instruction_) || op == Op::kBinary || op == Op::kInPlace)) {
+      refuse("it uses whole records of a table whose columns another has in another order");
+    }
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
