@@ -98,6 +98,20 @@ def test_another_patch_release_is_refused(notebook, monkeypatch, expression, ref
         notebook.compare()
 
 
+@pytest.mark.parametrize(
+    "module, expression, refusal",
+    [
+        ("ipaddress", "ipaddress.ip_address('3fff::1').is_global", "whether 3fff:"),
+        ("urllib.parse", "urllib.parse.urlsplit(' a:b').scheme", "urlsplit answers otherwise"),
+    ],
+)
+def test_another_patch_release_refuses_a_source_too(txns, monkeypatch, module, expression, refusal):
+    monkeypatch.setattr(releases, "_differs", lambda module, question: "True")
+    monkeypatch.delitem(sys.modules, "urllib.parse")
+    with pytest.raises(chunkwise.Refused, match=refusal):
+        txns.run(chunkwise.Source(f"import {module}\ndef job(rows): return {expression}", "job"))
+
+
 FLAGS = """
 def outcome(call):
     try: return repr(call())

@@ -133,7 +133,8 @@ def _pack(
         return _pack(function, params, shared, totals, _plan_checks(packer, params, text))
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))
-    releases.compare(packer, lookups.words_of(packer), f"{parameters}\n{text or ''}")
+    words = lookups.words_of(packer) | versions.words_of_source(text or "")
+    releases.compare(packer, words, f"{parameters}\n{text or ''}")
     sources = packer.finish()
     values = [
         unit["text"]

@@ -132,7 +132,9 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
             if has_it():
                 packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
-        if module in sys.modules and (names := sorted(reached.intersection(users.split()))):
+        # A Source's imports have not run here.
+        is_imported = module in sys.modules or module.partition(".")[0] in others
+        if is_imported and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
             packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
 

@@ -215,7 +215,7 @@ def _paths(tree: ast.AST) -> Iterator[tuple[str, ...]]:
         yield from [path] if path else _paths(node)
 
 
-def _words(tree: ast.AST) -> Iterator[str]:
+def words_in(tree: ast.AST) -> Iterator[str]:
     for node in ast.walk(tree):
         for field in "id", "attr", "name", "value", "arg":
             if isinstance(text := getattr(node, field, None), str):
@@ -228,7 +228,7 @@ def _snippet(filename: str, lines: dict[int, bytes], *roots: FunctionNode) -> Sn
     tree = ast.parse(text)
     names, rebound = _global_names(filename, tree)
     paths, imports = tuple(dict.fromkeys(_paths(tree))), tuple(_imports(tree))
-    words = frozenset(_words(tree))
+    words = frozenset(words_in(tree))
     hints = tuple(hint for root in roots for hint in _hints(root))
     return Snippet(filename, first, text, names, rebound, paths, imports, words, tree, hints)
 

@@ -28,7 +28,7 @@ from .changes import CHANGES
 from .foreign_checks import Checks
 from .reach import reach_of
 from .scopes import UNDEFINED, Scope
-from .snippets import Edit, Snippet, apply_edits, span
+from .snippets import Edit, Snippet, apply_edits, span, words_in
 from .sources import Definition
 from .values import SUPPORT, Global, import_expression, is_standard
 from .wording import refuse_reading
@@ -114,6 +114,11 @@ def _parsed(source: str) -> ast.Module | None:
         return ast.parse(source)
     except (SyntaxError, ValueError):
         return None  # The cluster says where.
+
+
+def words_of_source(source: str) -> frozenset[str]:
+    tree = _parsed(source)
+    return frozenset(words_in(tree) if tree else ())
 
 
 def _check_source(tree: ast.Module) -> Iterator[Global]:
