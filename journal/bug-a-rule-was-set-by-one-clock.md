@@ -6,8 +6,11 @@ Found by an independent tester (a model), from a lead of another. Release 0.2 be
 
 **Cause.** A rule starts from the time at which it is set, as that is how the operator of one machine says that its clock is right. With the second machine silent, the cluster looked like one machine.
 
-**Fix.** Setting a rule gets `Unavailable` if fewer than two machines have told the time and no node of some voter's host has answered. The message names that voter.
+**Fix.** Setting a rule gets `Unavailable` if fewer than two machines have told the time and no node of some host that was asked has answered. The message names that node.
 
-**Test.** `test_no_rule_is_set_by_one_clock_while_another_host_is_silent`, which fails without the fix.
+**What failed.** The first fix asked only voters. A second tester gave the first machine a spare node, which got the silent one's vote after 15 s, and the client's retry then set the rule.
+If all voters are on one host, a node on each of two other hosts is now asked too.
 
-**Cost.** A log on two machines, or in containers on one, takes no new rule while one host is down. Rules in force go on, and can be ended. No time is added: the call waited for every voter there already.
+**Test.** `test_no_rule_is_set_by_one_clock_while_another_host_is_silent`, which fails without the fix; with a spare, it also fails with the first.
+
+**Cost.** A log on two machines, or in containers on one, takes no new rule while one host is down and has not been drained. Rules in force go on, and can be ended. The call waits up to 2 s for such a host, as it did for a silent voter.

@@ -60,13 +60,22 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
     if (voters.size() >= kCopies) break;
     if (std::ranges::count(voters, node.address) == 0) voters.push_back(node.address);
   }
+  const size_t majority = majority_of(voters.size());
+  std::set<std::string> hosts;
+  for (const Address& voter : voters) {
+    hosts.emplace(host_of(voter));
+  }
+  // Nor must one machine's, which has all the votes when the others have been down for a while.
+  const size_t wanted_hosts = hosts.size() == 1 ? kCopies : 0;
+  for (const auto& [id, node] : layout.nodes()) {
+    if (hosts.size() >= wanted_hosts) break;
+    if (hosts.emplace(host_of(node.address)).second) voters.push_back(node.address);
+  }
+  const bool on_one_host = hosts.size() == 1;
   Completions<ClockReading> calls;
   for (const Address& voter : voters) {
     calls.add(env.rpc().call(voter, AskTime{}, kCallTimeout));
   }
-  const size_t majority = majority_of(voters.size());
-  const bool on_one_host = std::ranges::all_of(
-      voters, [&](const Address& voter) { return host_of(voter) == host_of(voters.front()); });
   std::vector<ClockReading> readings;
   std::set<std::string_view> hosts_heard;
   while (calls.pending() > 0) {

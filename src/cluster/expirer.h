@@ -16,7 +16,7 @@ inline constexpr std::string_view kUnknownMachine = "unknown";
 struct AgreedTime {
   int64_t of_majority = 0;                 // Most of the log's voters have reached it,
   std::optional<int64_t> of_two_machines;  // and two machines too, if that many have answered.
-  // If not, a silent voter on a host that has not answered, which may have a second clock.
+  // If not, a silent node on a host that has not answered, which may have a second clock.
   std::optional<Address> unheard;
 
   int64_t earliest() const { return of_two_machines.value_or(of_majority); }

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import shutil
 import ssl
 import subprocess
 import time
@@ -10,7 +11,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from ledgers import connect_through
-from local_cluster import wait_until
+from local_cluster import free_ports, wait_until
 from test_founding import nodes  # noqa: F401
 
 CLOCK_A_YEAR_AHEAD = """
@@ -180,19 +181,17 @@ def test_nodes_with_their_own_addresses_on_one_machine_have_one_clock(
         wait_until(has_seen_the_jump)
 
 
-def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(nodes, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("has_spare", [False, True])
+def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
+    nodes, tmp_path, has_spare  # noqa: F811
+):
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
     subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
     nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
-    program, nodes.program = nodes.program, [
-        "env",
-        f"LD_PRELOAD={tmp_path / 'clock.so'}",
-        *nodes.program,
-    ]
+    nodes.start(2, range(3))
+    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}", *nodes.program]
     nodes.start(0, range(3), "--found")
     nodes.start(1, range(3))
-    nodes.program = program
-    nodes.start(2, range(3))
     nodes.wait_for_voters(3)
 
     def is_refused_for_its_clock():
@@ -210,6 +209,12 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(nodes, tmp_pat
         table = db.create_table("t", {"at": "timestamp"}, "at")
         table.write([{"at": datetime.now(UTC)}])
         nodes.kill(2)
+        if has_spare:  # It gets the vote.
+            nodes.addresses.append(f"localhost:{free_ports(1)[0]}")
+            shutil.copytree(tmp_path / "keys", tmp_path / "keys3")
+            nodes.start(3, range(3))
+            wait_until(lambda: nodes.addresses[2] not in db.status()["log"]["voters"])
+            nodes.wait_for_voters(3)
         wait_until(is_refused_for_its_clock)
         assert len(list(table.scan())) == 1
         nodes.start(2, range(3))

@@ -33,7 +33,7 @@ Task<int64_t> time_for_a_rule(const ApiCall& call) {
   if (!agreed.unheard) co_return agreed.earliest();
   throw Error(ErrorCode::kUnavailable,
               "a rule deletes by the time of day, which only one machine has told; set it once {} "
-              "answers or has been replaced",
+              "answers or has been drained",
               *agreed.unheard);
 }
 
