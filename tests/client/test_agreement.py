@@ -63,17 +63,28 @@ def in_the_cluster(asked):
     return pickle.loads(done.stdout)
 
 
-def is_refused_or_right(body, table):
+def run(body, table):
     modules = sorted(m for m in agreed.LIBRARY if re.search(rf"\b{m}\.", body))
     text = "".join(f"import {module}\n" for module in modules) + f"def job(rows):\n{body}"
+    return table.run(chunkwise.Source(text, "job"))
+
+
+def is_followed(call, ours, table):
+    """Whether the driver and a loop both give all that the probe saw here."""
     try:
-        answer = table.run(chunkwise.Source(text, "job"))
+        return run(f"    return {{repr({call}) for _ in rows}} | {{repr({call})}}", table) == {ours}
+    except Exception:
+        return False
+
+
+def is_refused(body, table):
+    try:
+        run(body, table)
     except chunkwise.Refused as refusal:
         return refusal.__cause__ is None  # Otherwise only the wording of its error is in doubt.
     except Exception:
-        return False
-    exec(text, names := {})
-    return isinstance(answer, str) and answer == names["job"]([])
+        pass
+    return False
 
 
 def as_raised(call, outcome):
@@ -112,7 +123,7 @@ def test_each_difference_is_refused(part, txns):
             call, theirs = start + name + arguments, outcomes.get(arguments, outcomes.get(""))
             if theirs != ours and not MISUSES.search(call):
                 for number, body in enumerate(ways_to_see(call, theirs, ours)):
-                    if not is_refused_or_right(body, txns):
+                    if not is_refused(body, txns) and not is_followed(call, ours, txns):
                         unnoticed.setdefault((name, number), f"{body}\n      {theirs}, here {ours}")
     assert not unnoticed, "\n".join(unnoticed.values())
 

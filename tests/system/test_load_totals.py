@@ -69,6 +69,7 @@ def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
         ("shop,city,n\nA,Ulm,2\nB,Rome,3\nTotal Wine,,5\nC,Ulm,4\nTotal,,14\n", 6),
         ("id,shop,n\n1,A,5\n2,B,6\n3,Total,11\n", 4),
         ("id,day,item,shop\n1,2026-01-02,Pen,A\n2,2026-04-29,Tea,B\n3,,Tea,Total\n", 4),
+        ("id,day,shop\n10001,2026-01-02,A\n10002,,Total\n", 3),
         ("id,shop,n\n1,A,10\n2,B,20\n3,Total,30\n", 4),
         ("n,shop\n5,A\n6,B\n99,Total\n", 4),
         ("n,city,shop\n5,Ulm,A\n6,Rome,B\n11,all,Total amount\n", 4),
@@ -132,6 +133,11 @@ def test_an_ordinary_record_is_neither_totals_nor_a_header(load, text, options):
         options += " --header-line 1"
     loaded = load(text, options.format(key))
     assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
+
+
+def test_a_subtotal_may_count_on_from_its_group(load):
+    text = "a,b,n\nN,x,4\nN,y,8\nN,Total,12\nS,x,17\nS,y,82\nS,Total,99\nTotal,,111\n"
+    assert len(load(text, KEYLESS + " --totals skip")) == 4
 
 
 def test_totals_at_the_top_between_groups_and_without_gaps(load):
@@ -483,3 +489,10 @@ def test_a_total_that_is_sorted_into_a_long_file(load):
     rows.insert(6000, ("Total", sum(n for _, n in rows)))
     loaded = load("state,n\n" + "".join(f"{state},{n}\n" for state, n in rows), KEYLESS)
     assert isinstance(loaded, str) or len(loaded) == 12_000
+
+
+@pytest.mark.known_issue("file-67")
+def test_an_id_that_is_the_sum_of_those_above_it(load):
+    text = "id,day,shop\n2,2026-01-02,A\n5,2026-01-03,B\n7,,Total\n"
+    loaded = load(text, "--key id --totals skip")
+    assert isinstance(loaded, str) or len(loaded) == 3

@@ -414,6 +414,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   size_t others = 0;
   size_t halves = 0;
   uint64_t most_terms = 0;
+  bool has_next_id = false;  // Its first field is one more than the last record's.
   for (const size_t place : row.numbers) {
     Match match = Match::kNone;
     bool counts = false;
@@ -424,6 +425,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
       const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
       const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
       counts |= number != 0 && terms > 0;
+      has_next_id |= place == 0 && number == habits_[0].last_terms.at(mark)[0] + 1;
       if (number == 0 || terms < least_terms) continue;
       is_half |= terms > (row.label_place ? 2 : 3) && is_near(2 * number, sum, kFloatShare);
       if (may_be_rounded && is_near(number, sum, kRoundingShare))
@@ -452,8 +454,8 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   row.match = best;
   row.terms = most_terms;
   // Counts and averages follow the bare word. Elsewhere such a number may be a record's.
-  row.has_own_number =
-      (others > 0 && !(row.is_alone && row.leads)) || (progressions > 0 && !row.leads);
+  row.has_own_number = (others > 0 && !(row.is_alone && row.leads)) ||
+                       (progressions > 0 && !row.leads && sums > 1) || (has_next_id && sums == 1);
 }
 
 bool TotalsFinder::is_misplaced(const Suspect& row) const {
