@@ -267,6 +267,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A segment's block could begin with an older version](bug-a-block-began-with-an-older-version.md)
 - [promise-61: the audit events of a lone node get no copies later](promise-61-audit-events-of-a-lone-node.md)
 - [A Source was not compared with the client's patch release](bug-a-source-missed-the-release-checks.md)
+- [A leader without its data never trimmed](bug-a-leader-without-its-data-never-trimmed.md)
 - [A retention rule was set by one clock](bug-a-rule-was-set-by-one-clock.md)
 - [A write committed with a revoked token](bug-a-write-committed-with-a-revoked-token.md)
 - [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)

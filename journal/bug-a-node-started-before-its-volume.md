@@ -9,6 +9,9 @@ Shown by an independent tester (a model), from a lead left by [a volume that was
 **Fix.** A listing that finds a mount point leaves an empty file beside it. Where that file is and no volume, the listing fails, and so the node says why and waits.
 Going on whenever the folder has files was rejected: those may be the old ones, from before the volume was mounted over them.
 
+A second tester found that a mount in the middle of a listing passed with an empty list, so the check now comes first; that window has no test. Release 0.2 left no such file, so the first start after an upgrade
+cannot know of a volume, and the changelog says to mount it first.
+
 **Test.** `test_a_start_waits_for_a_volume_in_the_folder`, whose four cases fail without the fix.
 
 **Cost.** An operator who gives up such a volume, or copies the node to one disk, must remove the file; the message names it. One `access` call for each listing, not timed.

@@ -127,6 +127,11 @@ Task<> StoreNode::Parts::start(bool found) {
       env.halt(opened.error().what());
     disk_trouble = fmt::format("cannot open its data: {}", opened.error().what());
     spdlog::warn("{} {}", env.address(), disk_trouble);
+    // Only a leader that has joined trims. The heir is drawn, as it may have the same trouble.
+    if (member.is_leader()) {
+      const std::vector<Address> voters = member.voters();
+      co_await member.hand_over(env.random().pick(voters));
+    }
     co_await env.sleep(1s);
   }
   disk_trouble.clear();

@@ -95,9 +95,9 @@ class LogMember::Impl {
     }
   }
 
-  Task<> hand_over() {
+  Task<> hand_over(std::optional<Address> heir) {
     if (!is_leader()) co_return;
-    raft_->hand_over(voters());
+    raft_->hand_over(heir ? std::vector{*heir} : voters());
     work_.notify();
     while (is_leader() && raft_->handing_over()) {
       co_await changed_.wait();
@@ -552,8 +552,8 @@ LogStatus LogMember::status() const {
 void LogMember::rewrite_files() {
   impl_->rewrite_files();
 }
-Task<> LogMember::hand_over() {
-  return impl_->hand_over();
+Task<> LogMember::hand_over(std::optional<Address> heir) {
+  return impl_->hand_over(std::move(heir));
 }
 
 Task<> LogMember::set_voters(std::vector<Address> voters, Time deadline,

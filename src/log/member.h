@@ -68,9 +68,9 @@ class LogMember {
   // does whenever it is not the leader. Throws kTimeout at the deadline. Calling again is safe.
   // `learners` keep a copy of the log, and get no vote.
   Task<> set_voters(std::vector<Address> voters, Time deadline, std::vector<Address> learners = {});
-  // Lets the most up-to-date other voter lead, as before a planned stop. Returns once this member
-  // is not the leader, or after an election timeout.
-  Task<> hand_over();
+  // Lets `heir` lead if it is fit to, or without one the most up-to-date other voter, as before a
+  // planned stop. Returns once this member is not the leader, or after an election timeout.
+  Task<> hand_over(std::optional<Address> heir = {});
 
  private:
   class Impl;

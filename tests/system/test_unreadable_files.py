@@ -207,6 +207,25 @@ def test_an_intake_folder_whose_files_cannot_be_inspected_is_not_empty(nodes):  
     nodes.assert_has_the_writes(0)
 
 
+def test_a_node_that_cannot_open_its_data_does_not_stay_the_leader(nodes):  # noqa: F811
+    # A holder that is down holds back trimming for four times replace_after.
+    owned = Owned(nodes, 3, "--set=flush_interval=1s", "--set=replace_after=2s")
+    nodes.kill(*owned.all)
+    owned.set_mode("data*/intake", 0)
+    owned.start()
+    leaders = wait_until(lambda: [n for n in owned.all if "leads the commit log" in nodes.log(n)])
+    others = [node for node in owned.all if node != leaders[0]]
+    for node in others:
+        (nodes.folder / f"data{node}" / "intake").chmod(0o700)
+    try:
+        with nodes.connect(others[0]) as db:
+            written = db.table("t").write(rows(10, 1)).snapshot
+            wait_until(lambda: db.status()["log"]["leader"] != nodes.addresses[leaders[0]])
+            wait_until(lambda: db.status()["trim_epoch"] >= written)
+    finally:
+        owned.set_mode("data*/intake", 0o700)
+
+
 @pytest.mark.parametrize("name", ["intake", "segments", "commit-log"])
 def test_a_link_to_a_volume_that_is_away_is_not_a_missing_file(nodes, tmp_path, name):  # noqa: F811
     owned = Owned(nodes, 1)

@@ -229,6 +229,8 @@ ImagePtr Folder::map(const std::string& name) {
 
 std::vector<FileInfo> Folder::list(const std::string& folder) {
   std::vector<FileInfo> files;
+  // First, or a volume that is mounted meanwhile would vouch for the folder underneath.
+  if (access((root_ / folder).c_str(), R_OK) == 0) hold_if_volume(folder);
   std::error_code failure;
   fs::recursive_directory_iterator entry(root_ / folder, failure);
   if (failure == std::errc::no_such_file_or_directory) {
@@ -236,7 +238,6 @@ std::vector<FileInfo> Folder::list(const std::string& folder) {
     require_no_volume(folder);
     return files;
   }
-  if (!failure) hold_if_volume(folder);
   for (; !failure && entry != fs::recursive_directory_iterator(); entry.increment(failure)) {
     const fs::path& path = entry->path();
     // The top of a volume has one, which only root may read.
