@@ -119,6 +119,22 @@ def test_loops_that_read_their_fields_are_parallel(tables):
     assert {each["mode"] for each in submitted.receipt["passes"]} == {"parallel"}
 
 
+@pytest.mark.parametrize(
+    "term, total",
+    [
+        ("ours.get(t.id) != None and theirs.get(t.id) != None", 1500),
+        ("ours[t.id][2] - theirs[t.id][1] + len(ours[t.id])", 4467),
+        ("ours[t.id] == ours[5]", 1),
+    ],
+)
+def test_so_are_loops_in_which_the_two_kinds_cannot_meet(tables, term, total):
+    body = "ours, theirs = {r.id: r for r in ledger}, {b.id: b for b in bank}\n    "
+    source = chunkwise.Source(HEAD + body + f"return sum({term} for t in txns)", "job")
+    submitted = tables["txns"].submit(source, {n: tables[n] for n in ["ledger", "bank", "empty"]})
+    assert submitted.result() == total
+    assert submitted.receipt["passes"][-1]["mode"] == "parallel"
+
+
 @pytest.mark.known_issue("wrong-17")
 def test_records_whose_columns_have_other_names_differ(start_cluster):
     db = start_cluster(1).connect()

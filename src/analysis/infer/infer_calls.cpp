@@ -192,8 +192,9 @@ bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reache
   });
 }
 
-// Python calls these by itself, so an operation on an object may run any of them.
-Abstract Inferrer::run_special_methods(const Abstract& operands) {
+// Python calls these by itself, so an operation on an object may run any of them. It
+// `may_meet_others` unless the object is surely neither hashed nor compared with another.
+Abstract Inferrer::run_special_methods(const Abstract& operands, bool may_meet_others) {
   const Abstract everything = operands.objects.empty() ? operands : heap_.everything_in(operands);
   if (!is_blind_to_identity(*instruction_))
     heap_.mark(result_.compared, everything.kinds & (kForeign | kBuilt));
@@ -214,7 +215,8 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
     }
     const Op op = instruction_->op;
     // An operator may compare too, as in `a.items() - b.items()`.
-    if (type.has_reordered_twin &&
+    if (type.has_reordered_twin && may_meet_others &&
+        std::ranges::count_if(loop_.program.classes, &Class::has_reordered_twin) > 1 &&
         (!is_blind_to_identity(*instruction_) || op == Op::kBinary || op == Op::kInPlace)) {
       refuse("it uses whole records of a table whose columns another has in another order");
     }
