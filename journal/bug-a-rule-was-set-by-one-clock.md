@@ -9,8 +9,9 @@ Found by an independent tester (a model), from a lead of another. Release 0.2 be
 **Fix.** Setting a rule gets `Unavailable` if fewer than two machines have told the time and no node of some host that was asked has answered. The message names that node.
 
 **What failed.** The first fix asked only voters. A second tester gave the first machine a spare node, which got the silent one's vote after 15 s, and the client's retry then set the rule.
-If all voters are on one host, a node on each of two other hosts is now asked too.
+The second asked other hosts if all voters had one host name, and a third tester passed it with containers at addresses of their own. Now, if the voters' answers name just one machine, setting a rule asks a node on every host.
+Containers that hide their boot id name none, so among only those a rule is still set by the majority's time, as the manual says.
 
-**Test.** `test_no_rule_is_set_by_one_clock_while_another_host_is_silent`, which fails without the fix; with a spare, it also fails with the first.
+**Test.** `test_no_rule_is_set_by_one_clock_while_another_host_is_silent`, which fails without the fix; with a spare, it also fails with the first, and where the voters have two host names with the second.
 
 **Cost.** A log on two machines, or in containers on one, takes no new rule while one host is down and has not been drained. Rules in force go on, and can be ended. The call waits up to 2 s for such a host, as it did for a silent voter.

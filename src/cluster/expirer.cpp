@@ -39,6 +39,7 @@ AgreedTime agreement_of(std::span<const ClockReading> readings, size_t majority)
   const auto second = std::find_if(first, readings.end(), [&](const ClockReading& each) {
     return is_known(each) && each.machine != first->machine;
   });
+  agreed.is_of_one_machine = first != readings.end() && second == readings.end();
   if (second != readings.end()) agreed.of_two_machines = std::min(agreed.of_majority, second->time);
   return agreed;
 }
@@ -54,7 +55,8 @@ int64_t recorded_time(const TableInfo& table) {
 
 }  // namespace
 
-Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters) {
+Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters,
+                             Asked asked) {
   // The log of a cluster of two has one member, whose clock must not decide alone.
   for (const auto& [id, node] : layout.nodes()) {
     if (voters.size() >= kCopies) break;
@@ -65,10 +67,8 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
   for (const Address& voter : voters) {
     hosts.emplace(host_of(voter));
   }
-  // Nor must one machine's, which has all the votes when the others have been down for a while.
-  const size_t wanted_hosts = hosts.size() == 1 ? kCopies : 0;
   for (const auto& [id, node] : layout.nodes()) {
-    if (hosts.size() >= wanted_hosts) break;
+    if (asked == Asked::kVoters) break;
     if (hosts.emplace(host_of(node.address)).second) voters.push_back(node.address);
   }
   const bool on_one_host = hosts.size() == 1;
@@ -96,7 +96,7 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
   }
   AgreedTime agreed = agreement_of(readings, majority);
   for (const Address& voter : voters) {
-    if (!agreed.of_two_machines && !hosts_heard.contains(host_of(voter))) agreed.unheard = voter;
+    if (agreed.is_of_one_machine && !hosts_heard.contains(host_of(voter))) agreed.unheard = voter;
   }
   co_return agreed;
 }

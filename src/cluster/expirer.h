@@ -16,14 +16,19 @@ inline constexpr std::string_view kUnknownMachine = "unknown";
 struct AgreedTime {
   int64_t of_majority = 0;                 // Most of the log's voters have reached it,
   std::optional<int64_t> of_two_machines;  // and two machines too, if that many have answered.
-  // If not, a silent node on a host that has not answered, which may have a second clock.
+  bool is_of_one_machine = false;          // Just one has said which it is.
+  // Then, a silent node on a host that has not answered, which may have a second clock.
   std::optional<Address> unheard;
 
   int64_t earliest() const { return of_two_machines.value_or(of_majority); }
 };
 
-// Asks the log's `voters` for the time of day. Throws kUnavailable.
-Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters);
+enum class Asked : uint8_t { kVoters, kEveryHost };
+
+// Asks the log's `voters` for the time of day, and perhaps a node on each other host. Throws
+// kUnavailable.
+Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address> voters,
+                             Asked asked = Asked::kVoters);
 
 class Expirer {
  public:

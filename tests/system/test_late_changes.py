@@ -181,9 +181,9 @@ def test_nodes_with_their_own_addresses_on_one_machine_have_one_clock(
         wait_until(has_seen_the_jump)
 
 
-@pytest.mark.parametrize("has_spare", [False, True])
+@pytest.mark.parametrize("spare_host", [None, "localhost", "LOCALHOST"])
 def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
-    nodes, tmp_path, has_spare  # noqa: F811
+    nodes, tmp_path, spare_host  # noqa: F811
 ):
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
     subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
@@ -209,8 +209,10 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
         table = db.create_table("t", {"at": "timestamp"}, "at")
         table.write([{"at": datetime.now(UTC)}])
         nodes.kill(2)
-        if has_spare:  # It gets the vote.
-            nodes.addresses.append(f"localhost:{free_ports(1)[0]}")
+        if (
+            spare_host
+        ):  # It gets the vote. In capitals, it stands for a container with its own name.
+            nodes.addresses.append(f"{spare_host}:{free_ports(1)[0]}")
             shutil.copytree(tmp_path / "keys", tmp_path / "keys3")
             nodes.start(3, range(3))
             wait_until(lambda: nodes.addresses[2] not in db.status()["log"]["voters"])

@@ -22,14 +22,16 @@ uint64_t units_per_second(const Column& column, std::string name) {
               column.name, column.type_name());
 }
 
-Task<AgreedTime> time_of_day(const ApiCall& call) {
+Task<AgreedTime> time_of_day(const ApiCall& call, Asked asked = Asked::kVoters) {
   StoreNode& store = call.context.store;
-  return agreed_time(call.context.env, store.view().layout(), store.log().members());
+  return agreed_time(call.context.env, store.view().layout(), store.log().members(), asked);
 }
 
 // A rule starts from the time at which it is set, even if the clocks have jumped to it.
 Task<int64_t> time_for_a_rule(const ApiCall& call) {
-  const AgreedTime agreed = co_await time_of_day(call);
+  AgreedTime agreed = co_await time_of_day(call);
+  // One machine may have all the votes, as when the others have been down for a while.
+  if (agreed.is_of_one_machine) agreed = co_await time_of_day(call, Asked::kEveryHost);
   if (!agreed.unheard) co_return agreed.earliest();
   throw Error(ErrorCode::kUnavailable,
               "a rule deletes by the time of day, which only one machine has told; set it once {} "
