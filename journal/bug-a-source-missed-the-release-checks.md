@@ -8,4 +8,6 @@ Found by an independent tester (a model). Release 0.2 had no such comparison.
 
 **Fix.** Its words count too, and so does a module that it names. **Test.** `test_another_patch_release_refuses_a_source_too`, which fails without the fix. **Cost.** One more parse of the text, and the same refusals as a function gets.
 
-**Left.** An IPv6 interface whose address is an IPv4 one still acts as in 3.11.2 (wrong-20).
+**What failed.** At first a module also counted if the client had imported it, which refused a `Source` with a `geturl` of its own.
+
+**Left (wrong-20).** An IPv6 interface whose address is an IPv4 one still acts as in 3.11.2, and so do `urljoin` and `urldefrag` on a path that starts with four slashes.

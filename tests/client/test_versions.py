@@ -112,6 +112,12 @@ def test_another_patch_release_refuses_a_source_too(txns, monkeypatch, module, e
         txns.run(chunkwise.Source(f"import {module}\ndef job(rows): return {expression}", "job"))
 
 
+def test_a_sources_own_name_is_not_the_librarys(txns, monkeypatch):
+    monkeypatch.setattr(releases, "_differs", lambda module, question: "True")
+    text = "def geturl(): return 1\ndef job(rows): return geturl()"
+    assert txns.run(chunkwise.Source(text, "job")) == 1
+
+
 FLAGS = """
 def outcome(call):
     try: return repr(call())

@@ -132,8 +132,8 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
             if has_it():
                 packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
-        # A Source's imports have not run here.
-        is_imported = module in sys.modules or module.partition(".")[0] in others
+        # A Source's imports have not run here, but they are in its text.
+        is_imported = module.partition(".")[0] in text or (packer.sent and module in sys.modules)
         if is_imported and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
             packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
