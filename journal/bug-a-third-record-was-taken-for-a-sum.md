@@ -8,10 +8,11 @@ A second tester found the same of `10002,,Total` below the id 10001, which passe
 
 **Cause.** Nothing told an id from an amount, so an id that happened to be the sum of those above showed the row to be totals.
 
-**Fix.** A first field that is one more than the last record's may be an id, and puts the row in doubt. **Cost.** Such a row of real totals must be named by its line.
+**Fix.** A sum in a column of the key puts the row in doubt, unless another column adds up several rows too. **Cost.** Totals of only the key's columns must be named by their lines.
 
-**What failed.** The first fix doubted any row whose numbers count on, as 4, 8, 12. That stopped 24 of 60 random reports with subtotals, and was undone.
+**What failed.** Two guesses at what an id is, each broken by a new tester and undone. Doubting numbers that count on, as 4, 8, 12, stopped 24 of 60 random reports with subtotals.
+Doubting a first field that is one more than the last stopped 13 of 20 whose amounts come first, and missed a record that also had a year.
 
-**Tests.** Two cases of `test_skipping_totals_drops_no_record`, which fail without the fix, and `test_a_subtotal_may_count_on_from_its_group`, which fails with the first.
+**Tests.** `test_no_record_is_left_out_for_its_key`, which fails without the fix, and `test_a_subtotal_may_count_on_from_its_group`, which fails with either guess.
 
-**Left (file-67).** Ids that do not count by one, or are not in the first column. `test_an_id_that_is_the_sum_of_those_above_it` is an expected failure. The finder of totals does not know the key's columns; telling it was not tried.
+**Left (file-67).** Ids that are not in the key, which nothing tells from amounts. `test_an_id_that_is_the_sum_of_those_above_it` is an expected failure.

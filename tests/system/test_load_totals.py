@@ -68,8 +68,6 @@ def test_a_row_that_may_be_a_record_is_left_out_only_by_its_line(load, row):
         ("shop,city,n,m\nA,Ulm,2,7\nB,Rome,3,1\nTotal Wine,,5,4\nC,Ulm,4,4\n", 4),
         ("shop,city,n\nA,Ulm,2\nB,Rome,3\nTotal Wine,,5\nC,Ulm,4\nTotal,,14\n", 6),
         ("id,shop,n\n1,A,5\n2,B,6\n3,Total,11\n", 4),
-        ("id,day,item,shop\n1,2026-01-02,Pen,A\n2,2026-04-29,Tea,B\n3,,Tea,Total\n", 4),
-        ("id,day,shop\n10001,2026-01-02,A\n10002,,Total\n", 3),
         ("id,shop,n\n1,A,10\n2,B,20\n3,Total,30\n", 4),
         ("n,shop\n5,A\n6,B\n99,Total\n", 4),
         ("n,city,shop\n5,Ulm,A\n6,Rome,B\n11,all,Total amount\n", 4),
@@ -135,7 +133,30 @@ def test_an_ordinary_record_is_neither_totals_nor_a_header(load, text, options):
     assert isinstance(loaded, list) and len(loaded) == text.count("\n") - 1, loaded
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "id,day,item,shop\n1,2026-01-02,Pen,A\n2,2026-04-29,Tea,B\n3,,Tea,Total\n",
+        "id,day,shop\n2,2026-01-02,A\n5,2026-01-03,B\n7,,Total\n",
+        "id,year,day,shop\n10001,2026,2026-01-02,A\n10002,2026,,Total\n10003,2026,2026-01-04,B\n",
+        "shop,day,id\nA,2026-01-02,1\nB,2026-01-03,2\nTotal,,3\nC,2026-01-05,4\n",
+    ],
+)
+def test_no_record_is_left_out_for_its_key(load, text):
+    loaded = load(text, "--key id --totals skip")
+    assert "may be a record" in loaded or len(loaded) == text.count("\n") - 1, loaded
+
+
 def test_a_subtotal_may_count_on_from_its_group(load):
+    assert (
+        len(
+            load(
+                "n,a,b\n1,N,x\n5,N,y\n6,N,Total\n17,S,x\n82,S,y\n99,S,Total\n",
+                KEYLESS + " --totals skip",
+            )
+        )
+        == 4
+    )
     text = "a,b,n\nN,x,4\nN,y,8\nN,Total,12\nS,x,17\nS,y,82\nS,Total,99\nTotal,,111\n"
     assert len(load(text, KEYLESS + " --totals skip")) == 4
 
@@ -494,5 +515,5 @@ def test_a_total_that_is_sorted_into_a_long_file(load):
 @pytest.mark.known_issue("file-67")
 def test_an_id_that_is_the_sum_of_those_above_it(load):
     text = "id,day,shop\n2,2026-01-02,A\n5,2026-01-03,B\n7,,Total\n"
-    loaded = load(text, "--key id --totals skip")
+    loaded = load(text, KEYLESS + " --totals skip")
     assert isinstance(loaded, str) or len(loaded) == 3

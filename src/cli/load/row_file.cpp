@@ -204,7 +204,11 @@ void RowFile::find_totals(Survey& survey) {
     first_totals_.push_back(fmt::format("line {} (\"{:.60}\")", row.line, label_of(row.fields)));
   };
   const bool looks = !options_.totals.empty() || !are_totals_named();
-  TotalsFinder finder(columns_.size(), options_, take);
+  std::vector<bool> in_key;
+  for (const std::string& name : columns_) {
+    in_key.push_back(std::ranges::count(survey.key, fold_name(name)) > 0);
+  }
+  TotalsFinder finder(std::move(in_key), options_, take);
   std::vector<uint64_t> ruled;
   for_each_block(kAnyBlock, [&](const TextBlock& block) {
     try {

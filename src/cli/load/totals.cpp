@@ -153,14 +153,15 @@ bool holds_sums(const CsvRow& row) {
          may_be_totals(row, true);
 }
 
-TotalsFinder::TotalsFinder(size_t width, const LoadOptions& options, Verdict verdict)
-    : skip_(options.totals == "skip"),
+TotalsFinder::TotalsFinder(std::vector<bool> in_key, const LoadOptions& options, Verdict verdict)
+    : in_key_(std::move(in_key)),
+      skip_(options.totals == "skip"),
       named_(options.totals_lines),
       verdict_(std::move(verdict)),
-      sums_(width),
+      sums_(in_key_.size()),
       starts_{sums_},
-      repeated_(width),
-      habits_(width) {}
+      repeated_(in_key_.size()),
+      habits_(in_key_.size()) {}
 
 void TotalsFinder::add(const CsvRow& row, bool is_last) {
   is_below_totals_ &= is_remark(row.fields);
@@ -414,7 +415,8 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   size_t others = 0;
   size_t halves = 0;
   uint64_t most_terms = 0;
-  bool has_next_id = false;  // Its first field is one more than the last record's.
+  bool has_new_key = false;     // Among the sums.
+  bool adds_up_others = false;  // Several rows, in a column outside the key.
   for (const size_t place : row.numbers) {
     Match match = Match::kNone;
     bool counts = false;
@@ -425,11 +427,11 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
       const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
       const uint64_t terms = sums_[place].at(mark).terms - start[place].at(mark).terms;
       counts |= number != 0 && terms > 0;
-      has_next_id |= place == 0 && number == habits_[0].last_terms.at(mark)[0] + 1;
       if (number == 0 || terms < least_terms) continue;
       is_half |= terms > (row.label_place ? 2 : 3) && is_near(2 * number, sum, kFloatShare);
       if (may_be_rounded && is_near(number, sum, kRoundingShare))
         match = std::max(match, Match::kRounded);
+      adds_up_others |= !in_key_[place] && terms > 1 && is_near(number, sum, kRoundingShare);
       if (!is_near(number, sum, kFloatShare)) continue;
       match = Match::kExact;
       most_terms = std::max(most_terms, terms);
@@ -439,9 +441,11 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
     best = std::max(best, match);
     progressions += counts_on ? 1 : 0;
     halves += is_half ? 1 : 0;
+    const bool is_new = hash_of(fields[place]) != habits_[place].last_hash;
     if (match != Match::kNone) {
       ++sums;
-    } else if (counts && hash_of(fields[place]) != habits_[place].last_hash) {
+      has_new_key |= in_key_[place] && is_new;
+    } else if (counts && is_new) {
       ++others;
     }
   }
@@ -455,7 +459,8 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   row.terms = most_terms;
   // Counts and averages follow the bare word. Elsewhere such a number may be a record's.
   row.has_own_number = (others > 0 && !(row.is_alone && row.leads)) ||
-                       (progressions > 0 && !row.leads && sums > 1) || (has_next_id && sums == 1);
+                       (progressions > 0 && !row.leads && sums > 1) ||
+                       (has_new_key && !adds_up_others);
 }
 
 bool TotalsFinder::is_misplaced(const Suspect& row) const {

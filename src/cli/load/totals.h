@@ -27,7 +27,9 @@ class TotalsFinder {
   // Called for each row that `may_be_totals`. It holds only if `finish` does not throw.
   using Verdict = std::function<void(const CsvRow&, bool is_totals)>;
 
-  TotalsFinder(size_t width, const LoadOptions& options, Verdict verdict);
+  // `in_key` is by column. No row is left out only for what it has there, as an id may be a sum by
+  // chance.
+  TotalsFinder(std::vector<bool> in_key, const LoadOptions& options, Verdict verdict);
 
   void add(const CsvRow& row, bool is_last);
   // Throws a LineError for a row that may be either, and without --totals skip for a row of totals.
@@ -97,6 +99,7 @@ class TotalsFinder {
   bool is_surely_totals(const Suspect& row) const;
   bool is_in_doubt(const Suspect& row) const;
 
+  std::vector<bool> in_key_;
   bool skip_;
   const std::set<uint64_t>& named_;
   Verdict verdict_;
