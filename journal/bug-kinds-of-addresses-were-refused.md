@@ -6,4 +6,4 @@ Found by an independent tester (a model). Release 0.2 answered it, rightly for p
 
 **Fix.** The rule holds only for a release that takes just some of the six kinds from the IPv4 address, which the client finds out by asking its own library.
 
-**Test.** `kinds_of_addresses` in versions.txt. `test_each_difference_is_refused` took only a refusal as right, against its own description; it now also takes the probe's whole outcome, from the driver and from a loop. A second reader found a first version, which compared only `str`, too loose. **Cost.** None.
+**Test.** `kinds_of_addresses` in versions.txt. `test_each_difference_is_refused` took only a refusal as right, against its own description; it now also takes the client's own answer, if the probe's whole outcome comes from the driver and from a loop too. Two second readers each asked for one of those halves. **Cost.** None.

@@ -18,6 +18,6 @@ Only reasoned about: giving both tables one order would change what unpacking gi
 **Cost.** For such a pair only, a loop that reaches both kinds and compares or hashes a whole record runs in the driver, some 30 times slower. A join by attributes of two tables of
 a million records on four cores took 0.14 to 0.19 s before, 2.6 to 3.0 s with the first fix, and now 0.18 to 0.23 s after a first run of 0.66 s, beside a build.
 
-**Still open, as part of wrong-17.** Records of tables whose columns have other names are equal if their values are, as the release promises of named tuples.
+**Still open, as part of wrong-17.** Records of tables whose columns have other names are equal if their values are, as the release promises of named tuples. A direct call of `a.__eq__(b)` also goes by position.
 
 Tests: `tests/system/test_tables_compared.py`.

@@ -63,23 +63,25 @@ def in_the_cluster(asked):
     return pickle.loads(done.stdout)
 
 
-def run(body, table):
+def source_of(body):
     modules = sorted(m for m in agreed.LIBRARY if re.search(rf"\b{m}\.", body))
     text = "".join(f"import {module}\n" for module in modules) + f"def job(rows):\n{body}"
-    return table.run(chunkwise.Source(text, "job"))
+    return chunkwise.Source(text, "job")
 
 
-def is_followed(call, ours, table):
-    """Whether the driver and a loop both give all that the probe saw here."""
+def is_followed(body, call, ours, table):
+    """Whether the job ends as here, and the driver and a loop give all that the probe saw."""
+    whole = source_of(f"    return {{repr({call}) for _ in rows}} | {{repr({call})}}")
+    exec(source_of(body).text, names := {})
     try:
-        return run(f"    return {{repr({call}) for _ in rows}} | {{repr({call})}}", table) == {ours}
+        return table.run(source_of(body)) == names["job"]([]) and table.run(whole) == {ours}
     except Exception:
         return False
 
 
 def is_refused(body, table):
     try:
-        run(body, table)
+        table.run(source_of(body))
     except chunkwise.Refused as refusal:
         return refusal.__cause__ is None  # Otherwise only the wording of its error is in doubt.
     except Exception:
@@ -123,7 +125,7 @@ def test_each_difference_is_refused(part, txns):
             call, theirs = start + name + arguments, outcomes.get(arguments, outcomes.get(""))
             if theirs != ours and not MISUSES.search(call):
                 for number, body in enumerate(ways_to_see(call, theirs, ours)):
-                    if not is_refused(body, txns) and not is_followed(call, ours, txns):
+                    if not is_refused(body, txns) and not is_followed(body, call, ours, txns):
                         unnoticed.setdefault((name, number), f"{body}\n      {theirs}, here {ours}")
     assert not unnoticed, "\n".join(unnoticed.values())
 
