@@ -268,6 +268,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [promise-61: the audit events of a lone node get no copies later](promise-61-audit-events-of-a-lone-node.md)
 - [A Source was not compared with the client's patch release](bug-a-source-missed-the-release-checks.md)
 - [A leader without its data never trimmed](bug-a-leader-without-its-data-never-trimmed.md)
+- [A command stayed with a node that could not open its data](bug-a-command-stayed-with-a-node-that-had-not-joined.md)
+- [A refused call outlasted its timeout](bug-a-refused-call-outlasted-its-timeout.md)
 - [A retention rule was set by one clock](bug-a-rule-was-set-by-one-clock.md)
 - [A write committed with a revoked token](bug-a-write-committed-with-a-revoked-token.md)
 - [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)

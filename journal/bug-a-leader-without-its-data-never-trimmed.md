@@ -6,10 +6,10 @@ Found by an independent tester (a model), in trying [the wait for a volume](bug-
 
 **Cause.** A node votes from its start, but gets its trimmer only once it has joined, and only the leader's trims.
 
-**Fix.** After each failed attempt to open its data, a leader hands over. It draws the heir, since two such nodes would otherwise pass the lead to and fro.
+**Fix.** A leader hands over once an attempt to open its data has failed, or has taken `disk_timeout`. It draws the heir, since two such nodes would otherwise pass the lead to and fro.
 
-**Test.** `test_a_node_that_cannot_open_its_data_does_not_stay_the_leader`, which fails without the fix.
+**What failed.** The first fix acted only on an error, and a second tester passed it with a volume that hangs.
 
-**Cost.** While no voter can open its data, the lead moves about once a second. Nothing is served then anyway.
+**Tests.** `test_a_node_that_cannot_open_its_data_does_not_stay_the_leader` and `test_nor_does_one_whose_volume_hangs_at_its_start`, which fail without the fix.
 
-**Not tried.** A volume that hangs at a start, and gives no error, while the log's own disk works.
+**Cost.** While no voter can open its data, the lead moves about once a second. In one run that kept the votes from going to three whole nodes without one; the table was unreadable either way.

@@ -6,6 +6,7 @@ import functools
 import itertools
 import json
 import math
+import time
 import urllib.parse
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
@@ -118,7 +119,7 @@ class Table(TableParameter):
         self, key: Any, *, snapshot: int | None = None, timeout: float = DEFAULT_TIMEOUT
     ) -> Record | None:
         request = self._read_request("get", {"key": self._json_key(key)}, snapshot)
-        reply = self._send(request, lambda: self._transport.call(request, timeout))
+        reply = self._send(request, lambda: self._transport.call(request, timeout), timeout)
         return next(unpack_lazily(reply[0], self.key), None)
 
     def scan(
@@ -168,7 +169,7 @@ class Table(TableParameter):
         def fetch(at: int | None) -> tuple[bytes, Mapping[str, str]]:
             request = self._read_request("scan", members, at)
             call = functools.partial(self._transport.call, request, timeout, PAGE_SHARE)
-            return self._send(request, call) if members.keys() & bounds else call()
+            return self._send(request, call, timeout) if members.keys() & bounds else call()
 
         def pages(body: bytes, headers: Mapping[str, str]) -> Iterator[bytes]:
             yield body
@@ -253,17 +254,18 @@ class Table(TableParameter):
     def _commit(self, verb: str, body: bytes, timeout: float) -> Ack:
         headers = {"Content-Type": CONTENT_TYPE}
         request = Request("POST", f"{self._path}/{verb}", body, headers=headers)
-        return self._send(request, lambda: self._writers.commit(request, timeout))
+        return self._send(request, lambda: self._writers.commit(request, timeout), timeout)
 
-    def _send(self, request: Request, call: Callable[[], T]) -> T:
+    def _send(self, request: Request, call: Callable[[], T], timeout: float = DEFAULT_TIMEOUT) -> T:
         """Has `call` send the request for this very table, so that no late copy reaches another.
         If the table has been made anew with the same key, this object moves on to that one."""
         request.query["id"] = self.id
+        deadline = time.monotonic() + timeout
         try:
             return call()
         except InvalidInput as error:
             try:
-                current = self._transport.get_json(self._path)
+                current = self._transport.get_json(self._path, max(deadline - time.monotonic(), 1))
             except Error:
                 raise error from None
             if tuple(current["key"]) != self.key or current["id"] == request.query["id"]:
@@ -275,7 +277,7 @@ class Table(TableParameter):
     def _current_id(self, timeout: float) -> str:
         request = Request("GET", self._path)
         with contextlib.suppress(Denied):  # The load itself says which right it needs.
-            self._send(request, lambda: self._transport.call(request, timeout))
+            self._send(request, lambda: self._transport.call(request, timeout), timeout)
         return str(request.query["id"])
 
     def _read_request(self, verb: str, members: Mapping[str, Any], snapshot: int | None) -> Request:

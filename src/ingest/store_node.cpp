@@ -73,6 +73,7 @@ struct StoreNode::Parts {
 
   Task<> start(bool found);
   Task<> open_disk();
+  Task<> keep_from_leading();
   Task<> scrub_forever();
   std::string trouble() const {
     if (!disk_trouble.empty()) return disk_trouble;
@@ -121,19 +122,17 @@ Task<> StoreNode::Parts::start(bool found) {
     if (created) break;
     co_await env.sleep(1s);
   }
+  std::optional<TaskGroup> while_opening(std::in_place);
+  while_opening->spawn(keep_from_leading());
   for (Result<> opened; !(opened = co_await attempt(open_disk()));) {
     const ErrorCode code = opened.error().code();
     if (code != ErrorCode::kDiskFailure && code != ErrorCode::kOverloaded)
       env.halt(opened.error().what());
     disk_trouble = fmt::format("cannot open its data: {}", opened.error().what());
     spdlog::warn("{} {}", env.address(), disk_trouble);
-    // Only a leader that has joined trims. The heir is drawn, as it may have the same trouble.
-    if (member.is_leader()) {
-      const std::vector<Address> voters = member.voters();
-      co_await member.hand_over(env.random().pick(voters));
-    }
     co_await env.sleep(1s);
   }
+  while_opening.reset();
   disk_trouble.clear();
   Epoch held{files->has_files() ? 1U : 0U};
   for (const ReplicaPtr& replica : store->replicas()) {
@@ -153,6 +152,17 @@ Task<> StoreNode::Parts::start(bool found) {
 Task<> StoreNode::Parts::open_disk() {
   co_await files.emplace(env, settings.ingest.chunk_file_bytes).open();
   co_await store.emplace(env, settings.storage).open();
+}
+
+// Only a leader that has joined trims. The heir is drawn, as it may have the same trouble.
+Task<> StoreNode::Parts::keep_from_leading() {
+  const Time hangs_at = env.now() + settings.cluster.disk_timeout;
+  while (true) {
+    co_await env.sleep(1s);
+    if (!member.is_leader() || (disk_trouble.empty() && env.now() < hangs_at)) continue;
+    const std::vector<Address> voters = member.voters();
+    co_await member.hand_over(env.random().pick(voters));
+  }
 }
 
 // ReplicaHost scrubs the replicas.

@@ -224,6 +224,12 @@ Task<ChangeOutcome> ApiCall::change_once(Act act) {
   co_return outcome;
 }
 
+void ApiCall::require_joined() const {
+  if (context.joined) return;
+  throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet, and {}",
+              context.env.address(), context.store.trouble());
+}
+
 std::string ApiCall::token_digest() const {
   return context.access.digest_in(request.header("authorization"));
 }

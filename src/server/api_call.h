@@ -80,6 +80,9 @@ class ApiCall {
   // the log still has all that the client has seen.
   Task<HttpResponse> acknowledge(Task<Epoch> write, Json body = Json::object()) const;
 
+  // Throws kUnavailable, with what the node waits for.
+  void require_joined() const;
+
   // Which attempt of what change the request is. A body that has been taken does not count.
   ChangeAttempt change_attempt() const;
   // Of the request's token; empty for the cluster's own.

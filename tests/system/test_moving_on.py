@@ -212,3 +212,25 @@ def test_a_client_passes_over_a_node_that_it_cannot_verify(tmp_path):
     finally:
         own.destroy()
         other.destroy()
+
+
+def test_the_look_at_a_table_after_a_refusal_keeps_to_the_timeout(start_cluster, monkeypatch):
+    cluster = start_cluster(1)
+    db = cluster.connect()
+    table = db.create_table("t", {"n": "int"}, "n")
+    real = db._transport.call
+
+    def refuse_and_stall(request, *arguments):
+        if request.method == "GET":
+            return real(request, *arguments)
+        cluster.pause(0)
+        raise chunkwise.InvalidInput("refused")
+
+    monkeypatch.setattr(db._transport, "call", refuse_and_stall)
+    began = time.monotonic()
+    try:
+        with pytest.raises(chunkwise.InvalidInput, match="refused"):
+            table.get(1, timeout=2)
+        assert time.monotonic() - began < 2 + 10
+    finally:
+        cluster.resume(0)

@@ -36,6 +36,21 @@ extern "C" ssize_t pread(int file, void* to, size_t size, off_t at) {
 """
 
 
+# Syncs in a folder hang while it has a file of that name.
+HUNG_SYNCS = r"""
+#include <filesystem>
+#include <sys/syscall.h>
+#include <unistd.h>
+extern "C" int fdatasync(int file) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;
+  fs::path path = fs::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
+  for (path.replace_filename("hung"); fs::exists(path, ignored);) usleep(10'000);
+  return syscall(SYS_fdatasync, file);
+}
+"""
+
+
 class Owned:
     """Nodes that the files' modes apply to."""
 
@@ -224,6 +239,58 @@ def test_a_node_that_cannot_open_its_data_does_not_stay_the_leader(nodes):  # no
             wait_until(lambda: db.status()["trim_epoch"] >= written)
     finally:
         owned.set_mode("data*/intake", 0o700)
+
+
+def test_nor_does_one_whose_volume_hangs_at_its_start(nodes, tmp_path):  # noqa: F811
+    build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "hang.so"]
+    subprocess.run(build, input=HUNG_SYNCS, text=True, check=True)
+    owned = Owned(nodes, 3)
+    nodes.kill(*owned.all)
+    flags = [tmp_path / f"data{node}" / "intake" / "hung" for node in owned.all]
+    for flag in flags:
+        flag.parent.mkdir(exist_ok=True)
+        flag.touch()
+        flag.with_name(next(tmp_path.glob("data?/intake/[0-9]*")).name).touch()
+    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'hang.so'}", find_program()]
+    owned.start()
+    leaders = wait_until(lambda: [n for n in owned.all if "leads the commit log" in nodes.log(n)])
+    others = [node for node in owned.all if node != leaders[0]]
+    for node in others:
+        flags[node].unlink()
+    with nodes.connect(others[0]) as db:
+        wanted = [nodes.addresses[node] for node in others]
+        wait_until(lambda: db.status()["log"]["leader"] in wanted)
+
+
+def command_through(deployment, addresses, *words):
+    line = [find_program(), *words, "--credentials", deployment.folder / "keys"]
+    return subprocess.run([*line, "--address", ",".join(addresses)], capture_output=True, text=True)
+
+
+@pytest.fixture
+def first_waits(nodes):  # noqa: F811
+    owned = Owned(nodes, 3)
+    nodes.kill(0)
+    (nodes.folder / "data0" / "segments-is-a-volume").touch()
+    nodes.start(0, owned.all, SMALL)
+    wait_until(lambda: "is not mounted" in nodes.log(0))
+    nodes.assert_has_the_writes(1)
+    return nodes
+
+
+def test_a_command_leaves_a_node_that_cannot_open_its_data(first_waits):
+    # It starts with either address.
+    for _ in range(8):
+        done = command_through(first_waits, first_waits.addresses[:2], "describe", "t")
+        assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.known_issue("promise-62")
+def test_such_a_node_does_not_say_that_its_cluster_is_not_serving(first_waits):
+    assert (
+        "not serving"
+        not in command_through(first_waits, first_waits.addresses[:1], "status").stdout
+    )
 
 
 @pytest.mark.parametrize("name", ["intake", "segments", "commit-log"])

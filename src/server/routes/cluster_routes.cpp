@@ -8,12 +8,6 @@ namespace {
 
 constexpr Duration kRefreshTimeout = 1s;
 
-void require_joined(const ApiCall& call) {
-  if (call.context.joined) return;
-  throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet, and {}",
-              call.context.env.address(), call.context.store.trouble());
-}
-
 Json describe_nodes(const ClusterView& view, const std::set<NodeId>& down) {
   Json nodes = Json::array();
   for (const auto& [id, node] : view.layout().nodes()) {
@@ -92,12 +86,12 @@ Task<Json> count_short_ranges(const ApiCall& call) {
 }  // namespace
 
 Task<HttpResponse> health(ApiCall& call) {
-  require_joined(call);
+  call.require_joined();
   co_return json_response(Json::object());
 }
 
 Task<HttpResponse> live_nodes(ApiCall& call) {
-  require_joined(call);
+  call.require_joined();
   const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
   const ClusterView& view = call.context.store.view();
   Json sound = Json::array();

@@ -99,6 +99,7 @@ Task<HttpResponse> latest_snapshot(ApiCall& call) {
   const Stamp stamp = co_await call.context.store.log().read_index(call.deadline());
   Json answer = {{"snapshot", stamp.epoch.value}};
   if (const std::string label = call.text("attempt"); !label.empty()) {
+    call.require_joined();  // Or the client would wait here, while others could serve it.
     answer["has_attempt"] = call.context.attempts.contains(label);
   }
   co_return json_response(answer);
