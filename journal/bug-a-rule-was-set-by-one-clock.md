@@ -10,7 +10,10 @@ Found by an independent tester (a model), from a lead of another. Release 0.2 be
 
 **What failed.** The first fix asked only voters. A second tester gave the first machine a spare node, which got the silent one's vote after 15 s, and the client's retry then set the rule.
 The second asked other hosts if all voters had one host name, and a third tester passed it with containers at addresses of their own. Now, if the voters' answers name just one machine, setting a rule asks a node on every host.
-Containers that hide their boot id name none, so among only those a rule is still set by the majority's time, as the manual says.
+
+**Left (loss-60).** Containers that hide their boot id name no machine, so among those a rule is still set by the majority's time, as a fourth tester showed. The earlier fixes refused it while another host
+was silent, which only put the loss off until that host answered. Taking the earliest of all answers would be safe, but would let any slow clock delay retention; it was not built.
+`test_nor_by_the_wrong_clock_of_containers_that_hide_their_machine` is an expected failure.
 
 **Test.** `test_no_rule_is_set_by_one_clock_while_another_host_is_silent`, which fails without the fix; with a spare, it also fails with the first, and where the voters have two host names with the second.
 

@@ -10,4 +10,4 @@ Found by an independent tester (a model). Release 0.2 had no such comparison.
 
 **What failed.** At first a module also counted if the client had imported it, which refused a `Source` with a `geturl` of its own.
 
-**Left (wrong-20).** An IPv6 interface whose address is an IPv4 one still acts as in 3.11.2, and so do `urljoin` and `urldefrag` on a path that starts with four slashes.
+**Left (wrong-20).** An IPv6 interface whose address is an IPv4 one still acts as in 3.11.2, and so do `urljoin` and `urldefrag` on a path that starts with four slashes, and a bound `geturl` that is passed to a `Source`.

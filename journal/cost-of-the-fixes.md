@@ -5,12 +5,12 @@ of an AMD EPYC that ran nothing else. The two builds ran in turn, three times ea
 
 | build | jobs a second, median | range |
 |---|--:|--:|
-| 4de5d71, release 0.2 | 461.5 | 445.8 to 467.9 |
-| 9e68317 | 432.8 | 395.3 to 459.2 |
+| 4de5d71, release 0.2 | 471.0 | 464.9 to 489.0 |
+| 0b90f81 | 436.6 | 433.2 to 440.0 |
 
-That is 6% less, though the ranges overlap. The 11 answers that the run checks were exact, and each of those jobs stayed parallel and native.
+That is 7% less. The 11 answers that the run checks were exact, and each of those jobs stayed parallel and native.
 
-At f730e33 and d8a85d9 it was 5% less (437.6 against 460.9, and 460.6 against 485.1), and at 3ae30cc 2.6% less (469.5 against 482.0). At 3ae30cc all 177 jobs of the workload and the wide
+At 9e68317 it was 6% less (432.8 against 461.5). At f730e33 and d8a85d9 it was 5% less (437.6 against 460.9, and 460.6 against 485.1), and at 3ae30cc 2.6% less (469.5 against 482.0). At 3ae30cc all 177 jobs of the workload and the wide
 set kept their answers, and none had stopped being parallel.
 
 ## Answers and modes

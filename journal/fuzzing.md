@@ -23,3 +23,4 @@ Five seconds in CI found [a limit of zero](bug-a-limit-of-zero-crashed-a-merge.m
 | inputs, in millions | 80 | 31 | 16 | 16 | 11 |
 
 CI draws new inputs each time, so it can find a new fault in code that has not changed.
+Eighty runs of each fuzzer as CI makes them, five seconds from the seeds, found nothing either.

@@ -221,3 +221,27 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
         assert len(list(table.scan())) == 1
         nodes.start(2, range(3))
         table.set_retention("at", timedelta(days=900))
+
+
+@pytest.mark.known_issue("loss-60")
+def test_nor_by_the_wrong_clock_of_containers_that_hide_their_machine(
+    nodes, tmp_path  # noqa: F811
+):
+    container = ["unshare", "-m", "sh", "-c", OWN_BOOT_ID, str(tmp_path / "boot")]
+    if subprocess.run([*container, "true"]).returncode:
+        pytest.skip("this user cannot mount a file")
+    build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
+    subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
+    nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
+    nodes.start(2, range(3))
+    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}", *container, *nodes.program]
+    nodes.start(0, range(3), "--found")
+    nodes.start(1, range(3))
+    nodes.wait_for_voters(3)
+    with nodes.connect(0) as db:
+        table = db.create_table("t", {"at": "timestamp"}, "at")
+        now = datetime.now(UTC)
+        table.write([{"at": now - timedelta(days=days)} for days in (0, 100)])
+        table.set_retention("at", timedelta(days=90))
+        wait_until(lambda: len(list(table.scan())) < 2)
+        assert table.get(now) is not None
