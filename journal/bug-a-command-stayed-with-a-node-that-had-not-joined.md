@@ -10,3 +10,5 @@ Found by an independent tester (a model).
 
 **Left (promise-62).** `status` answers at once there, and says that the cluster is not serving. No fix was tried: it must also go on answering where no node has joined.
 `test_such_a_node_does_not_say_that_its_cluster_is_not_serving` is an expected failure.
+A second tester showed that a command still stays there once it has left as many times as it has addresses, as during an outage of the others. No fix was tried;
+`test_a_command_leaves_such_a_node_after_an_outage_of_the_others` is an expected failure.

@@ -29,7 +29,7 @@ from .records import (
 )
 from .repeats import RepeatCounter
 from .second_tables import TableParameter
-from .transport import DEFAULT_TIMEOUT, Request, Transport
+from .transport import DEFAULT_TIMEOUT, Request, Transport, check_timeout
 from .writers import Ack, Writers
 
 T = TypeVar("T")
@@ -260,6 +260,7 @@ class Table(TableParameter):
         """Has `call` send the request for this very table, so that no late copy reaches another.
         If the table has been made anew with the same key, this object moves on to that one."""
         request.query["id"] = self.id
+        check_timeout(timeout)
         deadline = time.monotonic() + timeout
         try:
             return call()

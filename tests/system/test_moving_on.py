@@ -234,3 +234,10 @@ def test_the_look_at_a_table_after_a_refusal_keeps_to_the_timeout(start_cluster,
         assert time.monotonic() - began < 2 + 10
     finally:
         cluster.resume(0)
+
+
+@pytest.mark.parametrize("timeout", [None, "5", 0])
+def test_a_timeout_that_is_no_positive_number_is_named(numbers, timeout):
+    for call, argument in (numbers.get, 1), (numbers.write, [{"n": 3}]):
+        with pytest.raises(chunkwise.InvalidInput, match="timeout must be"):
+            call(argument, timeout=timeout)

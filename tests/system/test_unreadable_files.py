@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import chunkwise
@@ -291,6 +292,17 @@ def test_such_a_node_does_not_say_that_its_cluster_is_not_serving(first_waits):
         "not serving"
         not in command_through(first_waits, first_waits.addresses[:1], "status").stdout
     )
+
+
+@pytest.mark.known_issue("promise-62", race=True)
+def test_a_command_leaves_such_a_node_after_an_outage_of_the_others(first_waits):
+    first_waits.kill(1, 2)
+    with ThreadPoolExecutor(1) as pool:
+        done = pool.submit(command_through, first_waits, first_waits.addresses, "describe", "t")
+        time.sleep(18)
+        for node in 1, 2:
+            first_waits.start(node, range(3), SMALL)
+        assert done.result().returncode == 0
 
 
 @pytest.mark.parametrize("name", ["intake", "segments", "commit-log"])
