@@ -9,7 +9,7 @@
 
 namespace chunkwise {
 
-inline constexpr uint32_t kProtocol = 3;
-inline constexpr uint32_t kOldestProtocol = 3;
+inline constexpr uint32_t kProtocol = 4;
+inline constexpr uint32_t kOldestProtocol = 4;
 
 }  // namespace chunkwise
