@@ -1,22 +1,44 @@
-"""Checks the wide set's SQL twins against their jobs in CPython. No cluster takes part."""
+"""Checks the wide set's SQL twins against their jobs in CPython. No cluster takes part.
+
+    python3 bench/wide_twins.py batch4
+"""
 
 import argparse
 import math
+import pickle
 import random
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from peers.remote import DEFAULT_ENVIRONMENT, Peer, install
-from rig.dataset import Dataset
-from rig.ingest import WriteLog
-from rig.reference import Snapshot
-from rig.traffic import draw_params
-from wide import catalog
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "python"))
+
+from peers.remote import DEFAULT_ENVIRONMENT, Peer, install  # noqa: E402
+from rig.dataset import Dataset  # noqa: E402
+from rig.ingest import WriteLog  # noqa: E402
+from rig.reference import Snapshot  # noqa: E402
+from rig.traffic import draw_params  # noqa: E402
+from wide import catalog  # noqa: E402
+from wide.job import Facts  # noqa: E402
+
+LARGEST_TABLE = Facts(1_250_000_000)
+
+
+class Table:
+    """Offers a job no more than the reference does."""
+
+    def __init__(self, dataset: Dataset) -> None:
+        self._records = list(Snapshot(dataset, WriteLog(0, []), 0, list(dataset.columns)))
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._records)
+
+    def __len__(self) -> int:
+        return len(self._records)
 
 
 def _plain(value: Any) -> Any:
@@ -48,37 +70,46 @@ def unmatched(ours: Iterable[Sequence[Any]], theirs: Iterable[Sequence[Any]]) ->
     return [missing, right]
 
 
+def agrees(name: str, params: dict[str, Any], table: Table, peer: Peer) -> bool:
+    job = catalog.job_named(name)
+    started = time.process_time()
+    answer = job.function(table, **params)
+    spent = (time.process_time() - started) * 1e9 / len(table)
+    size = len(pickle.dumps(answer)) / 1e3
+    print(f"{name}: CPython {spent:,.0f} ns a record, answer {size:,.1f} kB", end="", flush=True)
+    if job.sql is None:
+        print(", no twin")
+        return True
+    twin, rows = peer.run(name, params), list(job.rows(answer))
+    print(f", {len(rows)} rows, twin {twin.seconds * 1000:.1f} ms")
+    only_ours, only_theirs = unmatched(rows, twin.value or [])
+    if twin.error or only_ours or only_theirs:
+        print(f"  DIFFERS for {params!r:.200}: {twin.error or ''}")
+        print(f"  job: {only_ours[:3]!r:.400}\n  twin: {only_theirs[:3]!r:.400}")
+        return False
+    return True
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--batch", nargs="+", choices=catalog.BATCHES, default=catalog.BATCHES)
+    add("batch", choices=catalog.ALL_BATCHES, help="it may be held back: Chunkwise runs nothing")
     add("--jobs", nargs="+", default=[], metavar="JOB", help="only these")
     add("--records", type=int, default=200_000)
+    add("--draws", type=int, default=3, help="of each job's parameters (3)")
     add("--seed", type=int, default=1)
     add("--environment", type=Path, default=DEFAULT_ENVIRONMENT, help="the peers' packages")
     options = parser.parse_args()
     dataset = Dataset(options.records, options.seed, kind="payments")
-    records = list(Snapshot(dataset, WriteLog(0, []), 0, list(dataset.columns)))
+    table = Table(dataset)
     install(options.environment)
     differ = 0
     with Peer("wide_duck", options.environment, dataset) as peer:
-        for name in catalog.select(options.batch, options.jobs):
-            job = catalog.job_named(name)
-            params = draw_params(name, random.Random(f"{options.seed} {name}"), dataset)
-            started = time.process_time()
-            answer = job.function(records, **params)
-            spent = (time.process_time() - started) * 1e9 / len(records)
-            print(f"{name}: CPython {spent:,.0f} ns a record", end="", flush=True)
-            if job.sql is None:
-                print(", no twin")
-                continue
-            twin, rows = peer.run(name, params), list(job.rows(answer))
-            print(f", {len(rows)} rows, twin {twin.seconds * 1000:.1f} ms")
-            only_ours, only_theirs = unmatched(rows, twin.value or [])
-            if twin.error or only_ours or only_theirs:
-                differ += 1
-                print(f"  DIFFERS for {params!r:.200}: {twin.error or ''}")
-                print(f"  job: {only_ours[:3]!r:.400}\n  twin: {only_theirs[:3]!r:.400}")
+        for name in catalog.select([], options.jobs, options.batch):
+            rng = random.Random(f"{options.seed} {name}")
+            draws = [draw_params(name, rng, dataset) for _ in range(options.draws)]
+            catalog.job_named(name).params(rng, LARGEST_TABLE)  # It must not raise.
+            differ += not all(agrees(name, params, table, peer) for params in draws)
     print(f"{differ} twins differ")
     return 1 if differ else 0
 

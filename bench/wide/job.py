@@ -1,4 +1,4 @@
-"""What the benchmark knows about one job of the wide set."""
+"""What the benchmark knows about one job of the wide set. TABLE.md says how to write a batch."""
 
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -6,6 +6,7 @@ from datetime import datetime, timedelta, timezone
 from random import Random
 from typing import Any
 
+# An ordinary day; an incident on the hot account; month-end reports.
 MIXES = ("everyday", "incident", "month_end")
 
 
@@ -42,16 +43,26 @@ class Facts:
 
 @dataclass(frozen=True)
 class Job:
-    function: Callable[..., Any]
+    """Weights and labels are model-labelled, before the job is first run on a cluster."""
+
+    function: Callable[..., Any]  # Of the table, and then of the parameters by name.
+    # Fresh parameters for each run. They must suit a table of any size.
     params: Callable[[Random, Facts], dict[str, Any]]
-    weights: tuple[float, float, float]  # How often it is run in each of MIXES.
-    large_state: bool
-    splittable: bool = True
-    # The twin, on the table `payments`. Text has `$name` for a parameter; a function makes the
-    # text from the parameters. None if SQL cannot say it.
+    weights: tuple[float, float, float]  # How often it is run in each of MIXES, from 0 to 10.
+    large_state: bool  # What it keeps while it runs grows with the table.
+    # True, unless it iterates over the whole graph (ranks, components, cycles), is not splittable,
+    # or has a usual answer of over 1 MB on 1.25 billion records. Being slow is no reason.
+    interactive: bool
+    splittable: bool = True  # An engineer could split it by hand, and get exactly its answer.
+    # The twin, in DuckDB on the table `payments`. Text has `$name` for a parameter; a function
+    # makes the text from the parameters. None if SQL cannot say it.
     sql: str | Callable[[dict[str, Any]], str] | None = None
     # The job's answer as the twin's rows, in any order. Numbers must agree to six digits.
     rows: Callable[[Any], Iterable[Sequence[Any]]] = list
+
+    def __post_init__(self) -> None:
+        if self.interactive and not self.splittable:
+            raise ValueError(f"{self.name} is not splittable, so it is not interactive")
 
     @property
     def name(self) -> str:

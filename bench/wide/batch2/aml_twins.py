@@ -46,6 +46,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**month(r, f), limit=r.randint(3000, 9000) + 0.005),
             weights=(2, 0, 5),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT account, d::VARCHAR, usd FROM (SELECT account, ts::DATE d,
                 round(sum(amount_usd), 2) usd
@@ -60,6 +61,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**since(r, f), tolerance=r.uniform(0.05, 0.15)),
             weights=(2, 2, 2),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT a, sum(i), sum(o), count(*) FROM (SELECT unnest([account, counterparty]) a,
                 unnest([0, amount_usd]) i, unnest([amount_usd, 0]) o
@@ -74,6 +76,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**suspect(r, f), hops=r.randint(2, 3), min_usd=r.randint(100, 600)),
             weights=(1, 5, 0),
             large_state=True,
+            interactive=True,
             sql=upstream_sql,
             rows=keyed,
         ),
@@ -82,6 +85,7 @@ JOBS = typed_enums(
             lambda r, f: dict(min_usd=r.randint(20, 200)),
             weights=(1, 1, 1),
             large_state=True,
+            interactive=True,
             sql="""
                 WITH e AS (SELECT least(account, counterparty) a, greatest(account, counterparty)
                 b, count_if(account < counterparty) n, count_if(account > counterparty) m
@@ -95,6 +99,7 @@ JOBS = typed_enums(
             lambda r, f: dict(words=r.sample(WORDS, 4), **since(r, f)),
             weights=(4, 2, 2),
             large_state=False,
+            interactive=True,
             sql=watchword_sql,
             rows=keyed,
         ),
@@ -103,6 +108,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**period(r, f, 14, 90)),
             weights=(1, 0, 2),
             large_state=False,
+            interactive=True,
             sql=r"""
                 SELECT unnest(['email', 'url', 'invoice']), unnest([count_if(regexp_matches(memo,
                 '[\w.]@[\w.]')), count_if(regexp_matches(memo, 'https?://|www\.')),
@@ -116,6 +122,7 @@ JOBS = typed_enums(
             lambda r, f: dict(min_usd=r.randint(20, 300)),
             weights=(1, 0, 1),
             large_state=True,
+            interactive=True,
             sql=r"""
                 SELECT regexp_extract(memo, 'INV-(\d+)', 1) n, count(DISTINCT account)
                 FROM payments WHERE kind = 'transfer' AND amount_usd >= $min_usd AND
@@ -129,6 +136,7 @@ JOBS = typed_enums(
             lambda r, f: dict(quiet_days=r.randint(20, 60), min_usd=r.randint(300, 1000)),
             weights=(3, 1, 2),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT amount_usd, txn_id, gap FROM (SELECT amount_usd, txn_id, kind,
                 (epoch_us(ts) - epoch_us(lag(ts) OVER (PARTITION BY account ORDER BY ts, txn_id)))
@@ -146,6 +154,7 @@ JOBS = typed_enums(
             ),
             weights=(5, 4, 2),
             large_state=False,
+            interactive=True,
             sql=watchlist_sql,
             rows=each,
         ),
@@ -154,6 +163,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**suspect(r, f), **since(r, f)),
             weights=(3, 9, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT account, sum(round(amount_usd * 100)::BIGINT) / 100
                 FROM payments WHERE counterparty = $account AND status = 'approved' AND ts >=

@@ -24,6 +24,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**month(r, f)),
             weights=(2, 0, 10),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT currency, sum(if(kind = 'deposit' OR kind = 'refund', 0, amount)),
                 sum(if(kind = 'deposit' OR kind = 'refund', amount, 0))
@@ -37,6 +38,7 @@ JOBS = typed_enums(
             lambda r, f: dict(zone=r.choice(ZONES), **month(r, f)),
             weights=(2, 0, 8),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT timezone($zone, make_timestamp(h *
                 3600000000)::TIMESTAMPTZ)::DATE::VARCHAR, sum(s) FROM (SELECT epoch_us(ts) //
@@ -52,6 +54,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**big_merchant(r, f), **month(r, f)),
             weights=(3, 5, 8),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT currency, sum(if(kind = 'refund', 0, amount)), sum(if(kind = 'refund',
                 amount, 0)), count(*)
@@ -66,6 +69,7 @@ JOBS = typed_enums(
             lambda r, f: dict(basis_points=r.randint(75, 300), **month(r, f)),
             weights=(1, 0, 6),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT home_country, currency, sum(((amount * 100)::BIGINT * $basis_points + 5000)
                 // 10000) / 100
@@ -80,6 +84,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**since(r, f), tops=[10, 100, r.randint(500, 5000)]),
             weights=(1, 0, 3),
             large_state=True,
+            interactive=True,
             sql=concentration_sql,
             rows=keyed,
         ),
@@ -88,6 +93,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**month(r, f)),
             weights=(2, 0, 5),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT mcc, count(*), avg(amount_usd), median(amount_usd)
                 FROM payments WHERE kind = 'purchase' AND ts >= $since AND ts < $until
@@ -100,6 +106,7 @@ JOBS = typed_enums(
             lambda r, f: dict(until=day(r, f, 62, 184), days=r.choice([7, 14, 30])),
             weights=(2, 1, 5),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT round(sum(if(ts < $until - to_days($days), -amount_usd, amount_usd)), 2),
                 merchant
@@ -114,6 +121,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**suspect(r, f), **since(r, f)),
             weights=(4, 6, 3),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT ts, descriptor, amount, currency, sum(if(kind = 'deposit' OR
                 kind = 'refund', amount, -amount)) OVER (PARTITION BY currency ORDER BY ts, txn_id
@@ -128,6 +136,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**since(r, f)),
             weights=(1, 1, 3),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT mcc, count(*), sum(amount_usd) FROM (FROM payments WHERE kind = 'refund'
                 AND status = 'approved' AND ts >= $since) r ANTI JOIN (FROM payments WHERE
@@ -146,6 +155,7 @@ JOBS = typed_enums(
             ),
             weights=(1, 0, 3),
             large_state=False,
+            interactive=False,
             sql="""
                 SELECT txn_id, account, ts, kind, amount, currency
                 FROM payments WHERE amount_usd >= $min_usd AND txn_id % (SELECT $modulus *

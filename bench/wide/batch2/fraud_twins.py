@@ -35,6 +35,7 @@ JOBS = typed_enums(
             lambda r, f: dict(run=r.randint(2, 3)),
             weights=(3, 2, 1),
             large_state=True,
+            interactive=True,
             sql="""
                 WITH n AS (SELECT amount_usd, txn_id, card, status, account, row_number() OVER
                 (PARTITION BY card ORDER BY ts, txn_id) i
@@ -50,6 +51,7 @@ JOBS = typed_enums(
             rulebook,
             weights=(6, 4, 2),
             large_state=False,
+            interactive=True,
             sql=rulebook_sql,
             rows=keyed,
         ),
@@ -62,6 +64,7 @@ JOBS = typed_enums(
             ),
             weights=(4, 1, 2),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT floor(20 / (1 + exp(-($intercept + $w_amount * ln(1 + amount_usd) + 3 *
                 coalesce(risk_score, 0.1) + if(country <> home_country, $w_abroad, 0) +
@@ -76,6 +79,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**since(r, f), top=r.randint(50, 200)),
             weights=(3, 3, 1),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT device, count(DISTINCT account)
                 FROM payments WHERE device IN (SELECT device
@@ -89,6 +93,7 @@ JOBS = typed_enums(
             lambda r, f: dict(hours=r.randint(1, 48)),
             weights=(3, 2, 1),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT account, max(s) / 100 FROM (SELECT account, sum(round(amount_usd *
                 100)::BIGINT) OVER (PARTITION BY account ORDER BY ts RANGE to_hours($hours)
@@ -103,6 +108,7 @@ JOBS = typed_enums(
             lambda r, f: dict(minutes=r.randint(20, 180)),
             weights=(3, 1, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT c, country, count(*) FROM (SELECT country, ts, lag(country) OVER w c,
                 lag(ts) OVER w t
@@ -118,6 +124,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**period(r, f, 1, 7), size=r.randint(100, 500)),
             weights=(8, 4, 2),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT risk_score * amount_usd, txn_id, account, descriptor
                 FROM payments WHERE ts >= $since AND ts < $until AND status = 'approved' AND
@@ -132,6 +139,7 @@ JOBS = typed_enums(
             ),
             weights=(1, 8, 0),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT channel, count(*), sum(amount_usd)
                 FROM payments WHERE is_fraud AND ts >= $until AND card IN (SELECT card
@@ -145,6 +153,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**since(r, f)),
             weights=(2, 1, 1),
             large_state=True,
+            interactive=True,
             sql="""
                 WITH d AS (SELECT min(ts) >= $since fresh, arg_min(is_fraud, ts) bad, count_if(ts
                 >= $since) n, count_if(is_fraud AND ts >= $since) b
@@ -160,6 +169,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**suspect(r, f), **since(r, f)),
             weights=(4, 10, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT ip, min(ts), max(ts), count(*), count_if(status = 'declined')
                 FROM payments WHERE account = $account AND ip IS NOT NULL AND ts >= $since

@@ -21,6 +21,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**period(r, f, 1, 30)),
             weights=(5, 5, 2),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT country::VARCHAR || '/' || channel::VARCHAR, q[1], q[2], q[3] FROM (SELECT
                 country, channel, quantile_disc(latency_ms, [0.5, 0.95, 0.99]) q
@@ -34,6 +35,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**big_merchant(r, f), **period(r, f, 1, 5)),
             weights=(4, 12, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT date_trunc('hour', ts), count(*), avg((status = 'declined')::INT)
                 FROM payments WHERE merchant = $merchant AND ts >= $since AND ts < $until
@@ -46,6 +48,7 @@ JOBS = typed_enums(
             lambda r, f: dict(country=r.choice(COUNTRIES), **since(r, f)),
             weights=(7, 5, 2),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT channel, decline_reason, count(*)
                 FROM payments WHERE status = 'declined' AND country = $country AND ts >= $since
@@ -58,6 +61,7 @@ JOBS = typed_enums(
             lambda r, f: dict(channel=r.choice(CHANNELS)),
             weights=(4, 0, 4),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT week(ts), count(DISTINCT account)
                 FROM payments WHERE channel = $channel AND status = 'approved'
@@ -70,6 +74,7 @@ JOBS = typed_enums(
             lambda r, f: dict(mcc=r.choice([4121, 5411, 5541, 5812, 5814, 5999])),
             weights=(1, 0, 3),
             large_state=True,
+            interactive=True,
             sql="""
                 SELECT c, m - c, count(*) FROM (SELECT min(month(ts)) c, unnest(list(DISTINCT
                 month(ts))) m
@@ -84,6 +89,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**period(r, f, 7, 60)),
             weights=(3, 2, 3),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT CASE WHEN descriptor ^@ 'SQ *' THEN 'Square' WHEN descriptor ^@ 'PAYPAL *'
                 THEN 'PayPal' WHEN descriptor ^@ 'TST* ' THEN 'Toast' WHEN descriptor ^@ 'SP '
@@ -99,6 +105,7 @@ JOBS = typed_enums(
             lambda r, f: dict(minutes=r.randint(2, 30)),
             weights=(2, 2, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT reason, status, count(*) FROM (SELECT status, ts, lag(decline_reason) OVER
                 w reason, lag(ts) OVER w t
@@ -116,6 +123,7 @@ JOBS = typed_enums(
             ),
             weights=(4, 2, 2),
             large_state=False,
+            interactive=True,
             sql=bands_sql,
             rows=each,
         ),
@@ -124,6 +132,7 @@ JOBS = typed_enums(
             lambda r, f: dict(**big_merchant(r, f), **since(r, f)),
             weights=(2, 2, 1),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT merchant, count(DISTINCT account)
                 FROM payments WHERE merchant <> $merchant AND ts >= $since AND account IN (SELECT
@@ -142,6 +151,7 @@ JOBS = typed_enums(
             ),
             weights=(6, 3, 2),
             large_state=False,
+            interactive=True,
             sql="""
                 SELECT ts, txn_id, account, descriptor, status
                 FROM payments WHERE amount_usd BETWEEN $low AND $high AND

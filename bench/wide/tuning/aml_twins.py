@@ -11,6 +11,7 @@ JOBS = [
         params=lambda r, f: dict(floor=r.randrange(8000, 9600, 50), days=r.randint(7, 30)),
         weights=(4, 2, 4),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT account, max(n) AS worst FROM (
                 SELECT account, count(*) OVER (PARTITION BY account ORDER BY ts
@@ -25,6 +26,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 7, 31), threshold=r.uniform(3000, 9000)),
         weights=(3, 1, 6),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT round(sum(amount_usd), 2), account, ts::DATE FROM payments
             WHERE kind IN ('deposit', 'withdrawal') AND status = 'approved' AND {IN_PERIOD}
@@ -37,6 +39,7 @@ JOBS = [
         params=lambda r, f: dict(hours=r.randint(24, 72), min_usd=r.randint(100, 400)),
         weights=(3, 2, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT amount_usd, txn_id, account, d.id FROM (
                 SELECT amount_usd, txn_id, account, ts, kind,
@@ -56,6 +59,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.uniform(1000, 3000), tolerance=r.uniform(0.03, 0.15)),
         weights=(2, 2, 2),
         large_state=True,
+        interactive=True,
         sql="""
             WITH t AS NOT MATERIALIZED (
                 FROM payments WHERE kind = 'transfer' AND status = 'approved'),
@@ -72,6 +76,7 @@ JOBS = [
         params=lambda r, f: dict(multiple=r.choice([10, 20, 50, 100, 500, 1000])),
         weights=(1, 0.5, 1),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT kind, currency, avg((amount % {p['multiple']} = 0)::INT)
             FROM payments GROUP BY 1, 2
@@ -83,6 +88,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 28, 92), countries=r.sample(COUNTRIES[3:], 3)),
         weights=(3, 1, 5),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT home_country || '->' || country, count(*), sum(amount_usd), max(amount_usd)
             FROM payments
@@ -99,6 +105,7 @@ JOBS = [
         ),
         weights=(0.5, 0.2, 1.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT digit::INT, count(*), count(*) / sum(count(*)) OVER () FROM (
                 SELECT left(amount::VARCHAR, 1) AS digit FROM payments
@@ -111,6 +118,7 @@ JOBS = [
         params=lambda r, f: dict(quiet_days=r.randint(30, 75), min_usd=r.randint(200, 1000)),
         weights=(3, 1, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT account, txn_id, (epoch_us(ts) - lag(epoch_us(ts))
                 OVER (PARTITION BY account ORDER BY ts, txn_id)) // 86400000000 AS gap, amount_usd
@@ -126,6 +134,7 @@ JOBS = [
         ),
         weights=(1, 0.2, 4),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT home, CASE WHEN pts >= 5 THEN 'high' WHEN pts >= 3 THEN 'medium' ELSE 'low' END,
                 count(*)

@@ -20,6 +20,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 1, 31),
         weights=(12, 8, 10),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT count(*), count(usd) / count(*), sum(usd), avg(usd),
                 1e4 * sum(if(is_fraud, usd, 0)) / sum(usd)
@@ -34,6 +35,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 0, 150)),
         weights=(10, 4, 8),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT d::VARCHAR, n, usd FROM (
                 SELECT ts::DATE AS d, count(*) AS n, sum(amount_usd) AS usd FROM payments
@@ -46,6 +48,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 1, 60),
         weights=(9, 6, 5),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT country, channel, count(*), 100 * avg((status = 'approved')::INT)
             FROM payments WHERE {IN_PERIOD} GROUP BY 1, 2
@@ -58,6 +61,7 @@ JOBS = [
         ),
         weights=(8, 8, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT decline_reason, count(*) FROM payments
             WHERE status = 'declined' AND channel = $channel AND ts >= $since GROUP BY 1
@@ -68,6 +72,7 @@ JOBS = [
         params=lambda r, f: dict(r.choice(ZONES)),
         weights=(2, 0.5, 1),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT isodow(t) - 1, hour(t), sum(n) FROM (
                 SELECT timezone($zone, to_timestamp(half_hour * 1800)) AS t, n FROM (
@@ -84,6 +89,7 @@ JOBS = [
         ),
         weights=(3, 1, 2),
         large_state=False,
+        interactive=True,
         sql=lambda p: "SELECT CASE "
         + " ".join(f"WHEN amount_usd < {edge} THEN {i}" for i, edge in enumerate(p["edges"]))
         + " ELSE 7 END, count(*) FROM payments GROUP BY 1",
@@ -94,6 +100,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 7, 92), n=r.choice([10, 20, 50])),
         weights=(8, 4, 8),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT merchant, sum(amount_usd) FROM payments
             WHERE kind = 'purchase' AND status = 'approved' AND {IN_PERIOD}
@@ -105,6 +112,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 14, 60),
         weights=(6, 1, 5),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT ts::DATE, count(DISTINCT account) FROM payments WHERE {IN_PERIOD} GROUP BY 1
         """,
@@ -115,6 +123,7 @@ JOBS = [
         params=lambda r, f: dict(as_of=day(r, f, 14, 184)),
         weights=(5, 2, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT mcc, sum(amount_usd) FILTER (ts >= $as_of - INTERVAL 7 DAY) AS cur,
                 sum(amount_usd) FILTER (ts < $as_of - INTERVAL 7 DAY) AS prev, cur / prev

@@ -23,6 +23,7 @@ JOBS = [
         params=lambda r, f: dict(min_accounts=r.randint(2, 5)),
         weights=(4, 4, 1),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT device, count(DISTINCT account) AS n FROM payments WHERE device IS NOT NULL
             GROUP BY 1 HAVING n >= $min_accounts ORDER BY 2 DESC, 1 LIMIT 100
@@ -33,6 +34,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 60, 150), min_attempts=r.randint(5, 15)),
         weights=(2, 4, 0.2),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT avg((status = 'declined')::INT), count(*), net || '0/24' FROM (
                 SELECT rtrim(ip, '0123456789') AS net, status FROM payments
@@ -47,6 +49,7 @@ JOBS = [
         ),
         weights=(1.5, 3, 0.5),
         large_state=False,
+        interactive=True,
         sql=blocklist_sql,
         rows=keyed,
     ),
@@ -55,6 +58,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.randint(200, 900), learn_until=day(r, f, 45, 120)),
         weights=(4, 3, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             WITH firsts AS (
                 SELECT account, device, min(ts) AS ts FROM payments WHERE device IS NOT NULL
@@ -70,6 +74,7 @@ JOBS = [
         params=lambda r, f: dict(cutoff=day(r, f, 60, 150)),
         weights=(2, 2, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT count(*), sum(if(is_fraud, amount_usd, 0)), sum(if(is_fraud, 0, amount_usd))
             FROM payments WHERE ts >= $cutoff
@@ -82,6 +87,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, since=day(r, f, 120, 175)),
         weights=(1.5, 8, 0),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT account, count(*) FROM payments WHERE account <> $account
                 AND device IN (
@@ -94,6 +100,7 @@ JOBS = [
         params=lambda r, f: dict(hours=r.randint(2, 24), since=day(r, f, 60, 150)),
         weights=(1, 2, 0.2),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT count(*), device FROM (
                 SELECT device FROM payments WHERE ts >= $since AND device IN (
@@ -109,6 +116,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 14, 60),
         weights=(1, 1, 0.3),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT least(n, 10), count(*) FROM (
                 SELECT count(DISTINCT ip) AS n FROM payments
@@ -121,6 +129,7 @@ JOBS = [
         params=lambda r, f: dict(minutes=r.randint(5, 120)),
         weights=(1.5, 1, 0.2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT label, count(*), avg(is_fraud::INT) FROM (
                 SELECT is_fraud, CASE WHEN lag(device) OVER w <> device THEN 'other device'

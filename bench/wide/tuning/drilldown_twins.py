@@ -19,6 +19,7 @@ JOBS = [
         ),
         weights=(10, 12, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT count(*), min(ts), max(ts), sum(amount_usd), median(amount_usd),
                 count(DISTINCT card), count_if(status = 'declined')
@@ -31,6 +32,7 @@ JOBS = [
         params=lambda r, f: dict(account=ordinary_account(r, f), since=day(r, f, 0, 60)),
         weights=(10, 6, 4),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT ts, txn_id, left(descriptor, 22),
                 if(kind IN ('deposit', 'refund'), amount_usd, -amount_usd) AS usd,
@@ -43,6 +45,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 2, 14), account=f.hot_account),
         weights=(1, 14, 0.2),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT date_trunc('hour', ts), count(*), count_if(status = 'declined'),
                 sum(amount_usd)
@@ -55,6 +58,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, cutoff=r.uniform(0.4, 0.9)),
         weights=(1, 10, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT card, count(*), count(*) FILTER (risk_score > $cutoff), sum(amount_usd),
                 bit_count(bit_or(1::INT << enum_code(country)))
@@ -66,6 +70,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, since=day(r, f, 0, 160)),
         weights=(2, 10, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT account, count(*), round(sum(amount_usd), 2) FROM payments
             WHERE counterparty = $account AND status = 'approved' AND ts >= $since
@@ -77,6 +82,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, minutes=r.randint(1, 60)),
         weights=(0.5, 7, 0),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT count(*) OVER (ORDER BY ts RANGE INTERVAL {p['minutes']} MINUTE PRECEDING), ts
             FROM payments WHERE account = $account ORDER BY 1 DESC, 2 LIMIT 1
@@ -88,6 +94,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, since=day(r, f, 3, 45)),
         weights=(1, 7, 0),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT device, min(ts), arg_min(ip, ts) FROM payments
             WHERE account = $account AND device IS NOT NULL
@@ -102,6 +109,7 @@ JOBS = [
         ),
         weights=(2, 10, 0),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT ts, card, amount, currency, decline_reason, descriptor FROM payments
             WHERE account = $account AND status = 'declined' AND ts < $before
@@ -113,6 +121,7 @@ JOBS = [
         params=lambda r, f: dict(account=f.hot_account, since=day(r, f, 30, 170)),
         weights=(1, 4, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT mcc, mine / sum(mine) OVER (), theirs / sum(theirs) OVER () FROM (
                 SELECT mcc, sum(amount_usd) FILTER (account = $account) AS mine,

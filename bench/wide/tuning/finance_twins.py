@@ -46,6 +46,7 @@ JOBS = [
         params=lambda r, f: dict(year=2026, month=r.randint(7, 12)),
         weights=(3, 0.5, 12),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT country, channel, round(sum(fee), 2) FROM payments
             WHERE fee IS NOT NULL AND ts >= make_timestamp($year, $month, 1, 0, 0, 0)
@@ -59,6 +60,7 @@ JOBS = [
         params=month,
         weights=(1, 0.2, 12),
         large_state=False,
+        interactive=True,
         sql=trial_balance_sql,
         rows=keyed,
     ),
@@ -67,6 +69,7 @@ JOBS = [
         params=lambda r, f: dict(month(r, f), currency=r.choice(["USD", "USD", "EUR", "GBP"])),
         weights=(3, 1, 10),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT merchant, count(*), sum(if(kind = 'refund', 0, amount)) AS sales,
                 sum(if(kind = 'refund', amount, 0)) AS refunds, sales - refunds
@@ -81,6 +84,7 @@ JOBS = [
         params=price_list,
         weights=(1.5, 0, 3),
         large_state=False,
+        interactive=True,
         sql=repricing_sql,
     ),
     Job(
@@ -88,6 +92,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 1, 31),
         weights=(3, 0.5, 7),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT currency, sum(amount), sum(amount_usd), sum(amount) / sum(amount_usd)
             FROM payments WHERE {IN_PERIOD} AND status = 'approved' AND currency <> 'USD'
@@ -102,6 +107,7 @@ JOBS = [
         ),
         weights=(2, 0.5, 5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT v, sum(net), sum(sum(net)) OVER (ORDER BY v) FROM (
                 SELECT d + CASE isodow(d) WHEN 6 THEN 2 WHEN 7 THEN 1 ELSE 0 END AS v, net FROM (
@@ -118,6 +124,7 @@ JOBS = [
         params=lambda r, f: dict(as_of=month(r, f)["until"]),
         weights=(1, 0.2, 7),
         large_state=True,
+        interactive=True,
         sql="""
             WITH t AS NOT MATERIALIZED (
                 SELECT *, (amount_usd * 100)::BIGINT AS c FROM payments
@@ -140,6 +147,7 @@ JOBS = [
         ),
         weights=(1, 0, 9),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT strftime(d, '%Y-%m'), sum(fees) AS a, sum(n) * $cost_per_auth AS b,
                 sum(lost) * (1 - $recovery_rate) AS c, a - b - c
@@ -155,6 +163,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 30, 184),
         weights=(0.5, 0, 3),
         large_state=True,
+        interactive=True,
         sql=f"""
             WITH ranked AS (
                 SELECT fees, row_number() OVER (ORDER BY fees DESC) AS i, count(*) OVER () AS n

@@ -40,6 +40,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.randint(50, 500), min_score=r.uniform(0.3, 0.8)),
         weights=(10, 5, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT count(*), count_if(is_fraud),
                 coalesce(sum(amount_usd) FILTER (is_fraud), 0)
@@ -52,6 +53,7 @@ JOBS = [
         params=rulebook,
         weights=(7, 4, 2),
         large_state=False,
+        interactive=True,
         sql=rulebook_sql,
         rows=single,
     ),
@@ -60,6 +62,7 @@ JOBS = [
         params=lambda r, f: dict(minutes=r.randint(10, 90), limit=r.randint(2, 4)),
         weights=(7, 6, 1),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT channel, count(*) FROM (
                 SELECT channel, ts,
@@ -74,6 +77,7 @@ JOBS = [
         params=lambda r, f: dict(max_kmh=r.randint(700, 1100), min_km=r.randint(200, 800)),
         weights=(4, 2, 1),
         large_state=False,
+        interactive=True,
         sql="""
             WITH hops AS (
                 SELECT country, ts, lat, lon, lag(country) OVER w AS c0, lag(ts) OVER w AS ts0,
@@ -95,6 +99,7 @@ JOBS = [
         ),
         weights=(4, 4, 1),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT amount_usd, txn_id, card FROM payments WHERE kind = 'purchase'
             WINDOW w AS (PARTITION BY card ORDER BY ts, txn_id)
@@ -108,6 +113,7 @@ JOBS = [
         params=lambda r, f: dict(streak=r.randint(2, 3)),
         weights=(3, 3, 0.5),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT kind, count(*), count_if(is_fraud) FROM (
                 SELECT kind, is_fraud FROM payments
@@ -122,6 +128,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 14, 90),
         weights=(6, 2, 7),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT mcc, 10000 * sum(if(is_fraud, amount_usd, 0)) / sum(amount_usd) FROM payments
             WHERE kind = 'purchase' AND status = 'approved' AND {IN_PERIOD} GROUP BY 1
@@ -135,6 +142,7 @@ JOBS = [
         ),
         weights=(2, 4, 0.5),
         large_state=True,
+        interactive=True,
         sql=f"""
             WITH bad AS (SELECT DISTINCT card FROM payments WHERE is_fraud AND ts >= $until),
             visits AS (
@@ -150,6 +158,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.randint(50, 400)),
         weights=(3, 1, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT country, count(*), count_if(fraud) FROM (
                 SELECT country, arg_min(amount_usd, ts) AS usd, arg_min(is_fraud, ts) AS fraud

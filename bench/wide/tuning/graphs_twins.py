@@ -65,6 +65,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 0, 150), n=r.choice([20, 50, 100])),
         weights=(3, 4, 2),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT count(DISTINCT account), counterparty FROM payments
             WHERE {TRANSFER} AND ts >= $since GROUP BY 2 ORDER BY 1 DESC, 2 DESC LIMIT $n
@@ -77,6 +78,7 @@ JOBS = [
         ),
         weights=(1, 5, 0.2),
         large_state=True,
+        interactive=True,
         sql=reach_sql,
         rows=keyed,
     ),
@@ -90,6 +92,7 @@ JOBS = [
         ),
         weights=(1, 6, 0.2),
         large_state=True,
+        interactive=True,
         sql=trace_sql,
     ),
     Job(
@@ -97,6 +100,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.uniform(100, 400)),
         weights=(1.5, 1, 1),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT round(sum(amount_usd), 2), least(account, counterparty) AS a,
                 greatest(account, counterparty) AS b
@@ -111,6 +115,7 @@ JOBS = [
         params=lambda r, f: dict(min_usd=r.randint(200, 500)),
         weights=(0.5, 1, 0.5),
         large_state=True,
+        interactive=False,
         sql=f"""
             WITH e AS MATERIALIZED (
                 SELECT DISTINCT account AS s, counterparty AS d FROM payments
@@ -126,6 +131,7 @@ JOBS = [
         params=lambda r, f: dict(min_score=r.uniform(0.4, 0.6), min_usd=r.randint(50, 200)),
         weights=(1, 2, 0.5),
         large_state=True,
+        interactive=False,
         sql=f"""
             WITH RECURSIVE e AS MATERIALIZED (
                 SELECT DISTINCT unnest([account, counterparty]) AS a,
@@ -149,6 +155,7 @@ JOBS = [
         ),
         weights=(0.4, 0.4, 0.4),
         large_state=True,
+        interactive=False,
         sql=pagerank_sql,
     ),
     Job(
@@ -156,6 +163,7 @@ JOBS = [
         params=lambda r, f: dict(min_frauds=r.randint(1, 3), since=day(r, f, 0, 150)),
         weights=(1.5, 3, 1),
         large_state=True,
+        interactive=True,
         sql=f"""
             WITH bad AS MATERIALIZED (
                 SELECT account FROM payments WHERE is_fraud
@@ -172,6 +180,7 @@ JOBS = [
         params=month,
         weights=(0.7, 0.2, 4),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT origin, coalesce(home::VARCHAR, 'unknown'), sum(amount_usd)
             FROM (

@@ -27,6 +27,7 @@ JOBS = [
         params=lambda r, f: dict(txn_ids=r.sample(range(f.records), r.randint(5, 50))),
         weights=(7, 6, 3),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT txn_id, account, ts, amount, currency, status, descriptor FROM payments
             WHERE txn_id IN {tuple(p['txn_ids'])}
@@ -41,6 +42,7 @@ JOBS = [
         ),
         weights=(5, 3, 5),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT amount_usd, txn_id, account, ts, country FROM payments
             WHERE kind = $kind AND status = 'approved' AND {IN_PERIOD}
@@ -57,6 +59,7 @@ JOBS = [
         ),
         weights=(6, 5, 1),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT account, ts, txn_id, descriptor, risk_score FROM payments
             WHERE decline_reason = $reason AND country = $country AND amount_usd > $min_usd
@@ -68,6 +71,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 1, 3), capacity=r.randrange(100, 600, 50)),
         weights=(8, 5, 2),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT risk_score * amount_usd, txn_id, account,
                 concat_ws(',', if(risk_score > 0.5, 'score', NULL),
@@ -83,6 +87,7 @@ JOBS = [
         params=audit_sample,
         weights=(0.5, 0, 4),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT concat_ws(',', txn_id, strftime(ts, '%d/%m/%Y'), kind, amount, currency,
                 '****' || right(card, 4))
@@ -95,6 +100,7 @@ JOBS = [
         params=subpoena,
         weights=(2, 2, 1),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT txn_id, strftime(timezone($zone, ts::TIMESTAMPTZ), '%Y-%m-%d %H:%M:%S'),
                 account, counterparty, amount::VARCHAR, memo
@@ -110,6 +116,7 @@ JOBS = [
         ),
         weights=(3, 4, 3),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT ts, lag(txn_id) OVER w, txn_id, merchant, amount FROM payments
             WHERE kind = 'purchase' AND status = 'approved'
@@ -124,6 +131,7 @@ JOBS = [
         params=lambda r, f: dict(month(r, f), k=r.randint(3, 20)),
         weights=(2, 1, 4),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT country,
                 row_number() OVER (PARTITION BY country ORDER BY amount_usd DESC, txn_id) AS place,
@@ -138,6 +146,7 @@ JOBS = [
         ),
         weights=(2, 2, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT max(ts), card, arg_max(account, ts) FROM payments WHERE ts < $as_of
             GROUP BY card HAVING max(ts) = max(ts) FILTER (decline_reason = $reason)

@@ -21,6 +21,7 @@ JOBS = [
         params=large_since(60, 170),
         weights=(5, 14, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT d::VARCHAR, * EXCLUDE (d) FROM (
                 SELECT ts::DATE AS d, count(*), count_if(status = 'declined'),
@@ -38,6 +39,7 @@ JOBS = [
         ),
         weights=(3, 12, 0.5),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT {p['by']}, coalesce(decline_reason::VARCHAR, 'none'), count(*),
                 count(*) / sum(count(*)) OVER ()
@@ -50,6 +52,7 @@ JOBS = [
         params=large_since(0, 150),
         weights=(2, 4, 1),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT channel, q[1], q[2], q[3], q[4] FROM (
                 SELECT channel, quantile_cont(amount_usd, [0.1, 0.5, 0.9, 0.99]) AS q FROM payments
@@ -63,6 +66,7 @@ JOBS = [
         params=lambda r, f: dict(period(r, f, 14, 60), merchant=f.merchant(0)),
         weights=(0.5, 9, 0.2),
         large_state=True,
+        interactive=True,
         sql=f"""
             WITH exposed AS MATERIALIZED (
                 SELECT card, min(ts) AS t0 FROM payments
@@ -78,6 +82,7 @@ JOBS = [
         params=large_since(60, 160),
         weights=(1, 3, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT merchant, count(*) FROM payments WHERE ts >= $since AND merchant <> $merchant
                 AND account IN (
@@ -94,6 +99,7 @@ JOBS = [
         ),
         weights=(2, 1, 8),
         large_state=True,
+        interactive=True,
         sql=lambda p: f"""
             SELECT merchant, if(ratio >= {p['tiers'][0][1]}, 'excessive', 'warning'), n, ratio
             FROM (
@@ -109,6 +115,7 @@ JOBS = [
         params=lambda r, f: dict(days=r.randint(30, 120)),
         weights=(2, 1, 2),
         large_state=False,
+        interactive=True,
         sql="""
             WITH r AS MATERIALIZED (
                 SELECT account, merchant, ts, mcc, amount_usd FROM payments WHERE kind = 'refund'),
@@ -129,6 +136,7 @@ JOBS = [
         ),
         weights=(1, 9, 0),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT epoch_us(ts) // ($minutes::BIGINT * 60000000) * $minutes * 60,
                 count_if(status = 'declined') AS declined, count(*)
@@ -141,6 +149,7 @@ JOBS = [
         params=large_since(30, 140),
         weights=(2, 9, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT ts, txn_id, card, amount || ' ' || currency, coalesce(ip, '-') FROM payments
             WHERE is_fraud AND merchant = $merchant AND ts >= $since

@@ -85,6 +85,7 @@ JOBS = [
         params=challenger,
         weights=(5, 2, 2),
         large_state=False,
+        interactive=True,
         sql=challenger_sql,
         rows=single,
     ),
@@ -97,6 +98,7 @@ JOBS = [
         ),
         weights=(2.5, 0.5, 1),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT avg(ln(1 + exp(if(is_fraud, -1, 1)
                 * ($base + {' + '.join(map(tree_sql, p['trees']))}))))
@@ -109,6 +111,7 @@ JOBS = [
         params=lambda r, f: dict(bins=r.choice([10, 20, 50]), since=day(r, f, 0, 150)),
         weights=(4, 1, 4),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT least(floor(risk_score * $bins)::INT, $bins - 1), count(*), avg(risk_score),
                 avg(is_fraud::INT)
@@ -120,6 +123,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 14, 45),
         weights=(3, 0.5, 3),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT sum(pos * (upto - neg / 2)) / (sum(pos) * sum(neg)) FROM (
                 SELECT count(*) FILTER (is_fraud) AS pos, count(*) FILTER (NOT is_fraud) AS neg,
@@ -133,6 +137,7 @@ JOBS = [
         params=lambda r, f: dict(split=day(r, f, 90, 160)),
         weights=(2, 0.5, 3),
         large_state=False,
+        interactive=True,
         sql="""
             WITH counts AS (
                 SELECT channel, least(floor(log2(amount_usd + 1))::INT, 12),
@@ -150,6 +155,7 @@ JOBS = [
         params=lambda r, f: dict(train_until=day(r, f, 90, 150), smoothing=r.randint(20, 200)),
         weights=(1.5, 0.2, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             WITH m AS MATERIALIZED (
                 SELECT count(*) FILTER (ts < $train_until) AS n,
@@ -170,6 +176,7 @@ JOBS = [
         params=account_slice,
         weights=(3, 0.5, 1),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT account, count(*), avg(amount_usd), stddev_pop(amount_usd),
                 count(DISTINCT merchant), avg((status = 'declined')::INT),
@@ -185,6 +192,7 @@ JOBS = [
         ),
         weights=(0.7, 0, 0.2),
         large_state=False,
+        interactive=True,
         sql=descent_sql,
         rows=single,
     ),
@@ -196,6 +204,7 @@ JOBS = [
         ),
         weights=(1.5, 0.5, 1),
         large_state=False,
+        interactive=False,
         splittable=False,
     ),
 ]

@@ -22,6 +22,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 1, 31),
         weights=(7, 8, 4),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT channel, min(ms) FILTER (upto > (n - 1) * 50 // 100),
                 min(ms) FILTER (upto > (n - 1) * 95 // 100),
@@ -39,6 +40,7 @@ JOBS = [
         params=lambda r, f: dict(target_ms=r.randrange(250, 1000, 25)),
         weights=(3, 2, 5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT week(d), sum(n), 100 * (1 - sum(late) / sum(n)) FROM (
                 SELECT ts::DATE AS d, count(*) AS n,
@@ -52,6 +54,7 @@ JOBS = [
         params=lambda r, f: dict(n=r.choice([20, 50, 100]), since=day(r, f, 120, 182)),
         weights=(3, 5, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT txn_id, ts, channel, country, latency_ms FROM payments WHERE ts >= $since
             ORDER BY latency_ms DESC, txn_id DESC LIMIT $n
@@ -62,6 +65,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 7, 60),
         weights=(2, 3, 2),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT date_trunc('minute', ts), count(*) / 60 FROM payments WHERE {IN_PERIOD}
             GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10
@@ -72,6 +76,7 @@ JOBS = [
         params=lambda r, f: dict(country=r.choice(COUNTRIES[:5]), z=r.uniform(2.5, 3.2)),
         weights=(2.5, 5, 0.5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT h::DATE, hour(h), rate FROM (
                 SELECT date_trunc('hour', ts) AS h, avg((status = 'declined')::INT) AS rate
@@ -84,6 +89,7 @@ JOBS = [
         params=lambda r, f: dict(columns=r.sample(NULLABLE, r.randint(3, 6))),
         weights=(2, 0.5, 2),
         large_state=False,
+        interactive=True,
         sql=lambda p: "SELECT "
         + ", ".join(f"1 - count({column}) / count(*)" for column in p["columns"])
         + " FROM payments",
@@ -94,6 +100,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 90, 180)),
         weights=(4, 1, 5),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT count_if(status = 'declined' AND decline_reason IS NULL),
                 count_if(fee IS NOT NULL AND status <> 'approved'),
@@ -110,6 +117,7 @@ JOBS = [
         params=month,
         weights=(1, 1, 4),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT count(*), count(*) - count(DISTINCT txn_id) FROM payments WHERE {IN_PERIOD}
         """,
@@ -120,6 +128,7 @@ JOBS = [
         params=lambda r, f: dict(cell_degrees=r.choice([0.1, 0.25, 0.5]), since=day(r, f, 60, 160)),
         weights=(1, 0.2, 1),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT floor(lat / $cell_degrees) * $cell_degrees,
                 floor(lon / $cell_degrees) * $cell_degrees, round(sum(amount_usd), 2)

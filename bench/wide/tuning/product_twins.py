@@ -38,6 +38,7 @@ JOBS = [
         params=lambda r, f: dict(channel=r.choice(["app", "web", "pos", "p2p"])),
         weights=(2.5, 0, 5),
         large_state=True,
+        interactive=True,
         sql="""
             WITH masks AS (
                 SELECT mask, bit_count((mask & -mask) - 1) AS cohort, count(*) AS n FROM (
@@ -57,6 +58,7 @@ JOBS = [
         ),
         weights=(3, 0.2, 2),
         large_state=True,
+        interactive=True,
         sql=funnel_sql,
         rows=single,
     ),
@@ -70,6 +72,7 @@ JOBS = [
         ),
         weights=(2, 0, 3),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT CASE WHEN latest < $as_of - to_days($recent_days)
                     THEN if(usd >= $big_usd, 'at risk', 'lapsed')
@@ -89,6 +92,7 @@ JOBS = [
         ),
         weights=(4, 0.2, 1.5),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT if(('0x' || md5($experiment || ':' || account)[8])::INT % 2 = 1,
                 'treatment', 'control'), count(*), avg(usd), stddev(usd)
@@ -104,6 +108,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 28, 92),
         weights=(1.5, 0, 2),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT concat_ws('+', if(a, 'app', NULL), if(b, 'atm', NULL), if(c, 'p2p', NULL),
                 if(d, 'pos', NULL), if(e, 'web', NULL)), count(*)
@@ -120,6 +125,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 28, 92),
         weights=(1, 0, 0.7),
         large_state=False,
+        interactive=True,
         sql=f"""
             WITH b AS MATERIALIZED (
                 SELECT DISTINCT account, mcc FROM payments WHERE kind = 'purchase' AND {IN_PERIOD})
@@ -134,6 +140,7 @@ JOBS = [
         params=lambda r, f: dict(min_charges=r.randint(3, 4), slack_days=r.randint(5, 12)),
         weights=(1, 0, 1),
         large_state=True,
+        interactive=True,
         sql="""
             WITH charges AS MATERIALIZED (
                 SELECT account, merchant, ts::DATE AS d FROM payments
@@ -161,6 +168,7 @@ JOBS = [
         ),
         weights=(1.5, 0, 3),
         large_state=False,
+        interactive=True,
         sql=cashback_sql,
         rows=keyed,
     ),
@@ -169,6 +177,7 @@ JOBS = [
         params=lambda r, f: dict(split=day(r, f, 60, 140), days=r.randint(21, 42)),
         weights=(2, 0.2, 4),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT home, count(*), avg((latest < $split)::INT) FROM (
                 SELECT any_value(home_country) AS home, max(ts) AS latest FROM payments

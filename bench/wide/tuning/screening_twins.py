@@ -46,6 +46,7 @@ JOBS = [
         params=lambda r, f: dict(keywords=r.sample(WORDS, r.randint(3, 6))),
         weights=(5, 3, 3),
         large_state=False,
+        interactive=True,
         sql=keyword_sql,
         rows=single,
     ),
@@ -54,6 +55,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 0, 150)),
         weights=(1, 0.3, 2),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT count_if(regexp_matches(memo, '{jobs.PII['email'].pattern}')),
                 count_if(regexp_matches(memo, '{jobs.PII['phone'].pattern}')),
@@ -67,6 +69,7 @@ JOBS = [
         params=lambda r, f: dict(phrases=r.sample(WORDS, 4), min_usd=r.randint(100, 600)),
         weights=(4, 3, 1),
         large_state=False,
+        interactive=True,
         sql=scam_sql,
     ),
     Job(
@@ -74,6 +77,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 14, 90),
         weights=(1, 0.5, 0.5),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT word, count(*) FROM (
                 SELECT unnest(regexp_extract_all(lower(memo), '[a-z][a-z][a-z]+')) AS word
@@ -87,6 +91,7 @@ JOBS = [
         params=lambda r, f: period(r, f, 28, 92),
         weights=(2, 1, 3),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT CASE WHEN descriptor ^@ 'SQ *' THEN 'Square'
                 WHEN descriptor ^@ 'PAYPAL *' THEN 'PayPal' WHEN descriptor ^@ 'TST* ' THEN 'Toast'
@@ -101,6 +106,7 @@ JOBS = [
         params=lambda r, f: dict(country=r.choice(COUNTRIES[:4]), since=day(r, f, 60, 160)),
         weights=(1.5, 0.5, 1.5),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT {CLEAN_NAME}, sum(n) FROM (
                 SELECT descriptor, count(*) AS n FROM payments
@@ -117,6 +123,7 @@ JOBS = [
         ),
         weights=(3, 1, 2),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT country, count(*) FROM payments WHERE {IN_PERIOD}
                 AND regexp_matches(strip_accents(descriptor), '{'|'.join(p['terms'])}', 'i')
@@ -134,12 +141,14 @@ JOBS = [
         ),
         weights=(0.5, 1, 0.3),
         large_state=True,
+        interactive=True,
     ),
     Job(
         jobs.invoices_paid_by_several,
         params=lambda r, f: dict(min_usd=r.randint(10, 80)),
         weights=(0.7, 0.5, 1),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT count(DISTINCT account) AS n, number, sum(amount_usd) FROM (
                 SELECT account, amount_usd,

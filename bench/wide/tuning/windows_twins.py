@@ -13,6 +13,7 @@ JOBS = [
         params=lambda r, f: dict(hours=r.choice([24, 48, 72, 168]), limit_usd=r.uniform(500, 2500)),
         weights=(3, 2, 1),
         large_state=False,
+        interactive=True,
         sql=lambda p: f"""
             SELECT count(*), count(DISTINCT account) FROM (
                 SELECT account FROM payments WHERE kind = 'purchase' AND status = 'approved'
@@ -26,6 +27,7 @@ JOBS = [
         params=lambda r, f: dict(sigmas=r.uniform(3, 5), min_history=r.randint(5, 15)),
         weights=(4, 2, 1),
         large_state=True,
+        interactive=True,
         sql=f"""
             SELECT kind, count(*) FROM (
                 SELECT kind, amount_usd AS x, row_number() OVER w - 1 AS n,
@@ -43,6 +45,7 @@ JOBS = [
         params=lambda r, f: dict(alpha=r.uniform(0.1, 0.3), factor=r.uniform(5, 12)),
         weights=(2.5, 1, 0.5),
         large_state=False,
+        interactive=True,
         sql=f"""
             -- The average in closed form, in blocks of 256 records: older blocks no longer count.
             WITH terms AS MATERIALIZED (
@@ -68,6 +71,7 @@ JOBS = [
         params=lambda r, f: dict(idle_minutes=r.randint(10, 60)),
         weights=(2, 0.5, 0.5),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT least(size, 20), count(*) FROM (
                 SELECT i - lag(i, 1, 0) OVER (PARTITION BY account ORDER BY i) AS size FROM (
@@ -83,6 +87,7 @@ JOBS = [
         ),
         weights=(1, 0.3, 0.5),
         large_state=True,
+        interactive=True,
         sql="""
             SELECT account, max(run) FROM (
                 SELECT account, count(*) AS run FROM (
@@ -98,6 +103,7 @@ JOBS = [
         params=lambda r, f: dict(within_hours=r.randint(1, 48)),
         weights=(1.5, 0.5, 0.3),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT k0, kind, count(*) FROM (
                 SELECT lag(kind) OVER w AS k0, kind FROM payments WINDOW w AS ({IN_ORDER})
@@ -111,6 +117,7 @@ JOBS = [
         params=lambda r, f: dict(since=day(r, f, 140, 170), factor=r.uniform(2, 4)),
         weights=(2.5, 1, 2),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT recent / usual, account, usual, recent FROM (
                 SELECT account, median(amount_usd) FILTER (ts < $since) AS usual,
@@ -127,6 +134,7 @@ JOBS = [
         ),
         weights=(1, 0.2, 1),
         large_state=False,
+        interactive=True,
         sql="""
             SELECT unnest(['purchase', 'transfer', 'withdrawal']),
                 unnest([sum(s[2]), sum(s[3]), sum(s[4])])
@@ -151,6 +159,7 @@ JOBS = [
         params=lambda r, f: dict(minutes=r.randint(5, 60)),
         weights=(3, 3, 1.5),
         large_state=False,
+        interactive=True,
         sql=f"""
             SELECT decline_reason, count(*), count(*) FILTER (soon), count(*) FILTER (soon AND ok)
             FROM (

@@ -1,0 +1,1 @@
+"""The third batch of jobs, written without sight of the engine. Weights are model-labelled."""
