@@ -13,20 +13,20 @@ from pathlib import Path
 
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
-from rig import cold, report, scorecard, small_table
+from rig import cold, scorecard, small_table
+from rig.checking import check, choose_checked
 from rig.dataset import Dataset
 from rig.ingest import Ingest, WriteLog
 from rig.processes import cluster_cpu_seconds
-from rig.reference import wrong_answers
 from rig.scorecard import US, Rounds
 from rig.target import Target
 from rig.traffic import JOBS, Mix, Run, draw_params, fixed_shares, run_job
-from run import RECORDS_PER_SECOND_PER_NODE, choose_checked, positive
+from rig.users import Turns, Users, add_users_option, describe_users
+from run import RECORDS_PER_SECOND_PER_NODE, positive
 
 PEERS = {"duck": "DuckDB", "native": "C++", "spark": "PySpark"}
 PARTS = ["small", "cold", "alone", "mix", "ingest"]
 NOT_IN_SQL = "unusual_amounts"
-NOT_INTERACTIVE = "account_rank"
 
 
 def parse_options() -> argparse.Namespace:
@@ -43,6 +43,7 @@ def parse_options() -> argparse.Namespace:
     add("--warmups", type=int, default=5, help="runs before those, for every worker's sake (5)")
     add("--seconds", type=positive, default=20, help="how long the mix runs in each turn (20)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
+    add_users_option(parser)
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
     add("--dir", type=Path, help="keep the cluster here; with one --seed, it is loaded only once")
@@ -65,13 +66,14 @@ class Comparison:
         if self.target.table not in (table.name for table in db.tables()):
             self.dataset.load(db, self.target.table)
         self.table = db.table(self.target.table)
+        self.users = Users.enrol(self.target, options.users)
 
-    def time_alone(self) -> None:
+    def time_alone(self, turns: Turns) -> None:
         timings: dict[str, dict[str, Rounds]] = defaultdict(lambda: defaultdict(list))
         cpu_ns = defaultdict(list)
         for turn in range(self.options.rounds):
             for job in self.options.jobs:
-                ours, cpu_seconds = self._our_turn(job, turn)
+                ours, cpu_seconds = self._our_turn(turns, job, turn)
                 timings[job][US].append(ours)
                 cpu_ns[job].append(cpu_seconds * 1e9 / len(ours) / self.dataset.records)
                 for name, peer in self.peers.items():
@@ -79,26 +81,26 @@ class Comparison:
                         timings[job][name].append(self._peer_turn(name, ours))
         scorecard.print_alone(timings, cpu_ns)
 
-    def time_cold(self) -> None:
+    def time_cold(self, turns: Turns) -> None:
         rng = random.Random(self.dataset.seed)
         cold.measure(
             self.target.folder,
             self.dataset.records,
             self.options.rounds,
-            lambda job: self._run(job, rng),
+            lambda job: self._run(turns, job, rng),
         )
 
-    def _run(self, job: str, rng: random.Random) -> Run:
-        self.runs.append(run_job(self.table, job, draw_params(job, rng, self.dataset)))
+    def _run(self, turns: Turns, job: str, rng: random.Random) -> Run:
+        self.runs.append(run_job(next(turns), job, draw_params(job, rng, self.dataset)))
         return self.runs[-1]
 
-    def _our_turn(self, job: str, turn: int) -> tuple[list[Run], float]:
+    def _our_turn(self, turns: Turns, job: str, turn: int) -> tuple[list[Run], float]:
         rng = random.Random(f"{self.dataset.seed} {job} {turn}")
 
         for _ in range(self.options.warmups):
-            self._run(job, rng)
+            self._run(turns, job, rng)
         before = cluster_cpu_seconds(self.target.folder)
-        runs = [self._run(job, rng) for _ in range(self.options.repeats)]
+        runs = [self._run(turns, job, rng) for _ in range(self.options.repeats)]
         return runs, cluster_cpu_seconds(self.target.folder) - before
 
     def _peer_turn(self, name: str, ours: list[Run]) -> list[Run]:
@@ -127,27 +129,25 @@ class Comparison:
             {name: [turn.jobs_per_second for turn in turns] for name, turns in results.items()},
             {name: [turn.p99() for turn in turns] for name, turns in results.items()},
             {
-                name: [turn.p99(NOT_INTERACTIVE) for turn in turns]
+                name: [turn.p99(only_interactive=True) for turn in turns]
                 for name, turns in results.items()
             },
-            options.clients,
+            f"{options.clients} clients, {describe_users(options.users)}",
         )
 
     def _our_mix(self, shares: dict[str, float]) -> MixResult:
         clients, seconds = self.options.clients, self.options.seconds
-        mix = Mix(self.target, self.dataset, shares, clients, seconds)
+        mix = Mix(self.users, self.dataset, shares, clients, seconds)
         runs, start = mix.run()
         self.runs += runs
         return MixResult.of(runs, start, seconds)
 
     def check(self) -> bool:
-        report.print_failures(self.runs)
+        for disagreement in self.disagreements:
+            print(f"WRONG: {disagreement}")
         checked = choose_checked(self.runs, self.options.check, self.dataset.seed)
-        faults = wrong_answers(self.dataset, self.log, checked, len(os.sched_getaffinity(0)))
-        for fault in [*faults, *self.disagreements]:
-            print(f"WRONG: {fault}")
-        print(f"{len(checked) - len(faults)} of {len(checked)} checked answers are CPython's")
-        return not (faults or self.disagreements or any(run.error for run in self.runs))
+        is_right = check(self.dataset, self.log, self.runs, checked, self.options.users)
+        return is_right and not self.disagreements
 
 
 def main() -> int:
@@ -168,10 +168,10 @@ def main() -> int:
         started = time.monotonic()
         comparison = Comparison(options, db, peers)
         print(f"the table was ready in {time.monotonic() - started:.0f} s", flush=True)
-        if "cold" in options.parts:
-            comparison.time_cold()
-        if "alone" in options.parts:
-            comparison.time_alone()
+        for part, measure in ("cold", comparison.time_cold), ("alone", comparison.time_alone):
+            if part in options.parts:
+                with comparison.users.turns() as turns:
+                    measure(turns)
         if {"mix", "ingest"} & set(options.parts):
             comparison.time_mix()
     return 0 if comparison.check() and small_is_right else 1

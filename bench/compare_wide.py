@@ -11,14 +11,15 @@ from pathlib import Path
 
 import chunkwise
 from peers.remote import DEFAULT_ENVIRONMENT, MixResult, Peer, install
-from rig import report, wide_scorecard
+from rig import wide_scorecard
+from rig.checking import check
 from rig.dataset import Dataset
 from rig.ingest import WriteLog
 from rig.processes import cluster_cpu_seconds
-from rig.reference import wrong_answers
 from rig.scorecard import US
 from rig.target import Target
 from rig.traffic import Mix, Run, draw_params, run_job
+from rig.users import Turns, Users, add_users_option, describe_users
 from rig.wide_scorecard import Alone
 from run import positive
 from wide import catalog
@@ -33,14 +34,14 @@ def parse_options() -> argparse.Namespace:
     add("--records", type=positive, default=20_000_000, help="the table's size (20e6)")
     add("--seed", type=int, default=random.randrange(10**6), help="of data and jobs (random)")
     add("--nodes", type=positive, default=3, help="node processes (3)")
-    add("--batch", nargs="+", choices=catalog.BATCHES, default=catalog.BATCHES, help="(all)")
-    add("--jobs", nargs="+", default=[], metavar="JOB", help="only these")
+    catalog.add_options(parser)
     add("--state", choices=["small", "large"], help="only jobs with such state")
     add("--parts", nargs="+", choices=PARTS, default=PARTS, help="(all)")
     add("--no-peer", action="store_true", help="leave DuckDB out")
     add("--rounds", type=positive, default=3, help="turns that each system takes (3)")
     add("--seconds", type=positive, default=30, help="how long a mix runs in each turn (30)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
+    add_users_option(parser)
     add("--timeout", type=float, default=60, help="seconds after which a job fails (60)")
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
     add("--answers", type=Path, help="keep CPython's answers here, for later runs with one --seed")
@@ -64,28 +65,30 @@ class Comparison:
         self.runs: list[Run] = []
         self.jobs = [
             name
-            for name in catalog.select(options.batch, options.jobs)
+            for name in catalog.select(options.batch, options.jobs, options.score)
             if options.state in (None, "large" if catalog.job_named(name).large_state else "small")
         ]
         if self.target.table not in (table.name for table in db.tables()):
             dataset.load(db, self.target.table)
-        self.table = db.table(self.target.table)
+        self.users = Users.enrol(self.target, options.users)
 
     def time_alone(self) -> None:
-        wide_scorecard.print_alone([self._time_job(job) for job in self.jobs], self.dataset.records)
+        with self.users.turns() as turns:
+            timings = [self._time_job(turns, job) for job in self.jobs]
+        wide_scorecard.print_alone(timings, self.dataset.records)
 
-    def _time_job(self, job: str) -> Alone:
+    def _time_job(self, turns: Turns, job: str) -> Alone:
         """The first run compiles, and counts only if it fails."""
         rng = random.Random(f"{self.dataset.seed} {job}")
         timing = Alone(job)
         for turn in range(1 + self.options.rounds):
             params = draw_params(job, rng, self.dataset)
             before = cluster_cpu_seconds(self.target.folder)
-            run = run_job(self.table, job, params, timeout=self.options.timeout)
+            run = run_job(next(turns), job, params, timeout=self.options.timeout)
             self.runs.append(run)
             if turn > 0 or run.error:
                 timing.ours.add(run, cluster_cpu_seconds(self.target.folder) - before)
-            if self.duck and job in self.duck.jobs:
+            if self.duck and catalog.job_named(job).sql:
                 before = self.duck.cpu_seconds()
                 twin = self.duck.run(job, params)
                 if turn > 0 or run.error:
@@ -104,7 +107,7 @@ class Comparison:
         results = defaultdict(list)
         for _ in range(options.rounds):
             mix = Mix(
-                self.target,
+                self.users,
                 self.dataset,
                 shares,
                 options.clients,
@@ -116,21 +119,16 @@ class Comparison:
             results[US].append(MixResult.of(runs, start, options.seconds))
             if self.duck:
                 results["DuckDB"].append(self.duck.mix(shares, options.clients, options.seconds))
-        wide_scorecard.print_mix(name, results)
+        wide_scorecard.print_mix(f"the {name} mix, {describe_users(options.users)}", results)
 
     def check(self) -> bool:
         """The last answers of each job, which are a mix's where one ran."""
-        report.print_failures(self.runs)
         checked = []
         for job in self.jobs if self.options.check else []:
             answered = [run for run in self.runs if run.job == job and run.error is None]
             checked += answered[-self.options.check :]
-        cores = len(os.sched_getaffinity(0))
-        faults = wrong_answers(self.dataset, WriteLog(0, []), checked, cores, self.options.answers)
-        for fault in faults:
-            print(f"WRONG: {fault}")
-        print(f"{len(checked) - len(faults)} of {len(checked)} checked answers are CPython's")
-        return not (faults or any(run.error for run in self.runs))
+        users, kept = self.options.users, self.options.answers
+        return check(self.dataset, WriteLog(0, []), self.runs, checked, users, kept)
 
 
 def main() -> int:

@@ -18,11 +18,13 @@ from pathlib import Path
 import chunkwise
 from chunkwise.command import run_program
 from chunkwise.transport import Transport
+from rig.checking import check
 from rig.dataset import Dataset
 from rig.ingest import Ingest
 from rig.processes import nodes_of
-from rig.reference import wrong_answers
+from rig.target import Target
 from rig.traffic import Run, draw_params, run_job
+from rig.users import Turns, Users, add_users_option
 
 JOBS = (
     "amount_histogram",
@@ -59,9 +61,8 @@ class Nodes:
         self._folder: Path = db.folder
         self._data_node = self._plain_nodes()[0]
 
-    def connect(self) -> chunkwise.Database:
+    def connect(self, token: str) -> chunkwise.Database:
         contacts = [address for address in self._processes() if address != self._data_node]
-        token = (self._folder / "token").read_text().strip()
         return chunkwise.Database(Transport(lambda: contacts, token, None))
 
     def find(self, role: str) -> str:
@@ -102,7 +103,7 @@ class Nodes:
 
 
 @contextlib.contextmanager
-def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterator[list[Run]]:
+def steady_jobs(turns: Turns, dataset: Dataset, rate: float) -> Iterator[list[Run]]:
     """Submits the jobs in turn, however slow the answers are. The list is filled at the end."""
     runs: list[Run] = []
     submitted: list[Future[Run]] = []
@@ -115,7 +116,7 @@ def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterat
             if stopping.wait(due - time.monotonic()):
                 return
             params = draw_params(job, rng, dataset)
-            submitted.append(pool.submit(run_job, table, job, params, due))
+            submitted.append(pool.submit(run_job, next(turns), job, params, due))
 
     with ThreadPoolExecutor(MOST_JOBS_IN_FLIGHT) as pool:
         submitter = pool.submit(submit_until_stopped)
@@ -127,13 +128,13 @@ def steady_jobs(table: chunkwise.Table, dataset: Dataset, rate: float) -> Iterat
     runs += [run.result() for run in submitted]
 
 
-def warm_up(table: chunkwise.Table, dataset: Dataset, nodes: int) -> None:
-    """Has the nodes that the client uses compile every job."""
+def warm_up(turns: Turns, dataset: Dataset, nodes: int) -> None:
+    """Has the nodes that the clients use compile every job."""
     for job in JOBS:
         params = draw_params(job, random.Random(dataset.seed), dataset)
         with ThreadPoolExecutor(4) as pool:
             for _ in range(nodes):
-                pool.submit(run_job, table, job, params)
+                pool.submit(run_job, next(turns), job, params)
 
 
 def inject(nodes: Nodes, action: str, role: str, seconds: float) -> Fault:
@@ -179,6 +180,7 @@ def parse_options() -> argparse.Namespace:
     add("--records", type=int, default=500_000, help="the table's size (500000)")
     add("--seed", type=int, default=1, help="of data and jobs (1)")
     add("--rate", type=float, default=15, help="jobs a second (15)")
+    add_users_option(parser)
     add("--ingest", type=float, default=1000, help="records written a second (1000)")
     add("--seconds", type=float, default=4, help="of calm before each fault, and of the fault (4)")
     add("--roles", nargs="+", choices=TARGETS, default=list(TARGETS), help="only these nodes")
@@ -194,13 +196,13 @@ def main() -> int:
     dataset = Dataset(options.records, options.seed)
     with chunkwise.local(options.nodes, workers=1, cell_size=options.cell_size) as db:
         dataset.load(db)
-        nodes = Nodes(db)
-        with nodes.connect() as clients:
-            table = clients.table("txns")
-            warm_up(table, dataset, options.nodes)
+        assert db.folder is not None
+        nodes, users = Nodes(db), Users.enrol(Target(db.folder), options.users)
+        with nodes.connect(users.target.token) as writers, users.turns(nodes.connect) as turns:
+            warm_up(turns, dataset, options.nodes)
             with (
-                Ingest(table, dataset, options.ingest) as ingest,
-                steady_jobs(table, dataset, options.rate) as runs,
+                Ingest(writers.table("txns"), dataset, options.ingest) as ingest,
+                steady_jobs(turns, dataset, options.rate) as runs,
             ):
                 faults = [
                     inject(nodes, action, role, options.seconds)
@@ -209,14 +211,9 @@ def main() -> int:
                 ]
     report(faults, runs, ingest)
 
-    errors = [f"{run.job}: {run.error}" for run in runs if run.error]
     answered = sorted((run for run in runs if not run.error), key=lambda run: run.seconds)
     slowest = list({run.job: run for run in answered}.values())
-    errors += wrong_answers(dataset, ingest.log, slowest, len(slowest))
-    print(
-        f"{len(runs)} jobs; the slowest of each kind was checked against CPython", *errors, sep="\n"
-    )
-    return 1 if errors else 0
+    return 0 if check(dataset, ingest.log, runs, slowest, options.users) else 1
 
 
 if __name__ == "__main__":

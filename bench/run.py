@@ -2,22 +2,22 @@
 
 import argparse
 import contextlib
-import os
 import random
 import signal
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from pathlib import Path
 
 import chunkwise
 from rig import report
 from rig.alone import time_alone, time_cpython
+from rig.checking import check, choose_checked
 from rig.dataset import Dataset
 from rig.ingest import Ingest, WriteLog
-from rig.reference import wrong_answers
 from rig.target import Target
 from rig.traffic import JOBS, Mix, Run, fixed_shares
+from rig.users import Users, add_users_option, describe_users
 
 RECORDS_PER_SECOND_PER_NODE = 250
 
@@ -37,6 +37,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="of data and jobs (random)")
     add("--nodes", type=positive, default=5, help="node processes (5)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
+    add_users_option(parser)
     add("--arrivals", type=float, metavar="RATE", help="random arrivals a second, not back to back")
     add("--ingest", type=float, metavar="RATE", help="records written a second (250 a node)")
     add("--jobs", nargs="+", choices=JOBS, default=list(JOBS), metavar="JOB", help="only these")
@@ -68,29 +69,29 @@ def cluster(options: argparse.Namespace) -> Iterator[Target]:
         yield Target(db.folder, table=options.table)
 
 
-def run_mix(options: argparse.Namespace, dataset: Dataset, target: Target) -> list[Run]:
+def run_mix(options: argparse.Namespace, dataset: Dataset, users: Users) -> list[Run]:
     mix = Mix(
-        target,
+        users,
         dataset,
         fixed_shares(options.jobs),
         options.clients,
         options.seconds,
         options.arrivals,
     )
-    print(f"running the mix for {mix.seconds} s with {mix.clients} clients", flush=True)
+    crowd = f"{mix.clients} clients and {describe_users(options.users)}"
+    print(f"running the mix for {mix.seconds} s with {crowd}", flush=True)
     runs, start = mix.run()
     report.print_mix(runs, start, mix.seconds)
     return runs
 
 
-def run_alone(
-    options: argparse.Namespace, dataset: Dataset, folder: Path, table: chunkwise.Table
-) -> list[Run]:
+def run_alone(options: argparse.Namespace, dataset: Dataset, users: Users) -> list[Run]:
     cpython = time_cpython(dataset.seed, dataset.records, options.jobs)
-    timings = {
-        job: time_alone(table, folder, dataset, job, options.repeats, cpython[job])
-        for job in options.jobs
-    }
+    with users.turns() as turns:
+        timings = {
+            job: time_alone(turns, users.target.folder, dataset, job, options.repeats, cpython[job])
+            for job in options.jobs
+        }
     report.print_alone(timings)
     return [run for timing in timings.values() for run in (timing.first, *timing.runs)]
 
@@ -104,40 +105,23 @@ def measure(options: argparse.Namespace, dataset: Dataset) -> tuple[list[Run], W
         seconds = time.monotonic() - started
         print(f"loaded in {seconds:.1f} s: {dataset.records / seconds:,.0f} records a second")
 
+        users = Users.enrol(target, options.users)
         rate = RECORDS_PER_SECOND_PER_NODE * nodes if options.ingest is None else options.ingest
         started = time.monotonic()
         with Ingest(table, dataset, rate) as ingest:
-            if options.alone:
-                runs = run_alone(options, dataset, target.folder, table)
-            else:
-                runs = run_mix(options, dataset, target)
+            runs = (run_alone if options.alone else run_mix)(options, dataset, users)
         report.print_ingest(ingest, time.monotonic() - started)
     if options.events:
         report.write_events(options.events, runs, ingest)
     return runs, ingest.log
 
 
-def choose_checked(runs: Sequence[Run], for_each_job: int, seed: int) -> list[Run]:
-    chosen = []
-    for job in JOBS:
-        answered = [run for run in runs if run.job == job and run.error is None]
-        chosen += random.Random(seed).sample(answered, min(for_each_job, len(answered)))
-    return chosen[::-1]  # The mix lists its slowest jobs last, and they should start first.
-
-
 def main() -> int:
     options = parse_options()
     dataset = Dataset(options.records, options.seed)
     runs, log = measure(options, dataset)
-    report.print_failures(runs)
-
     checked = choose_checked(runs, options.check, dataset.seed)
-    print(f"checking {len(checked)} of {len(runs)} answers against sequential CPython", flush=True)
-    faults = wrong_answers(dataset, log, checked, len(os.sched_getaffinity(0)))
-    for fault in faults:
-        print(f"WRONG: {fault}")
-    print(f"{len(checked) - len(faults)} of {len(checked)} are exact")
-    return 1 if faults or any(run.error for run in runs) else 0
+    return 0 if check(dataset, log, runs, checked, options.users) else 1
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ from pathlib import Path
 import chunkwise
 from rig.dataset import Dataset
 from rig.target import Target
+from rig.users import add_users_option
 
 from . import costs, load, logbook, report, verify
 from .drive import Driver
@@ -52,6 +53,7 @@ def parse_options() -> argparse.Namespace:
     add(f"{running} report plot verify", "--logs", Path, "the folder of logs")
     add("drive", "--nodes", int, "the cluster's size, by which write rates are multiplied")
     add("drive", "--first-batch", int, "for fresh records on a table that an earlier run wrote", 0)
+    add_users_option(commands["drive"])
     add("tend", "--pid-file", Path, "holds the node's process id")
     add("tend", "--restart", str, "a shell command that starts the node and writes that file")
     add("tend", "--dir", Path, "the node's folder")
@@ -87,7 +89,7 @@ def drive(options: argparse.Namespace, target: Target, dataset: Dataset) -> None
     plan = Plan.read(options.plan, options.start)
     driver = Driver(target, dataset, plan, options.nodes, options.part, options.parts)
     with contextlib.closing(logbook.Logbook(options.logs / f"clients{options.part}")) as log:
-        driver.run(log, options.first_batch)
+        driver.run(log, options.users, options.first_batch)
 
 
 def use_table(options: argparse.Namespace) -> None:

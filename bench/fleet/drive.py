@@ -18,6 +18,7 @@ from rig.dataset import Dataset
 from rig.ingest import BATCH_INTERVAL, WRITE_TIMEOUT
 from rig.target import Target
 from rig.traffic import JOBS, Run, draw_job, draw_params, run_job
+from rig.users import Users
 
 from .logbook import Logbook
 from .plan import Phase, Plan, sleep_until
@@ -58,9 +59,13 @@ class Driver:
         self._rng = random.Random(f"{dataset.seed} {part} {plan.phases[0].begin}")
         self._slowest: dict[tuple[str, str], float] = {}
 
-    def run(self, log: Logbook, first_batch: int) -> None:
+    def run(self, log: Logbook, users: int, first_batch: int) -> None:
         self._log = log
-        self._clients = [self._connect() for _ in self._mine(max(self._plan.clients, self._parts))]
+        crowd = Users.enrol(self._target, users, self._part, self._parts)
+        with crowd.turns() as self._crowd, Users.enrol(self._target, 1).turns() as self._one_user:
+            self._run_tasks(users, first_batch)
+
+    def _run_tasks(self, users: int, first_batch: int) -> None:
         slots = self._mine(max(phase.in_flight for phase in self._plan.phases))
         tasks: list[Callable[[], None]] = [partial(self._keep_in_flight, slot) for slot in slots]
         crews = self._crews()
@@ -72,7 +77,7 @@ class Driver:
         if self._part == 0:
             table = asdict(self._dataset)
             table["table_kind"] = table.pop("kind")  # An entry has a kind of its own.
-            log.add("run", nodes=self._nodes, **table, **asdict(self._plan))
+            self._log.add("run", nodes=self._nodes, users=users, **table, **asdict(self._plan))
             tasks += [self._watch, self._run_each_alone]
         with ThreadPoolExecutor(len(tasks)) as pool:
             for task in [pool.submit(task) for task in tasks]:
@@ -110,7 +115,8 @@ class Driver:
         rng = self._rng
         job = job or draw_job(phase.shares, rng)
         params = draw_params(job, rng, self._dataset)
-        run = run_job(rng.choice(self._clients), job, params, timeout=phase.timeout)
+        table = next(self._one_user if phase.one_user else self._crowd)
+        run = run_job(table, job, params, timeout=phase.timeout)
         wait = time.time() - due
         fields: dict[str, object] = {"error": run.error} if run.error else {}
         if run.receipt:

@@ -19,6 +19,7 @@ class Phase:
     jobs: Sequence[str] = tuple(JOBS)
     mix: str = ""  # One of the wide set's, whose jobs then take the place of the fixed ones.
     each_alone: bool = False  # Runs the jobs once each, in turn, for as long as the phase lasts.
+    one_user: bool = False  # The cluster's own token submits its jobs, to compare with.
     timeout: float = JOB_TIMEOUT
     writes: float = 0.0  # Records a second for each node.
     hot_writes: float = 0.0  # Records a second in all, to one account.
@@ -41,7 +42,6 @@ class Phase:
 class Plan:
     phases: Sequence[Phase]
     batch_records: int
-    clients: int
 
     @staticmethod
     def read(path: Path, start: float) -> "Plan":
@@ -52,14 +52,15 @@ class Plan:
             times, without = fields.pop("times", 1), fields.pop("leave_out", ())
             if "mix" in fields:
                 batches = fields.pop("batches", catalog.BATCHES)
-                fields["jobs"] = catalog.select(batches, fields.get("jobs", ()))
+                score = fields.pop("score", None)
+                fields["jobs"] = catalog.select(batches, fields.get("jobs", ()), score)
             phase = Phase(**fields)
             jobs = [job for job in phase.jobs if job not in without]
             for number in range(1, times + 1):
                 name = f"{phase.name} {number}" if times > 1 else phase.name
                 phases.append(replace(phase, name=name, jobs=jobs, begin=start))
                 start += phase.seconds
-        return Plan(phases, text["batch_records"], text["clients"])
+        return Plan(phases, text["batch_records"])
 
     def follow(self) -> Iterator[Phase]:
         """Yields each phase when it begins, or at once if it has begun."""

@@ -6,7 +6,7 @@ from matplotlib import pyplot
 
 from .costs import spells_of
 from .logbook import Entries
-from .report import INTERACTIVE, phases_of
+from .report import interactive, phases_of
 
 P99_TARGET = 1.0
 WRITE_TARGET = 0.05
@@ -18,9 +18,8 @@ def plot(entries: Entries, path: Path) -> None:
     figure, (jobs, writes, busy) = pyplot.subplots(
         3, sharex=True, figsize=(11, 7), height_ratios=(3, 2, 2), layout="constrained"
     )
-    interactive = [job for job in entries["job"] if job["job"] in INTERACTIVE]
     for axes, waits, label, target in (
-        (jobs, interactive, "interactive job, s", P99_TARGET),
+        (jobs, interactive(entries["job"]), "interactive job, s", P99_TARGET),
         (writes, entries["write"], "write, s", WRITE_TARGET),
     ):
         axes.scatter(

@@ -9,30 +9,27 @@ from collections.abc import Sequence
 from operator import itemgetter
 
 from rig.report import CLASSES, percentile, print_table
+from rig.traffic import is_interactive
 from wide import catalog
 
 from .logbook import Entries, Entry
 from .plan import Phase
 
-WIDE_CLASSES = {
-    name: [
-        job
-        for job in catalog.select(catalog.BATCHES)
-        if catalog.job_named(job).large_state == large
-    ]
-    for name, large in (("small state", False), ("large state", True))
-}
-INTERACTIVE = {
-    job
-    for name, jobs in (CLASSES | WIDE_CLASSES).items()
-    if name not in ("whole graph", "large state")
-    for job in jobs
-}
 AFTERMATH = 30.0
 
 
 def classes_of(entries: Entries) -> dict[str, list[str]]:
-    return WIDE_CLASSES if any(phase.mix for phase in phases_of(entries)) else CLASSES
+    wide = dict.fromkeys(job for phase in phases_of(entries) if phase.mix for job in phase.jobs)
+    if not wide:
+        return CLASSES
+    return {
+        name: [job for job in wide if catalog.job_named(job).large_state == large]
+        for name, large in (("small state", False), ("large state", True))
+    }
+
+
+def interactive(jobs: Sequence[Entry]) -> list[Entry]:
+    return [one for one in jobs if is_interactive(one["job"])]
 
 
 def wait_of(entry: Entry) -> float:
@@ -80,17 +77,22 @@ def print_waits(entries: Entries) -> None:
     rows = []
     for phase in phases_of(entries):
         due = jobs.due_in(phase.begin, phase.end)
-        groups = [*classes.values(), INTERACTIVE]
         rows.append(
             [
                 phase.name,
+                1 if phase.one_user else entries["run"][0]["users"],
                 f"{jobs.rate_in(phase):.1f}",
-                *(_spread([one for one in due if one["job"] in group]) for group in groups),
+                *(
+                    _spread([one for one in due if one["job"] in group])
+                    for group in classes.values()
+                ),
+                _spread(interactive(due)),
                 f"{writes.rate_in(phase) * entries['run'][0]['batch_records']:,.0f}",
                 _spread(writes.due_in(phase.begin, phase.end)),
             ]
         )
-    print_table(["p50 / p99, ms", "jobs/s", *classes, "interactive", "records/s", "write"], rows)
+    heading = ["users", "jobs/s", *classes, "interactive", "records/s", "write"]
+    print_table(["p50 / p99, ms", *heading], rows)
 
 
 def print_jobs(entries: Entries, phase: Phase) -> None:
@@ -102,8 +104,8 @@ def print_jobs(entries: Entries, phase: Phase) -> None:
         for jobs in classes_of(entries).values()
         for job in jobs
     }
-    interactive = sorted((one for one in answered if one["job"] in INTERACTIVE), key=wait_of)
-    groups["slowest 1%"] = interactive[len(interactive) * 99 // 100 :]
+    by_wait = sorted(interactive(answered), key=wait_of)
+    groups["slowest 1%"] = by_wait[len(by_wait) * 99 // 100 :]
     rows = []
     for name, group in groups.items():
         parts = [_parts_of_wait(one) for one in group]
@@ -125,7 +127,7 @@ def _parts_of_wait(job: Entry) -> list[float]:
 
 
 def print_faults(entries: Entries) -> None:
-    jobs = Timeline([one for one in entries["job"] if one["job"] in INTERACTIVE])
+    jobs = Timeline(interactive(entries["job"]))
     writes = Timeline(entries["write"])
     faults: list[Entry] = []
     for fault in sorted(entries["fault"], key=itemgetter("time")):

@@ -18,6 +18,7 @@ from typing import Any
 from rig.dataset import BUILD, Dataset
 from rig.ingest import WriteLog
 from rig.reference import identical, wrong_answers
+from rig.users import describe_users
 
 from .logbook import Entries, Entry
 from .report import AFTERMATH
@@ -97,7 +98,8 @@ def verify(entries: Entries, each: int, names: str = "") -> bool:
         print(f"WRONG: {fault}")
     wrong = len(faults)
     print(
-        f"{len(jobs) - wrong} of {len(jobs)} answers are exact, of "
+        f"{len(entries['job']):,} jobs from {describe_users(entries['run'][0]['users'])}; "
+        f"{len(jobs) - wrong} of {len(jobs)} checked answers are exact, of "
         f"{len({job['job'] for job in jobs})} kinds; "
         f"{sum(met_fault(entries, job) for job in jobs)} ran during or just after a fault"
     )

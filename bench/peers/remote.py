@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from rig.dataset import BUILD, Dataset
-from rig.traffic import Run
+from rig.traffic import Run, is_interactive
 
 BENCH = Path(__file__).resolve().parents[1]
 DEFAULT_ENVIRONMENT = BUILD / "peers"
@@ -35,8 +35,8 @@ class MixResult:
         waits = [(run.job, math.inf if run.error else run.seconds) for run in runs]
         return MixResult(answered / seconds, waits)
 
-    def p99(self, without: str = "") -> float:
-        kept = sorted(seconds for job, seconds in self.waits if job != without)
+    def p99(self, only_interactive: bool = False) -> float:
+        kept = sorted(s for job, s in self.waits if not only_interactive or is_interactive(job))
         return kept[math.ceil(0.99 * len(kept)) - 1] if kept else math.nan
 
 

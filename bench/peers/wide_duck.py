@@ -60,9 +60,11 @@ def run_twin(job: Job, db: Connection, /, **params: Any) -> list[Any]:
     return list(db.execute(sql, used).fetchall())
 
 
-JOBS = {
-    name: partial(run_twin, job)
-    for batch in catalog.BATCHES
-    for name, job in catalog.jobs_of(batch).items()
-    if job.sql is not None
-}
+class _Twins(dict[str, Callable[..., list[Any]]]):
+    """Found when they are asked for, so that no other batch is opened."""
+
+    def __missing__(self, name: str) -> Callable[..., list[Any]]:
+        return partial(run_twin, catalog.job_named(name))
+
+
+JOBS = _Twins()

@@ -8,7 +8,6 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-import chunkwise
 from workload import data
 
 from .dataset import Dataset
@@ -16,6 +15,7 @@ from .ingest import WriteLog
 from .processes import cluster_cpu_seconds
 from .reference import Snapshot
 from .traffic import JOBS, Run, draw_params, run_job
+from .users import Turns
 
 # CPython is timed on a list in memory, which at full size would take many gigabytes.
 MAX_CPYTHON_RECORDS = 1_000_000
@@ -50,7 +50,7 @@ def time_cpython(seed: int, records: int, jobs: Sequence[str]) -> dict[str, floa
 
 
 def time_alone(
-    table: chunkwise.Table,
+    turns: Turns,
     folder: Path,
     dataset: Dataset,
     job: str,
@@ -60,7 +60,7 @@ def time_alone(
     rng = random.Random(f"{dataset.seed} {job}")
 
     def once() -> Run:
-        return run_job(table, job, draw_params(job, rng, dataset))
+        return run_job(next(turns), job, draw_params(job, rng, dataset))
 
     first = once()
     runs: list[Run] = []

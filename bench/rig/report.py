@@ -9,13 +9,13 @@ from pathlib import Path
 
 from .alone import Timing
 from .ingest import Ingest
-from .traffic import Run
+from .traffic import WHOLE_GRAPH, Run, is_interactive
 
 CLASSES = {
     "a few accounts": ["reach", "follow_the_money"],
     "one scan": ["amount_histogram", "spend_by_category", "most_declined_merchants", "riskiest"],
     "per-account or two passes": ["velocity", "unusual_amounts", "outliers", "longest_decline_run"],
-    "whole graph": ["account_rank"],
+    "whole graph": WHOLE_GRAPH,
 }
 
 
@@ -53,7 +53,7 @@ def print_mix(runs: Sequence[Run], start: float, seconds: float) -> None:
     names = [job for jobs in CLASSES.values() for job in jobs]
     by_job = [[*_waits(job, of([job])), *how_it_ran(of([job]))] for job in names if of([job])]
     print_table(["job", "runs", "p50 ms", "p99 ms", "mode", "engine", "nodes"], by_job)
-    interactive = [job for job in names if job not in CLASSES["whole graph"]]
+    interactive = list(filter(is_interactive, names))
     classes = {**CLASSES, "all interactive": interactive}
     print_table(
         ["class", "runs", "p50 ms", "p99 ms"], [_waits(n, of(j)) for n, j in classes.items()]

@@ -77,7 +77,7 @@ def print_mix(
     rates: Mapping[str, list[float]],
     p99s: Mapping[str, list[float]],
     interactive_p99s: Mapping[str, list[float]],
-    clients: int,
+    crowd: str,
 ) -> None:
     """All are by system, and then by round."""
     rows = [
@@ -94,6 +94,4 @@ def print_mix(
                 "-",
             ]
         )
-    print_table(
-        [f"the mix, {clients} clients", "jobs a second", "p99 ms", "interactive p99 ms"], rows
-    )
+    print_table([f"the mix, {crowd}", "jobs a second", "p99 ms", "interactive p99 ms"], rows)

@@ -14,17 +14,17 @@ class Target:
     addresses: Sequence[str] = ()
     table: str = "txns"
 
-    def connect(self) -> chunkwise.Database:
-        if not self.addresses:
-            return chunkwise.connect(self.folder)
-        return chunkwise.connect(self.addresses, token=self._token, ca_file=self._authority)
+    def connect(self, token: str | None = None) -> chunkwise.Database:
+        """By default with the cluster's own token."""
+        where = self.addresses or self.folder
+        return chunkwise.connect(where, token=token or self.token, ca_file=self._authority)
 
     def transport(self) -> Transport:
         """For bare requests, to `addresses` and no other nodes."""
-        return Transport(lambda: self.addresses, self._token, self._authority)
+        return Transport(lambda: self.addresses, self.token, self._authority)
 
     @property
-    def _token(self) -> str:
+    def token(self) -> str:
         return (self.folder / "token").read_text().strip()
 
     @property

@@ -1,7 +1,9 @@
 """Clients that draw jobs from a mix, with fresh parameters each time."""
 
+import contextlib
 import multiprocessing
 import random
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -13,16 +15,17 @@ from wide import catalog
 from workload import jobs
 
 from .dataset import Dataset
-from .target import Target
+from .users import Turns, Users
 
 CLIENTS_PER_PROCESS = 8  # Each process has its own interpreter lock.
 JOB_TIMEOUT = 120.0
-START_DELAY = 1.0  # Seconds for the processes to start, so that all clients begin together.
+BUSY_CLIENT = 0.7  # The share of a core past which a process of clients holds its jobs up.
 
 _MIX: list[tuple[Callable[..., Any], int, Any]] = jobs.MIX  # type: ignore[assignment]
 JOBS = {job.__name__: job for job, _, _ in _MIX}
 SHARES = {job.__name__: share for job, share, _ in _MIX}
 _DRAWS = {job.__name__: draw for job, _, draw in _MIX}
+WHOLE_GRAPH = ["account_rank"]  # The others are interactive.
 
 
 @dataclass
@@ -48,6 +51,10 @@ class Run:
 def function_of(job: str) -> Callable[..., Any]:
     """Here and below, a job is of the fixed mix or of the wide set."""
     return JOBS[job] if job in JOBS else catalog.job_named(job).function
+
+
+def is_interactive(job: str) -> bool:
+    return job not in WHOLE_GRAPH if job in JOBS else catalog.job_named(job).interactive
 
 
 def draw_params(job: str, rng: random.Random, dataset: Dataset) -> dict[str, Any]:
@@ -86,7 +93,7 @@ def run_job(
 
 @dataclass(frozen=True)
 class Mix:
-    target: Target
+    users: Users
     dataset: Dataset
     shares: Mapping[str, float]
     clients: int
@@ -98,22 +105,32 @@ class Mix:
     def run(self) -> tuple[list[Run], float]:
         """Every job that was submitted in time, and when the clients began."""
         processes = -(-self.clients // CLIENTS_PER_PROCESS)
-        start = time.monotonic() + START_DELAY
-        with ProcessPoolExecutor(processes, multiprocessing.get_context("spawn")) as pool:
-            parts = [
-                pool.submit(self._run_clients, range(first, self.clients, processes), start)
-                for first in range(processes)
-            ]
-            time.sleep(START_DELAY + self.seconds)
-            return [run for part in parts for run in part.result()], start
+        spawn = multiprocessing.get_context("spawn")
+        with spawn.Manager() as manager, ProcessPoolExecutor(processes, spawn) as pool:
+            ready = manager.Barrier(processes)  # type: ignore[attr-defined]
+            parts = [pool.submit(self._run_part, n, processes, ready) for n in range(processes)]
+            runs, starts, busy = zip(*(part.result() for part in parts))
+        if max(busy) > BUSY_CLIENT:
+            print(f"the clients may be the limit: one process used {max(busy):.0%} of a core")
+        return [run for part in runs for run in part], min(starts)
 
-    def _run_clients(self, clients: range, start: float) -> list[Run]:
-        with self.target.connect() as db, ThreadPoolExecutor(len(clients)) as pool:
-            table = db.table(self.target.table)
-            parts = pool.map(lambda client: self._run_client(table, client, start), clients)
-            return [run for part in parts for run in part]
+    def _run_part(
+        self, part: int, parts: int, ready: threading.Barrier
+    ) -> tuple[list[Run], float, float]:
+        """Its jobs, when they began, and the share of a core that it used."""
+        clients = range(part, self.clients, parts)
+        with contextlib.ExitStack() as stack:
+            try:
+                turns = stack.enter_context(self.users.part(part, parts).turns())
+            finally:
+                ready.wait()  # After a failure too, or the others would wait for ever.
+            start, spent = time.monotonic(), time.process_time()
+            with ThreadPoolExecutor(len(clients)) as pool:
+                runs = list(pool.map(lambda n: self._run_client(turns, n, start), clients))
+            busy = (time.process_time() - spent) / max(self.seconds, time.monotonic() - start)
+        return [run for each in runs for run in each], start, busy
 
-    def _run_client(self, table: chunkwise.Table, client: int, start: float) -> list[Run]:
+    def _run_client(self, turns: Turns, client: int, start: float) -> list[Run]:
         rng = random.Random(f"{self.dataset.seed} {client}")
         runs: list[Run] = []
         due = start
@@ -127,4 +144,4 @@ class Mix:
             job = draw_job(self.shares, rng)
             params = draw_params(job, rng, self.dataset)
             time.sleep(max(0.0, due - time.monotonic()))
-            runs.append(run_job(table, job, params, due, self.timeout))
+            runs.append(run_job(next(turns), job, params, due, self.timeout))

@@ -105,15 +105,22 @@ def _summary(group: Sequence[Alone], records: int) -> list[object]:
     return [len(group), f"{speed:.2f}", sum(s > 3 for s in slowdowns), *map(mean_costs, MIXES)]
 
 
-def print_mix(name: str, results: Mapping[str, Sequence[MixResult]]) -> None:
+def print_mix(title: str, results: Mapping[str, Sequence[MixResult]]) -> None:
     """`results` is by system, and then by round."""
     rates = {system: [turn.jobs_per_second for turn in turns] for system, turns in results.items()}
     p99s = {system: [turn.p99() for turn in turns] for system, turns in results.items()}
-    rows = [[system, spread(rates[system]), spread(p99s[system], 1000)] for system in results]
+    rows = [
+        [
+            system,
+            spread(rates[system]),
+            spread(p99s[system], 1000),
+            spread([turn.p99(only_interactive=True) for turn in turns], 1000),
+        ]
+        for system, turns in results.items()
+    ]
     if "DuckDB" in results:
         rate, p99 = 2 * statistics.median(rates["DuckDB"]), statistics.median(p99s["DuckDB"]) / 3
         rate_met, p99_met = statistics.median(rates[US]) >= rate, statistics.median(p99s[US]) <= p99
-        rows.append(
-            ["target", f"{rate:.1f} {verdict(rate_met)}", f"{p99 * 1000:,.0f} {verdict(p99_met)}"]
-        )
-    print_table([f"the {name} mix", "jobs a second", "p99 ms"], rows)
+        targets = f"{rate:.1f} {verdict(rate_met)}", f"{p99 * 1000:,.0f} {verdict(p99_met)}"
+        rows.append(["target", *targets, "-"])
+    print_table([title, "jobs a second", "p99 ms", "interactive p99 ms"], rows)

@@ -17,7 +17,6 @@ from wide import catalog
 
 PLAN = """
 batch_records = 50
-clients = 4
 phases = [
   { name = "open", seconds = 3, arrivals = 5, writes = 200, hot_writes = 300 },
   { name = "closed", seconds = 5, in_flight = 3, writes = 200, fault = "pause leader" },
@@ -26,7 +25,6 @@ defaults = { calm = 2, down = 1 }
 """
 WIDE_PLAN = """
 batch_records = 50
-clients = 2
 phases = [{ name = "alone", each_alone = true }, { name = "closed", in_flight = 2 }]
 defaults = { seconds = 2, writes = 100, mix = "everyday", batches = ["tuning"], jobs = JOBS }
 """
@@ -81,7 +79,9 @@ def test_a_plan_runs_and_its_answers_are_checked(start_cluster, tmp_path):
 
     logs = tmp_path / "logs"
     run = dict(plan=tmp_path / "plan", start=time.time() + 2, logs=logs)
-    parts = [fleet("drive", part=part, parts=2, nodes=3, **run, **table) for part in range(2)]
+    parts = [
+        fleet("drive", part=part, parts=2, nodes=3, users=4, **run, **table) for part in range(2)
+    ]
     for part, node in enumerate(nodes):
         pid_file = tmp_path / f"pid{part}"
         pid_file.write_text(str(node["pid"]))
@@ -109,7 +109,7 @@ def test_a_plan_of_the_wide_set_runs_and_its_answers_are_checked(start_cluster, 
     finish(fleet("stage", part=0, parts=1, **table))
     finish(fleet("commit", **table))
     run = dict(plan=tmp_path / "plan", start=time.time() + 2, logs=tmp_path / "logs")
-    finish(fleet("drive", part=0, parts=1, nodes=3, **run, **table))
+    finish(fleet("drive", part=0, parts=1, nodes=3, users=2, **run, **table))
 
     report = finish(fleet("report", logs=tmp_path / "logs", phases="alone"))
     assert "small state" in report and names[0] in report and "\n0 of " in report, report
