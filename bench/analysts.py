@@ -44,7 +44,7 @@ def time_model(txns: chunkwise.Table, frame: Any, rounds: int) -> None:
     sample = slice(None, None, max(1, len(rows) // 200_000))
     trained = xgboost.XGBClassifier(n_estimators=200, n_jobs=len(os.sched_getaffinity(0)))
     trained.fit(rows[sample], frame.is_fraud[sample])
-    score = chunkwise.model(trained)
+    score = chunkwise.model(trained, rows[sample])
     theirs = timed("XGBoost's predict, 200 trees", lambda: trained.predict_proba(rows), rounds)
     timed("the same in a job, first", lambda: txns.run(alerts, score=score, limit=0.5), 1)
     ours = timed("and again", lambda: txns.run(alerts, score=score, limit=0.1), rounds)

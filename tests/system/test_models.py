@@ -1,6 +1,5 @@
 """Trained models score as their libraries do, in the client and in a job."""
 
-import contextlib
 import math
 import os
 import sys
@@ -17,6 +16,7 @@ from chunkwise.models.scoring import rounded, scaled
 xgboost, lightgbm = pytest.importorskip("xgboost"), pytest.importorskip("lightgbm")
 ensemble, linear = map(pytest.importorskip, ["sklearn.ensemble", "sklearn.linear_model"])
 scaling, pipeline = map(pytest.importorskip, ["sklearn.preprocessing", "sklearn.pipeline"])
+sparse = pytest.importorskip("scipy.sparse")
 neighbors = pytest.importorskip("sklearn.neighbors")
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -69,8 +69,8 @@ def library_scores(trained, rows):
 @pytest.mark.parametrize("name", WITH_MISSING | WITHOUT_MISSING)
 def test_scores_are_the_librarys_at_every_edge(name):
     trained = (WITH_MISSING | WITHOUT_MISSING)[name]().fit(*sample(1, name in WITH_MISSING))
-    score = chunkwise.model(trained)
     seen, _ = sample(1, name in WITH_MISSING)
+    score = chunkwise.model(trained, seen)
     rows = numpy.vstack([seen, seen * (1 - 3e-8), seen * (1 + 3e-8), seen + 0.05, seen - 0.5])
     ours = [score([None if value != value else value for value in row]) for row in rows.tolist()]
     assert {type(value) for value in ours} == {float}
@@ -88,7 +88,7 @@ def test_boosters_and_early_stopping():
         (stopped.get_booster(), stopped.get_booster().inplace_predict(rows)),
         (light, light.predict(rows)),
     ]:
-        assert abs(expected - list(map(chunkwise.model(trained), rows.tolist()))).max() < 1e-6
+        assert abs(expected - list(map(chunkwise.model(trained, rows), rows.tolist()))).max() < 1e-6
 
 
 def test_other_models_are_refused_by_name():
@@ -135,30 +135,24 @@ def test_scalers_work_in_the_bits_of_the_training_data(name, dtype, kind):
     for scaler in "Standard", "MinMax", "Robust", "MaxAbs":
         steps = getattr(scaling, scaler + "Scaler")(), BEHIND_A_SCALER[name]()
         trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
-        ours = list(map(chunkwise.model(trained), rows.tolist()))
-        assert abs(library_scores(trained, rows) - ours).max() < 1e-6, scaler
+        for given in [rows[:1]] + [None] * (scaler in ("MinMax", "Robust")):
+            ours = list(map(chunkwise.model(trained, given), rows.tolist()))
+            assert abs(library_scores(trained, rows) - ours).max() < 1e-6, scaler
 
 
-def count_refused(score, trained, rows):
-    """Each of the other rows must have the library's score."""
-    refused = 0
-    for row, theirs in zip(rows.tolist(), library_scores(trained, rows)):
-        try:
-            assert abs(score(row) - theirs) < 1e-6
-        except chunkwise.Refused as refusal:
-            assert 'dtype="float32"' in str(refusal)
-            refused += 1
-    return refused
+def assert_needs_sample(trained):
+    with pytest.raises(chunkwise.Refused, match="sample=X"):
+        chunkwise.model(trained)
 
 
-def test_a_value_beside_a_split_of_a_tree_that_shows_no_sign_of_32_bits():
+def test_a_value_beside_a_split_is_scaled_in_the_type_that_is_named():
     rows, labels = payments("any")
     rows = rows.astype("float32")
     steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(5, random_state=0)
     trained = pipeline.make_pipeline(*steps).fit(rows[:2000], labels[:2000])
     rows = numpy.repeat(rows[2000:2010], 2000, axis=0)
     rows[:, 2] = numpy.tile(numpy.linspace(1999.9, 2000.1, 2000), 10)
-    assert count_refused(chunkwise.model(trained), trained, rows) > 0
+    assert_needs_sample(trained)
     for dtype in "float32", "float64":
         ours = list(map(chunkwise.model(trained, dtype=dtype), rows.tolist()))
         assert abs(library_scores(trained, rows.astype(dtype)) - ours).max() < 1e-6
@@ -186,23 +180,32 @@ def test_a_frame_of_32_bit_floats_is_scored_alike_or_refused(name, extra, kind):
     for scaler in scaling.StandardScaler(), scaling.RobustScaler(with_centering=False):
         trained = pipeline.make_pipeline(scaler, SHOW_LITTLE[name]()).fit(frame, target)
         try:
-            ours = list(map(chunkwise.model(trained), frame.values.tolist()))
+            score = chunkwise.model(trained, frame[:1])
         except chunkwise.Refused as refusal:
-            if "fit it on float64" in str(refusal):
-                assert (name, extra) == ("ridge", "int8")
-                continue
-            score = chunkwise.model(trained, dtype=numpy.asarray(frame).dtype.name)
-            ours = list(map(score, frame.values.tolist()))
+            assert "fit it on float64" in str(refusal) and (name, extra) == ("ridge", "int8")
+            continue
+        ours = [score([*row, hour]) for row, hour in zip(rows.tolist(), frame.hour)]
         assert abs(library_scores(trained, frame) - ours).max() < 1e-6
 
 
 @pytest.mark.parametrize("name", SHOW_LITTLE)
-def test_a_scalers_sums_show_that_it_was_trained_on_64_bits(name):
-    rows = numpy.random.default_rng(0).normal(size=(2000, 6))
-    steps = scaling.StandardScaler(), SHOW_LITTLE[name]()
-    trained = pipeline.make_pipeline(*steps).fit(rows, rows.sum(axis=1) > 0)
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+@pytest.mark.parametrize("kind", ["whole", "cents", "any"])
+def test_a_standard_scaler_does_not_show_its_type(name, kind):
+    rows, labels = payments(kind)
+    trained = pipeline.make_pipeline(scaling.StandardScaler(), SHOW_LITTLE[name]())
+    trained.fit(rows, rows.sum(axis=1) if name in ("huber", "ridge") else labels)
+    assert_needs_sample(trained)
+    for score in chunkwise.model(trained, rows[:1]), chunkwise.model(trained, dtype="float64"):
+        assert abs(library_scores(trained, rows) - list(map(score, rows.tolist()))).max() < 1e-6
+
+
+def test_a_scaled_linear_model_of_16_bit_floats_is_refused():
+    rows, labels = sample(1, False)
+    rows = rows.astype("float16")
+    trained = WITHOUT_MISSING["logistic"]().fit(rows, labels)
+    assert_needs_sample(trained)
+    with pytest.raises(chunkwise.Refused, match="float16"):
+        chunkwise.model(trained, rows)
 
 
 @pytest.mark.parametrize("steps", [[], [scaling.StandardScaler()]])
@@ -216,7 +219,7 @@ def test_large_terms_that_cancel_in_32_bits_are_refused(steps):
 
 
 def hard_cases(rng):
-    """Rows and steps whose signs of 32 bits were misread."""
+    """Rows and steps whose scores depend on the last bits."""
     standard, xgb = scaling.StandardScaler, xgboost.XGBClassifier
     latitudes = rng.normal(48.1, 0.05, (3000, 3))
     yield rng.uniform(0, 1, (3000, 1)).round(3), standard(), xgb(tree_method="exact", **XGB)
@@ -225,16 +228,18 @@ def hard_cases(rng):
     yield rng.integers(0, 11, (3000, 1)) / 2, standard(), WITHOUT_MISSING["boosted"]()
 
 
-@pytest.mark.parametrize("dtype", ["float16", "float32"])
 @pytest.mark.parametrize("seed", range(4))
-def test_a_pipeline_of_short_floats_is_scored_alike_or_refused(seed, dtype):
+def test_a_pipeline_of_short_floats_is_scored_alike_or_refused(seed):
     rng = numpy.random.default_rng(seed)
-    for rows, *steps in list(hard_cases(rng))[: 1 if dtype == "float16" else None]:
+    for rows, *steps in list(hard_cases(rng)):
         labels = (rows[:, 0] - rows[:, 0].mean()) / rows[:, 0].std() + rng.normal(size=3000) > 0
-        rows = rows.astype(dtype)
+        rows = rows.astype("float32")
         trained = pipeline.make_pipeline(*steps).fit(rows[:1000], labels[:1000])
-        with contextlib.suppress(chunkwise.Refused):
-            ours = list(map(chunkwise.model(trained), rows.tolist()))
+        try:
+            ours = list(map(chunkwise.model(trained, rows[:1]), rows.tolist()))
+        except chunkwise.Refused as refusal:
+            assert "sums in 32 bits" in str(refusal)
+        else:
             assert abs(library_scores(trained, rows) - ours).max() < 1e-6, steps
 
 
@@ -242,40 +247,9 @@ def test_a_scaler_whose_numbers_are_nearly_32_bit_ones():
     scaler = scaling.StandardScaler().fit(numpy.array([[0], [180]], "float32"))
     scaler.mean_[:], scaler.scale_[:] = 90, float(numpy.float32(117.3)) * (1 + 1e-10)
     rows = numpy.linspace(0, 900, 100_000, dtype="float32")[:, None]
-    (numbers,) = in_32_bits(scaler, read_scaler(scaler))
+    (numbers,) = in_32_bits(scaler, read_scaler(scaler), False)
     ours = [scaled(value, *numbers, True) for value in rows[:, 0].tolist()]
     assert ours == scaler.transform(rows)[:, 0].tolist()
-
-
-@pytest.mark.parametrize("name", SHOW_LITTLE)
-def test_a_sum_of_cents_shows_64_bits(name):
-    rows, labels = payments("cents")
-    rows = rows[:, :1]
-    trained = pipeline.make_pipeline(scaling.StandardScaler(), SHOW_LITTLE[name]())
-    ours = list(map(chunkwise.model(trained.fit(rows, labels)), rows.tolist()))
-    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
-
-
-def test_errors_of_32_bits_that_nearly_cancel_do_not_show_64():
-    rows = numpy.array([[0.1], [0.2], [-0.2], [0.0]] * 25 + [[0.1]], "float32")
-    rows[:-1:4] *= numpy.resize([1, -1], (25, 1))  # Two tenths are left, 3e-9 too large.
-    steps = scaling.StandardScaler(), ensemble.ExtraTreesClassifier(30, random_state=0)
-    trained = pipeline.make_pipeline(*steps).fit(rows, rows[:, 0] > 0)
-    cuts = [tree.tree_.threshold[0] for tree in trained[-1].estimators_]
-    near = trained[0].inverse_transform(numpy.array(cuts)[:, None]).astype("float32")
-    rows = near + numpy.spacing(near) * numpy.arange(-9, 10, dtype="float32")
-    assert count_refused(chunkwise.model(trained), trained, rows.reshape(-1, 1)) > 0
-
-
-@pytest.mark.parametrize("name", SHOW_LITTLE)
-@pytest.mark.parametrize("seed", range(4))
-def test_a_pipeline_of_64_bits_that_does_not_show_it_needs_no_dtype(name, seed):
-    rng = numpy.random.default_rng(seed)
-    rows = rng.lognormal(4, 1, (5000, 2))
-    steps = scaling.StandardScaler(), SHOW_LITTLE[name]()
-    trained = pipeline.make_pipeline(*steps).fit(rows[:500], rows[:500, 0] > rows[:500, 1])
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
 
 
 @pytest.mark.parametrize("method", ["exact", "hist"])
@@ -292,9 +266,8 @@ def test_xgboost_that_was_saved_and_loaded(method, missing, tmp_path):
     loaded = xgboost.XGBClassifier()
     loaded._estimator_type = "classifier"  # XGBoost 2 looks for it, and scikit-learn 1.8 has none.
     loaded.load_model(tmp_path / "model.json")
-    score = chunkwise.model(pipeline.make_pipeline(scaler, loaded))
-    refused = count_refused(score, pipeline.make_pipeline(scaler, trained), rows)
-    assert refused < (100 if method == "exact" else 1)
+    ours = list(map(chunkwise.model(pipeline.make_pipeline(scaler, loaded), rows), rows.tolist()))
+    assert abs(library_scores(pipeline.make_pipeline(scaler, trained), rows) - ours).max() < 1e-6
 
 
 @pytest.mark.parametrize("dtype", ["int64", "float64"])
@@ -308,12 +281,26 @@ def test_lightgbm_on_integers_that_32_bits_do_not_hold(low, high, step, dtype):
         splits = trained.booster_.trees_to_dataframe().query("split_feature == 'Column_0'")
         near = numpy.add.outer(splits.threshold.to_numpy(int), [-9, -1, 1, 9]).ravel()
         rows = numpy.column_stack([near, near % 9])
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(trained.predict(rows.astype(dtype)) - ours).max() < 1e-6
+    assert_needs_sample(trained)
+    rows = rows.astype(dtype)
+    for given in rows, rows.tolist(), pandas.DataFrame(rows):
+        ours = list(map(chunkwise.model(trained, given[:1]), rows.tolist()))
+        assert abs(trained.predict(given) - ours).max() < 1e-6
+
+
+def test_lightgbm_with_one_split_among_large_integers():
+    rows = numpy.repeat([[2**25], [2**25 + 12]], 50, axis=0)
+    trained = lightgbm.LGBMRegressor(**LGB).fit(rows, rows[:, 0] % 7)
+    assert_needs_sample(trained)
+    near = 2**25 + numpy.arange(13)[:, None]
+    assert (trained.predict(near) != trained.predict(near * 1.0)).any()
+    for given in near, near * 1.0:
+        ours = list(map(chunkwise.model(trained, given[:1]), near.tolist()))
+        assert abs(trained.predict(given) - ours).max() < 1e-6
 
 
 @pytest.mark.parametrize("dtype, kind", [("int64", "int"), ("float64", "float")])
-def test_lightgbm_rounds_a_row_of_integers_and_not_one_of_floats(table, dtype, kind):
+def test_a_job_rounds_as_lightgbm_did_in_training(table, dtype, kind):
     rng = numpy.random.default_rng(0)
     networks = (0xC0A800 + rng.integers(0, 200, (2000, 1))) * 256
     trained = lightgbm.LGBMRegressor(**LGB).fit(networks.astype(dtype), networks[:, 0] // 256 % 7)
@@ -324,33 +311,126 @@ def test_lightgbm_rounds_a_row_of_integers_and_not_one_of_floats(table, dtype, k
         return [score([each.host]) for each in hosts]
 
     hosts = table({"id": "int", "host": kind}, "id", records)
-    ours = hosts.run(scores, score=chunkwise.model(trained))
+    ours = hosts.run(scores, score=chunkwise.model(trained, networks.astype(dtype)))
     assert abs(trained.predict(rows) - ours).max() < 1e-6
 
 
-def test_two_dense_flags_that_matter_only_when_they_are_missing():
+def matrices():
     rng = numpy.random.default_rng(0)
-    numbers, flags = rng.normal(size=(2000, 2)), rng.choice([0, 1, math.nan], (2000, 2))
-    rows = numpy.column_stack([numbers, flags])
-    target = numbers[:, 0] + numpy.isnan(flags) @ [2, -2]
-    trained = xgboost.XGBRegressor(n_estimators=10, max_depth=2, n_jobs=1).fit(rows, target)
+    kinds, other = rng.integers(0, 8, 1000), rng.choice([-2, 0, 0, 0.3, 0.7, 1, 1.1], (1000, 2))
+    flags = rng.choice([0, 1, math.nan], (1000, 3))
+    target = kinds + other @ [1, 3] + (other[:, 0] == 0) * 4 + rng.normal(size=1000)
+    return {
+        "numbers": (other, target),
+        "one-hot": (numpy.eye(8)[kinds], target),
+        "both": (numpy.column_stack([0.25 * numpy.eye(8)[kinds], other]), target),
+        "flags that matter when missing": (flags, numpy.isnan(flags) @ [1, 2, 4]),
+    }
+
+
+KEEP_ZEROS = {
+    "none": lambda: "passthrough",
+    "standard": lambda: scaling.StandardScaler(with_mean=False),
+    "maxabs": scaling.MaxAbsScaler,
+    "robust": lambda: scaling.RobustScaler(with_centering=False),
+}
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("scaler", KEEP_ZEROS)
+@pytest.mark.parametrize("name", matrices())
+def test_xgboost_scores_zeros_as_in_its_sample(name, scaler, dtype):
+    rows, target = matrices()[name]
+    for given in sparse.csr_matrix(rows.astype(dtype)), rows.astype(dtype):
+        last = xgboost.XGBRegressor(**XGB)
+        trained = pipeline.Pipeline([("scale", KEEP_ZEROS[scaler]()), ("last", last)])
+        assert_needs_sample(trained.fit(given, target))
+        ours = list(map(chunkwise.model(trained, given[:1]), rows.tolist()))
+        assert abs(trained.predict(given) - ours).max() < 1e-6
+
+
+def test_a_sparse_matrix_with_names_and_types():
+    rows, target = matrices()["both"]
+    matrix = sparse.csr_matrix(rows)
+    naming = {"feature_names": [*"abcdefghij"], "feature_types": ["float"] * 10}
+    data = xgboost.DMatrix(matrix, target, **naming)
+    trained = xgboost.train({"nthread": 1}, data)
+    assert_needs_sample(trained)
+    score = chunkwise.model(trained, matrix.tocoo())
+    for zero in 0, None:
+        ours = [score([value or zero for value in row]) for row in rows.tolist()]
+        assert abs(trained.predict(data) - ours).max() < 1e-6
+    with pytest.raises(chunkwise.InvalidInput, match="not a DMatrix"):
+        chunkwise.model(trained, data)
+    matrix.data[-1] = 0
+    with pytest.raises(chunkwise.Refused, match="eliminate_zeros"):
+        chunkwise.model(trained, matrix)
+
+
+@pytest.mark.parametrize("dtype", ["float32", "float64"])
+@pytest.mark.parametrize("scaler", ["standard", "maxabs", "robust"])
+@pytest.mark.parametrize("name", ["lightgbm unaware", "boosted regressor"])
+def test_scalers_round_a_sparse_matrix_in_their_own_way(name, scaler, dtype):
+    rng = numpy.random.default_rng(0)
+    rows = (2 * rng.integers(0, 60, (2000, 3))).astype(dtype)
+    last = (WITH_MISSING | WITHOUT_MISSING)[name]()
+    trained = pipeline.make_pipeline(KEEP_ZEROS[scaler](), last)
+    trained.fit(sparse.csr_matrix(rows), numpy.sin(rows / 9).sum(axis=1))
+    assert_needs_sample(trained)
+    between = sparse.csr_matrix(rows + 1)
+    ours = list(map(chunkwise.model(trained, between[:1]), (rows + 1).tolist()))
+    assert abs(trained.predict(between) - ours).max() < 1e-6
+
+
+@pytest.mark.parametrize("name", ["forest", "histogram", "lightgbm", "poisson", "boosted"])
+def test_a_model_that_scores_every_form_alike_needs_no_sample(name):
+    rows, labels = payments("whole")
+    trained = (WITH_MISSING | WITHOUT_MISSING)[name]().fit(rows, labels)
     ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(trained.predict(rows) - ours).max() < 1e-6
+    forms = [rows.astype(dtype) for dtype in ("float64", "float32", "int64")]
+    for given in forms + [sparse.csr_matrix(rows)] * (name != "histogram"):
+        assert abs(library_scores(trained, given) - ours).max() < 1e-6
 
 
-@pytest.mark.parametrize("method", ["exact", "hist"])
-def test_the_zeros_of_a_sparse_one_hot_matrix_are_refused(method):
-    numbers, labels = sample(1, False)
-    rows = numpy.column_stack([numbers[:, 0], numpy.eye(5)[numbers[:, 1].astype(int)]])
-    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
-    trained = xgboost.XGBClassifier(tree_method=method, **XGB).fit(matrix, labels)
-    score = chunkwise.model(trained)
-    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
-        score(rows[0].tolist())
-    ours = [score([value or None for value in row]) for row in rows.tolist()]
-    assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
-    ours = list(map(chunkwise.model(trained.fit(rows, labels)), rows.tolist()))
-    assert abs(library_scores(trained, rows) - ours).max() < 1e-6
+def test_xgboost_that_sends_zeros_with_missing_values_needs_no_sample():
+    rows = numpy.random.default_rng(0).choice([0, 5, 9, math.nan], (1000, 1))
+    trained = xgboost.XGBRegressor(n_estimators=3, max_depth=1, n_jobs=1).fit(rows, rows > 6)
+    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    for given in rows, sparse.csr_matrix(rows):
+        assert abs(trained.predict(given) - ours).max() < 1e-6
+
+
+def test_frames_of_any_numbers_are_samples():
+    rows, labels = sample(1, True)
+    frame = pandas.DataFrame(rows, columns=list("abc")).astype({"b": "Int64", "c": "Float32"})
+    frame["flag"] = rows[:, 0] > 0
+    frame["rare"] = pandas.arrays.SparseArray(rows[:, 0] * (rows[:, 0] > 1), fill_value=0.0)
+    features = numpy.column_stack([rows, frame.flag, frame.rare.to_numpy()])
+    for name in "xgboost", "scaled xgboost", "lightgbm", "histogram":
+        trained = WITH_MISSING[name]().fit(frame, labels)
+        ours = list(map(chunkwise.model(trained, frame), features.tolist()))
+        assert abs(library_scores(trained, frame) - ours).max() < 1e-6, name
+
+
+def test_a_sample_that_is_not_the_models_is_named():
+    rows, labels = sample(1, False)
+    frame = pandas.DataFrame(rows, columns=list("abc"))
+    trained = WITHOUT_MISSING["logistic"]().fit(frame, labels)
+    for given in rows[:0], rows[0], rows[:, :2], [[1, 2, "x"]], frame[["c", "b", "a"]], "float32":
+        with pytest.raises(chunkwise.InvalidInput, match="sample"):
+            chunkwise.model(trained, given)
+
+
+def test_the_library_is_compared_on_the_sample_itself():
+    class StandardScaler(scaling.StandardScaler):
+        def transform(self, rows):
+            return super().transform(numpy.where(rows == -999, 0, rows))
+
+    rows, labels = sample(1, False)
+    rows[::10, 0] = -999
+    trained = pipeline.make_pipeline(StandardScaler(), linear.Ridge()).fit(rows, labels)
+    with pytest.raises(chunkwise.Refused, match="for the sample"):
+        chunkwise.model(trained, rows)
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -360,45 +440,7 @@ def test_small_tenths_in_32_bits_are_scored_alike(seed):
     rows, target = rows.astype("float32"), rows @ [0.05, 5] + rng.normal(size=300)
     steps = scaling.StandardScaler(), WITH_MISSING["xgboost regressor"]()
     trained = pipeline.make_pipeline(*steps).fit(rows, target)
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(trained.predict(rows) - ours).max() < 1e-6
-
-
-@pytest.mark.known_issue("wrong-22")
-def test_a_model_that_was_trained_on_a_sparse_matrix():
-    rows, labels = sample(1, False)
-    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
-    trained = WITH_MISSING["xgboost"]().fit(matrix, labels)
-    with contextlib.suppress(chunkwise.Refused):
-        ours = list(map(chunkwise.model(trained), rows.tolist()))
-        assert abs(library_scores(trained, matrix) - ours).max() < 1e-6
-
-
-@pytest.mark.known_issue("wrong-22")
-def test_a_sparse_one_hot_matrix_with_names_and_types():
-    numbers, labels = sample(1, False)
-    rows = numpy.column_stack([numbers[:, 0], numpy.eye(5)[numbers[:, 1].astype(int)]])
-    matrix = pytest.importorskip("scipy.sparse").csr_matrix(rows)
-    data = xgboost.DMatrix(matrix, labels, feature_names=[*"abcdef"], feature_types=["float"] * 6)
-    trained = xgboost.train({"nthread": 1}, data)
-    with contextlib.suppress(chunkwise.Refused):
-        ours = list(map(chunkwise.model(trained), rows.tolist()))
-        assert abs(trained.predict(data) - ours).max() < 1e-6
-
-
-@pytest.mark.known_issue("promise-50")
-def test_dense_flags_that_matter_only_when_they_are_missing():
-    rows = numpy.random.default_rng(0).choice([0, 1, math.nan], (1000, 3))
-    trained = xgboost.XGBRegressor(**XGB).fit(rows, numpy.isnan(rows) @ [1, 2, 4])
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
-    assert abs(trained.predict(rows) - ours).max() < 1e-6
-
-
-@pytest.mark.known_issue("promise-50")
-def test_a_scaled_pipeline_that_does_not_show_its_64_bits():
-    rows, _ = payments("whole")
-    trained = pipeline.make_pipeline(scaling.StandardScaler(), linear.HuberRegressor())
-    ours = list(map(chunkwise.model(trained.fit(rows, rows.sum(axis=1))), rows.tolist()))
+    ours = list(map(chunkwise.model(trained, rows), rows.tolist()))
     assert abs(trained.predict(rows) - ours).max() < 1e-6
 
 
@@ -412,7 +454,7 @@ def test_xgboost_regressors_add_in_32_bits(objective):
     rows, _ = payments("cents")
     target = rows[:, 0] * rows[:, 1] - (0 if objective == "reg:gamma" else 3000)
     trained = xgboost.XGBRegressor(objective=objective, n_jobs=1).fit(rows, target)
-    ours = list(map(chunkwise.model(trained), rows.tolist()))
+    ours = list(map(chunkwise.model(trained, rows), rows.tolist()))
     # The C library's expf may miss by its last bit.
     relative = 1.2e-7 if objective == "reg:gamma" else 0
     assert numpy.allclose(ours, trained.predict(rows), relative, 1e-6)
@@ -435,10 +477,12 @@ def test_models_that_would_score_otherwise_on_their_own_data_are_refused():
         (huber, "not those of its weights"),
         (linear.Ridge().fit(rows.astype("float32"), rows[:, 0].astype("float32")), "float64"),
         (halved.fit(rows.astype("float16"), labels), "float16"),
-        (pipeline.make_pipeline(StandardScaler(), linear.Ridge()).fit(rows, labels), "not those"),
     ]:
         with pytest.raises(chunkwise.Refused, match=message):
             chunkwise.model(trained)
+    clipped = pipeline.make_pipeline(StandardScaler(), linear.Ridge()).fit(rows, labels)
+    with pytest.raises(chunkwise.Refused, match="not those"):
+        chunkwise.model(clipped, dtype="float64")
 
 
 def alerts(txns, score, second):
@@ -459,8 +503,8 @@ def test_a_job_scores_as_cpython_does(table):
     ]
     txns = table({"id": "int", "a": "float?", "b": "int", "c": "float"}, "id", records)
     params = {
-        "score": chunkwise.model(WITH_MISSING["xgboost"]().fit(rows, labels)),
-        "second": chunkwise.model(WITHOUT_MISSING["logistic"]().fit(rows, labels)),
+        "score": chunkwise.model(WITH_MISSING["xgboost"]().fit(rows, labels), rows),
+        "second": chunkwise.model(WITHOUT_MISSING["logistic"]().fit(rows, labels), rows),
     }
     job = txns.submit(alerts, params)
     assert job.result() == alerts(list(txns.scan()), **params) and job.result()[1]
@@ -475,96 +519,28 @@ def test_a_job_scales_in_32_bits_as_native_code(table):
     trained = pipeline.make_pipeline(*steps).fit(rows.astype("float32"), labels)
     records = [{"id": i, "a": a, "b": b, "c": c} for i, (a, b, c) in enumerate(rows.tolist())]
     txns = table({"id": "int", "a": "float", "b": "float", "c": "float"}, "id", records)
-    score = chunkwise.model(trained)
+    score = chunkwise.model(trained, rows.astype("float32"))
     job = txns.submit(lambda txns: [score([t.a, t.b, t.c]) for t in txns])
     assert abs(library_scores(trained, rows.astype("float32")) - job.result()).max() < 1e-6
     assert [each["engine"] for each in job.receipt["passes"]] == ["native"]
 
 
-def test_a_job_is_refused_only_at_a_row_that_depends_on_the_type(table):
-    rows, labels = payments("whole")
-    txns = table(
-        {"id": "int", "a": "float", "b": "float", "c": "float"},
-        "id",
-        [{"id": i, "a": a, "b": b, "c": c} for i, (a, b, c) in enumerate(rows.tolist())],
-    )
-
-    def scores(txns, score):
-        return [score([t.a, t.b, t.c]) for t in txns]
-
-    trees = pipeline.make_pipeline(scaling.StandardScaler(), SHOW_LITTLE["extra trees"]())
-    job = txns.submit(scores, {"score": chunkwise.model(trees.fit(rows, labels))})
-    assert abs(library_scores(trees, rows) - job.result()).max() < 1e-6
+@pytest.mark.parametrize("form", ["sparse", "mixed frame"])
+def test_a_job_puts_rows_in_the_samples_form_as_native_code(table, form):
+    rows, labels = sample(1, False)
+    if form == "sparse":
+        given, trained = sparse.csr_matrix(rows), WITH_MISSING["xgboost"]()
+    else:
+        given = pandas.DataFrame(rows).astype({1: "int64", 2: "float32"})
+        trained = WITH_MISSING["scaled xgboost"]()
+    score = chunkwise.model(trained.fit(given, labels), given)
+    records = [{"id": i, "a": a, "b": b, "c": c} for i, (a, b, c) in enumerate(rows.tolist())]
+    txns = table({"id": "int", "a": "float", "b": "float", "c": "float"}, "id", records)
+    job = txns.submit(lambda txns: [score([t.a, t.b, t.c]) for t in txns])
+    assert abs(library_scores(trained, given) - job.result()).max() < 1e-6
     assert [(each["mode"], each["engine"]) for each in job.receipt["passes"]] == [
         ("parallel", "native")
     ]
-    huber = pipeline.make_pipeline(scaling.StandardScaler(), linear.HuberRegressor())
-    with pytest.raises(chunkwise.Refused, match="dtype"):
-        txns.run(scores, score=chunkwise.model(huber.fit(rows, rows.sum(axis=1))))
-
-    def careful(txns, score):
-        total = 0.0
-        for t in txns:
-            try:
-                total += score([t.a, t.b, t.c])
-            except Exception:
-                total += 0.5
-        return total
-
-    with pytest.raises(chunkwise.Refused, match="dtype"):
-        txns.run(careful, score=chunkwise.model(huber))
-
-
-@pytest.mark.parametrize("method", ["exact", "hist"])
-@pytest.mark.parametrize("values", [[0.5, 1, 1.5, 2], [0.25, 0.5, 0.75], [-2, -1, 1, 2]])
-def test_sparse_one_hot_columns_beside_one_that_is_split_near_zero(method, values):
-    rng = numpy.random.default_rng(0)
-    kinds, other = rng.integers(0, 8, 1000), rng.choice(values, 1000)
-    rows = numpy.column_stack([numpy.eye(8)[kinds], other])
-    target = kinds + other + rng.normal(size=1000)
-    trained = xgboost.XGBRegressor(tree_method=method, **XGB)
-    trained.fit(pytest.importorskip("scipy.sparse").csr_matrix(rows), target)
-    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
-        chunkwise.model(trained)(rows[0].tolist())
-    ours = list(map(chunkwise.model(trained.fit(rows, target)), rows.tolist()))
-    assert abs(trained.predict(rows) - ours).max() < 1e-6
-
-
-@pytest.mark.parametrize("method", ["exact", "hist"])
-@pytest.mark.parametrize("way", ["named", "float64", "float32"])
-def test_sparse_one_hot_columns_that_have_names_or_are_scaled(method, way):
-    rng = numpy.random.default_rng(0)
-    kinds = rng.integers(0, 8, 1000)
-    rows, target = numpy.eye(8)[kinds], kinds + rng.normal(size=1000)
-
-    def train(matrix):
-        if way == "named":
-            data = xgboost.DMatrix(matrix, target, feature_names=list("abcdefgh"))
-            trained = xgboost.train({"tree_method": method, "nthread": 1}, data)
-            return chunkwise.model(trained), trained.predict(data)
-        last, matrix = xgboost.XGBRegressor(tree_method=method, **XGB), matrix.astype(way)
-        trained = pipeline.make_pipeline(scaling.StandardScaler(with_mean=False), last)
-        return chunkwise.model(trained.fit(matrix, target), way), trained.predict(matrix)
-
-    score, theirs = train(pytest.importorskip("scipy.sparse").csr_matrix(rows))
-    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
-        score(rows[0].tolist())
-    ours = [score([value or None for value in row]) for row in rows.tolist()]
-    assert abs(theirs - ours).max() < 1e-6
-    score, theirs = train(rows)
-    assert abs(theirs - list(map(score, rows.tolist()))).max() < 1e-6
-
-
-def test_sparse_one_hot_columns_that_are_scaled_to_one():
-    kinds = numpy.random.default_rng(0).integers(0, 8, 1000)
-    rows = 0.25 * numpy.eye(8)[kinds]
-    last = xgboost.XGBRegressor(tree_method="hist", **XGB)
-    trained = pipeline.make_pipeline(scaling.MaxAbsScaler(), last)
-    trained.fit(pytest.importorskip("scipy.sparse").csr_matrix(rows), kinds)
-    with pytest.raises(chunkwise.Refused, match="pass None for all zeros"):
-        chunkwise.model(trained)(rows[0].tolist())
-    ours = list(map(chunkwise.model(trained.fit(rows, kinds)), rows.tolist()))
-    assert abs(trained.predict(rows) - ours).max() < 1e-6
 
 
 def test_the_example_notebook_runs(monkeypatch, tmp_path):

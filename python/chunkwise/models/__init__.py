@@ -1,10 +1,10 @@
 """Turns a trained model into a plain Python function, which a job can call.
 
-  from_*.py     each reads one library's models
-  forest.py     gathers their trees in one form
-  precision.py  finds out whether the training data had 32 bits
-  scoring.py    the function itself
-  trial.py      compares it with the library
+  from_*.py   each reads one library's models
+  forest.py   gathers their trees in one form
+  form.py     says in what form the library got its rows
+  scoring.py  the function itself
+  trial.py    compares it with the library
 """
 
 import warnings
@@ -12,10 +12,10 @@ from typing import Any
 
 from ..errors import InvalidInput, Refused
 from . import from_lightgbm, from_sklearn, from_xgboost
-from .forest import Cuts, Unsupported
-from .precision import Scaling, is_single
-from .scoring import Score, in_either_type, rounding_integers, scorer, without_zeros
-from .trial import are_alike, has_small_sums, try_out
+from .forest import Unsupported
+from .form import Sample, form_of_sample, form_shown
+from .scoring import Score, scorer
+from .trial import has_small_sums, try_made_up_rows, try_sample
 
 _READERS = {
     "sklearn": from_sklearn.read,
@@ -24,41 +24,55 @@ _READERS = {
 }
 
 
-def model(trained: Any, dtype: str | None = None) -> Score:
+def model(trained: Any, sample: Any = None, *, dtype: str | None = None) -> Score:
     """`score([x1, x2, ...])` is the positive class's probability for a binary classifier, or a
-    regressor's prediction. None and NaN are missing values. `dtype` is that of the rows which a
-    pipeline's scalers get, for a pipeline that does not show it."""
+    regressor's prediction. None and NaN are missing values.
+
+    `sample` holds training rows, just as they were given to `fit`. It is needed if the library's
+    scores depend on a form that the model does not show. If that is only the type of the rows
+    which a pipeline's scalers got, `dtype` may name it instead."""
     if dtype not in (None, "float32", "float64"):
         raise InvalidInput(f'dtype must be "float32" or "float64", not {dtype!r}')
+    if dtype and sample is not None:
+        raise InvalidInput("a sample shows its type; leave out dtype")
     steps = [step for _, step in getattr(trained, "steps", [("", trained)])]
     *before, last = (step for step in steps if step not in (None, "passthrough"))
     try:
         with warnings.catch_warnings(action="ignore"):  # About rows without feature names.
-            read = _READERS.get(type(last).__module__.partition(".")[0])
-            if read is None:
-                raise Unsupported(f"it is not one of {', '.join(_READERS)}")
-            reading = read(last)
-            doubles = [from_sklearn.read_scaler(step) for step in before]
-            singles = list(map(from_sklearn.in_32_bits, before, doubles))
-            scalings = [Scaling(doubles, singles, feature) for feature in range(reading.width)]
-            single = dtype == "float32" if dtype else is_single(before, reading, scalings)
-            centres = from_sklearn.centres_of(before[-1]) if before else None
-            if single and reading.has_single_weights and not has_small_sums(reading, centres):
-                raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
-            rest = reading.takes_missing, reading.margin, reading.link
-            in_32 = scorer(reading.width, singles, True, *rest)
-            score = in_32 if single else scorer(reading.width, doubles, False, *rest)
-            predict = reading.predict if trained is last else from_sklearn.scores_of(trained)
-            try_out(score, predict, reading, scalings, bool(single))
-            if single is None and not are_alike(score, in_32, reading, scalings, centres):
-                # Cuts on the training values themselves part the two types on any such row.
-                score = in_either_type(score, in_32, reading.cut_at is not Cuts.ON_SINGLES)
-            if reading.rounds_integers and not before:
-                score = rounding_integers(score)
-            keeps_zeros = not any(each.forward(0.0, False) for each in scalings)
-            ones = [each.forward(1.0, False) for each in scalings]
-            if keeps_zeros and (places := reading.sparse_places(ones)):
-                score = without_zeros(score, places)
+            return _checked_score(trained, before, last, sample, dtype)
     except Unsupported as reason:
         raise Refused(f"the model {type(last).__name__} cannot be used, because {reason}") from None
+
+
+def _checked_score(
+    trained: Any, before: list[Any], last: Any, rows: Any, dtype: str | None
+) -> Score:
+    read = _READERS.get(type(last).__module__.partition(".")[0])
+    if read is None:
+        raise Unsupported(f"it is not one of {', '.join(_READERS)}")
+    reading = read(last)
+    scalers = list(map(from_sklearn.read_scaler, before))
+    sample = None if rows is None else Sample(rows, reading.width)
+    form = form_of_sample(sample, before, reading) if sample else form_shown(before, reading, dtype)
+    if form.sparse:
+        scalers = list(map(from_sklearn.for_sparse_rows, before, scalers))
+    if form.single:
+        scalers = [from_sklearn.in_32_bits(*each, form.sparse) for each in zip(before, scalers)]
+    centres = from_sklearn.centres_of(before[-1]) if before else None
+    if reading.has_single_weights and not has_small_sums(reading, centres):
+        raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
+    score = scorer(
+        reading.width,
+        form.rounded,
+        form.sparse and reading.zero_matters,
+        scalers,
+        form.single,
+        reading.takes_missing,
+        reading.margin,
+        reading.link,
+    )
+    predict = reading.predict if trained is last else from_sklearn.scores_of(trained)
+    try_made_up_rows(score, predict, reading, scalers, form)
+    if sample:
+        try_sample(score, predict, reading, sample)
     return score

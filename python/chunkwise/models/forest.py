@@ -1,6 +1,5 @@
 """Gathers the trees of any library in the one form that scoring.py walks."""
 
-import enum
 import math
 import struct
 from collections.abc import Callable, Sequence
@@ -8,15 +7,6 @@ from dataclasses import dataclass
 from typing import Any
 
 from .scoring import LARGEST, Margin, forest_margin
-
-
-class Cuts(enum.Enum):
-    """Where a library puts its splits among the values that it is trained on."""
-
-    ON_SINGLES = enum.auto()
-    BETWEEN_SINGLES = enum.auto()
-    BETWEEN_DOUBLES = enum.auto()
-    AT_RANDOM = enum.auto()  # Among 32-bit floats.
 
 
 @dataclass
@@ -29,14 +19,11 @@ class Reading:
     takes_missing: bool
     predict: Callable[[Any], Any]  # The library's own scores for an array of rows.
     limits: Sequence[tuple[int, float]] = ()  # Each split's feature and number.
-    cuts: Sequence[tuple[int, float]] = ()  # Likewise, with the number as the library has it.
-    cut_at: Cuts = Cuts.BETWEEN_DOUBLES
+    rounds_features: bool = False  # To 32 bits, whatever their type.
     weights: Sequence[float] = ()  # Of a linear model.
     has_single_weights: bool = False
-    would_keep_single: Callable[[], bool] = bool  # Whether 32-bit rows give such weights.
-    # The features whose zeros seem to have been left out, given what a 1 in each is scaled to.
-    sparse_places: Callable[[Sequence[float]], list[int]] = lambda ones: []
-    rounds_integers: bool = False  # To 32 bits, as it seems to have done in training.
+    zero_matters: bool = False  # Whether a zero that a sparse matrix leaves out scores otherwise.
+    integer_matters: bool = False  # Whether a number scores otherwise in an array of integers.
 
 
 class Unsupported(Exception):
@@ -70,12 +57,11 @@ def limit_after_rounding(limit: float, strict: bool = False) -> float:
 
 
 class Forest:
-    def __init__(self, width: int, cut_at: Cuts, strict: bool = False) -> None:
+    def __init__(self, width: int, rounds_features: bool, strict: bool = False) -> None:
         """If `strict`, a value on a cut is above it."""
         self.width = width
         self._strict = strict
-        self._cut_at = cut_at
-        self._cuts: list[tuple[int, float]] = []
+        self._rounds_features = rounds_features
         self.roots: list[int] = []
         self.limits: list[tuple[int, float]] = []
         self._nodes: list[tuple[int, float, int, int]] = []
@@ -87,8 +73,7 @@ class Forest:
     def split(self, feature: int, cut: float, missing_below: bool, below: int, above: int) -> int:
         """`below` is for the values that the library finds to be below `cut`."""
         feature, limit = int(feature), float(cut)
-        self._cuts.append((feature, limit))
-        if self._cut_at is not Cuts.BETWEEN_DOUBLES:
+        if self._rounds_features:
             limit = limit_after_rounding(limit, self._strict)
         limit = min(limit, LARGEST)
         self.limits.append((feature, limit))
@@ -114,6 +99,10 @@ class Forest:
                 made[node] = self.leaf(value(node))
         self.roots.append(made[0])
 
+    def tells_zero_from_missing(self) -> bool:
+        splits = (node for node in self._nodes if node[0] >= 0)
+        return any((0 <= limit) != (source >= self.width) for source, limit, _, _ in splits)
+
     def reading(
         self,
         start: float,
@@ -124,5 +113,5 @@ class Forest:
     ) -> Reading:
         columns: list[list[Any]] = [[node[i] for node in self._nodes] for i in range(4)]
         margin = forest_margin(float(start), adds_singles, self.roots, *columns)
-        splits = self.limits, self._cuts, self._cut_at
+        splits = self.limits, self._rounds_features
         return Reading(self.width, margin, link, takes_missing, predict, *splits)

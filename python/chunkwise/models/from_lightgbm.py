@@ -1,10 +1,9 @@
 """Reads LightGBM's trees, from a Booster or an estimator."""
 
 import math
-from collections import defaultdict
 from typing import Any
 
-from .forest import Cuts, Forest, Reading, Unsupported, to_float32
+from .forest import Forest, Reading, Unsupported, to_float32
 from .from_sklearn import scores_of
 
 _LINKS = {
@@ -12,7 +11,6 @@ _LINKS = {
     **dict.fromkeys(["poisson", "gamma", "tweedie"], "exp"),
 }
 _ZERO = to_float32(1e-35)  # LightGBM takes anything up to this size for zero.
-_LEAST_BITS = 20
 _BELOW_ZERO = math.nextafter(-_ZERO, -math.inf)
 
 
@@ -29,34 +27,19 @@ def read(model: Any) -> Reading:
     objective, *options = dump.get("objective", "custom").split()
     factor = math.prod(float(o.partition(":")[2]) for o in options if o.startswith("sigmoid:"))
     factor /= len(dump["tree_info"]) if dump["average_output"] else 1
-    forest = Forest(dump["max_feature_idx"] + 1, Cuts.BETWEEN_DOUBLES)
+    forest = Forest(dump["max_feature_idx"] + 1, rounds_features=False)
     forest.roots += [_add(forest, tree["tree_structure"], factor) for tree in dump["tree_info"]]
     reading = forest.reading(0.0, _LINKS.get(objective, ""), predict)
-    reading.rounds_integers = _has_rounded_integers(reading)
+    reading.integer_matters = any(_moves_an_integer(limit) for _, limit in reading.limits)
     return reading
 
 
-def _has_rounded_integers(reading: Reading) -> bool:
-    """LightGBM rounds an array of integers to 32-bit floats, which changes those over 2**24. Its
-    splits then lie between such floats, and in no coarser steps, as those of whole days would."""
-    doubled: dict[int, set[float]] = defaultdict(set)
-    for feature, cut in reading.cuts:
-        if _ZERO * 2 < abs(cut) < 1e30:
-            doubled[feature].add(2 * math.nextafter(cut, -math.inf))  # It adds a last bit.
-    if any(twice % 1 for cuts in doubled.values() for twice in cuts):
+def _moves_an_integer(limit: float) -> bool:
+    """Whether rounding to 32 bits takes one across `limit`. If any, it takes one of the nearest."""
+    if abs(limit) > 2**64:
         return False
-    bits = 0.0  # Of evidence.
-    for cuts in doubled.values():
-        by_step = defaultdict(list)
-        for twice in sorted(cuts, key=abs):
-            by_step[math.copysign(math.ulp(twice) * 2**28, twice)].append(int(twice))
-        # The first split past a power of two may have a value from before it, with shorter steps.
-        steps = {c: abs(step) for step, all_ in by_step.items() for c in all_[1:] if abs(step) > 1}
-        if any(twice % step for twice, step in steps.items()):
-            return False
-        if len(steps) > 2 and math.gcd(*(c - min(steps) for c in steps)) <= 4 * max(steps.values()):
-            bits += sum(map(math.log2, steps.values()))
-    return bits >= _LEAST_BITS
+    below = math.floor(limit)
+    return to_float32(below) > limit or to_float32(below + 1) <= limit
 
 
 def _add(forest: Forest, node: dict[str, Any], factor: float) -> int:

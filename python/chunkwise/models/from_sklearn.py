@@ -4,7 +4,7 @@ import importlib
 from collections.abc import Callable
 from typing import Any
 
-from .forest import Cuts, Forest, Reading, Unsupported, to_float32
+from .forest import Forest, Reading, Unsupported, to_float32
 from .scoring import Scaler, linear_margin, scaled
 
 _FORESTS = "RandomForest", "ExtraTrees", "DecisionTree", "ExtraTree"
@@ -31,7 +31,26 @@ def read_scaler(step: Any) -> Scaler:
     return tuple(zip(centres, numbers("scale_", 1.0), ones, zeros))
 
 
-def in_32_bits(step: Any, scaler: Scaler) -> Scaler:
+def type_kept_by(step: Any) -> str | None:
+    """That of a scaler's training rows, if it keeps one of their values."""
+    kept = (getattr(step, name, None) for name in ("data_min_", "max_abs_", "center_"))
+    return next((str(each.dtype.name) for each in kept if each is not None), None)
+
+
+def takes_sparse(step: Any) -> bool:
+    """A scaler that would move zeros does not."""
+    centres = getattr(step, "with_mean", False) or getattr(step, "with_centering", False)
+    return not centres and type(step).__name__ != "MinMaxScaler"
+
+
+def for_sparse_rows(step: Any, scaler: Scaler) -> Scaler:
+    """Those are multiplied by the inverse of the scale, which has the scale's type."""
+    if step.scale_ is None:
+        return scaler
+    return tuple((0.0, 1.0, inverse, 0.0) for inverse in (1 / step.scale_).tolist())
+
+
+def in_32_bits(step: Any, scaler: Scaler, sparse: bool) -> Scaler:
     """Some scalers, in some releases, round their own numbers before they work on 32-bit floats."""
     import numpy
 
@@ -39,13 +58,18 @@ def in_32_bits(step: Any, scaler: Scaler) -> Scaler:
     rows = numpy.random.default_rng(0).normal(1, 3, (50, 20)).astype("float32")
     clone = importlib.import_module("sklearn.base").clone
     copy = clone(step).fit(rows.astype(getattr(step.scale_, "dtype", "float64")))
-    numbers = read_scaler(copy)
+    numbers = for_sparse_rows(copy, read_scaler(copy)) if sparse else read_scaler(copy)
     ours = [[scaled(v, *each, True) for v, each in zip(row, numbers)] for row in rows.tolist()]
-    if numpy.array_equal(copy.transform(rows), ours):
+    theirs = copy.transform(as_sparse(rows)).toarray() if sparse else copy.transform(rows)
+    if numpy.array_equal(theirs, ours):
         return scaler
     return tuple(
         (to_float32(a), to_float32(b), to_float32(c), to_float32(d)) for a, b, c, d in scaler
     )
+
+
+def as_sparse(rows: Any) -> Any:
+    return importlib.import_module("scipy.sparse").csr_matrix(rows)
 
 
 def centres_of(step: Any) -> list[float] | None:
@@ -84,8 +108,7 @@ def read(estimator: Any) -> Reading:
         return _read_linear(estimator, predict)
     if name == "HistGradientBoosting":
         return _read_histogram_trees(estimator, predict)
-    is_random = name == "ExtraTrees" or getattr(estimator, "splitter", None) == "random"
-    forest = Forest(estimator.n_features_in_, Cuts.AT_RANDOM if is_random else Cuts.BETWEEN_SINGLES)
+    forest = Forest(estimator.n_features_in_, rounds_features=True)
     takes_missing = _takes_missing(estimator, predict)
     if name == "GradientBoosting":
         if estimator.init not in (None, "zero"):
@@ -136,22 +159,7 @@ def _read_linear(estimator: Any, predict: Callable[[Any], Any]) -> Reading:
         predict,
         weights=weights,
         has_single_weights=estimator.coef_.itemsize < 8,
-        would_keep_single=lambda: _would_keep_single(estimator),
     )
-
-
-def _would_keep_single(estimator: Any) -> bool:
-    """That depends on the solver and the release, so a copy is fitted on a few rows."""
-    import numpy
-
-    clone = importlib.import_module("sklearn.base").clone
-    rows = numpy.random.default_rng(0).random((40, estimator.n_features_in_), "float32")
-    targets = numpy.resize(getattr(estimator, "classes_", [1.0, 2.0]), len(rows))
-    quiet = {"verbose": 0} if hasattr(estimator, "verbose") else {}
-    try:
-        return bool(clone(estimator).set_params(**quiet).fit(rows, targets).coef_.itemsize < 8)
-    except Exception:  # Its options may fit only its own data.
-        return False
 
 
 def _add_tree(forest: Forest, tree: Any, values: Any) -> None:
@@ -168,7 +176,7 @@ def _add_tree(forest: Forest, tree: Any, values: Any) -> None:
 def _read_histogram_trees(estimator: Any, predict: Callable[[Any], Any]) -> Reading:
     if estimator.is_categorical_ is not None:
         raise Unsupported("it has categorical features")
-    forest = Forest(estimator.n_features_in_, Cuts.BETWEEN_DOUBLES)
+    forest = Forest(estimator.n_features_in_, rounds_features=False)
     for (tree,) in estimator._predictors:
         nodes = tree.nodes
         tests = nodes[["feature_idx", "num_threshold", "missing_go_to_left"]].tolist()

@@ -1,5 +1,5 @@
-"""Compares a score with its library's on made-up rows, so that an option which no reader knows
-gives a refusal, and not other scores."""
+"""Compares a score with its library's on made-up rows and on the user's sample, so that an option
+which no reader knows gives a refusal, and not other scores."""
 
 import math
 import random
@@ -7,41 +7,46 @@ from collections.abc import Callable
 from typing import Any
 
 from .forest import Reading, Unsupported
-from .precision import Scaling
-from .scoring import Score
+from .form import Form, Sample
+from .from_sklearn import as_sparse
+from .scoring import Scaler, Score
 
 _ROWS = 300
 _TOLERANCE = 1e-6
 _MOST_WEIGHT = 12  # Probabilities were seen to miss by up to 8e-8 for each unit of it.
 
 
-def try_out(
-    score: Score,
-    predict: Callable[[Any], Any],
-    reading: Reading,
-    scalings: list[Scaling],
-    single: bool,
+def try_made_up_rows(
+    score: Score, predict: Callable[[Any], Any], reading: Reading, scalers: list[Scaler], form: Form
 ) -> None:
     import numpy
 
-    rows = numpy.array(_rows(reading, scalings), "float32" if single else "float64")
-    theirs, ours = numpy.ravel(predict(rows.copy())), list(map(score, rows.tolist()))
-    # Large numbers may differ in their last bit.
-    if not numpy.allclose(ours, theirs, 0 if reading.has_single_weights else 2e-7, _TOLERANCE):
+    inputs = _linear_inputs(reading) if reading.weights else _forest_inputs(reading)
+    rows = numpy.array([_unscaled(row, scalers) for row in inputs])
+    if form.rounded:
+        rows = numpy.where(form.rounded, rows.astype("float32"), rows)
+    rows = rows.astype("float32" if form.single else "float64")
+    if form.sparse:
+        rows[numpy.isnan(rows)] = 0
+    theirs = predict(as_sparse(rows) if form.sparse else rows.copy())
+    _compare(list(map(score, rows.tolist())), theirs, reading, "its scores")
+
+
+def try_sample(
+    score: Score, predict: Callable[[Any], Any], reading: Reading, sample: Sample
+) -> None:
+    theirs = sample.given_to(predict)
+    _compare(list(map(score, sample.numbers)), theirs, reading, "its scores for the sample")
+
+
+def _compare(ours: list[float], theirs: Any, reading: Reading, what: str) -> None:
+    import numpy
+
+    relative = 0 if reading.has_single_weights else 2e-7  # Large ones may differ in their last bit.
+    if not numpy.allclose(ours, numpy.ravel(theirs), relative, _TOLERANCE):
         if reading.has_single_weights:
             raise Unsupported("its sums in 32 bits cannot be matched; fit it on float64")
-        raise Unsupported("its scores are not those of its weights or trees alone")
-
-
-def are_alike(
-    one: Score, other: Score, reading: Reading, scalings: list[Scaling], centres: list[float] | None
-) -> bool:
-    """Never for trees, where the least difference may pick another branch, or for a regressor,
-    whose error grows with its features."""
-    if not reading.weights or reading.link != "logistic" or centres is None:
-        return False
-    rows = _unscaled(_linear_inputs(reading, centres), scalings)
-    return all(abs(one(row) - other(row)) < _TOLERANCE / 2 for row in rows)
+        raise Unsupported(f"{what} are not those of its weights or trees alone")
 
 
 def has_small_sums(reading: Reading, centres: list[float] | None) -> bool:
@@ -52,14 +57,10 @@ def has_small_sums(reading: Reading, centres: list[float] | None) -> bool:
     return math.hypot(reading.margin([0.0] * reading.width), *terms) <= _MOST_WEIGHT
 
 
-def _rows(reading: Reading, scalings: list[Scaling]) -> list[list[float]]:
-    if reading.weights:
-        return _unscaled(_linear_inputs(reading, [0.0] * reading.width), scalings)
-    return _unscaled(_forest_inputs(reading), scalings)
-
-
-def _unscaled(inputs: list[list[float]], scalings: list[Scaling]) -> list[list[float]]:
-    return [[scaling.back(value) for scaling, value in zip(scalings, row)] for row in inputs]
+def _unscaled(row: list[float], scalers: list[Scaler]) -> list[float]:
+    for scaler in reversed(scalers):
+        row = [(value - d) / c * b + a for value, (a, b, c, d) in zip(row, scaler)]
+    return row
 
 
 def _forest_inputs(reading: Reading) -> list[list[float]]:
@@ -75,14 +76,11 @@ def _forest_inputs(reading: Reading) -> list[list[float]]:
     return [list(map(draw, choices)) for _ in range(_ROWS)]
 
 
-def _linear_inputs(reading: Reading, centres: list[float]) -> list[list[float]]:
+def _linear_inputs(reading: Reading) -> list[list[float]]:
     """Their margins lie round zero, where one link differs most from another."""
     rng, weights = random.Random(0), reading.weights
     heaviest = max(range(reading.width), key=lambda feature: abs(weights[feature]))
-    rows = [
-        [c + rng.gauss(0, 1) / max(1, abs(w)) for w, c in zip(weights, centres)]
-        for _ in range(_ROWS)
-    ]
+    rows = [[rng.gauss(0, 1) / max(1, abs(w)) for w in weights] for _ in range(_ROWS)]
     for row in rows if reading.link and abs(weights[heaviest]) > 1e-20 else ():
         row[heaviest] += (rng.uniform(-3, 3) - reading.margin(row)) / weights[heaviest]
     return rows
