@@ -410,6 +410,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
 - [A list was cut to a limit that a comprehension's variable hid](bug-a-hidden-limit-cut-a-list.md)
 - [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
+- [Parquet's checksums, Spark's calendar and an index that is only bounds](file-70-what-parquet-says-of-itself.md)
+- [A sample of training rows in place of guesses about a model](wrong-22-a-sample-in-place-of-guesses.md)
 
 ## Bugs: methods and decisions
 

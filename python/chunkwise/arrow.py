@@ -1,6 +1,5 @@
 """Arrow's arrays and tables, and Parquet files, as the values that they stand for."""
 
-import gc
 import itertools
 import keyword
 import os
@@ -11,6 +10,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+from .calendars import in_todays_calendar, refuse_old_dates
 from .errors import InvalidInput
 
 PARQUET_BATCH_RECORDS = 250_000
@@ -71,137 +71,44 @@ def _refuse_stand_ins(schema: Any, metadata: Mapping[str, Any]) -> None:
             )
 
 
-def with_index(table: Any, first: int = 0, metadata: Mapping[str, Any] | None = None) -> Any:
+def with_index(table: Any, metadata: Mapping[str, Any] | None = None) -> Any:
     """An Arrow table with plain columns. If pandas made it, its index is as in a frame: a column if
-    it has a name, and left out if it only numbers the rows. `first` is how many rows of its file
-    came before."""
+    it has a name, and left out if it only numbers the rows or repeats a column."""
     pyarrow = sys.modules["pyarrow"]
     metadata = metadata or table.schema.pandas_metadata or {}
     _refuse_stand_ins(table.schema, metadata)
+    refuse_old_dates(table)
     columns = list(zip(table.schema.names, map(plain_column, table.columns)))
+    labels = {each.get("field_name"): each.get("name") for each in metadata.get("columns", ())}
     for index in metadata.get("index_columns", ()):
         if isinstance(index, str):
-            if index.startswith("__index_level_"):
-                columns = [(n, c) for n, c in columns if n != index or not _numbers_rows(n, c)]
+            if index.startswith("__index_level_") and index in table.schema.names:
+                _check_needless(index, labels.get(index), dict(columns))
+                columns = [(name, column) for name, column in columns if name != index]
         elif index["name"] is not None and index["name"] not in table.schema.names:
-            numbers = range(index["start"], index["stop"], index["step"])
-            if len(numbers) != metadata.get("rows") and not _is_in_order(
-                table, metadata, index, numbers
-            ):
-                raise InvalidInput(
-                    f"the index {index['name']!r} is not stored with the rows, and may no longer "
-                    "fit them; convert the frame with preserve_index=True, or after reset_index()"
-                )
-            part = pyarrow.array(numbers[first : first + len(table)], "int64")
-            columns.insert(0, (index["name"], part))
+            # The bounds stay as they are when a table is sorted, and nothing shows that it was.
+            raise InvalidInput(
+                f"only the bounds of the index {index['name']!r} are stored, so it may no longer "
+                "fit the rows; store it with to_parquet(index=True) or from_pandas("
+                "preserve_index=True). If the rows have not been sorted since they left pandas, "
+                "load pandas.read_parquet(file) or table.to_pandas()"
+            )
     return pyarrow.table([column for _, column in columns], [name for name, _ in columns])
 
 
-def _is_in_order(
-    table: Any, metadata: Mapping[str, Any], index: Mapping[str, Any], numbers: range
-) -> bool:
-    """A range is kept in the metadata alone, which stays as it is when a table is sorted. Sorting
-    copies every column, so numbers that are all still the frame's own memory show that the two go
-    together, unless a frame has a column in another order. Failing that, only the frame that the
-    table was made from can."""
-    pandas, pyarrow = sys.modules.get("pandas"), sys.modules["pyarrow"]
-    if len(numbers) != len(table) or pandas is None:
-        return False
-    rows, wanted = pyarrow.table(table.columns, table.schema.names), pandas.Index(numbers)
-    converted = [column.get("field_name") for column in metadata.get("columns", ())]
-    original = rows.select([name for name in rows.schema.names if name in converted])
-    if len(numbers) < 2:
-        return True
-
-    def has_its_index(frame: Any) -> bool:
-        try:
-            return bool(frame.index.name == index["name"] and frame.index.equals(wanted))
-        except AttributeError:  # It is still being made.
-            return False
-
-    every = (each for each in gc.get_objects() if issubclass(type(each), pandas.DataFrame))
-    frames = list(filter(has_its_index, every))
-    own = _buffers_of_numbers(original)
-    if own and not any(each.is_mutable or each.parent is not None for each in own):
-        pairs = list(_columns_side_by_side(frames, original))
-        if any(_memory_of(theirs) & _memory_of(ours) for theirs, ours in pairs):
-            return True
-        if any(
-            not theirs.equals(ours) and _rows_in_any_order(theirs) == _rows_in_any_order(ours)
-            for theirs, ours in pairs
-        ):
-            return False
-        if not _was_imported(original):
-            return True
-
-    def has_its_order(frame: Any) -> bool | None:
-        """None for a frame that has other rows, or cannot tell."""
-        try:
-            made, again = (
-                pyarrow.Table.from_pandas(frame, preserve_index=False).select(rows.schema.names)
-                for _ in range(2)
+def _check_needless(field: str, label: str | None, columns: Mapping[str, Any]) -> None:
+    """pandas makes up a field's name for an index that has none, or that has a column's."""
+    if label is None or label == field:
+        if not str(columns[field].type).startswith(("int", "uint")):
+            raise InvalidInput(
+                f"column '{field}' is a frame's index without a name; name it, or drop it with "
+                "reset_index(drop=True)"
             )
-            if not (cast := made.cast(rows.schema)).equals(rows):
-                return False if _rows_in_any_order(cast) == _rows_in_any_order(rows) else None
-        except (AttributeError, KeyError, TypeError, ValueError, pyarrow.ArrowException):
-            return None
-        # A frame that was made from the table has its rows too, but has not lent it their memory.
-        lent = _memory_of(made) & _memory_of(again)
-        return True if not lent or not lent.isdisjoint(_memory_of(rows)) else None
-
-    return set(map(has_its_order, frames)) - {None} == {True}
-
-
-def _columns_side_by_side(frames: list[Any], table: Any) -> Iterator[tuple[Any, Any]]:
-    """Each as a table of its own, the frame's first."""
-    pyarrow = sys.modules["pyarrow"]
-    for frame, name in itertools.product(frames, table.schema.names):
-        ours = table.select([name])
-        try:
-            theirs = pyarrow.table({name: pyarrow.Array.from_pandas(frame[name])}).cast(ours.schema)
-        except (KeyError, TypeError, ValueError, pyarrow.ArrowException):
-            continue
-        yield theirs, ours
-
-
-def _was_imported(table: Any) -> bool:
-    """Through Arrow's C interface all its memory looks like a frame's, even that of its text."""
-    numbers = {each.address for each in _buffers_of_numbers(table)}
-    chunks = (chunk for column in table.columns for chunk in column.chunks)
-    others = [b for chunk in chunks for b in chunk.buffers() if b and b.address not in numbers]
-    return bool(others) and not any(each.is_mutable for each in others)
-
-
-def _rows_in_any_order(table: Any) -> list[int]:
-    hashes = sys.modules["pandas"].util.hash_pandas_object(
-        table.to_pandas(ignore_metadata=True), index=False
-    )
-    return sorted(hashes.tolist())
-
-
-def _buffers_of_numbers(table: Any) -> list[Any]:
-    types = sys.modules["pyarrow"].types
-    return [
-        column.chunk(0).buffers()[1]
-        for column in table.columns
-        if column.num_chunks == 1 and column.chunk(0).offset == 0
-        if types.is_integer(column.type)
-        or types.is_floating(column.type)
-        or types.is_timestamp(column.type)
-    ]
-
-
-def _memory_of(table: Any) -> set[tuple[int, bool]]:
-    return {(each.address, each.is_mutable) for each in _buffers_of_numbers(table)}
-
-
-def _numbers_rows(name: str, column: Any) -> bool:
-    if str(column.type).startswith(("int", "uint")):
-        return True
-    raise InvalidInput(
-        f"column '{name}' is a frame's index without a name; name it, or drop it with "
-        "reset_index(drop=True)"
-    )
+    elif label in columns and not columns[field].equals(columns[label]):
+        raise InvalidInput(
+            f"the frame's index and its column {label!r} have one name but other values; "
+            "rename one, or drop the index with reset_index(drop=True)"
+        )
 
 
 def open_parquet(file: str, int96_unit: str = "us") -> Any:
@@ -210,7 +117,9 @@ def open_parquet(file: str, int96_unit: str = "us") -> Any:
     except ImportError:
         raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
     try:
-        opened = pyarrow.parquet.ParquetFile(file, coerce_int96_timestamp_unit=int96_unit)
+        opened = pyarrow.parquet.ParquetFile(
+            file, coerce_int96_timestamp_unit=int96_unit, page_checksum_verification=True
+        )
     except (OSError, pyarrow.ArrowException) as error:
         raise InvalidInput(f"cannot read {file}: {error}") from error
     for column in opened.schema:
@@ -313,8 +222,9 @@ def read_parquet(files: Sequence[str], columns: Sequence[str] | None = None) -> 
 
 
 def _read_file(file: str, opened: Any, columns: Sequence[str] | None) -> Iterator[Any]:
-    schema, done = opened.schema_arrow, 0
-    metadata = {**(schema.pandas_metadata or {}), "rows": opened.metadata.num_rows}
+    schema, done, groups = opened.schema_arrow, 0, range(opened.num_row_groups)
+    metadata = schema.pandas_metadata
+    marks, writer = opened.metadata.metadata or {}, opened.metadata.created_by or ""
     names = [name for name in schema.names if columns is None or name in columns]
     # Spark's old timestamps wrap around if read in nanoseconds, and are cut short if not.
     old = [c.path for c in opened.schema if c.physical_type == "INT96" and c.path in names]
@@ -322,10 +232,14 @@ def _read_file(file: str, opened: Any, columns: Sequence[str] | None) -> Iterato
     for batch in opened.iter_batches(PARQUET_BATCH_RECORDS, columns=names):
         if old:
             _check_microseconds(batch, next(fine))
-        yield with_index(batch, done, metadata)
+        part = sys.modules["pyarrow"].Table.from_batches([batch]).replace_schema_metadata()
+        yield with_index(in_todays_calendar(part, marks, old, writer), metadata)
         done += len(batch)
+    # No checksum covers a page's header, and Arrow skips a page whose type it does not know.
+    if done != (stated := sum(opened.metadata.row_group(g).num_rows for g in groups)):
+        raise InvalidInput(f"cannot read {file}: it is damaged, with {done} of its {stated} rows")
     if done == 0:
-        yield with_index(schema.empty_table(), 0, metadata)
+        yield with_index(schema.empty_table())
 
 
 def _check_microseconds(coarse: Any, fine: Any) -> None:

@@ -129,7 +129,7 @@ def write_parquet(table: Table, file: Path, columns: Sequence[str], snapshot: in
     records = table.to_arrow(columns, snapshot=snapshot)
     import pyarrow.parquet
 
-    pyarrow.parquet.write_table(records, file)
+    pyarrow.parquet.write_table(records, file, write_page_checksum=True)
     return len(records)
 
 

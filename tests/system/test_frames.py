@@ -1,6 +1,5 @@
 """Frames, Arrow tables and Parquet files load every value, or get a message naming the column."""
 
-import gc
 import itertools
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -98,8 +97,8 @@ def test_sparks_old_timestamps(db, tmp_path):
 def test_the_index_of_pandas_own_files(db, tmp_path):
     frame, file = pandas.DataFrame({"n": numpy.arange(300_000) ** 2}), tmp_path / "a.parquet"
     for indexed in frame.rename_axis("id"), frame.iloc[[1, 7, 299_999]].rename_axis("id"):
-        indexed.to_parquet(file)
-        for source in file, indexed, pyarrow.Table.from_pandas(indexed):
+        indexed.to_parquet(file, index=True)
+        for source in file, indexed, pyarrow.Table.from_pandas(indexed, preserve_index=True):
             made = db.load(next(_names), source, "id")
             assert made.columns == {"id": "int", "n": "int"} and made.get(299_999).n == 299_999**2
     frame.iloc[[1, 7, 8]].to_parquet(file)
@@ -121,17 +120,32 @@ def test_each_file_has_a_say_in_the_columns(db, tmp_path):
     assert [tuple(r.values()) for r in made.scan()] == [(1, None, 1.0, None), (2, 5, 0.5, "x")]
 
 
-def test_a_sorted_table_does_not_get_the_index_of_its_frame(db):
-    frame = pandas.DataFrame({"n": [30, 10, 20]}).rename_axis("id")
-    frame["s"], frame["x"] = ["a", None, "c"], [0.5, None, 1.5]
+@pytest.mark.parametrize("values", [[31.5, 11.5, 21.5], ["c", "a", "b"]])
+def test_an_index_that_is_only_bounds_gives_no_row_a_key(db, table, tmp_path, values):
+    frame, file = pandas.DataFrame({"v": values}).rename_axis("id"), tmp_path / "a.parquet"
     arrow = pyarrow.Table.from_pandas(frame)
-    for moved in arrow.sort_by("n"), arrow.take([2, 1, 0]), arrow.slice(1):
-        with pytest.raises(chunkwise.InvalidInput, match="index 'id' .* preserve_index=True"):
-            db.load(next(_names), moved, "id")
-    for same in arrow, arrow.select(["s", "n"]), pyarrow.RecordBatch.from_pandas(frame):
-        made = db.load(next(_names), same, "id")
-        made.write(same)
-        assert [(record.id, record.n) for record in made.scan()] == [(0, 30), (1, 10), (2, 20)]
+    ranked = arrow.sort_by("v")
+    parquet.write_table(ranked, file)
+    existing = db.load(next(_names), frame, "id")
+    for source in file, ranked, pyarrow.table(ranked), ranked.to_batches()[0], arrow[1:], arrow:
+        for name in next(_names), existing.name:
+            with pytest.raises(chunkwise.InvalidInput, match="index 'id' .*preserve_index=True"):
+                db.load(name, source, "id")
+    with pytest.raises(chunkwise.InvalidInput, match="index 'id'"):
+        existing.write(ranked)
+    frame.to_parquet(file)
+    stored = pyarrow.Table.from_pandas(frame, preserve_index=True).sort_by("v")
+    for advised in stored, arrow.to_pandas(), pandas.read_parquet(file):
+        assert [record.v for record in db.load(next(_names), advised, "id").scan()] == values
+
+
+def test_an_index_with_the_name_of_a_column_is_left_out_only_if_it_repeats_it(db, tmp_path):
+    file = tmp_path / "a.parquet"
+    pandas.DataFrame({"id": [1, 2]}, pandas.Index([7, 5], name="id")).to_parquet(file, index=True)
+    with pytest.raises(chunkwise.InvalidInput, match="one name but other values"):
+        db.load(next(_names), file, "id")
+    pandas.DataFrame({"id": ["b", "a"]}).set_index("id", drop=False).to_parquet(file)
+    assert list(db.load(next(_names), file, "id").scan()) == [{"id": "a"}, {"id": "b"}]
 
 
 @pytest.mark.parametrize("kind", ["pandas.period", "somebody.celsius"])
@@ -229,34 +243,6 @@ def test_a_frame_with_nulls_among_the_values_of_a_dictionary(db):
     assert [record.tag for record in made.scan()] == ["a", None]
 
 
-with_pandas_3 = pytest.mark.skipif(
-    int(pandas.__version__.split(".")[0]) < 3, reason="its memory shows no owner"
-)
-
-
-def indexed(**columns):
-    return pandas.DataFrame(columns).rename_axis("id")
-
-
-@with_pandas_3
-def test_a_table_of_numbers_may_outlive_its_frame(db):
-    arrow = pyarrow.Table.from_pandas(indexed(n=[31, 11, 21], s=["a", "b", "c"]))
-    gc.collect()
-    made = db.load(next(_names), arrow, "id")
-    assert [(record.id, record.n) for record in made.scan()] == [(0, 31), (1, 11), (2, 21)]
-
-
-@pytest.mark.parametrize("values", [[30, 10, 20], ["z", "x", "y"]])
-def test_a_frame_that_was_made_from_a_sorted_table_does_not_vouch_for_it(db, values):
-    frame = indexed(v=values)
-    ranked = pyarrow.Table.from_pandas(frame).sort_by("v")
-    shown = ranked.to_pandas()
-    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-        db.load(next(_names), ranked, shown.index.name)
-    ranked = pyarrow.Table.from_pandas(frame, preserve_index=True).sort_by("v")
-    assert [record.v for record in db.load(next(_names), ranked, "id").scan()] == values
-
-
 def test_a_folder_further_up_gives_a_column_that_the_table_has(table, tmp_path):
     made = table({"id": "int", "year": "int?", "at": "timestamp"}, "id")
     (folder := tmp_path / "year=2026" / "batch" / "at=2026-01-01 12:00:00.000000Z").mkdir(
@@ -265,64 +251,3 @@ def test_a_folder_further_up_gives_a_column_that_the_table_has(table, tmp_path):
     parquet.write_table(pyarrow.table({"id": [1]}), folder / "0.parquet")
     made.load(folder / "0.parquet")
     assert list(made.scan()) == [{"id": 1, "year": 2026, "at": NOON}]
-
-
-def test_memory_that_pandas_shares_after_a_sort_does_not_vouch_for_it(db):
-    frame = indexed(n=[30, 10, 20])
-    ranked = pyarrow.Table.from_pandas(frame).sort_by("n")
-    shown = ranked.to_pandas(split_blocks=True), ranked.to_pandas(types_mapper=pandas.ArrowDtype)
-    for source in ranked, ranked.append_column("twice", [shown[0]["n"] * 2]):
-        with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-            db.load(next(_names), source, "id")
-
-
-@with_pandas_3
-@pytest.mark.parametrize("text", [{}, {"s": ["c", "a", "b"]}])
-def test_memory_from_elsewhere_does_not_vouch_for_a_sorted_table(db, text):
-    frame = indexed(usd=[30.2, 10.1, 20.4], **text)
-    ranked = pyarrow.Table.from_pandas(frame).sort_by("usd")
-    sources = [pyarrow.table(ranked), pyarrow.RecordBatchReader.from_stream(ranked).read_all()]
-    if text:
-        sources.append(
-            ranked.set_column(0, "usd", pyarrow.array(ranked["usd"].to_pandas().round()))
-        )
-    for source in sources:
-        with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-            db.load(next(_names), source, "id")
-    again = frame.sort_values("usd").reset_index(drop=True).rename_axis("id")
-    for source, first in (frame, 30.2), (again, 10.1):
-        arrow = pyarrow.Table.from_pandas(source)
-        for each in arrow, pyarrow.table(arrow):
-            assert db.load(next(_names), each, "id").get(0).usd == first
-
-
-@with_pandas_3
-@pytest.mark.parametrize(
-    "text", [pytest.param({}, marks=pytest.mark.known_issue("file-29")), {"s": ["c", "a", "b"]}]
-)
-def test_a_sorted_table_that_was_passed_on_and_outlives_its_frame(db, text):
-    ranked = pyarrow.Table.from_pandas(indexed(usd=[31.5, 11.5, 21.5], **text)).sort_by("usd")
-    gc.collect()
-    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-        db.load(next(_names), pyarrow.table(ranked), "id")
-
-
-@pytest.mark.known_issue("file-29")
-def test_a_sorted_table_of_text_whose_only_frame_was_made_from_it(db):
-    ranked = pyarrow.Table.from_pandas(indexed(s=["c", "a", "b"])).sort_by("s")
-    shown = ranked.to_pandas()
-    gc.collect()
-    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-        db.load(next(_names), ranked, shown.index.name)
-
-
-@with_pandas_3
-@pytest.mark.known_issue("file-29")
-def test_a_sorted_table_with_text_whose_numbers_came_back_from_pandas(db):
-    frame = indexed(usd=[31.5, 11.5, 21.5], s=["c", "a", "b"])
-    ranked = pyarrow.Table.from_pandas(frame).sort_by("usd")
-    ranked = ranked.set_column(0, "usd", pyarrow.array(ranked["usd"].to_pandas().round()))
-    del frame
-    gc.collect()
-    with pytest.raises(chunkwise.InvalidInput, match="preserve_index=True"):
-        db.load(next(_names), ranked, "id")
