@@ -12,7 +12,8 @@ namespace {
 // Each expiry makes scans find their live records anew, so there are few in a record's life.
 constexpr int64_t kExpiriesPerLifetime = 64;
 constexpr int64_t kLongestStepSeconds = 3600;
-constexpr int64_t kLongestRestartSeconds = 60;
+// On one clock, a restart loses the time since the log's last note of it.
+constexpr int64_t kNoteSeconds = 60;
 constexpr Duration kCallTimeout = 2s;
 
 struct ClockReading {
@@ -33,15 +34,15 @@ std::string_view host_of(std::string_view address) {
 
 // `readings` are the latest first.
 AgreedTime agreement_of(std::span<const ClockReading> readings, size_t majority) {
-  AgreedTime agreed{readings[majority - 1].time};
+  const int64_t of_majority = readings[majority - 1].time;
   const auto is_known = [](const ClockReading& each) { return each.machine != kUnknownMachine; };
   const auto first = std::ranges::find_if(readings, is_known);
   const auto second = std::find_if(first, readings.end(), [&](const ClockReading& each) {
     return is_known(each) && each.machine != first->machine;
   });
-  agreed.is_of_one_machine = first != readings.end() && second == readings.end();
-  if (second != readings.end()) agreed.of_two_machines = std::min(agreed.of_majority, second->time);
-  return agreed;
+  if (second != readings.end()) return {std::min(of_majority, second->time), true};
+  // Those that hide their machine may all share a wrong clock, so any reading may be the right one.
+  return {std::ranges::all_of(readings, is_known) ? of_majority : readings.back().time};
 }
 
 // The latest time of day that the log has for the table's rule; 0 if it has none.
@@ -87,7 +88,7 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
     if (readings.size() < majority) continue;
     const AgreedTime agreed = agreement_of(readings, majority);
     // The others could move the answer no further than to the latest of these.
-    if ((agreed.of_two_machines || on_one_host) && readings.front().time - agreed.earliest() <= 1)
+    if ((agreed.is_of_two_machines || on_one_host) && readings.front().time - agreed.time <= 1)
       break;
   }
   if (readings.size() < majority) {
@@ -96,7 +97,7 @@ Task<AgreedTime> agreed_time(Env& env, const Layout& layout, std::vector<Address
   }
   AgreedTime agreed = agreement_of(readings, majority);
   for (const Address& voter : voters) {
-    if (agreed.is_of_one_machine && !hosts_heard.contains(host_of(voter))) agreed.unheard = voter;
+    if (!agreed.is_of_two_machines && !hosts_heard.contains(host_of(voter))) agreed.unheard = voter;
   }
   co_return agreed;
 }
@@ -121,27 +122,29 @@ Expirer::Expirer(Env& env, const LogMember& member, const ClusterView& view, Clu
 Task<> Expirer::expire_forever() {
   while (true) {
     co_await env_.sleep(2 * settings_.heartbeat_interval);
+    follow_recorded_times();
     if (member_.is_leader()) co_await attempt(expire());
   }
 }
 
 Task<> Expirer::expire() {
   std::vector<TableInfo> tables;
-  std::erase_if(reckonings_,
-                [&](const auto& entry) { return view_.layout().table(entry.first) == nullptr; });
   for (const auto& [id, table] : view_.layout().tables()) {
     if (table.retention && !busy_.contains(id)) tables.push_back(table);
   }
   if (tables.empty()) co_return;
   const AgreedTime agreed = co_await agreed_time(env_, view_.layout(), member_.voters());
-  has_one_clock_ = !agreed.of_two_machines;
+  has_one_clock_ = !agreed.is_of_two_machines;
   for (const TableInfo& table : tables) {
-    const int64_t now = without_jumps(table, agreed);
-    const std::optional<ExpireRecords> command = due(table, now);
-    if (!table.first_write) tasks_.spawn(note_time(table, now));
-    if (!command) continue;
+    const std::optional<int64_t> now = believed_time(table, agreed);
+    if (!now) continue;
+    const std::optional<ExpireRecords> command = due(table, *now);
+    if (!command) {
+      tasks_.spawn(note_time(table, *now));
+      continue;
+    }
     busy_.insert(table.id);
-    tasks_.spawn(expire_table(table, *command, now));
+    tasks_.spawn(expire_table(table, *command, *now));
   }
 }
 
@@ -160,43 +163,52 @@ Task<> Expirer::expire_table(TableInfo table, ExpireRecords command, int64_t now
   busy_.erase(table.id);
 }
 
-// After a restart, all the time without an expiry would otherwise look like a jump.
 Task<> Expirer::note_time(TableInfo table, int64_t now) {
-  if (!has_one_clock_ || now - recorded_time(table) < step_of(*table.retention)) co_return;
+  const int64_t interval = std::min(step_of(*table.retention), kNoteSeconds);
+  if (!has_one_clock_ || now - recorded_time(table) < interval) co_return;
   co_await attempt(
       client_.submit(NoteTime{table.id, table.retention_set, now}, env_.now() + kCallTimeout));
 }
 
-// On one clock, a jump cannot be told from a long time switched off. After either, the rule goes on
-// by the time for which this node has run, so records go late and never early.
-int64_t Expirer::without_jumps(const TableInfo& table, const AgreedTime& agreed) {
-  const int64_t clock = agreed.of_majority;
-  const RetentionRule& rule = *table.retention;
-  const int64_t recorded = recorded_time(table);
+// Every node does so, so that a change of leader loses no time.
+void Expirer::follow_recorded_times() {
+  const Layout& layout = view_.layout();
+  std::erase_if(reckonings_, [&](const auto& entry) { return !layout.table(entry.first); });
+  for (const auto& [id, table] : layout.tables()) {
+    if (!table.retention) continue;
+    const int64_t recorded = recorded_time(table);
+    Reckoning& known = reckonings_[id];
+    if (known.rule_set != table.retention_set) {
+      known = {table.retention_set, recorded, recorded, env_.now()};
+    } else if (std::exchange(known.recorded, recorded) != recorded &&
+               recorded > known.by(env_.now())) {
+      known.time = recorded;
+      known.at = env_.now();
+    }
+  }
+}
+
+// On one clock, a jump cannot be told from a time switched off, and many small jumps add up. So the
+// rule goes on by the time for which this node has run.
+std::optional<int64_t> Expirer::believed_time(const TableInfo& table, const AgreedTime& agreed) {
   Reckoning& known = reckonings_[table.id];
-  if (recorded == 0) {
-    known = {table.retention_set, agreed.earliest(), env_.now()};
-  } else if (known.rule_set != table.retention_set) {
-    known = {table.retention_set, recorded, env_.now()};
-  }
-  int64_t reckoned = known.time + (env_.now() - known.at) / 1s;
-  if (agreed.of_two_machines > reckoned) {
-    known.time = reckoned = *agreed.of_two_machines;
+  // A rule of release 0.2 or earlier has no time until its first expiry.
+  const bool has_no_time = known.time == 0;
+  if (has_no_time && agreed.unheard) return std::nullopt;
+  if (agreed.is_of_two_machines || has_no_time) {
+    known.time = agreed.time;
     known.at = env_.now();
+    known.has_warned = false;
   }
-  // The last expiry may have been a whole step before a restart.
-  if (clock <= reckoned + step_of(rule) + kLongestRestartSeconds) {
-    if (clock > reckoned) known = {table.retention_set, clock, env_.now()};
-    return clock;
-  }
-  if (!std::exchange(known.has_warned, true)) {
+  const int64_t reckoned = known.by(env_.now());
+  if (agreed.time - reckoned > step_of(*table.retention) + kNoteSeconds &&
+      !std::exchange(known.has_warned, true)) {
     spdlog::warn(
-        "the clock has jumped by {} s, or the cluster was off for that long, so records of table "
-        "{} "
-        "expire that much later; if the clock is right, set the table's retention again",
-        clock - reckoned, table.name);
+        "the clock has jumped by {} s in all, or the cluster was off for that long, so records of "
+        "table {} expire that much later; if the clock is right, set the table's retention again",
+        agreed.time - reckoned, table.name);
   }
-  return reckoned;
+  return std::min(agreed.time, reckoned);
 }
 
 int64_t Expirer::step_of(const RetentionRule& rule) const {

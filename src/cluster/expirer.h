@@ -1,7 +1,8 @@
 // Carries out the tables' retention rules: the log's leader commits an expiry for each now and
 // then. This is the one place where the time of day decides anything, and it deletes data, so it
-// takes a time that most of the log's members have reached. Members may share a machine's clock, so
-// it believes a jump only as far as a second machine has made it. For the node's thread only.
+// may be late but never early. It takes a time that most of the log's members, and two machines,
+// have reached. With one machine it goes by the time that has passed since, and believes no jump.
+// For the node's thread only.
 #pragma once
 
 #include "cluster/cluster_client.h"
@@ -14,13 +15,12 @@ namespace chunkwise {
 inline constexpr std::string_view kUnknownMachine = "unknown";
 
 struct AgreedTime {
-  int64_t of_majority = 0;                 // Most of the log's voters have reached it,
-  std::optional<int64_t> of_two_machines;  // and two machines too, if that many have answered.
-  bool is_of_one_machine = false;          // Just one has said which it is.
-  // Then, a silent node on a host that has not answered, which may have a second clock.
+  // Most of the log's voters have reached it. So have two machines or, where that cannot be shown,
+  // every node that hides its machine.
+  int64_t time = 0;
+  bool is_of_two_machines = false;
+  // Otherwise, a silent node on a host that has not answered, which may have a second clock.
   std::optional<Address> unheard;
-
-  int64_t earliest() const { return of_two_machines.value_or(of_majority); }
 };
 
 enum class Asked : uint8_t { kVoters, kEveryHost };
@@ -43,19 +43,23 @@ class Expirer {
           std::string machine = {});
 
  private:
-  // A time of day that was believed for one rule, and when that was.
+  // A time of day that had come by `at`, for one rule.
   struct Reckoning {
     Epoch rule_set;
+    int64_t recorded = 0;  // The log's time for the rule, when that was last read.
     int64_t time = 0;
     Time at;
     bool has_warned = false;
+
+    int64_t by(Time now) const { return time + (now - at) / 1s; }
   };
 
   Task<> expire_forever();
   Task<> expire();
   Task<> expire_table(TableInfo table, ExpireRecords command, int64_t now);
   Task<> note_time(TableInfo table, int64_t now);
-  int64_t without_jumps(const TableInfo& table, const AgreedTime& agreed);
+  void follow_recorded_times();
+  std::optional<int64_t> believed_time(const TableInfo& table, const AgreedTime& agreed);
   int64_t step_of(const RetentionRule& rule) const;
   std::optional<ExpireRecords> due(const TableInfo& table, int64_t now) const;
 

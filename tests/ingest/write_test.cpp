@@ -419,6 +419,37 @@ TEST_F(Retention, AJumpOfTheMachineThatHasMostVotersCountsOnlyOnceAnotherHasMade
   expect_everywhere(node(0).view().epoch(), {});
 }
 
+class RetentionByMachines : public Retention, public testing::WithParamInterface<const char*> {};
+
+TEST_P(RetentionByMachines, AClockThatGainsInSmallStepsExpiresNothingEarly) {
+  machines = GetParam();
+  start(3);
+  create_table();
+  const Time began = simulator.now();
+  const auto true_time = [&] { return 10'000 + (simulator.now() - began) / 1s; };
+  int64_t gained = 0;
+  const auto clock = [&](int i) { return true_time() + (machines[i] == 'a' ? gained : 0); };
+  const Duration check_takes = 0s;
+  auto expirers = start_expirers(3, clock, check_takes);
+  write(1, {{1, 100}, {2, 10'000}});
+  on(1, [&](StoreNode& store, Time deadline) {
+    return store.client().submit(SetRetention{table, RetentionRule{1, 300}, {}, true_time()},
+                                 deadline);
+  });
+  for (int step = 0; step < 60; ++step) {
+    gained += 20;
+    simulator.run_for(3s);
+    if (step % 2 == 0) continue;
+    expirers.clear();  // A restart must not believe the gain either.
+    expirers = start_expirers(3, clock, check_takes);
+  }
+  expect_everywhere(node(0).view().epoch(), {{2, 10'000}});
+  simulator.run_for(400s);
+  expect_everywhere(node(0).view().epoch(), {});
+}
+
+INSTANTIATE_TEST_SUITE_P(, RetentionByMachines, testing::Values("aaa", "aab", "abc"));
+
 TEST_F(Retention, OneWrongClockOfTwoExpiresNothing) {
   start(2);
   create_table();

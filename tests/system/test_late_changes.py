@@ -223,9 +223,9 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
         table.set_retention("at", timedelta(days=900))
 
 
-@pytest.mark.known_issue("loss-60")
-def test_nor_by_the_wrong_clock_of_containers_that_hide_their_machine(
-    nodes, tmp_path  # noqa: F811
+@pytest.mark.parametrize("hidden", [{0, 1}, {2}, {0, 1, 2}], ids=str)
+def test_nor_by_a_wrong_clock_where_containers_hide_their_machine(
+    nodes, tmp_path, hidden  # noqa: F811
 ):
     container = ["unshare", "-m", "sh", "-c", OWN_BOOT_ID, str(tmp_path / "boot")]
     if subprocess.run([*container, "true"]).returncode:
@@ -233,10 +233,11 @@ def test_nor_by_the_wrong_clock_of_containers_that_hide_their_machine(
     build = ["clang-19", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "clock.so"]
     subprocess.run(build, input=CLOCK_A_YEAR_AHEAD, text=True, check=True)
     nodes.addresses[2] = nodes.addresses[2].replace("localhost", "127.0.0.1")
-    nodes.start(2, range(3))
-    nodes.program = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}", *container, *nodes.program]
-    nodes.start(0, range(3), "--found")
-    nodes.start(1, range(3))
+    program = nodes.program
+    for node in (2, 0, 1):
+        clock = ["env", f"LD_PRELOAD={tmp_path / 'clock.so'}"] * (node != 2)
+        nodes.program = [*clock, *container * (node in hidden), *program]
+        nodes.start(node, range(3), *["--found"] * (node == 0))
     nodes.wait_for_voters(3)
     with nodes.connect(0) as db:
         table = db.create_table("t", {"at": "timestamp"}, "at")

@@ -31,10 +31,10 @@ Task<AgreedTime> time_of_day(const ApiCall& call, Asked asked = Asked::kVoters) 
 Task<int64_t> time_for_a_rule(const ApiCall& call) {
   AgreedTime agreed = co_await time_of_day(call);
   // One machine may have all the votes, as when the others have been down for a while.
-  if (agreed.is_of_one_machine) agreed = co_await time_of_day(call, Asked::kEveryHost);
-  if (!agreed.unheard) co_return agreed.earliest();
+  if (!agreed.is_of_two_machines) agreed = co_await time_of_day(call, Asked::kEveryHost);
+  if (!agreed.unheard) co_return agreed.time;
   throw Error(ErrorCode::kUnavailable,
-              "a rule deletes by the time of day, which only one machine has told; set it once {} "
+              "a rule deletes by the time of day, which only one machine is known to have told; set it once {} "
               "answers or has been drained",
               *agreed.unheard);
 }
@@ -117,7 +117,7 @@ Task<HttpResponse> show_retention(ApiCall& call) {
   Json json = describe_retention(point.table);
   if (const std::optional<RetentionRule>& rule = point.table.retention) {
     const Result<> checked = co_await attempt([&]() -> Task<> {
-      const int64_t now = (co_await time_of_day(call)).earliest();
+      const int64_t now = (co_await time_of_day(call)).time;
       co_await check_no_time_is_too_early(call.context.jobs, point, *rule, now);
     });
     if (!checked) json["paused"] = checked.error().what();
