@@ -85,3 +85,23 @@ So a fix has to forbid the twin, or the history that leads to the fork:
 Each breaks common use to guard against putting back a whole machine, so none was taken. In both cases no other node joins the second history, the first that meets it stops it, a client that has seen the real one gets an error, and its folder stays as it is.
 
 The admission goes by heartbeats and by addresses. So it misses a seed that dies in the second before the cluster grows, or that is given by another name.
+
+## A founder acknowledges nothing alone
+
+The second twin above was later forbidden after all. An independent tester (a model) replaced the first machine by the documented steps while its seeds were down, and it acknowledged a write that was then lost.
+Replacing a machine by its provisioning script is ordinary; writing to a new cluster before its second node runs is not, and loses nothing by waiting.
+
+| option | verdict |
+|---|---|
+| create no log until a seed has answered | the best outcome, as the machine would simply join the real cluster later. But the founder is never healthy alone, so a script that starts nodes one after another would hang, and so would the documented `timeout 5 chunkwise node --found` |
+| wait for any second node | a new machine with the same seeds joins the second history at once, and opens it |
+| wait until a seed's address has joined | never ends if seeds are other names for the nodes, or the founder is its only seed |
+| **a cluster with seeds and no table takes no change until a seed other than the founder has joined, or as many nodes as it has seeds (2 to 3)** | chosen. It stores nothing new, so it survives restarts, and clusters with data never meet it |
+
+Every change passes `ApiCall::commit_once`, and a write needs a table, so that one place is enough. The empty second history stops when the real cluster meets it, as before.
+
+**Left,** as limits: the seedless machine that goes back whole, and a first machine that is set up again together with a second seed while all the others are down.
+
+**Tests.** `test_a_first_machine_that_is_set_up_again_acknowledges_nothing`, in four forms. `test_node_that_gives_up_its_seeds_survives_a_reboot` wrote to a founder whose seed never ran, so it now writes before the node gets that seed.
+
+**Cost.** A single node that names itself as a seed no longer takes its first table.

@@ -29,6 +29,24 @@ void Admission::require_seeds(const Layout& layout) const {
       "--seed, so that they can tell it if its disk is ever an old one");
 }
 
+std::optional<std::string> Admission::awaited_seeds(const Layout& layout) const {
+  if (!layout.tables().empty()) return std::nullopt;
+  const std::vector<Address> seeds = seeds_();
+  // A seed may be another name for a node, so enough nodes will do too.
+  if (seeds.empty() || layout.nodes().size() >= std::clamp<size_t>(seeds.size(), 2, kCopies)) {
+    return std::nullopt;
+  }
+  const NodeId founder = layout.nodes().begin()->first;
+  for (const Address& seed : seeds) {
+    const NodeInfo* node = layout.node_at(seed);
+    if (node != nullptr && node->id != founder) return std::nullopt;
+  }
+  return fmt::format(
+      "this cluster is new, and takes no change until a second node of the seeds {} has joined, as "
+      "they may belong to an older one. Start them, or start a cluster of one without seeds",
+      fmt::join(seeds, ", "));
+}
+
 void Admission::check(const Address& joiner) const {
   if (joiner == env_.address() || layout_.node_at(joiner) != nullptr) return;
   std::vector<Address> witnesses = seeds_();

@@ -1,6 +1,7 @@
 // Keeps a cluster from growing where its first node could never learn, after a reboot, that its
 // disk is from before the growth. With one or two voters, only its seeds and fellow members can
-// tell it that. For the node's thread only.
+// tell it that. Also keeps a new cluster empty until they have had their say. For the node's thread
+// only.
 #pragma once
 
 #include <functional>
@@ -23,6 +24,9 @@ class Admission {
   void take_seeds_from(Seeds seeds) { seeds_ = std::move(seeds); }
   // For a node that has joined. Halts it if it has no seeds and is not alone.
   void require_seeds(const Layout& layout) const;
+  // Why the cluster takes no change yet, if so. A first machine that was set up again looks like a
+  // new cluster's founder, and only its seeds can know of the real one.
+  std::optional<std::string> awaited_seeds(const Layout& layout) const;
 
  private:
   void check(const Address& joiner) const;

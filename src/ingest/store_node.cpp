@@ -214,6 +214,16 @@ void StoreNode::expect_seeds(std::function<std::vector<Address>()> seeds) {
   parts_->admission.take_seeds_from(std::move(seeds));
 }
 
+Task<> StoreNode::wait_for_seeds(Time deadline) {
+  constexpr Duration kSeedsPause = 50ms;
+  while (const auto reason = parts_->admission.awaited_seeds(parts_->view.layout())) {
+    if (parts_->env.now() + kSeedsPause >= deadline) {
+      throw Error(ErrorCode::kUnavailable, "{}", *reason);
+    }
+    co_await parts_->env.sleep(kSeedsPause);
+  }
+}
+
 Task<> StoreNode::ready() {
   return as_task(parts_->ready.future());
 }

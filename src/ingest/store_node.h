@@ -46,6 +46,8 @@ class StoreNode {
   Task<> ready();
   // What it waits for until then.
   std::string trouble() const;
+  // Comes before a client's change. Throws kUnavailable; see Admission::awaited_seeds.
+  Task<> wait_for_seeds(Time deadline);
 
   // One atomic batch; returns its epoch. Throws kInvalidInput, kLimitExceeded, kDenied,
   // kUnavailable (this attempt wrote nothing) or kOutcomeUnknown. Retry with the same id, on any

@@ -237,6 +237,7 @@ std::string ApiCall::token_digest() const {
 Task<ChangeOutcome> ApiCall::commit_once(Act act) {
   ClusterClient& cluster = context.store.client();
   co_await cluster.refresh(deadline());
+  co_await context.store.wait_for_seeds(deadline());
   const ClientChange change{.attempt = change_attempt(), .user = user, .token = token_digest()};
   Result<ChangeOutcome> made = co_await attempt(act(change));
   while (!made && made.error().code() == ErrorCode::kStale) {

@@ -161,12 +161,7 @@ def test_up_grows_one_node_after_a_reboot(start_cluster):
     assert ids(cluster.connect().table("t")) == list(range(10))
 
 
-@pytest.mark.parametrize(
-    "folders",
-    [["data0"], pytest.param(["data0", "keys0"], marks=pytest.mark.known_issue("loss-10"))],
-    ids=["data", "whole_machine"],
-)
-def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path, folders):
+def go_back_to_being_alone(nodes, tmp_path, folders):
     nodes.start(0, [], "--found")
     nodes.wait_for_voters(1)
     nodes.kill(0)
@@ -181,13 +176,63 @@ def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path
         shutil.rmtree(tmp_path / folder)
         (tmp_path / "old" / folder).rename(tmp_path / folder)
     nodes.start(0, [])
+
+
+def test_disk_and_command_line_both_go_back_to_when_it_was_alone(nodes, tmp_path):
+    go_back_to_being_alone(nodes, tmp_path, ["data0"])
     with pytest.raises(chunkwise.Unavailable):
         chunkwise.connect(nodes.addresses[0], timeout=15, **nodes.login)
 
 
-def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
-    nodes.start(0, [1], "--found")
+def test_a_whole_machine_that_goes_back_to_being_alone_serves_until_another_meets_it(
+    nodes, tmp_path
+):
+    """A limit of docs/guarantees.md: nothing on that machine can tell."""
+    go_back_to_being_alone(nodes, tmp_path, ["data0", "keys0"])
+    with nodes.connect(0) as db:
+        assert not db.tables()
+    nodes.start(1, range(3))
+    nodes.start(2, range(3))
+    assert nodes.processes[0].wait(60) != 0 and "started on an old disk" in nodes.log(0)
+
+
+@pytest.mark.parametrize("form", ["plain", "restarted", "with_a_new_node", "its_own_seed"])
+def test_a_first_machine_that_is_set_up_again_acknowledges_nothing(nodes, tmp_path, form):
+    for node in range(3):
+        nodes.start(node, range(3), *["--found"] * (node == 0))
+    nodes.wait_for_voters(3)
     nodes.write()
+    nodes.kill(1, 2)
+    nodes.power_off(0)
+    for folder in ("data0", "keys0"):
+        shutil.rmtree(tmp_path / folder)
+    shutil.copytree(tmp_path / "keys", tmp_path / "keys0")
+    nodes.start(0, [0] if form == "its_own_seed" else range(3), "--found")
+    nodes.wait_for_voters(1)
+    asked = [0]
+    if form == "restarted":
+        nodes.kill(0)
+        nodes.start(0, range(3))
+    if form == "with_a_new_node":
+        nodes.addresses.append(f"localhost:{free_ports(1)[0]}")
+        shutil.copytree(tmp_path / "keys", tmp_path / "keys3")
+        nodes.start(3, range(3))
+        asked.append(3)
+    for node in asked:
+        with nodes.connect(node) as db:
+            with pytest.raises(chunkwise.Unavailable, match="takes no change until a second node"):
+                db.create_table("t", COLUMNS, ["id"], timeout=4)
+    nodes.start(1, range(3))
+    nodes.start(2, range(3))
+    nodes.assert_has_the_writes(1)
+
+
+def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
+    nodes.start(0, [], "--found")
+    nodes.write()
+    nodes.kill(0)
+    nodes.start(0, [1])
+    nodes.assert_has_the_writes(0)
     nodes.kill(0)
     nodes.start(0, [])
     nodes.assert_has_the_writes(0)
