@@ -412,6 +412,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
 - [Parquet's checksums, Spark's calendar and an index that is only bounds](file-70-what-parquet-says-of-itself.md)
 - [A sample of training rows in place of guesses about a model](wrong-22-a-sample-in-place-of-guesses.md)
+- [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
 
 ## Bugs: methods and decisions
 

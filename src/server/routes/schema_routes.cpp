@@ -34,7 +34,8 @@ Task<int64_t> time_for_a_rule(const ApiCall& call) {
   if (!agreed.is_of_two_machines) agreed = co_await time_of_day(call, Asked::kEveryHost);
   if (!agreed.unheard) co_return agreed.time;
   throw Error(ErrorCode::kUnavailable,
-              "a rule deletes by the time of day, which only one machine is known to have told; set it once {} "
+              "a rule deletes by the time of day, which only one machine is known to have told; "
+              "set it once {} "
               "answers or has been drained",
               *agreed.unheard);
 }
