@@ -104,6 +104,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [An analyst's trial](analysts-trial.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
+- [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
 
 ## Bugs: lost data
 
@@ -413,6 +414,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Parquet's checksums, Spark's calendar and an index that is only bounds](file-70-what-parquet-says-of-itself.md)
 - [A sample of training rows in place of guesses about a model](wrong-22-a-sample-in-place-of-guesses.md)
 - [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
+- [One type for a date](file-71-one-type-for-a-date.md)
+- [Backslashes of Spark and MySQL](file-72-backslashes.md)
 
 ## Bugs: methods and decisions
 

@@ -8,6 +8,6 @@ A list of likely column names was rejected as one more guess. A word above numbe
 
 A row whose words above numbers all say that there is no value, such as `Unknown` or `TBD`, stops the load too. That list only ever stops a load, and leaves out words that do name columns, such as `Absent`.
 
-**Still open:** `Ann,Retired` above `Bob,5` differs from `Name,Score` only in what the words mean. Stopping there would stop nearly every file that has a header. It has an expected failure.
+**Left open at first:** `Ann,Retired` above `Bob,5` differs from `Name,Score` only in what the words mean. Stopping there would stop nearly every file that has a header. [It stops now](no-guesses-in-loading.md).
 
 `test_a_first_record_is_not_taken_for_the_header` in `tests/system/test_load_headers.py` shows it. The price is that `Name,City` above `Ann,Paris` needs `--header-line 1` for a new table without a key.

@@ -27,7 +27,7 @@ The same tester found that 15 of 40 plain files of stock moves were refused, sin
 A table's `float` column took `3.9` and `3.10` for numbers. The load now stops and names `--type` wherever a new table would have kept the column as text. A `decimal` column keeps `3.10` as written, and takes it unasked.
 The price is that amounts with `4.10` beside `4.9`, and no fraction such as `.05` or `.50`, need that option. `test_versions_for_a_float_column_of_a_table_stop_the_load` shows it.
 
-**Still open.** Two rules were tried and undone, since a tester (a model) showed that they stopped ordinary files. Each bug has an expected failure.
+**Left open at first.** Two rules were tried and undone, since a tester (a model) showed that they stopped ordinary files. [Both are closed now](no-guesses-in-loading.md).
 
 | bug | the load stopped if | which also stopped |
 |---|---|---|

@@ -23,11 +23,12 @@ _NUMPY_KINDS = {"int": "i", "float": "f", "bool": "b"}
 _SECONDS = range(-62_135_596_800, 253_402_300_800)  # Those of the years 1 to 9999.
 _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 # For each type, how the names of Arrow's types that fit it begin, and the one that it is sent as.
+# A new column gets the first that fits, so a date is text, as it is from CSV.
 ARROW_TYPES = {
     "bool": (("bool",), "uint8"),
     "int": (("int8", "int16", "int32", "int64", "uint"), "int64"),
     "float": (("halffloat", "float", "double"), "float64"),
-    "str": (("string", "large_string", "null"), "string"),
+    "str": (("string", "large_string", "null", "date"), "string"),
     "bytes": (("binary", "large_binary", "fixed_size_binary"), "binary"),
     "timestamp": (("timestamp", "date"), "timestamp[us]"),
     "decimal": (("decimal",), "string"),
@@ -219,7 +220,7 @@ def _pack_arrow(name: str, declared: str, column: Any, first: int) -> PackedColu
     whole = column.combine_chunks() if hasattr(column, "chunks") else column
     if hasattr(whole, "dictionary_decode"):
         whole = whole.dictionary_decode()
-    if kind == "timestamp" and str(whole.type).startswith(ARROW_TYPES[kind][0]):
+    if str(whole.type).startswith(ARROW_TYPES["timestamp"][0]):
         _check_arrow_years(name, whole)
     stored = _cast_arrow(kind, whole) if len(whole) else None
     if stored is None or (whole.null_count and not declared.endswith("?")):

@@ -9,7 +9,7 @@ import numbers
 import operator
 from array import array
 from collections.abc import Callable, Sequence
-from datetime import MAXYEAR, MINYEAR, UTC, datetime
+from datetime import MAXYEAR, MINYEAR, UTC, date, datetime
 from decimal import Decimal
 from typing import Any
 
@@ -49,7 +49,13 @@ def _to_bool(value: Any) -> bool:
     return value
 
 
+def _is_day(value: Any) -> bool:
+    return isinstance(value, date) and not isinstance(value, datetime)
+
+
 def _to_timestamp(value: Any) -> int:
+    if _is_day(value):
+        value = datetime(value.year, value.month, value.day)
     if not isinstance(value, datetime):
         raise TypeError
     if value != value:
@@ -64,6 +70,8 @@ def _to_timestamp(value: Any) -> int:
 
 
 def _to_utf8(value: Any) -> bytes:
+    if _is_day(value):
+        value = date.isoformat(value)
     if not isinstance(value, str):
         raise TypeError
     try:

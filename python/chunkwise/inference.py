@@ -3,7 +3,7 @@
 import itertools
 import re
 from collections.abc import Iterable, Mapping, Sequence
-from datetime import datetime
+from datetime import date, datetime
 from decimal import Decimal
 from typing import Any
 
@@ -19,6 +19,7 @@ _BY_CLASS = {
     str: "str",
     bytes: "bytes",
     datetime: "timestamp",
+    date: "str",
     Decimal: "decimal",
 }
 _BY_DTYPE_KIND = {"b": "bool", "i": "int", "u": "int", "f": "float", "M": "timestamp"}

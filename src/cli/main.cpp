@@ -135,6 +135,9 @@ class CommandLine {
     load.add_option("--header-line", load_.header_line, "The header's line; found unless given");
     load.add_option("--quotes", load_.quotes, "Whether quotes enclose fields, or are plain text")
         ->check(CLI::IsMember({"standard", "none"}));
+    load.add_option("--escapes", load_.escapes,
+                    "Where backslashes escape: in quoted fields (Spark), or in all (MySQL)")
+        ->check(CLI::IsMember({"none", "quoted", "all"}));
     load.add_option("--delimiter", load_.delimiter, "One character, or tab; found unless given");
     load.add_option("--encoding", load_.encoding, "Such as windows-1252, if not UTF-8 or UTF-16");
     load.add_option("--decimal", load_.decimal_mark,

@@ -319,9 +319,9 @@ def test_mixed_decimal_marks_do_not_enter_a_column_of_numbers(table, load):
 
 
 def test_records_that_replace_each_other_are_counted(db, load):
-    text = "who,n\nann,1\nbob,2\nann,3\n"
+    text = "who,n\nAnn,1\nBob,2\nAnn,3\n"
     assert "1 of 3 records have the key (who)" in load(text, "--key", "who").stderr
-    assert rows(db, load(text, "--line-column", "line"))[-1] == ("ann", 3, 4)
+    assert rows(db, load(text, "--line-column", "line"))[-1] == ("Ann", 3, 4)
 
 
 def test_repeated_keys_are_counted_to_the_end_of_a_large_load(load):

@@ -1,6 +1,7 @@
 """No column is lost, split or changed by its name, its type or its place in a load."""
 
 import json
+import re
 from datetime import UTC, datetime
 from decimal import Decimal
 from types import SimpleNamespace
@@ -197,7 +198,11 @@ def column_of(load, values, options=""):
     "values, wanted",
     [
         ("12,-|1.200,-|15,50|12,50-", [12.0, 1200.0, 15.5, -12.5]),
-        ("120.-|1'200.--|-5.\u2013|7-", [120.0, 1200.0, -5.0, -7.0]),
+        ("120.-|1'200.--|-5.\u2013|7.00-", [120.0, 1200.0, -5.0, -7.0]),
+        ("(1.200)|(3)|15,50", [-1200.0, -3.0, 15.5]),
+        ("+5|-3|0", [5, -3, 0]),
+        ("12,5|7,25|3", [12.5, 7.25, 3.0]),
+        ("1,234,567|2,050", [1234567, 2050]),
         ("€ 45,-|45,- €|3,50 €-", [45.0, 45.0, -3.5]),
         ("1.9|1.10|2.50|1.05", [1.9, 1.1, 2.5, 1.05]),
         ("1.10|1.20|1.90", [1.1, 1.2, 1.9]),
@@ -216,6 +221,9 @@ def test_a_value_keeps_its_meaning(load, values, wanted):
         "1.9|1.10|1.1",
         "3.8|3.9|3.10|3.11",
         "1001-1-2|3300-2-5",
+        "2001-1-2|1950-3-4|3300-2-5",
+        "2024.1.3|2024.2.1",
+        "2021.06.06|2021.12.17",
         "2026-01-05 09:00-12:00|2026-01-05 13:00-17:30",
         "15.01.2026 14:00-16:00",
     ],
@@ -248,23 +256,40 @@ def test_versions_in_two_files_stay_text(load):
     assert [value for _, value in loaded] == ["3.8", "3.9", "3.10", "3.11"]
 
 
-@pytest.mark.known_issue("file-28")
-def test_versions_that_begin_with_a_year_are_no_dates(load):
-    loaded = column_of(load, "2024.1.3|2024.2.1")
-    assert isinstance(loaded, str) or loaded == ["2024.1.3", "2024.2.1"]
+def test_versions_that_begin_with_a_year_are_dates_only_when_told(load):
+    assert column_of(load, "2025.1.1|2025.12.1") == ["2025.1.1", "2025.12.1"]
+    assert "only with --type v=date" in load.said
+    assert column_of(load, "2025.1.1|2025.12.1", "--type v=date") == ["2025-01-01", "2025-12-01"]
 
 
-@pytest.mark.known_issue("file-28")
-def test_a_column_of_night_shifts_is_no_times(load):
+def test_night_shifts_are_times_only_when_told(load):
     shifts = "2026-01-05 22:00-06:00|2026-01-06 23:00-07:00"
-    loaded = column_of(load, shifts)
-    assert isinstance(loaded, str) or loaded == shifts.split("|")
+    assert "line 2: column 'v' has \"2026-01-05 22:00-06:00\"" in column_of(load, shifts)
+    assert column_of(load, shifts, "--type v=str") == shifts.split("|")
+    assert [time.hour for time in column_of(load, shifts, "--type v=timestamp")] == [4, 6]
 
 
-def test_first_days_evening_times_and_prices_between_tabs_load(load):
-    assert column_of(load, "2025.1.1|2025.12.1") == ["2025-01-01", "2025-12-01"]
-    closes = column_of(load, "2026-01-05 16:00-05:00|2026-01-06 16:00-05:00")
-    assert [time.hour for time in closes] == [21, 21]
+@pytest.mark.parametrize(
+    "values, kind, numbers",
+    [
+        ("(1)|(2)", "int", [-1, -2]),
+        ("12.5|(1)|3.75", "float", [12.5, -1, 3.75]),
+        ("1|2-|3", "int", [1, -2, 3]),
+        ("+44|+1|+353", "int", [44, 1, 353]),
+        ("3E2|4E1", "float", [300, 40]),
+        ("4,7|5|6,20", "float", [4.7, 5, 6.2]),
+        ("101,102,103|205,310", "int", [101102103, 205310]),
+        ("22,443,993|25", "int", [22443993, 25]),
+    ],
+)
+def test_what_may_be_no_number_becomes_one_only_when_told(load, values, kind, numbers):
+    refusal = column_of(load, values)
+    assert ", line " in refusal and f"--type v={kind}" in refusal and "--type v=str" in refusal
+    assert column_of(load, values, "--type v=str") == values.split("|")
+    assert column_of(load, values, f"--type v={kind}") == numbers
+
+
+def test_prices_between_tabs_load(load):
     assert load("id\tv\tw\n1\t12,50\t1.5\n", "--key id") == [(1, 12.5, 1.5)]
 
 
@@ -293,16 +318,14 @@ def test_commas_beside_a_column_with_decimal_points_may_be_those_of_lists(load, 
     assert [row[1] for row in load(text.replace("2,10", "2,05"), "--key id")] == [1.3, 2, 2.05]
 
 
-@pytest.mark.known_issue("file-65")
-def test_lists_of_two_numbers_in_a_file_without_decimal_points(load):
-    loaded = load('id,v\n1,"1,3"\n2,2\n3,"2,10"\n', "--key id")
-    assert isinstance(loaded, str) or [value for _, value in loaded] == ["1,3", "2", "2,10"]
-
-
-@pytest.mark.known_issue("file-65")
-def test_lists_of_numbers_with_three_digits(load):
-    loaded = load('id,v\n1,"101,102,103"\n2,"205,310"\n', "--key id")
-    assert isinstance(loaded, str) or [value for _, value in loaded] == ["101,102,103", "205,310"]
+@pytest.mark.parametrize("delimiter", ",\t|")
+def test_what_shows_that_commas_are_no_lists(load, table, delimiter):
+    text = 'id;v;w\n1;"1,3";x\n2;2;y\n3;"2,4";z\n'.replace(";", delimiter)
+    assert "line 2: column 'v' has \"1,3\", which may be a list" in load(text, "--key id")
+    floats = table({"id": "int", "v": "float", "w": "str"}, "id")
+    beside = re.sub("[xyz]", '"2,05"', text)
+    for loaded in load(text, table=floats), load(beside, "--key id"):
+        assert [row[1] for row in loaded] == [1.3, 2, 2.4]
 
 
 def test_a_frame_of_namespaces_has_the_attributes_of_all():
@@ -320,9 +343,3 @@ def test_names_whose_digits_are_parted_otherwise_are_two_columns(load, table):
     answers = table({"id": "int", "Q1_11": "int?"}, "id")
     assert "no column 'q11_1'" in load("id,Q11.1\n1,5\n", table=answers)
     assert load("id,q1.11\n1,5\n", table=answers) == [(1, 5)]
-
-
-@pytest.mark.known_issue("file-66")
-def test_the_type_date_is_for_strings_in_json_too(load):
-    loaded = load('{"id": 1, "day": "31.01.2026"}', "--key id --type day=date")
-    assert isinstance(loaded, str) or loaded == [(1, "2026-01-31")]

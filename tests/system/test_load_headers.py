@@ -9,18 +9,23 @@ KEYLESS = "--line-column=line"
     "text, options, records",
     [
         ("a,b\nAnn,Paris,\nBob,Rome,\n", KEYLESS, [("Ann", "Paris"), ("Bob", "Rome")]),
-        (",city\nann,Bonn\nbob,Rome\n", KEYLESS, [("ann", "Bonn"), ("bob", "Rome")]),
+        (
+            ",city\nann,Bonn\nbob,Rome\n",
+            KEYLESS + " --header-line 1",
+            [("ann", "Bonn"), ("bob", "Rome")],
+        ),
         ("Report,\na,b\nAnn,Paris\n", KEYLESS, [("Ann", "Paris")]),
         ("Report\na,n\nAnn,5\n", KEYLESS, [("Ann", 5)]),
         ("Report, May\n\na;n\nAnn;5,5\nBob;6,5\n", KEYLESS, [("Ann", 5.5), ("Bob", 6.5)]),
-        (",Who,,Much\na,b,c,n\nx,y,z,5\n", KEYLESS, [("x", "y", "z", 5)]),
+        (",Who,,Much\na,b,c,n\nX,y,z,5\n", KEYLESS, [("X", "y", "z", 5)]),
+        ("Day,Shop,Sum\n2026-01-02,Inn,5\n", KEYLESS, [("2026-01-02", "Inn", 5)]),
         ("land,2025,2026\nDE,5,6\n", KEYLESS, [("DE", 5, 6)]),
         (
             'tags\nred\n""\nred;blue\n',
             KEYLESS + " --header-line 1",
             [("red",), ("",), ("red;blue",)],
         ),
-        ("Shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
+        ("shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
         ("Ann;12,50\nBob;7,25\n", "--key a --columns a,n", [("Ann", 12.5), ("Bob", 7.25)]),
         ("1\t12,50\n2\t7,25\n", "--key a --columns a,n", [(1, 12.5), (2, 7.25)]),
         ("sep=;\n1;12,50\n", "--key a --columns a,n", [(1, 12.5)]),
@@ -72,7 +77,7 @@ def test_the_header_and_delimiter_are_found(load, text, options, records):
             "line 3: this looks like a second",
         ),
         ("id,n\n1,5\nsku,count\n1,3\n", "--key id", "line 3: this looks like a second"),
-        ("shop,n\nInn,5\n\nclerk,age\nAnn,30\n", KEYLESS, "line 4: this looks like a second"),
+        ("shop,n\nInn,5\n\nClerk,Age\nAnn,30\n", KEYLESS, "line 4: this looks like a second"),
         (
             "id,2023,2024\nA,5,6\nid,2025,2026\nA,7,8\n",
             "--key id",
@@ -146,6 +151,12 @@ def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
         "A1,Not available\nB2,5\n",
         "Bob,absent,excused\nAnn,5,6\n",
         "Ann,Late\nBob,5\nCy,Late\n",
+        "Ann,Retired\nBob,5\nCy,6\n",
+        "ann,retired\nbob,5\ncy,6\n",
+        "Ann,Absent,Excused\nBob,5,6\n",
+        "Pending,Ann\n2026-01-02,Bob\n",
+        "Ann,Withheld\nBob,bob@example.org\n",
+        "Ann,1984,1990\nBob,5,6\n",
     ],
 )
 def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
@@ -154,10 +165,20 @@ def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):
     assert len(load(text, f"{KEYLESS} --columns {names} --second-header load")) == text.count("\n")
 
 
-@pytest.mark.known_issue("file-24")
-def test_a_first_record_that_is_written_like_a_header_is_not_lost(load):
-    loaded = load("Ann,Retired\nBob,5\nCy,6\n", KEYLESS)
-    assert isinstance(loaded, str) or len(loaded) == 3
+@pytest.mark.parametrize(
+    "titles, rows, options",
+    [
+        ("May,\nIn euros,\n", "May,\n", ""),
+        ("May,\nIn euros,\n", "In euros,\nIn euros,\n", ""),
+        ("Pub,4\n", "Pub,4\n", "--header-line 2"),
+    ],
+)
+def test_a_record_that_equals_a_title_may_end_a_joined_file(load, titles, rows, options):
+    text, options = f"{titles}shop,n\nInn,5\n{rows}shop,n\nBar,6\n", f"{KEYLESS} {options}"
+    for more in "", " --second-header skip":
+        assert "looks like the file's title again" in load(text, options + more)
+    assert len(load(text, options + " --second-header load")) == 2 + rows.count("\n")
+    assert len(load(text, options + " --second-header skip-titles")) == 2
 
 
 def test_a_title_that_no_header_follows_may_be_a_record(load):
@@ -242,7 +263,7 @@ def test_further_rows_of_a_header_are_neither_loaded_nor_dropped_unasked(load):
     assert "line 3: this looks like a third row" in load(text, "--key id --second-header skip")
     assert load(text, "--key id --second-header skip --totals 3") == [(1, 5, 6)]
     text = "Respondent,Colours,,Age\n,Red,Blue,Response\n101,Red,,young\n102,,Blue,old\n"
-    assert "line 2: this looks like a second header" in load(text, KEYLESS)
+    assert "line 2: this looks like a second header" in load(text, KEYLESS + " --header-line 1")
 
 
 @pytest.mark.parametrize(
@@ -302,7 +323,7 @@ def test_a_title_with_another_year_begins_another_table(load, padding):
         ("Date:,2026-01-31\nshop,n\nInn,5\nBar,6\nshop,n\nPub,7\n", "", 3),
         ("shop,mail\n\nInn,a@example.org\n\nBar,\n\n", "", 2),
         (",shop,city\n0,inn,rome\n1,bar,nice\n", KEYLESS, 2),
-        ("Shop,Amount\nInn,5\n", KEYLESS, 1),
+        ("Shop,Amount\nInn,5\n", KEYLESS + " --header-line 1", 1),
         ("id,age\nk0,unknown\nk1,43\n", KEYLESS, 2),
         ("ID,amount\nA1,5\n", KEYLESS, 1),
         ('"shop","a",b\n"Inn","x","y"\n"shop","a","b"\n"Bar","x","y"\n', "", 2),
@@ -324,6 +345,7 @@ def test_a_header_in_quotes_below_an_export_is_no_record(load):
         ("Page views 2025", "Page views 2026"),
         ("Page 1 Account 7", "Page 2 Account 8"),
         ("Sales", "Sales (2026)"),
+        ("Sales", "Sales (North)"),
     ],
 )
 def test_only_the_number_of_a_page_may_differ_in_a_title(load, first, later):

@@ -114,11 +114,11 @@ void BareTotalsFinder::add_up(const Terms& terms, Sums& sums) {
   }
 }
 
-// One text of its own may be an unknown word for a total.
+// A row with a text of its own, such as "payout", is a record.
 void BareTotalsFinder::weigh(Case& side, const Terms& total, const Texts& texts, const Gap& gap,
                              const std::vector<uint64_t>& at) {
   const auto is_its_own = [&](size_t text) { return !gap.group_texts.contains(text); };
-  if (std::ranges::count_if(texts, is_its_own) > 1) return void(++side.misses);
+  if (std::ranges::any_of(texts, is_its_own)) return void(++side.misses);
   side.weigh(total, gap.group, at);
 }
 

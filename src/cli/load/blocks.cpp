@@ -15,10 +15,14 @@ class RowEnds {
   RowEnds(TextFormat format, const Dialect& dialect)
       : in_array_(format == TextFormat::kJsonArray),
         quoting_(format == TextFormat::kDelimited && dialect.quoting),
+        escapes_(dialect.escapes),
         newline_(dialect.newline) {}
 
   // Moves past the next row's end. False if the text has no more.
-  bool next(std::string_view text) { return in_array_ ? next_record(text) : next_row(text); }
+  bool next(std::string_view text) {
+    if (in_array_) return next_record(text);
+    return escapes_ == Escapes::kNone ? next_row(text) : next_escaped_row(text);
+  }
 
   size_t position() const { return at_; }
   uint64_t take_lines() { return std::exchange(lines_, 0); }
@@ -43,6 +47,21 @@ class RowEnds {
     return false;
   }
 
+  bool next_escaped_row(std::string_view text) {
+    while (at_ < text.size()) {
+      const char c = text[at_++];
+      lines_ += c == newline_ ? 1 : 0;
+      if (escaped_) {
+        escaped_ = c == '\r' && text.substr(at_).starts_with('\n');
+        continue;
+      }
+      escaped_ = c == '\\' && (quoted_ || escapes_ == Escapes::kAll);
+      quoted_ ^= quoting_ && c == '"';
+      if (c == newline_ && !quoted_) return true;
+    }
+    return false;
+  }
+
   bool next_record(std::string_view text) {
     while (at_ < text.size()) {
       const char c = text[at_++];
@@ -60,6 +79,7 @@ class RowEnds {
 
   bool in_array_;
   bool quoting_;
+  Escapes escapes_;
   char newline_;
   size_t at_ = 0;
   size_t quote_ = 0;  // Those before it have been counted.

@@ -55,9 +55,28 @@ class CsvReader {
   CsvReader(const CsvReader&) = delete;
   ~CsvReader() { csv_free(&parser_); }
 
-  bool in_row() const { return in_row_; }
+  bool in_row() const { return in_row_ || !masked_.empty(); }
 
   void read(std::string_view line, uint64_t number) {
+    if (dialect_.escapes == Escapes::kNone) return read_plain(line, number);
+    if (masked_.empty()) masked_line_ = number;
+    if (!mask_escapes(line, dialect_.escapes, in_row_, masked_)) read_masked();
+  }
+
+  void finish() {
+    if (!masked_.empty()) read_masked();
+    at_line_end_ = true;
+    const int status = csv_fini(&parser_, on_field, on_row, this);
+    if (failure_) std::rethrow_exception(failure_);
+    if (status == 0) return;
+    throw quote_fault(row_line_, "the file ends inside a quoted field",
+                      "if its quotes are plain text, say --quotes none");
+  }
+
+ private:
+  void read_masked() { read_plain(std::exchange(masked_, {}), masked_line_); }
+
+  void read_plain(std::string_view line, uint64_t number) {
     if (!dialect_.exported.empty()) find_quoted_fields(line);
     if (!in_row_) {
       row_line_ = number;
@@ -67,12 +86,14 @@ class CsvReader {
         line.remove_prefix(1);
       }
       if (split_plain(without_end(line))) return emit();
-      first_text_ = line;
+      first_delimiters_ = delimiters_in(line);
       spanned_ = spanned_like_rows_ = 0;
+      has_escaped_quote_ = false;
     } else if (dialect_.width > 0 && line.find_first_not_of(kLineEnds) != line.npos) {
       ++spanned_;
       spanned_like_rows_ += looks_like_row(line) ? 1 : 0;
     }
+    has_escaped_quote_ |= line.find("\\\"") != line.npos;
     line = without_formula_marks(line);
     in_row_ = true;
     const std::string_view text = without_end(line);
@@ -82,24 +103,22 @@ class CsvReader {
     parse(line.substr(text.size()), number);
   }
 
-  void finish() {
-    at_line_end_ = true;
-    const int status = csv_fini(&parser_, on_field, on_row, this);
-    if (failure_) std::rethrow_exception(failure_);
-    if (status == 0) return;
-    throw LineError(row_line_,
-                    "the file ends inside a quoted field; if its quotes are plain text, say "
-                    "--quotes none");
+  // Any other advice would have the backslashes stored.
+  LineError quote_fault(uint64_t line, std::string_view cause, std::string_view advice) const {
+    constexpr std::string_view kForEscapes =
+        "if \\\" stands for a quote, say --escapes quoted for a file of Spark, or --escapes all "
+        "for "
+        "one of MySQL; otherwise ";
+    return {line, fmt::format("{}; {}{}", cause, has_escaped_quote_ ? kForEscapes : "", advice)};
   }
 
- private:
   void parse(std::string_view text, uint64_t number) {
     const size_t parsed = csv_parse(&parser_, text.data(), text.size(), on_field, on_row, this);
     if (failure_) std::rethrow_exception(failure_);
     if (parsed == text.size()) return;
-    throw LineError(number, fmt::format("field {} has a stray quote; quote the whole field, and "
-                                        "double the quotes inside it, or say --quotes none",
-                                        ends_.size() + 1));
+    throw quote_fault(
+        number, fmt::format("field {} has a stray quote", ends_.size() + 1),
+        "quote the whole field, and double the quotes inside it, or say --quotes none");
   }
 
   // The library does not tell.
@@ -165,11 +184,11 @@ class CsvReader {
   // Two stray quotes make one well-formed field of all the rows between them. Text seldom has a
   // row's worth of tabs, but one of its lines may have as many commas by chance.
   void check_span() const {
-    if (spanned_like_rows_ == 0 || delimiters_in(first_text_) + 1 < dialect_.width) return;
+    if (spanned_like_rows_ == 0 || first_delimiters_ + 1 < dialect_.width) return;
     if (dialect_.delimiter != '\t' && spanned_like_rows_ < spanned_) return;
-    throw LineError(row_line_,
-                    "a quote opens a field that takes in the next lines, though they look like "
-                    "rows; say --quotes none if quotes are plain text, or --quotes standard");
+    throw quote_fault(
+        row_line_, "a quote opens a field that takes in the next lines, though they look like rows",
+        "say --quotes none if quotes are plain text, or --quotes standard");
   }
 
   // Spreadsheets read ="0012" as the text 0012, so exporters write that to keep leading zeros.
@@ -217,6 +236,10 @@ class CsvReader {
   }
 
   void emit() {
+    if (dialect_.escapes != Escapes::kNone) {
+      unmasked_.resize(fields_.size());
+      std::ranges::transform(fields_, unmasked_, fields_.begin(), unmask_escapes);
+    }
     // Programs write "" for a row of one empty field, so that it is not taken for a blank line.
     const bool exported = is_as_exported();
     const bool blank = !exported && std::ranges::all_of(fields_, is_blank) &&
@@ -242,9 +265,13 @@ class CsvReader {
   bool at_line_end_ = false;
   bool quoted_ = false;  // Some field of the row.
   bool after_blank_ = false;
-  std::string_view first_text_;  // The row's first line.
-  size_t spanned_ = 0;           // Its other lines.
+  bool has_escaped_quote_ = false;  // The row has \", which was not read as one.
+  size_t first_delimiters_ = 0;     // In the row's first line.
+  size_t spanned_ = 0;              // Its other lines.
   size_t spanned_like_rows_ = 0;
+  std::string masked_;        // Lines whose ends are escaped,
+  uint64_t masked_line_ = 0;  // and the first one's number.
+  std::vector<std::string> unmasked_;
   std::string line_;
   std::string text_;
   std::vector<size_t> ends_;

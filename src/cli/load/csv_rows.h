@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cli/load/escapes.h"
 
 namespace chunkwise {
 
@@ -17,6 +18,7 @@ struct Dialect {
   char newline = '\n';
   bool padded = false;  // Spaces after a delimiter are not data.
   bool quoting = true;  // Otherwise quotes are data.
+  Escapes escapes = Escapes::kNone;
   bool one_column = false;
   // Its columns, if it is by `export`, which quotes all text and nothing else.
   std::vector<std::string> exported;

@@ -33,7 +33,7 @@ class MomentReader {
     // 31.12.9999 and 1/1/0001 stand for an open end.
     const bool is_open_end = year_ == 1 || year_ == 9999 || absl::GetYearDay(date) == 1 ||
                              absl::GetYearDay(date + 1) == 1;
-    moment_.odd_year = !is_open_end && (year_ < kFirstUsualYear || year_ > kLastUsualYear);
+    moment_.may_be_code |= !is_open_end && (year_ < kFirstUsualYear || year_ > kLastUsualYear);
     if (text_.empty()) return moment_;
     take(',');
     moment_.has_time = true;
@@ -97,6 +97,7 @@ class MomentReader {
     if (mark == ' ' || take_number(month_, 2) == 0 || !take(mark)) return false;
     if (digits == 4) {
       moment_.year_first = true;
+      moment_.may_be_code = mark == '.';
       year_ = day_;
       return take_number(day_, 2) > 0;
     }
@@ -118,7 +119,6 @@ class MomentReader {
       if (hour < 1 || hour > 12) return false;
       hour = hour % 12 + (morning ? 0 : 12);
     }
-    minute_of_day_ = hour * 60 + minute;
     moment_.microseconds += ((hour * 60 + minute) * 60 + second) * kMicrosecondsPerSecond;
     return hour < 24 && minute < 60 && second < 60;
   }
@@ -149,7 +149,7 @@ class MomentReader {
     const bool is_like_a_time = sign < 0 && !is_for_programs_ && text_.starts_with(':');
     if ((take(':') || !text_.empty()) && take_number(minutes, 2) != 2) return false;
     if (is_like_a_time && hours * 60 + minutes > kWesternmostMinutes) return false;
-    moment_.may_be_span = is_like_a_time && hours * 60 + minutes > minute_of_day_;
+    moment_.may_be_span = is_like_a_time;
     moment_.offset_minutes = sign * (hours * 60 + minutes);
     moment_.microseconds -= kMicrosecondsPerSecond * *moment_.offset_minutes * 60;
     return hours < 24 && minutes < 60;
@@ -160,7 +160,6 @@ class MomentReader {
   int year_ = 0;
   int month_ = 0;
   int day_ = 0;
-  int minute_of_day_ = 0;
   bool is_for_programs_ = false;  // It has a T or seconds.
 };
 

@@ -200,14 +200,12 @@ bool is_data(std::string_view field) {
          among(fold_name(field), {"true", "false", "yes", "no"});
 }
 
-bool is_lower_case(std::string_view field) {
-  return std::ranges::any_of(field, absl::ascii_islower) &&
-         std::ranges::none_of(field, absl::ascii_isupper);
+bool has_capital(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_isupper);
 }
 
-bool is_capitalised(std::string_view field) {
-  field = trim(field);
-  return field.size() > 1 && absl::ascii_isupper(field[0]) && !absl::ascii_isupper(field[1]);
+bool is_lower_case(std::string_view field) {
+  return std::ranges::any_of(field, absl::ascii_islower) && !has_capital(field);
 }
 
 // pandas writes no name above the numbers of its rows.
@@ -224,57 +222,41 @@ bool says_there_is_no_value(std::string_view field) {
                 "unbekannt", "inconnu", "desconocido", "onbekend"});
 }
 
-// Whether its words above numbers may stand for numbers, as in "Ann,absent" above "Bob,5". A name
-// comes once, and is written like the other names.
-bool has_words_for_values(const Candidate& header) {
-  const std::vector<std::string>& fields = header.row->fields;
-  bool has_proper_names = false;
-  bool has_other_case = false;
-  bool names_numbers = false;
-  for (size_t place = 0; place < header.width; ++place) {
-    const std::string& field = fields[place];
-    if (!is_word(field)) continue;
-    if (!header.column_is(place, is_value)) {
-      const bool is_alike = is_capitalised(field) && header.column_is(place, is_capitalised);
-      (is_alike ? has_proper_names : has_other_case) = true;
+// Whether the header's field is unlike all those below it. Repeats of the header do not count.
+bool differs_from_column(const Candidate& header, size_t place, bool (*is_such)(std::string_view)) {
+  bool any = false;
+  for (const SampledRow& row : header.below) {
+    if (place >= row.fields.size() || is_absent(row.fields[place]) ||
+        row.fields == header.row->fields || repeats_a_title(row, header.above)) {
       continue;
     }
-    const auto has_it_too = [&](const SampledRow& row) {
-      return place < row.fields.size() && row.fields[place] == field && row.fields[0] != fields[0];
-    };
-    if (std::ranges::any_of(header.below, has_it_too)) return true;
-    has_other_case |= !is_lower_case(field);
-    names_numbers |= !says_there_is_no_value(field);
+    if (is_such(row.fields[place]) == is_such(header.row->fields[place])) return false;
+    any = true;
   }
-  return !names_numbers || (has_proper_names && !has_other_case);
+  return any;
 }
 
-// Where no name shows the header, it must differ from the rows below, or it may be one of them.
+// Where no name shows the header, it may be the first record. A record can have words for its
+// numbers, as "Ann,Absent,Excused" has, but is then like the others in what it begins with. So a
+// header must differ from the rows below in two columns, and in the first or by its lower case.
 bool may_be_a_record(const Candidate& header) {
   if (has_a_records_value(header)) return true;
-  const std::vector<std::string> fields = filled_fields(*header.row);
-  const bool has_years = std::ranges::count_if(fields, is_value) > 1 && !header.below.empty() &&
-                         std::ranges::count_if(header.below[0].fields, is_value) > 1;
-  if (has_years || has_index_of_pandas(header)) return false;
-  if (header.stands_out(*header.row)) return has_words_for_values(header);
-  const bool is_in_lower_case = std::ranges::all_of(fields, is_lower_case);
+  if (has_index_of_pandas(header)) return false;
+  const std::vector<std::string>& fields = header.row->fields;
+  const bool is_in_lower_case = std::ranges::none_of(fields, has_capital);
+  size_t differences = 0;
+  bool is_no_odd_value = false;
   for (size_t place = 0; place < header.width; ++place) {
-    const std::string& field = header.row->fields[place];
-    if (!is_word(field)) continue;
-    const auto is_all = [&](auto is_such) {
-      const auto lacks_it = [&](const SampledRow& row) {
-        return place >= row.fields.size() || is_absent(row.fields[place]) ||
-               trim(row.fields[place]) == trim(field);
-      };
-      return !std::ranges::all_of(header.below, lacks_it) &&
-             std::ranges::all_of(header.below, [&](const SampledRow& row) {
-               return lacks_it(row) || is_such(row.fields[place]);
-             });
-    };
-    if (!is_data(field) && is_all(is_data)) return false;
-    if (is_in_lower_case && is_all(std::not_fn(is_lower_case))) return false;
+    const std::string& field = fields[place];
+    if (is_absent(field) || says_there_is_no_value(field)) continue;
+    const bool by_case = !header.column_is(place, is_value) && (is_in_lower_case || place == 0) &&
+                         is_lower_case(field) && differs_from_column(header, place, is_lower_case);
+    const bool by_kind = header.column_is(place, is_value) ||
+                         (!is_data(field) && differs_from_column(header, place, is_data));
+    differences += by_case || by_kind ? 1 : 0;
+    is_no_odd_value |= by_case || (by_kind && place == 0);
   }
-  return true;
+  return !is_no_odd_value || differences < std::min<size_t>(header.width, 2);
 }
 
 // A header that nothing marks as one must be the first row, or be set apart from its titles.
@@ -332,8 +314,12 @@ class HeaderFinder {
       : start_(start), key_(key), names_(names), options_(options) {
     const bool quoting = options.quotes != "none";
     const char newline = find_newline(start, quoting);
+    const Escapes escapes = options.escapes == "all"                 ? Escapes::kAll
+                            : options.escapes == "quoted" && quoting ? Escapes::kQuoted
+                                                                     : Escapes::kNone;
     for (const char delimiter : delimiters_to_try(start, options)) {
-      add_candidates({.delimiter = delimiter, .newline = newline, .quoting = quoting});
+      add_candidates(
+          {.delimiter = delimiter, .newline = newline, .quoting = quoting, .escapes = escapes});
     }
     std::ranges::sort(all_, {}, [](const Candidate& each) {
       return std::pair(each.row->line, kDelimiters.find(each.dialect.delimiter));
@@ -528,7 +514,8 @@ class HeaderFinder {
                        !is_in_lower_case(best.below[0]));
     header.first_rows.assign(best.below.begin(), best.below.end());
     header.dialect.one_column = best.width == 1;
-    if (options_.quotes.empty() && best.width > 1 && !has_quoted_names(header)) {
+    if (options_.quotes.empty() && options_.escapes != "quoted" && best.width > 1 &&
+        !has_quoted_names(header)) {
       header.dialect.width = best.width;
     }
     return header;
@@ -556,7 +543,8 @@ class HeaderFinder {
 Header find_header(std::string_view start, const std::vector<std::string>& key,
                    const ColumnNames& names, const LoadOptions& options) {
   const bool is_as_usual = options.columns.empty() && options.header_line <= 1 &&
-                           options.quotes != "none" && among(options.delimiter, {"", ","});
+                           options.quotes != "none" && among(options.escapes, {"", "none"}) &&
+                           among(options.delimiter, {"", ","});
   if (const auto header = header_of_export(start);
       header && is_as_usual && (key.empty() || names_all(header->fields, key))) {
     return *header;

@@ -180,8 +180,9 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
     note(column.phone ? column.phone : column.many_groups, ", which may be a code or an address");
   } else if (!not_date && column.short_year) {
     note(column.short_year, ", which is a date only with --dates dmy or --dates mdy");
-  } else if (!not_date && column.odd_year) {
-    note(column.odd_year, ", which may be a code");
+  } else if (!not_date && column.date_code) {
+    note(column.date_code,
+         fmt::format(", which may be a code, and is a date only with --type {}=date", column.name));
   } else if (not_number && is_rare(not_number)) {
     note(not_number, ", which is not a number like the others");
   } else if (not_date && is_rare(not_date)) {
@@ -191,7 +192,7 @@ void Inference::note_near_miss(const SurveyedFile& file, const ColumnSurvey& col
 
 bool Inference::holds_dates(const ColumnSurvey& column) const {
   if (column.values == 0 || (column.short_year && options_.dates.empty())) return false;
-  if (!column.has_time && 2 * column.odd_year.count > column.values) return false;
+  if (!column.has_time && column.date_code) return false;
   return column.fits(kDayFirst) || column.fits(kMonthFirst);
 }
 

@@ -19,8 +19,9 @@ struct Spelling {
   bool is_date = false;  // A str that is to be written as 2026-01-31.
   // The user lets values be cut to microseconds or rounded, which RecordBuilder would refuse.
   bool may_round = false;
+  bool is_json = false;  // Then a string may be a date or a time.
 
-  // Rewrites a cell of delimited text as RecordBuilder reads it, or leaves it for that to refuse.
+  // Rewrites a cell as RecordBuilder reads it, or leaves it for that to refuse.
   void apply(Cell& cell, Bytes& scratch) const;
 };
 
@@ -57,6 +58,8 @@ class Inference {
   DateOrder date_order(const SurveyedFile& file, const ColumnSurvey& column) const;
   void check_folders(const SurveyedFile& file, const Schema& schema) const;
   void check_numbers(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type);
+  void check_lists(const SurveyedFile& file, const ColumnSurvey& column, const Spelling& spelling);
+  void check_escapes(const SurveyedFile& file, const ColumnSurvey& column) const;
   void check_times(const SurveyedFile& file, const ColumnSurvey& column);
   void check_short_years(const SurveyedFile& file, const ColumnSurvey& column) const;
   bool rewrites_dates(const std::string& name);

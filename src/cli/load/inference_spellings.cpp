@@ -83,9 +83,9 @@ std::string_view as_bool(std::string_view text) {
 void Spelling::apply(Cell& cell, Bytes& scratch) const {
   if (may_round && cell.kind == Cell::Kind::kNumber && type == ColumnType::kFloat)
     cell.kind = Cell::Kind::kBare;
-  if (may_round && cell.kind == Cell::Kind::kString && type == ColumnType::kTimestamp) {
-    const auto moment = read_moment(cell.text, order);
-    if (moment && moment->year_first && moment->cut_short) cell.kind = Cell::Kind::kBare;
+  if (cell.kind == Cell::Kind::kString && (is_date || type == ColumnType::kTimestamp) &&
+      (is_json || may_round) && read_moment(cell.text, order)) {
+    cell.kind = Cell::Kind::kBare;
   }
   if (cell.kind != Cell::Kind::kBare || (type == ColumnType::kStr && !is_date)) return;
   const std::string_view text = cell.text = trim(cell.text);
@@ -238,6 +238,16 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
                    "take it for a number");
     }
   }
+  if (const ColumnSurvey all = merged(parts_of(files_, column.name)); column.fits(kText)) {
+    if (!all.has_late_amount) {
+      ask_for_type(file, column, column.late_minus, type, "which may be a footnote or a grade",
+                   "take it for a negative number");
+    }
+    if (!stored_ && all.tagged.count == all.values) {
+      ask_for_type(file, column, column.tagged, type, "which may be a code",
+                   "take it for a number");
+    }
+  }
   const Example* code = is_grouped_code(file, column) ? &column.many_groups : code_in(column);
   if (code == nullptr) return;
   ask_for_type(file, column, *code, type,
@@ -245,10 +255,48 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
                "take it for a number");
 }
 
+// "1,3" and "101,102,103" are lists as well as numbers, unless the column has one such as "2,05".
+void Inference::check_lists(const SurveyedFile& file, const ColumnSurvey& column,
+                            const Spelling& spelling) {
+  const ColumnSurvey all = merged(parts_of(files_, column.name));
+  if (all.has_no_list || !options_.decimal_mark.empty()) return;
+  if (spelling.decimal_mark == '.') {
+    if (stored_) return;
+    return ask_for_type(file, column, column.list, spelling.type, "which may be a list",
+                        "take its commas for marks of thousands");
+  }
+  const char delimiter = file.rows.header().dialect.delimiter;
+  const bool has_points = shows_mark(file, kPoint);
+  const auto shows_commas = [](const ColumnSurvey& other) {
+    return other.has_no_list && other.has_comma && other.fits(kComma) && !other.fits(kPoint);
+  };
+  // Semicolons between fields are how a file says that its commas are decimal marks.
+  const bool has_commas =
+      !has_points && (delimiter == ';' || std::ranges::any_of(file.survey.columns, shows_commas));
+  // Numbers are written with as many decimals each, or with no zero at their ends.
+  const bool is_even = all.list_widths.count() == 1 || !all.has_padded_list;
+  const bool has_cents = all.list_widths.count() == 1 && all.list_widths[2] && delimiter != ',';
+  if (stored_ ? !has_points || delimiter != ',' : has_cents || (has_commas && is_even)) return;
+  ask_for_type(file, column, column.list, spelling.type, "which may be a list",
+               "take its comma for a decimal mark");
+}
+
+// A file that has \N for NULL may have other escapes too, and both would stay in its text.
+void Inference::check_escapes(const SurveyedFile& file, const ColumnSurvey& column) const {
+  const Example& seen = column.null_escape ? column.null_escape : column.backslash;
+  const auto has_null = [](const ColumnSurvey& any) { return bool(any.null_escape); };
+  if (!seen || !options_.escapes.empty() || std::ranges::none_of(file.survey.columns, has_null))
+    return;
+  throw fault(
+      file, column, seen,
+      ", and the file may have backslashes as MySQL writes them; say --escapes all to read "
+      "\\N as None and \\\\ as one backslash, or --escapes none to keep the text as written");
+}
+
 void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column) {
   ask_for_type(file, column, column.fine_time, ColumnType::kTimestamp,
                "and a timestamp keeps no digits below a microsecond", "drop them");
-  if (2 * column.span.count > column.values) {
+  if (column.span.count + column.without_zone.count >= column.values) {
     ask_for_type(file, column, column.span, ColumnType::kTimestamp, "which may be a span of time",
                  "take its end for an offset from UTC");
   }
@@ -293,6 +341,9 @@ bool Inference::rewrites_dates(const std::string& name) {
   const std::vector<std::string> stored = stored_ ? stored_(name) : std::vector<std::string>();
   const auto stored_values = std::ranges::count_if(stored, std::not_fn(is_absent));
   const bool stores_dates = 2 * std::ranges::count_if(stored, is_stored_date) > stored_values;
+  // JSON says that these are strings, and the table has them as such.
+  const auto is_json = [](auto part) { return part.first->survey.is_json; };
+  if (stored_values > 0 && !stores_dates && std::ranges::all_of(parts, is_json)) return false;
   const auto ask = [&](auto part, const Example& seen, std::string_view cause) {
     const bool lacks_order = part.second->short_year && options_.dates.empty();
     return fault(*part.first, *part.second, seen,
@@ -317,12 +368,12 @@ bool Inference::rewrites_dates(const std::string& name) {
                             "to keep them as written",
                             name));
   }
-  if (!column.short_year) throw ask(*odd, column.odd_year, "which may be a code");
+  if (!column.short_year) throw ask(*odd, column.date_code, "which may be a code");
   throw ask(*odd, column.short_year, "whose year has two digits");
 }
 
 Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type) {
-  Spelling spelling{column.name, type};
+  Spelling spelling{.column = column.name, .type = type, .is_json = file.survey.is_json};
   const auto note = [&](std::string_view remark) {
     notes_.push_back(
         fmt::format("{}: column '{}' {}", file.rows.path().string(), column.name, remark));
@@ -330,17 +381,13 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
   if (is_number(type)) {
     spelling.decimal_mark = decimal_mark(file, column);
     check_numbers(file, column, type);
-    if (spelling.decimal_mark == ',' && options_.decimal_mark.empty() && !column.has_no_list &&
-        file.rows.header().dialect.delimiter == ',' && shows_mark(file, kPoint)) {
-      ask_for_type(file, column, column.list, type,
-                   "which may be a list, since another column has decimal points",
-                   "take its comma for a decimal mark");
-    }
+    check_lists(file, column, spelling);
     spelling.may_round = type == ColumnType::kFloat && column.long_number;
     if (spelling.decimal_mark == ',' && column.has_comma) note("has decimal commas");
     if (!column.currencies.empty()) note(fmt::format("is in {}", *column.currencies.begin()));
   }
   if (type == ColumnType::kStr) {
+    check_escapes(file, column);
     if (!rewrites_dates_.contains(column.name)) {
       rewrites_dates_[column.name] = rewrites_dates(column.name);
     }

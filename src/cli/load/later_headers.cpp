@@ -172,11 +172,16 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above, Findings& findin
     check_title_of_repeat(std::exchange(above, {}), findings);
     return true;
   }
-  if (is_a_title_again(up_to_last_filled(row.fields))) {
+  const auto is_repeated =
+      std::bind_front(&LaterHeaders::repeats, this, up_to_last_filled(row.fields));
+  if (const auto& titles = header_.titles; std::ranges::any_of(titles, is_repeated)) {
     ++above.rows_since;
+    const size_t next = above.titles++;
+    above.is_out_of_order |=
+        next >= titles.size() || titles[next].is_like_a_record || !is_repeated(titles[next]);
     if (skips_titles_ || !could_be_a_record(row.fields)) return true;
     if (loads_all_) return false;
-    if (above.titles++ == 0) above.title_line = row.line;
+    if (above.title_line == 0) above.title_line = row.line;
     return true;
   }
   const auto second = std::ranges::find(second_lines_, row.line);
@@ -204,8 +209,8 @@ bool LaterHeaders::is_left_out(const CsvRow& row, Above& above, Findings& findin
 }
 
 void LaterHeaders::check_title_of_repeat(const Above& above, Findings& findings) const {
-  if (above.titles > header_.titles.size()) refuse_lone_title(above);
   if (above.shaped_line == 0 || above.rows_since >= std::max<size_t>(header_.titles.size(), 1)) {
+    if (above.is_out_of_order || above.titles != header_.titles.size()) refuse_lone_title(above);
     findings.shows_no_titles |= above.rows_since > 0;
     return;
   }
@@ -215,6 +220,8 @@ void LaterHeaders::check_title_of_repeat(const Above& above, Findings& findings)
 
 void LaterHeaders::note_shape(const CsvRow& row, Above& above, Findings& findings) const {
   const Fields filled = up_to_last_filled(row.fields);
+  above.titles = 0;
+  above.is_out_of_order = above.title_line != 0;
   if (!has_shape_of_title(filled) || is_like_the_first_records(row)) {
     refuse_lone_title(above);
     findings.shows_no_titles |= above.shaped_line != 0 && above.is_like_a_record;
@@ -287,24 +294,22 @@ void LaterHeaders::finish(const Above& above, std::set<uint64_t> named) {
 void LaterHeaders::refuse_lone_title(const Above& above) {
   if (above.title_line == 0) return;
   throw LineError(above.title_line,
-                  "this looks like the file's title again, but no header follows it; say "
+                  "this looks like the file's title again, but may be a record; say "
                   "--second-header skip-titles to leave such rows out, or --second-header load if "
                   "they are records");
 }
 
-bool LaterHeaders::is_a_title_again(Fields filled) const {
-  return std::ranges::any_of(header_.titles, [&](const Title& title) {
-    if (title.fields.size() != filled.size()) return false;
-    if (std::ranges::equal(filled, title.fields, {}, bare, bare)) return true;
-    if (title.is_like_a_record || header_.fields.size() < 2) return false;
-    // As in "Sales (continued)".
-    if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) {
-      const std::string_view added = bare(filled[0]).substr(title.fields[0].size());
-      const std::string_view words(added.begin(), std::ranges::find_if(added, is_digit));
-      return words == added || announces_a_page(words);
-    }
-    return differ_in_page(filled, title.fields);
-  });
+bool LaterHeaders::repeats(Fields filled, const Title& title) const {
+  if (title.fields.size() != filled.size()) return false;
+  if (std::ranges::equal(filled, title.fields, {}, bare, bare)) return true;
+  if (title.is_like_a_record || header_.fields.size() < 2) return false;
+  // "Sales (continued)" is the same table, and "Sales (North)" another.
+  if (filled.size() == 1 && bare(filled[0]).starts_with(title.fields[0] + " (")) {
+    const std::string_view added = bare(filled[0]).substr(title.fields[0].size());
+    return among(fold_name(added), {"continued", "cont", "contd", "fortsetzung", "suite"}) ||
+           announces_a_page({added.begin(), std::ranges::find_if(added, is_digit)});
+  }
+  return differ_in_page(filled, title.fields);
 }
 
 // It has one field, or gaps, words and numbers where a title has them.

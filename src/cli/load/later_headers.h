@@ -16,7 +16,8 @@ class LaterHeaders {
   // What the rows just above were, for one reading of a block.
   struct Above {
     uint64_t title_line = 0;        // Of a title that is one only if the header follows it.
-    size_t titles = 0;              // How many such there are.
+    size_t titles = 0;              // Repeated ones, since the last record.
+    bool is_out_of_order = false;   // They are not the file's first titles, one by one.
     uint64_t shaped_line = 0;       // Of a row that was kept, though it has the shape of a title.
     bool is_like_a_record = false;  // It has that shape too, and is not set apart.
     size_t rows_since = 0;          // After that.
@@ -53,7 +54,7 @@ class LaterHeaders {
   void note_remark(const CsvRow& row, Above& above) const;
   bool is_quoted_header(Fields fields) const;
   bool is_repeat(Fields fields) const;
-  bool is_a_title_again(Fields filled) const;
+  bool repeats(Fields filled, const Title& title) const;
   bool has_shape_of_title(Fields filled) const;
   bool could_be_a_record(Fields fields) const;
   bool is_like_the_first_records(const CsvRow& row) const;

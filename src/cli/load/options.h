@@ -22,7 +22,8 @@ struct LoadOptions {
   std::vector<std::string> columns;  // For files without a header.
   uint64_t header_line = 0;
   std::string delimiter;
-  std::string quotes;  // "standard" or "none".
+  std::string quotes;   // "standard" or "none".
+  std::string escapes;  // "none", "quoted" or "all".
   std::string encoding;
   std::string decimal_mark;             // "point" or "comma".
   std::string dates;                    // "dmy" or "mdy".

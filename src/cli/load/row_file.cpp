@@ -98,7 +98,9 @@ void RowFile::read_blocks(BlockSize size, const std::function<bool(TextBlock)>& 
 }
 
 Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& key) const {
-  Survey survey{.lines = block.lines, .bytes = block.text.size()};
+  Survey survey{.lines = block.lines,
+                .bytes = block.text.size(),
+                .is_json = format_ != TextFormat::kDelimited};
   if (block.first_line == header_.first_line) survey.lines += header_.first_line - 1;
   std::ranges::transform(key, std::back_inserter(survey.key), fold_name);
   const LineSink add = [&](std::span<Cell> row, uint64_t line) { survey.add(row, line); };
@@ -389,8 +391,11 @@ std::function<void(const CsvRow&)> RowFile::cells_for(const LineSink& sink) cons
       if (columns_[i].empty()) continue;
       const bool may_be_marked = fields[i].starts_with('=') && header_.dialect.quoting;
       const auto text = may_be_marked ? marked_text(fields[i], scratch[i]) : std::nullopt;
-      const bool is_text = text || (row.is_exported() && row.quoted[i] != 0);
-      cells.push_back({columns_[i], is_text ? Cell::Kind::kString : Cell::Kind::kBare,
+      // Where NULL has a mark, an empty field is the empty string.
+      const bool is_text = text || (row.is_exported() && row.quoted[i] != 0) ||
+                           (fields[i].empty() && header_.dialect.escapes == Escapes::kAll);
+      const Cell::Kind kind = is_text ? Cell::Kind::kString : Cell::Kind::kBare;
+      cells.push_back({columns_[i], fields[i].data() == kNullField ? Cell::Kind::kNull : kind,
                        text.value_or(fields[i])});
     }
     sink(cells, row.line);

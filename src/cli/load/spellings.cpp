@@ -29,13 +29,15 @@ bool is_dash_for_cents(std::string_view fraction) {
   return among(fraction, {"-", "--", "\u2013", "\u2014"});
 }
 
-bool take_minus(std::string_view& text) {
+bool take_minus(std::string_view& text, Number& number) {
   if (take_prefix(text, "-") || take_prefix(text, "\u2212")) return true;
-  if (!is_dash_for_cents(text.substr(text.find_last_of(".,") + 1)) && take_suffix(text, "-"))
-    return true;
-  if (text.size() < 2 || text.front() != '(' || text.back() != ')') return false;
-  text = text.substr(1, text.size() - 2);
-  return true;
+  if (text.size() > 1 && text.front() == '(' && text.back() == ')') {
+    text = text.substr(1, text.size() - 2);
+    number.has_late_minus = true;
+  } else if (!is_dash_for_cents(text.substr(text.find_last_of(".,") + 1))) {
+    number.has_late_minus = take_suffix(text, "-");
+  }
+  return number.has_late_minus;
 }
 
 std::string_view take_currency(std::string_view& text) {
@@ -114,7 +116,7 @@ std::optional<Number> read_number(std::string_view text, char decimal_mark, std:
   bool negative = false;
   const auto take_sign = [&] {
     number.has_plus = take_prefix(text, "+");
-    negative = !number.has_plus && take_minus(text);
+    negative = !number.has_plus && take_minus(text, number);
     return negative || number.has_plus;
   };
   const bool has_sign = take_sign();

@@ -17,6 +17,7 @@ struct Number {
   std::string_view plain;  // Such as "-1234.5".
   bool whole = false;
   bool has_plus = false;
+  bool has_late_minus = false;  // As "(12)" and "12-" have.
   size_t group_marks = 0;
   char grouped_by = 0;  // The mark between thousands, if any; any kind of space counts as ' '.
   std::string_view currency;
@@ -35,7 +36,7 @@ struct Moment {
   std::optional<int> offset_minutes;  // If it names a zone.
   bool may_be_span = false;           // Its offset may be its end, as in "09:00-12:00".
   bool year_first = false;
-  bool odd_year = false;  // It is centuries away, and no stand-in for an open end.
+  bool may_be_code = false;  // As the version 2024.1.3 is, or a part 3300-2-5.
   char mark = 0;  // Between the day and the month, if both are numbers and come before the year.
   bool short_year = false;  // Of two digits, taken for 1969 to 2068.
 };

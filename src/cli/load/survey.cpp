@@ -54,13 +54,14 @@ bool may_be_date(std::string_view text) {
   return has_mark(1) || has_mark(2) || has_mark(4);
 }
 
-// Of one or two whole numbers.
+// Of whole numbers.
 bool may_be_list(std::string_view text) {
-  if (take_digits(text).empty()) return false;
-  if (text.empty()) return true;
-  if (!text.starts_with(',')) return false;
-  text.remove_prefix(1);
-  return !text.starts_with('0') && !take_digits(text).empty() && text.empty();
+  while (!take_digits(text).empty()) {
+    if (text.empty()) return true;
+    if (!text.starts_with(',') || text.starts_with(",0")) return false;
+    text.remove_prefix(1);
+  }
+  return false;
 }
 
 bool is_address(const Number& number) {
@@ -88,36 +89,45 @@ void ColumnSurvey::judge(Reading reading, bool fits, std::string_view text, uint
   if (!fits) misfits_.at(static_cast<size_t>(reading)).add(text, line);
 }
 
-void ColumnSurvey::add(const Cell& cell, uint64_t line) {
+void ColumnSurvey::add(const Cell& cell, uint64_t line, bool is_json) {
   given.add("", line);
   if (cell.kind == Kind::kNull) return;
   const bool bare = cell.kind == Kind::kBare;
   const std::string_view text = bare ? trim(cell.text) : cell.text;
-  if (bare && (text.empty() || is_missing_marker(text))) return void(++blanks);
+  if (bare && (text.empty() || is_missing_marker(text))) {
+    if (text == kNullField) null_escape.add(text, line);
+    return void(++blanks);
+  }
   ++values;
   if (bare || cell.kind == Kind::kNumber) {
     if (is_tried(Reading::kPoint) || is_tried(Reading::kComma)) add_number(text, line);
   } else {
     judge(Reading::kPoint, false, text, line);
   }
+  if (!bare && (cell.kind != Kind::kString || !is_json)) {
+    judge(Reading::kDayFirst, false, text, line);
+    judge(Reading::kMonthFirst, false, text, line);
+  } else if (is_tried(Reading::kDayFirst) || is_tried(Reading::kMonthFirst) || may_be_date(text)) {
+    add_date(text, line);
+  }
   if (bare) {
-    if (is_tried(Reading::kDayFirst) || is_tried(Reading::kMonthFirst) || may_be_date(text))
-      add_date(text, line);
     if (is_tried(Reading::kBool)) judge(Reading::kBool, is_bool(text), text, line);
     if (!is_tried(Reading::kPoint) || !fits(Reading::kPoint)) {
       if (!is_utf8(text)) not_utf8.add(text, line);
+      if (text.find('\\') != text.npos) backslash.add(text, line);
     }
     return;
   }
-  strings += cell.kind == Kind::kString ? 1 : 0;
   has_empty_string |= cell.kind == Kind::kString && text.empty();
   if (cell.kind == Kind::kNested) nested.add(text, line);
-  if (cell.kind == Kind::kString && text.size() >= kDateSize && text[4] == '-') {
-    if (const auto moment = read_moment(text, DateOrder::kDayFirst)) add_time(*moment, text, line);
+  if (cell.kind == Kind::kString && !is_json) {
+    ++strings;
+    if (text.size() >= kDateSize && text[4] == '-') {
+      if (const auto moment = read_moment(text, DateOrder::kDayFirst))
+        add_time(*moment, text, line);
+    }
   }
-  for (const Reading reading : {Reading::kComma, Reading::kDayFirst, Reading::kMonthFirst}) {
-    judge(reading, false, text, line);
-  }
+  judge(Reading::kComma, false, text, line);
   judge(Reading::kBool, cell.kind == Kind::kBool, text, line);
   judge(Reading::kText, cell.kind == Kind::kString, text, line);
 }
@@ -137,9 +147,8 @@ void ColumnSurvey::add_number(std::string_view text, uint64_t line) {
     if (++readings == 1) add_shape(*number, text, line);
   }
   if (!has_no_version_) add_version(text, line);
-  has_no_list = has_no_list || !may_be_list(text);
+  if (!has_no_list) add_list(text, line);
   if (!marked) return;
-  if (!has_no_list) list.add(text, line);
   has_comma |= text.find(',') != text.npos;
   if (readings == 2) two_numbers.add(text, line);
 }
@@ -151,12 +160,30 @@ void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64
   if (!number.currency.empty()) currencies.insert(number.currency);
   const bool negative = number.plain.starts_with('-');
   has_negative |= negative;
+  if (number.has_late_minus) {
+    late_minus.add(text, line);
+    has_late_amount |= !number.whole || number.group_marks > 0 || !number.currency.empty();
+  }
+  if (number.whole ? number.has_plus && number.currency.empty()
+                   : text.find_first_not_of("0123456789Ee") == text.npos) {
+    tagged.add(text, line);
+  }
   if (!number.whole) return;
   if (number.plain.size() > kExactFloatDigits) long_whole.add(text, line);
   if (negative || !number.currency.empty() || among({&number.grouped_by, 1}, {",", "'"})) return;
   if (number.has_plus && number.plain.size() >= kLeastPhoneDigits) phone.add(text, line);
   if (number.group_marks > 1) many_groups.add(text, line);
   if (is_address(number)) address.add(text, line);
+}
+
+void ColumnSurvey::add_list(std::string_view text, uint64_t line) {
+  has_no_list = !may_be_list(text);
+  if (has_no_list) return;
+  const size_t comma = text.rfind(',');
+  list_widths.set(comma == text.npos ? 0 : std::min(text.size() - comma, list_widths.size()) - 1);
+  if (comma == text.npos) return;
+  list.add(text, line);
+  has_padded_list |= text.ends_with('0');
 }
 
 void ColumnSurvey::add_version(std::string_view text, uint64_t line) {
@@ -192,7 +219,7 @@ void ColumnSurvey::add_date(std::string_view text, uint64_t line) {
   has_time |= moment->has_time;
   if (!settled || text.size() < kDateSize || text[4] != '-') {
     spelled_date.add(text, line);
-    if (moment->odd_year) odd_year.add(text, line);
+    if (moment->may_be_code) date_code.add(text, line);
   }
   has_dotted_date |= moment->mark == '.';
   add_time(*moment, text, line);
@@ -220,8 +247,9 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
         &ColumnSurvey::many_groups,   &ColumnSurvey::address,      &ColumnSurvey::nested,
         &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
         &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
-        &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::odd_year,
-        &ColumnSurvey::tenth_version, &ColumnSurvey::list}) {
+        &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::date_code,
+        &ColumnSurvey::tenth_version, &ColumnSurvey::list,         &ColumnSurvey::late_minus,
+        &ColumnSurvey::tagged,        &ColumnSurvey::null_escape,  &ColumnSurvey::backslash}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {
@@ -235,6 +263,9 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   majors_of_tens_ |= later.majors_of_tens_;
   majors_of_ones_ |= later.majors_of_ones_;
   has_no_list |= later.has_no_list;
+  list_widths |= later.list_widths;
+  has_padded_list |= later.has_padded_list;
+  has_late_amount |= later.has_late_amount;
   has_comma |= later.has_comma;
   has_time |= later.has_time;
   has_dotted_date |= later.has_dotted_date;
@@ -244,7 +275,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
 
 void Survey::add(Row row, uint64_t line) {
   for (size_t place = 0; place < row.size(); ++place) {
-    column_for(row[place].column.value_or(""), place).add(row[place], line);
+    column_for(row[place].column.value_or(""), place).add(row[place], line, is_json);
   }
   last_line = std::max(last_line, line);
   if (rows++ % stride != 0) return;
@@ -271,6 +302,7 @@ void Survey::merge(Survey later) {
   headers.merge(later.headers);
   lacks_rows |= later.lacks_rows;
   key = later.key;
+  is_json = later.is_json;
   for (size_t place = 0; place < later.columns.size(); ++place) {
     column_for(later.columns[place].name, place).merge(later.columns[place]);
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <set>
 
 #include "cli/load/later_headers.h"
@@ -28,7 +29,7 @@ struct ColumnSurvey {
   // After this many misfits a reading is given up, and its count is only a least.
   static constexpr uint64_t kMostMisfits = 20;
 
-  void add(const Cell& cell, uint64_t line);
+  void add(const Cell& cell, uint64_t line, bool is_json);
   void merge(const ColumnSurvey& later);
   const Example& misfits(Reading reading) const { return misfits_.at(size_t(reading)); }
   bool fits(Reading reading) const { return !misfits(reading); }
@@ -38,7 +39,7 @@ struct ColumnSurvey {
   std::string name;
   Example given;  // Even as null.
   uint64_t values = 0;
-  uint64_t strings = 0;  // Of those, the ones that JSON or a mark says are text.
+  uint64_t strings = 0;  // Of those, the ones that a mark says are text.
   bool has_empty_string = false;
   uint64_t blanks = 0;  // Empty fields and markers such as N/A: text in a column of text.
   Example identifier;   // Digits that a number would not keep, such as leading zeros.
@@ -49,7 +50,11 @@ struct ColumnSurvey {
   Example many_groups;    // Whole, in three or more groups by dots or spaces.
   Example address;        // Such as 192.168.100.200.
   Example tenth_version;  // Such as 3.10.
-  Example list;           // Such as 2,10.
+  Example list;           // Such as 2,10 or 101,102,103.
+  Example late_minus;     // Such as (1) or 2-.
+  Example tagged;         // Such as +44 or 3E2.
+  Example null_escape;    // A field \N.
+  Example backslash;      // Any with one.
   Example nested;         // A JSON array or object.
   Example two_numbers;    // It is another number under each decimal mark.
   Example two_dates;
@@ -61,11 +66,14 @@ struct ColumnSurvey {
   Example fine_time;  // It has digits below a microsecond.
   Example off_utc;    // A time with an offset other than zero.
   Example without_zone;
-  Example span;      // Its offset may be its end.
-  Example odd_year;  // Among the spelled dates.
+  Example span;       // Its offset may be its end.
+  Example date_code;  // A spelled date that may be a code or a version.
   Example not_utf8;
   bool has_comma = false;
-  bool has_no_list = false;  // A number such as 2,05 or -1.
+  bool has_no_list = false;      // A number such as 2,05 or -1.
+  std::bitset<4> list_widths;    // The digits after its last comma, up to three.
+  bool has_padded_list = false;  // They end in a zero.
+  bool has_late_amount = false;  // Such as (12.50), ($5) or 1,200-.
   bool has_negative = false;
   std::array<bool, 2> has_fraction{};    // Under kPoint and kComma.
   std::array<bool, 2> has_odd_groups{};  // By dots or spaces, as addresses and phone numbers have.
@@ -78,6 +86,7 @@ struct ColumnSurvey {
   void judge(Reading reading, bool fits, std::string_view text, uint64_t line);
   void add_number(std::string_view text, uint64_t line);
   void add_shape(const Number& number, std::string_view text, uint64_t line);
+  void add_list(std::string_view text, uint64_t line);
   void add_version(std::string_view text, uint64_t line);
   void add_time(const Moment& moment, std::string_view text, uint64_t line);
   void add_date(std::string_view text, uint64_t line);
@@ -107,6 +116,7 @@ struct Survey {
   uint64_t lines = 0;
   uint64_t last_line = 0;  // Of a row.
   uint64_t bytes = 0;
+  bool is_json = false;  // It has no dates but strings.
   LaterHeaders::Findings headers;
   bool lacks_rows = false;  // That may be totals.
   std::vector<ColumnSurvey> columns;

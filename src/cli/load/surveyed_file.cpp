@@ -49,13 +49,19 @@ const Example* code_in(const ColumnSurvey& column) {
   return column.phone && !amounts ? &column.phone : nullptr;
 }
 
-bool may_hold_versions(const Parts& parts) {
+ColumnSurvey merged(const Parts& parts) {
   ColumnSurvey all;
   for (const auto& [file, column] : parts) {
-    if (!column->fits(kText) || !file->rows.header().dialect.exported.empty()) return false;
     all.merge(*column);
   }
-  return all.has_versions();
+  return all;
+}
+
+bool may_hold_versions(const Parts& parts) {
+  const auto is_as_typed = [](auto part) {
+    return part.second->fits(kText) && part.first->rows.header().dialect.exported.empty();
+  };
+  return std::ranges::all_of(parts, is_as_typed) && merged(parts).has_versions();
 }
 
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column) {

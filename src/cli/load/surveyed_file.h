@@ -30,6 +30,8 @@ const Example* code_in(const ColumnSurvey& column);
 // Whether it counts from 3.9 to 3.10 in these files together. JSON and exports have numbers.
 bool may_hold_versions(const Parts& parts);
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column);
+// The column in these files together.
+ColumnSurvey merged(const Parts& parts);
 bool is_number(ColumnType type);
 
 }  // namespace chunkwise

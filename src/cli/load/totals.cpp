@@ -302,7 +302,7 @@ bool TotalsFinder::settle(const CsvRow& row, bool is_last) {
   const bool is_like_one =
       (suspect.has_own_text || suspect.has_own_number) && !is_misplaced(suspect);
   const bool is_kept = suspect.is_kept =
-      !is_totals || ((!skip_ || is_like_one) && row.fields.size() >= habits_.size());
+      !is_totals || ((!skip_ || is_like_one) && !suspect.is_short);
   missed_.reset();
   if (suspect.label_place && !suspect.has_own_text && latest_start_ != row.line) missed_ = suspect;
   if (is_suspect) suspects_.push_back(std::move(suspect));
@@ -373,8 +373,10 @@ bool TotalsFinder::is_in_summary(Fields fields, const Suspect& row) const {
 TotalsFinder::Suspect TotalsFinder::describe(const CsvRow& row, bool is_last) const {
   const Fields fields = row.fields;
   const auto [label, label_place] = find_label(fields, is_last);
-  Suspect suspect{
-      .line = row.line, .label = fmt::format("{:.60}", label_of(fields)), .is_last = is_last};
+  Suspect suspect{.line = row.line,
+                  .label = fmt::format("{:.60}", label_of(fields)),
+                  .is_last = is_last,
+                  .is_short = fields.size() < habits_.size()};
   if (label != Label::kNone && label_place < habits_.size()) {
     suspect.label_place = label_place;
     suspect.is_alone = label == Label::kAlone;
@@ -415,6 +417,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   size_t others = 0;
   size_t halves = 0;
   uint64_t most_terms = 0;
+  size_t signs = 0;             // One small whole number may be an id, which is a sum by chance.
   bool has_new_key = false;     // Among the sums.
   bool adds_up_others = false;  // Several rows, in a column outside the key.
   for (const size_t place : row.numbers) {
@@ -422,6 +425,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
     bool counts = false;
     bool counts_on = false;
     bool is_half = false;
+    uint64_t matched_terms = 0;
     for (const size_t mark : {0U, 1U}) {
       const double number = number_in(fields[place], mark).value_or(0);
       const double sum = sums_[place].at(mark).value - start[place].at(mark).value;
@@ -431,6 +435,8 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
       is_half |= terms > (row.label_place ? 2 : 3) && is_near(2 * number, sum, kFloatShare);
       if (may_be_rounded && is_near(number, sum, kRoundingShare))
         match = std::max(match, Match::kRounded);
+      if (is_near(number, sum, may_be_rounded ? kRoundingShare : kFloatShare))
+        matched_terms = terms;
       adds_up_others |= !in_key_[place] && terms > 1 && is_near(number, sum, kRoundingShare);
       if (!is_near(number, sum, kFloatShare)) continue;
       match = Match::kExact;
@@ -439,6 +445,8 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
           terms == 2 && is_near(2 * number, 3 * habits_[place].last_terms.at(mark)[0], kFloatShare);
     }
     best = std::max(best, match);
+    const bool is_amount = fields[place].find_first_of(".,") != std::string_view::npos;
+    if (matched_terms > 1) signs += is_amount || matched_terms >= kTermsBeyondChance ? 2 : 1;
     progressions += counts_on ? 1 : 0;
     halves += is_half ? 1 : 0;
     const bool is_new = hash_of(fields[place]) != habits_[place].last_hash;
@@ -457,6 +465,7 @@ void TotalsFinder::compare(Fields fields, const Sums& start, Suspect& row) const
   if (!likely && !row.leads && sums < others) return;
   row.match = best;
   row.terms = most_terms;
+  row.is_beyond_chance = signs > 1;
   // Counts and averages follow the bare word. Elsewhere such a number may be a record's.
   row.has_own_number = (others > 0 && !(row.is_alone && row.leads)) ||
                        (progressions > 0 && !row.leads && sums > 1) ||
@@ -492,13 +501,16 @@ bool TotalsFinder::is_surely_totals(const Suspect& row) const {
   if (heads_groups_ || row.repeats_group || (row.is_half && row.match == Match::kNone))
     return false;
   if (row.match == Match::kNone) {
-    // The rows that it sums may have been filtered, or it may hold averages. But if others add up,
-    // one of them may be a record that it counts.
+    // The rows that it sums may have been filtered. But if others add up, one of them may be a
+    // record that it counts.
     return adding_up_ == 0 && row.is_alone && row.leads && !row.has_own_text && row.is_last &&
-           is_unlike_records(row);
+           (is_misplaced(row) || row.is_short);
   }
-  if (is_misplaced(row)) return true;
+  if (is_misplaced(row) || row.is_short) return true;
   if (row.has_own_text || row.has_own_number) return false;
+  const auto tally = tallies_.find(row.label);
+  const bool names_records = tally != tallies_.end() && tally->second.misses > 0;
+  if (!row.is_beyond_chance && (adding_up_ < 2 || names_records)) return false;
   if (is_unlike_records(row)) return true;
   // Only other totals, or a long sum, tell "North total,5" from "Total Wine,5".
   const bool is_no_accident = adding_up_ > 1 || row.terms >= kTermsBeyondChance;

@@ -63,6 +63,7 @@ class TotalsFinder {
     bool leads = false;     // Nothing is to the left of it,
     bool ends = false;      // or to the right.
     bool is_last = false;
+    bool is_short = false;      // It has too few fields for a record.
     bool is_nameless = false;   // It is the last, and its first field is empty.
     bool has_text = false;      // Or dates, besides the label.
     bool has_own_text = false;  // That the record above does not have.
@@ -70,10 +71,11 @@ class TotalsFinder {
     std::vector<size_t> gaps;
     std::vector<size_t> numbers;
     Match match = Match::kNone;
-    bool is_half = false;        // Of the sum, as where the rows above hold subtotals.
-    uint64_t terms = 0;          // Of an exact sum.
-    bool is_kept = false;        // As a record, whatever it turns out to be.
-    bool repeats_group = false;  // Of one row, or whose sum is zero. Alone that shows nothing.
+    bool is_half = false;           // Of the sum, as where the rows above hold subtotals.
+    uint64_t terms = 0;             // Of an exact sum.
+    bool is_beyond_chance = false;  // No id or count would match as it does.
+    bool is_kept = false;           // As a record, whatever it turns out to be.
+    bool repeats_group = false;     // Of one row, or whose sum is zero. Alone that shows nothing.
     bool is_in_summary = false;  // It is the sum of all but the last few rows, such as "Average".
     bool ends_group = false;     // It is no sum, but the next such row is that of those between.
   };
