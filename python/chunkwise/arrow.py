@@ -1,20 +1,11 @@
-"""Arrow's arrays and tables, and Parquet files, as the values that they stand for."""
+"""Arrow's arrays and tables, as the values that they stand for."""
 
-import itertools
-import keyword
-import os
-import re
 import sys
-import urllib.parse
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from pathlib import Path
+from collections.abc import Mapping
 from typing import Any
 
-from .calendars import in_todays_calendar, refuse_old_dates
+from .calendars import refuse_old_dates
 from .errors import InvalidInput
-
-PARQUET_BATCH_RECORDS = 250_000
-_HIVE_NONE = "__HIVE_DEFAULT_PARTITION__"
 
 
 def values_of(name: str, array: Any) -> list[Any]:
@@ -27,7 +18,7 @@ def values_of(name: str, array: Any) -> list[Any]:
 def plain_column(column: Any) -> Any:
     """Arrow neither counts the nulls among a dictionary's values, nor joins chunks with such, or
     with more values between them than their indices count."""
-    column = _without_views(column)
+    column = _without_views(_as_text(column))
     pyarrow = sys.modules["pyarrow"]
     if not pyarrow.types.is_dictionary(column.type):
         return column
@@ -37,6 +28,14 @@ def plain_column(column: Any) -> Any:
     if len(chunks) > 1 and column.type.index_type.bit_width < 32:
         return column.cast(pyarrow.dictionary(pyarrow.int32(), column.type.value_type))
     return column
+
+
+def _as_text(column: Any) -> Any:
+    """UUIDs and JSON, as they would be in CSV."""
+    pyarrow, kind = sys.modules["pyarrow"], getattr(column.type, "extension_name", None)
+    if kind == "arrow.uuid":
+        return pyarrow.array([each and str(each) for each in column.to_pylist()], "large_string")
+    return column.cast(column.type.storage_type) if kind == "arrow.json" else column
 
 
 def _without_views(column: Any) -> Any:
@@ -109,159 +108,3 @@ def _check_needless(field: str, label: str | None, columns: Mapping[str, Any]) -
             f"the frame's index and its column {label!r} have one name but other values; "
             "rename one, or drop the index with reset_index(drop=True)"
         )
-
-
-def open_parquet(file: str, int96_unit: str = "us") -> Any:
-    try:
-        import pyarrow.parquet
-    except ImportError:
-        raise InvalidInput("reading Parquet needs pyarrow: pip install pyarrow") from None
-    try:
-        opened = pyarrow.parquet.ParquetFile(
-            file, coerce_int96_timestamp_unit=int96_unit, page_checksum_verification=True
-        )
-    except (OSError, pyarrow.ArrowException) as error:
-        raise InvalidInput(f"cannot read {file}: {error}") from error
-    for column in opened.schema:
-        if column.converted_type == "INTERVAL":  # Arrow gives its twelve bytes.
-            raise InvalidInput(
-                f"{file}: column '{column.path}' holds intervals, which no column does; convert "
-                "it, as to seconds"
-            )
-    return opened
-
-
-def _folded(name: str) -> str:
-    return re.sub(r"[\W_]", "", name).casefold()
-
-
-def _column_for(label: str, known: Collection[str]) -> str:
-    """The known column that a folder's label means, or else a name for it: `order date` gives
-    `order_date`."""
-    clean = re.sub(r"\W+", "_", label).strip("_")
-    clean = clean if clean[:1].isalpha() else f"c{clean}"
-    clean += "_" * keyword.iskeyword(clean)
-    alike = [name for name in known if _folded(name) == _folded(clean)]
-    return alike[0] if len(alike) == 1 else clean
-
-
-def partitions_of(files: Sequence[str], known: Collection[str] = ()) -> list[dict[str, str | None]]:
-    """For each file, the columns that Spark and Hive keep in the names of its folders, as in
-    year=2026. Above a folder of another kind, only those count that are known, or in which the
-    files differ."""
-    common = Path(os.path.commonpath(files))
-    partitions = []
-    for file in files:
-        folders = Path(file).parents
-        adjacent = list(itertools.takewhile(lambda folder: "=" in folder.name, folders))
-        named = [
-            match.groups()
-            for folder in folders
-            if (match := re.fullmatch(r"([^=]+)=(.*)", folder.name))
-            if folder in adjacent
-            or common in folder.parents
-            or _column_for(match[1], known) in known
-        ]
-        stored = open_parquet(file).schema_arrow.names if named else []
-        values: dict[str, str | None] = {}
-        for quoted, text in reversed(named):
-            if (label := urllib.parse.unquote(quoted)) in stored:
-                continue
-            name = _column_for(label, [name for name in known if name not in stored])
-            value = None if text == _HIVE_NONE else urllib.parse.unquote(text)
-            if name in stored or values.setdefault(name, value) != value:
-                raise InvalidInput(
-                    f"{file}: the folder {label}={text} gives the column {name!r} a second time"
-                )
-        partitions.append(values)
-    return partitions
-
-
-def read_partitioned(
-    files: Sequence[str], types: Mapping[str, str], columns: Sequence[str] | None = None
-) -> Iterator[Any]:
-    """`read_parquet` with the columns in the folders' names, for a table of these `types`."""
-    partitions = partitions_of(files, types)
-    for name in dict.fromkeys(name for each in partitions for name in each if name not in types):
-        if len({each.get(name) for each in partitions}) > 1:
-            raise InvalidInput(f"the table has no column {name!r}, which the files' folders name")
-        if columns is None:
-            print(
-                f"note: the table has no column {name!r}, so that folder's name is left out",
-                file=sys.stderr,
-            )
-    for file, partition in zip(files, partitions):
-        for part in read_parquet([file], columns):
-            for name, text in partition.items():
-                if name in types and (columns is None or name in columns):
-                    part = part.append_column(name, _repeated(name, types[name], text, len(part)))
-            yield part
-
-
-def _repeated(name: str, declared: str, text: str | None, count: int) -> Any:
-    pyarrow = sys.modules["pyarrow"]
-    kinds = {"int": "int64", "float": "float64", "bool": "bool", "timestamp": "timestamp[us]"}
-    kind = kinds.get(declared.rstrip("?"), "string")
-    if declared.startswith("timestamp") and re.search(r":.*(Z|[+-][\d:]+)$", text or ""):
-        kind = pyarrow.timestamp("us", "UTC")
-    try:
-        value = pyarrow.scalar(text, "string").cast(kind)
-    except pyarrow.ArrowException as error:
-        raise InvalidInput(f"column '{name}' in a folder's name: {error}") from error
-    return pyarrow.repeat(value, count)
-
-
-def read_parquet(files: Sequence[str], columns: Sequence[str] | None = None) -> Iterator[Any]:
-    """Arrow tables, at least one for each file."""
-    for file in files:
-        opened = open_parquet(file)
-        try:
-            yield from _read_file(file, opened, columns)
-        except (OSError, sys.modules["pyarrow"].ArrowException) as error:
-            raise InvalidInput(f"cannot read {file}: {error}") from error
-
-
-def _read_file(file: str, opened: Any, columns: Sequence[str] | None) -> Iterator[Any]:
-    schema, done, groups = opened.schema_arrow, 0, range(opened.num_row_groups)
-    metadata = schema.pandas_metadata
-    marks, writer = opened.metadata.metadata or {}, opened.metadata.created_by or ""
-    names = [name for name in schema.names if columns is None or name in columns]
-    # Spark's old timestamps wrap around if read in nanoseconds, and are cut short if not.
-    old = [c.path for c in opened.schema if c.physical_type == "INT96" and c.path in names]
-    fine = open_parquet(file, "ns").iter_batches(PARQUET_BATCH_RECORDS, columns=old)
-    for batch in opened.iter_batches(PARQUET_BATCH_RECORDS, columns=names):
-        if old:
-            _check_microseconds(batch, next(fine))
-        part = sys.modules["pyarrow"].Table.from_batches([batch]).replace_schema_metadata()
-        yield with_index(in_todays_calendar(part, marks, old, writer), metadata)
-        done += len(batch)
-    # No checksum covers a page's header, and Arrow skips a page whose type it does not know.
-    if done != (stated := sum(opened.metadata.row_group(g).num_rows for g in groups)):
-        raise InvalidInput(f"cannot read {file}: it is damaged, with {done} of its {stated} rows")
-    if done == 0:
-        yield with_index(schema.empty_table())
-
-
-def _check_microseconds(coarse: Any, fine: Any) -> None:
-    import pyarrow.compute
-
-    for name in fine.schema.names:
-        wrapped = pyarrow.compute.multiply(coarse[name].cast("int64"), 1000)
-        if not wrapped.equals(fine[name].cast("int64")):
-            raise InvalidInput(f"column '{name}' has a time that is finer than a microsecond")
-
-
-def columns_with_nulls(file: str) -> set[str]:
-    """By the file's statistics. Only a column that lacks them is read."""
-    opened = open_parquet(file)
-    found, unknown = set(), set()
-    for group in map(opened.metadata.row_group, range(opened.num_row_groups)):
-        for chunk in map(group.column, range(group.num_columns)):
-            if chunk.statistics is None or not chunk.statistics.has_null_count:
-                unknown.add(chunk.path_in_schema)
-            elif chunk.statistics.null_count:
-                found.add(chunk.path_in_schema)
-    if unknown := (unknown - found) & set(opened.schema_arrow.names):
-        for part in read_parquet([file], list(unknown)):
-            found.update(name for name in part.schema.names if part[name].null_count)
-    return found

@@ -13,7 +13,9 @@ from . import loading
 from .errors import Denied, Error, InvalidInput
 from .inference import check_types, infer_columns
 from .job import Function, Job, job_path
+from .parquet import ParquetFiles
 from .records import Record
+from .sources import TextFiles, resolve
 from .table import Table, table_path
 from .transport import CHANGE_SHARE, DEFAULT_TIMEOUT, Request, Transport
 from .users import Users
@@ -62,14 +64,19 @@ class Database:
     ) -> Table:
         """`Table.load`, but a table that does not exist is made with the columns that `source`
         has, which are shown on standard error. `types` overrides those of some."""
-        files = loading.files_in(source)
-        if loading.are_text(files):
+        source = resolve(source, reading)
+        if isinstance(source, TextFiles):
             table_path(name)
             reading |= {"key": key, "types": types or {}}
-            loading.load_text_files(self._transport, name, files, reading)
+            loading.load_text_files(self._transport, name, source.paths, reading)
             return self.table(name)
         key = [key] if isinstance(key, str) else list(key)
-        if (table := self._find(name)) is None:
+        table = self._find(name)
+        if isinstance(source, ParquetFiles):
+            names = source.names(() if table is None else table.columns)
+            key = [names.get(each, each) for each in key]
+            types = {names.get(each, each): kind for each, kind in (types or {}).items()}
+        if table is None:
             wanted = _describe(name, infer_columns(source, key, types or {}), key)
             try:
                 return self._make_table(wanted, source, reading)

@@ -7,10 +7,11 @@ from datetime import date, datetime
 from decimal import Decimal
 from typing import Any
 
-from . import arrow, loading
+from . import arrow
 from .batches import ARROW_TYPES, is_arrow, is_frame, with_frame_index
 from .columns import plain
 from .errors import InvalidInput
+from .parquet import ParquetFiles
 
 _BY_CLASS = {
     bool: "bool",
@@ -28,8 +29,8 @@ Guess = tuple[str | None, bool]  # The type, and whether a value is missing.
 
 
 def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) -> dict[str, str]:
-    if files := loading.files_in(source):
-        guesses = _of_parquet(files)
+    if isinstance(source, ParquetFiles):
+        guesses = _of_parquet(source)
     elif is_arrow(source):
         source = arrow.with_index(source)
         pairs = zip(source.schema.names, source.columns)
@@ -46,8 +47,9 @@ def infer_columns(source: Any, key: Sequence[str], chosen: Mapping[str, str]) ->
         if not isinstance(name, str):
             raise InvalidInput(f"column {name!r} needs a name that is a str; rename it")
         if kind is None and name not in chosen:
+            leave = ", leave it out with ignore=" * isinstance(source, ParquetFiles)
             raise InvalidInput(
-                f"no one type fits column {name!r}; convert it, or give it in types="
+                f"no one type fits column {name!r}; convert it{leave}, or give it in types="
             )
         columns[name] = chosen.get(name) or f"{kind}{'?' if missing and name not in key else ''}"
     return columns | dict(chosen)
@@ -63,14 +65,13 @@ def check_types(columns: Mapping[str, str], chosen: Mapping[str, str]) -> None:
             )
 
 
-def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
-    schemas = [next(arrow.read_parquet([file])).schema for file in files]
-    with_nulls = set().union(*map(arrow.columns_with_nulls, files))
+def _of_parquet(files: ParquetFiles) -> dict[str, Guess]:
+    schemas, with_nulls = files.schemas(), files.columns_with_nulls()
     guesses: dict[str, Guess] = {}
     for name in dict.fromkeys(name for schema in schemas for name in schema.names):
         types = [field.type for schema in schemas for field in schema if field.name == name]
         kinds = {_of_arrow(kind) for kind in types if str(kind) != "null"}
-        missing = name in with_nulls or len(types) < len(files)
+        missing = name in with_nulls or len(types) < len(schemas)
         guesses[name] = _one_kind(kinds), missing
     for one, other in itertools.combinations(guesses, 2):
         if one.casefold() == other.casefold():
@@ -78,7 +79,7 @@ def _of_parquet(files: Sequence[str]) -> dict[str, Guess]:
                 raise InvalidInput(
                     f"the files call a column both {one!r} and {other!r}; rename one"
                 )
-    partitions = arrow.partitions_of(files)
+    partitions = files.partitions()
     for name in dict.fromkeys(name for partition in partitions for name in partition):
         texts = [partition.get(name) for partition in partitions]
         whole = all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", t) for t in texts if t is not None)

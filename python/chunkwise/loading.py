@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import json
-import os
 import re
 import sys
 import threading
@@ -11,10 +10,11 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Siz
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
-from .arrow import open_parquet, read_partitioned, values_of, with_index
+from .arrow import values_of, with_index
 from .batches import Columns, dicts_in, is_arrow, is_frame, pack_batch
 from .command import run_program
 from .errors import Cancelled, Error, InvalidInput
+from .parquet import ParquetFiles
 from .progress import ProgressBar
 from .records import CONTENT_TYPE, count_in
 from .transport import Attempt, Request, Transport
@@ -29,18 +29,6 @@ PAGES_IN_FLIGHT = 6
 SAMPLE_RECORDS = 20_000
 ABANDON_TIMEOUT = 1.0
 STAGE_SHARE = 10.0  # Seconds. Staging a page again is costly, so a slow node gets longer.
-
-
-def files_in(source: Any) -> list[str]:
-    """Empty unless `source` is a path or a list of them."""
-    paths = [source] if isinstance(source, str | os.PathLike) else source
-    if isinstance(paths, Sequence) and paths and isinstance(paths[0], str | os.PathLike):
-        return [os.path.abspath(path) for path in paths]
-    return []
-
-
-def are_text(files: Sequence[str]) -> bool:
-    return bool(files) and not any(file.lower().endswith(".parquet") for file in files)
 
 
 def load_text_files(
@@ -63,8 +51,8 @@ def load_text_files(
 
 
 def count_records(source: Any) -> int | None:
-    if files := files_in(source):
-        return sum(int(open_parquet(file).metadata.num_rows) for file in files)
+    if isinstance(source, ParquetFiles):
+        return source.records
     return len(source) if isinstance(source, Sized) and not isinstance(source, Mapping) else None
 
 
@@ -74,11 +62,11 @@ def sample_keys(source: Any, columns: Columns, key: Sequence[str], records: int)
     if is_frame(source):
         sample = source.iloc[::step]
         return sample.loc[:, sample.columns.isin(key)]
-    if isinstance(source, list | tuple) and not files_in(source):
+    if isinstance(source, list | tuple):
         return [{name: row.get(name) for name in key} for row in source[::step]]
     rows = []
-    files = files_in(source)
-    for part in read_partitioned(files, columns, key) if files else [with_index(source)]:
+    are_files = isinstance(source, ParquetFiles)
+    for part in source.read(columns, key) if are_files else [with_index(source)]:
         if len(part):
             names = [name for name in key if name in part.schema.names]
             taken = part.select(names).take(list(range(0, len(part), step)))

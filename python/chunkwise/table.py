@@ -13,11 +13,11 @@ from datetime import timedelta
 from typing import Any, TypeVar
 
 from . import frames, loading
-from .arrow import read_partitioned
 from .batches import is_arrow, is_frame, pack_batch, pack_keys
 from .columns import convert
 from .errors import Denied, Error, InvalidInput
 from .job import JOB_TIMEOUT, Function, Job
+from .parquet import ParquetFiles
 from .records import (
     CONTENT_TYPE,
     MICROSECOND,
@@ -29,6 +29,7 @@ from .records import (
 )
 from .repeats import RepeatCounter
 from .second_tables import TableParameter
+from .sources import TextFiles, resolve
 from .transport import DEFAULT_TIMEOUT, Request, Transport, check_timeout
 from .writers import Ack, Writers
 
@@ -76,19 +77,20 @@ class Table(TableParameter):
         return self._commit("delete", pack_keys(key_columns, keys), timeout)
 
     def load(self, source: Any, *, timeout: float = 10 * DEFAULT_TIMEOUT, **reading: Any) -> Ack:
-        """Adds any amount of data, all or nothing: one or more files (CSV, JSON Lines, Parquet),
-        or anything that `write` takes. `reading` has options of `chunkwise load`, for text."""
-        files = loading.files_in(source)
-        if loading.are_text(files):
-            return loading.load_text_files(self._transport, self.name, files, reading)
+        """Adds any amount of data, all or nothing: files or folders (CSV, JSON Lines, Parquet), or
+        anything that `write` takes. `reading` has options of `chunkwise load`, for text. Parquet
+        takes `ignore`."""
+        source = resolve(source, reading)
+        if isinstance(source, TextFiles):
+            return loading.load_text_files(self._transport, self.name, source.paths, reading)
         if reading:
             raise InvalidInput(f"{', '.join(reading)} is only for CSV and JSON files")
         table_id = self._current_id(timeout)
         total = loading.count_records(source)
-        parts = read_partitioned(files, self.columns) if files else [source]
+        parts = source.read(self.columns) if isinstance(source, ParquetFiles) else [source]
         pages = loading.paginate(self.columns, parts)
         first = next(pages)
-        can_sample = isinstance(source, list) or files or is_frame(source) or is_arrow(source)
+        can_sample = isinstance(source, list | ParquetFiles) or is_frame(source) or is_arrow(source)
         if can_sample and total and (size := len(first) * total // count_in(first)) > SPREAD_BYTES:
             with contextlib.suppress(InvalidInput):  # The load itself says which record it was.
                 self.presplit(loading.sample_keys(source, self.columns, self.key, total), size)

@@ -1,6 +1,8 @@
-"""What a Parquet file says about its own values is heeded: checksums, counts and calendars."""
+"""What a Parquet file says about its own values is heeded: checksums, counts and calendars.
+Spark's and Hive's output loads as it is."""
 
 import itertools
+import uuid
 from datetime import UTC, date, datetime, timedelta
 
 import pytest
@@ -141,3 +143,100 @@ def test_an_arrow_table_from_a_file_of_the_old_calendar(db, tmp_path):
         db.load(next(_names), arrow, "id")
     assert loaded_days(db, arrow[1:]) == ["1970-01-01"]
     assert loaded_days(db, arrow.replace_schema_metadata()) == ["1000-01-06", "1970-01-01"]
+
+
+def sparks_folder(tmp_path, ending=".snappy.parquet"):
+    for year in 2025, 2026:
+        (folder := tmp_path / "_out" / f"year={year}").mkdir(parents=True)
+        parquet.write_table(pyarrow.table({"id": [year - 2024]}), folder / f"part-0{ending}")
+        (folder / f".part-0{ending}.crc").write_bytes(b"crc\0")
+    (folder.parent / "_SUCCESS").touch()
+    return folder.parent
+
+
+@pytest.mark.parametrize("ending", [".snappy.parquet", ""])
+def test_an_output_folder_loads_however_it_is_named(db, table, tmp_path, ending):
+    folder, records = sparks_folder(tmp_path, ending), [(1, 2025), (2, 2026)]
+    for named in [
+        lambda: folder,
+        lambda: str(folder),
+        lambda: sorted(folder.iterdir()),
+        lambda: folder.glob("*/part-*"),
+        lambda: folder.rglob("*"),
+    ]:
+        existing = table({"id": "int", "year": "int"}, "id")
+        assert existing.load(named()).records == 2
+        for made in existing, db.load(next(_names), named(), "id"):
+            assert [tuple(record.values()) for record in made.scan()] == records
+
+
+@pytest.mark.parametrize("other", ["_delta_log/0.json", "_temporary/0/a.parquet", "_committed_1"])
+def test_a_folder_whose_files_may_not_all_count_is_refused(db, tmp_path, other):
+    folder = sparks_folder(tmp_path)
+    (folder / other).parent.mkdir(parents=True, exist_ok=True)
+    (folder / other).touch()
+    with pytest.raises(chunkwise.InvalidInput, match=f"{other.split('/')[0]} .* list of the files"):
+        db.load(next(_names), folder, "id")
+    assert len(list(db.load(next(_names), folder.glob("year=*"), "id").scan())) == 2
+
+
+def test_a_folder_of_text_or_of_nothing(db, tmp_path):
+    (tmp_path / "_SUCCESS").touch()
+    with pytest.raises(chunkwise.InvalidInput, match="no data"):
+        db.load(next(_names), tmp_path, "id")
+    (tmp_path / "part-0").write_text("PAR1,id\n5,1\n")
+    assert [record.id for record in db.load(next(_names), tmp_path, "id").scan()] == [1]
+    parquet.write_table(pyarrow.table({"id": [2]}), tmp_path / "part-1")
+    with pytest.raises(chunkwise.InvalidInput, match="cannot read .*part-0"):
+        db.load(next(_names), tmp_path, "id")
+
+
+@pytest.mark.parametrize("statistics", [True, False])
+def test_names_that_no_column_may_have_become_those_of_csv(db, tmp_path, statistics):
+    columns = {"_id": [1, 2], "SUM(amount)": [5, None], "from": [3, 4], "2nd": [5, 6], "Ok": [7, 8]}
+    file = tmp_path / "a.parquet"
+    parquet.write_table(pyarrow.table(columns), file, write_statistics=statistics)
+    for name in [next(_names)] * 2:
+        made = db.load(name, file, "_id", types={"from": "float"})
+        kinds = {"id": "int", "sum_amount": "int?", "from_": "float", "c2nd": "int", "Ok": "int"}
+        assert made.columns == kinds
+        assert [list(record.values()) for record in made.scan()] == [
+            [1, 5, 3, 5, 7],
+            [2, None, 4, 6, 8],
+        ]
+
+
+def test_two_names_never_become_one_column(db, tmp_path):
+    for number, name in enumerate(["fee", "fee %"]):
+        parquet.write_table(pyarrow.table({"id": [number], name: [5]}), tmp_path / str(number))
+    with pytest.raises(chunkwise.InvalidInput, match="both 'fee' and 'fee %'.*ignore="):
+        db.load(next(_names), tmp_path, "id")
+    made = db.load(next(_names), tmp_path, "id", ignore="fee %")
+    assert [record.fee for record in made.scan()] == [5, None]
+
+
+@pytest.mark.parametrize("count", [0, 1])
+def test_columns_that_nothing_holds_may_be_left_out(db, tmp_path, count):
+    (folder := tmp_path / "run=7").mkdir()
+    records = pyarrow.table({"id": [1], "card": [{"bin": "400000"}], "tags": [["a"]]})
+    parquet.write_table(records[:count], folder / "a.parquet")
+    with pytest.raises(chunkwise.InvalidInput, match="column 'card'.*ignore="):
+        db.load(next(_names), folder, "id")
+    with pytest.raises(chunkwise.InvalidInput, match="'cart', which is no column"):
+        db.load(next(_names), folder, "id", ignore=["cart"])
+    made = db.load(next(_names), folder, "id", ignore=["card", "tags", "run"])
+    made.load(folder, ignore="card,tags")
+    assert list(made.scan()) == [{"id": 1}] * count
+
+
+@pytest.mark.skipif(int(pyarrow.__version__.split(".")[0]) < 21, reason="it has no such types")
+def test_uuids_and_json_are_text(db, tmp_path):
+    ids = [uuid.UUID(int=0), uuid.UUID(int=2**127 + 5), None]
+    tokens = pyarrow.array([each and each.bytes for each in ids], pyarrow.uuid())
+    texts = pyarrow.array(['{"a": 1}', None, "[]"], pyarrow.json_())
+    records = pyarrow.table({"id": range(3), "token": tokens, "doc": texts})
+    parquet.write_table(records, tmp_path / "a.parquet", store_schema=False)
+    for source in records, tmp_path / "a.parquet":
+        made = list(db.load(next(_names), source, "id").scan())
+        assert [record.token for record in made] == [each and str(each) for each in ids]
+        assert [record.doc for record in made] == texts.to_pylist()
