@@ -416,6 +416,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
 - [One type for a date](file-71-one-type-for-a-date.md)
 - [Backslashes of Spark and MySQL](file-72-backslashes.md)
+- [Spark's output was refused](file-74-sparks-output.md)
 
 ## Bugs: methods and decisions
 

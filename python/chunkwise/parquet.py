@@ -200,7 +200,9 @@ def _read_file(file: str, names: list[str], ignored: Collection[str]) -> Iterato
     schema, done, groups = opened.schema_arrow, 0, range(opened.num_row_groups)
     metadata = schema.pandas_metadata or {}
     indexes = metadata.get("index_columns", ())
-    metadata["index_columns"] = [i for i in indexes if isinstance(i, str) or i["name"] not in ignored]
+    metadata["index_columns"] = [
+        i for i in indexes if isinstance(i, str) or i["name"] not in ignored
+    ]
     marks, writer = opened.metadata.metadata or {}, opened.metadata.created_by or ""
     # Spark's old timestamps wrap around if read in nanoseconds, and are cut short if not.
     old = [c.path for c in opened.schema if c.physical_type == "INT96" and c.path in names]
