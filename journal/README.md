@@ -417,6 +417,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [One type for a date](file-71-one-type-for-a-date.md)
 - [Backslashes of Spark and MySQL](file-72-backslashes.md)
 - [Spark's output was refused](file-74-sparks-output.md)
+- [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
 
 ## Bugs: methods and decisions
 

@@ -6,6 +6,7 @@
 // never changes: add one with a new name, and see base/protocol.h for when it may be sent.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <variant>
 
@@ -266,6 +267,45 @@ struct FinishLoad {
   CW_FIELDS(commit, table, fence, witnesses, publish)
 };
 
+// Gives an open load a hold on an interval that has all its keys; see key_holds.h.
+struct HoldKeys {
+  static constexpr std::string_view kName = "HoldKeys";
+  LoadId load;
+  TableId table;
+  KeyInterval keys;
+
+  CW_FIELDS(load, table, keys)
+};
+
+// The replicas have shown that none of a load's keys changed in the epochs (after, through].
+struct CheckedEpochs {
+  Epoch after;
+  Epoch through;
+
+  CW_FIELDS(after, through)
+};
+
+// FinishLoad, but it gets kStale unless the load's hold covers all the epochs that were not
+// checked. It gets kSnapshotExpired if the replicas may have forgotten some of those that were.
+struct FinishCheckedLoad {
+  static constexpr std::string_view kName = "FinishCheckedLoad";
+  FinishLoad finish;
+  CheckedEpochs checked;
+
+  CW_FIELDS(finish, checked)
+};
+
+// A commit that ends no hold. Batches that would are kHeld, and a load that would gets kStale.
+struct UnlessHeld {
+  static constexpr std::string_view kName = "UnlessHeld";
+  std::variant<CommitChunk, FinishLoad> commit;
+
+  CW_FIELDS(commit)
+};
+
+// The longest that a write or a load waits for holds, before it commits and so ends them.
+inline constexpr std::chrono::seconds kPatienceForHolds{2};
+
 // Does nothing to a load that has committed. With a table, it is refused for another table's load,
 // and also ends a load whose first page is yet to come.
 struct AbandonLoad {
@@ -393,7 +433,8 @@ using Command =
                  PresplitTable, DropTable, AddColumn, SetRetention, ExpireRecords, SplitRange,
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
                  RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
-                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime>;
+                 PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
+                 FinishCheckedLoad, UnlessHeld>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.
@@ -421,6 +462,7 @@ enum class BatchFate : uint8_t {
   kNoTable,
   kForgotten,  // The log can no longer tell whether it has the batch.
   kDenied,
+  kHeld,  // It will never commit with this chunk. Send it again when the hold has ended.
 };
 
 struct BatchOutcome {

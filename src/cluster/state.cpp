@@ -6,6 +6,12 @@
 #include "base/probe.h"
 
 namespace chunkwise {
+namespace {
+
+// Format 3 has the fields of format 2, and then the holds.
+constexpr uint32_t kStateFormat = 3;
+
+}  // namespace
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
   return {ErrorCode::kSnapshotExpired,
@@ -27,6 +33,7 @@ std::vector<Bytes> ClusterState::apply(Stamp stamp, std::span<const Bytes> comma
     } catch (const Error& error) {
       result = {epoch(), error.code(), error.what()};
     }
+    holds_.end_those_of_closed(writes_.loads);
     replies.push_back(encode(result));
   }
   return replies;
@@ -46,7 +53,7 @@ Bytes ClusterState::query(std::string_view question) const {
 Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
-  encoder(kFieldsFormat, layout_.as_change(), writes_);
+  encoder(kStateFormat, layout_.as_change(), writes_, holds_);
   return saved;
 }
 
@@ -54,15 +61,17 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   Decoder decoder(saved);
   uint32_t format = 0;
   decoder(format);
-  if (format == 0 || format > kFieldsFormat) {
+  if (format == 0 || format > kStateFormat) {
     throw Error(ErrorCode::kInternal,
                 "the commit log's state has format {}, and this build reads up to {}; upgrade it",
-                format, kFieldsFormat);
+                format, kStateFormat);
   }
-  decoder.set_format(format);
+  decoder.set_format(std::min(format, kFieldsFormat));
   LayoutChange whole;
   writes_ = {};
+  holds_ = {};
   decoder(whole, writes_);
+  if (format >= 3) decoder(holds_);
   layout_ = {};
   layout_.apply(whole);
   CW_CHECK(epoch() == stamp.epoch);
@@ -142,6 +151,7 @@ void ClusterState::run(const AddColumn& add, CommandResult& /*result*/) {
 
 void ClusterState::run(const ExpireRecords& expire, CommandResult& /*result*/) {
   change_layout(rules()(expire));
+  holds_.end_all_of(expire.table);
   writes_.last_write = epoch();
 }
 
@@ -158,15 +168,17 @@ bool ClusterState::is_too_late(const ChunkInfo& chunk) const {
   return true;
 }
 
-void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
+void ClusterState::run(const CommitChunk& commit, CommandResult& result, bool is_patient) {
   CommittedChunk chunk{commit.chunk, epoch()};
   for (uint32_t index = 0; index < commit.batches.size(); ++index) {
     bool is_new = false;
-    result.batches.push_back(commit_batch(commit.batches[index], commit, is_new));
+    result.batches.push_back(commit_batch(commit.batches[index], commit, is_patient, is_new));
     if (!is_new) chunk.skipped.push_back(index);
   }
-  // A late repeat of this command must not find the right given back.
-  if (std::ranges::count(result.batches, BatchFate::kDenied, &BatchOutcome::fate) > 0) {
+  // A late repeat of this command must not find the right given back, or the hold gone.
+  if (std::ranges::any_of(result.batches, [](const BatchOutcome& outcome) {
+        return outcome.fate == BatchFate::kDenied || outcome.fate == BatchFate::kHeld;
+      })) {
     run(DisownChunks{{commit.chunk.id}, commit.chunk.expiry}, result);
   }
   if (chunk.skipped.size() == commit.batches.size()) return;
@@ -175,7 +187,7 @@ void ClusterState::run(const CommitChunk& commit, CommandResult& result) {
 }
 
 BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChunk& commit,
-                                        bool& is_new) {
+                                        bool is_patient, bool& is_new) {
   if (auto outcome = writes_.writers.recall(batch.id)) return *outcome;
   if (layout_.table(batch.table) == nullptr) return {BatchFate::kNoTable};
   const Users& users = layout_.users();
@@ -187,6 +199,8 @@ BatchOutcome ClusterState::commit_batch(const BatchInfo& batch, const CommitChun
     return {BatchFate::kExpired};
   }
   if (!still_vouch(layout_, commit.witnesses)) return {BatchFate::kExpired};
+  if (is_patient && holds_.meet(batch.table, commit.chunk)) return {BatchFate::kHeld, epoch()};
+  holds_.end_those_met(batch.table, commit.chunk);
   is_new = true;
   ++writes_.horizon.batches;
   writes_.writers.remember(batch.id, epoch(), commit.max_writers);
@@ -214,6 +228,7 @@ void ClusterState::run(const CommitLoad& commit, CommandResult& result) {
   if (parts.empty()) return;
   note_write(load.table, /*is_load=*/true);
   for (ChunkInfo& part : parts) {
+    holds_.end_those_met(load.table, part);
     writes_.chunks.push_back({std::move(part), epoch()});
   }
 }
@@ -230,6 +245,37 @@ void ClusterState::run(const FinishLoad& finish, CommandResult& result) {
   if (finish.publish) rules()(*finish.publish);  // For its refusal.
   finish_load(finish, result);
   if (finish.publish) run(*finish.publish, result);
+}
+
+void ClusterState::run(const HoldKeys& hold, CommandResult& /*result*/) {
+  const Load* load = writes_.loads.find(hold.load, hold.table);
+  if (load != nullptr && !load->closed) holds_.take(hold, epoch());
+}
+
+void ClusterState::run(const FinishCheckedLoad& finish, CommandResult& result) {
+  const auto& [after, through] = finish.checked;
+  const LoadId id = finish.finish.commit.load;
+  if (const Load* load = writes_.loads.find(id, {}); load != nullptr && !load->closed) {
+    if (after < horizon().retention) throw snapshot_expired_error(after, horizon().retention);
+    if (!holds_.has_stood_since(id, through)) {
+      throw Error(ErrorCode::kStale, "the table has changed since the load's keys were checked");
+    }
+  }
+  run(finish.finish, result);
+}
+
+void ClusterState::run(const UnlessHeld& patient, CommandResult& result) {
+  if (const auto* chunk = std::get_if<CommitChunk>(&patient.commit)) {
+    return run(*chunk, result, /*is_patient=*/true);
+  }
+  const auto& finish = std::get<FinishLoad>(patient.commit);
+  if (const Load* load = writes_.loads.find(finish.commit.load, {})) {
+    for (const CommittedChunk& part : load->pages | std::views::values | std::views::join) {
+      if (!holds_.meet(load->table, part.info)) continue;
+      throw Error(ErrorCode::kStale, "a save is about to commit among the load's keys");
+    }
+  }
+  run(finish, result);
 }
 
 void ClusterState::finish_load(const FinishLoad& finish, CommandResult& result) {

@@ -1,5 +1,6 @@
 // The commit log's state machine. It has two parts: the layout, which every node follows, and the
-// write state (writers, outcomes, live intake chunks, loads, leases), which only members hold.
+// write state (writers, outcomes, live intake chunks, loads, holds, leases), which only members
+// have.
 //
 // Invariants: the history holds every chunk and layout change after the trim epoch, and every
 // write to a parked range since it was parked; the trim and retention epochs never go back; no
@@ -11,6 +12,7 @@
 #include <functional>
 
 #include "cluster/feed.h"
+#include "cluster/key_holds.h"
 #include "cluster/layout_rules.h"
 #include "cluster/loads.h"
 #include "cluster/outcomes.h"
@@ -132,11 +134,14 @@ class ClusterState final : public StateMachine {
   void run(const AddColumn& add, CommandResult& result);
   void run(const ExpireRecords& expire, CommandResult& result);
   void run(const DisownChunks& disown, CommandResult& result);
-  void run(const CommitChunk& commit, CommandResult& result);
+  void run(const CommitChunk& commit, CommandResult& result, bool is_patient = false);
   void run(const StagePage& stage, CommandResult& result);
   void run(const CommitLoad& commit, CommandResult& result);
   void run(const CommitNextLoad& next, CommandResult& result);
   void run(const FinishLoad& finish, CommandResult& result);
+  void run(const HoldKeys& hold, CommandResult& result);
+  void run(const FinishCheckedLoad& finish, CommandResult& result);
+  void run(const UnlessHeld& patient, CommandResult& result);
   void run(const MakeChange& make, CommandResult& result);
   void run(const EndAttempt& end, CommandResult& result);
   void run(const AbandonLoad& abandon, CommandResult& result);
@@ -151,7 +156,8 @@ class ClusterState final : public StateMachine {
   }
   void change_layout(LayoutChange change);
   bool is_too_late(const ChunkInfo& chunk) const;
-  BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool& is_new);
+  BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool is_patient,
+                            bool& is_new);
   bool is_parked(const TableKeys& keys, Epoch after) const;
   void check_trim(const Trim& trim) const;
   Epoch safe_trim_epoch(const Trim& trim) const;
@@ -169,6 +175,7 @@ class ClusterState final : public StateMachine {
 
   Layout layout_;
   WriteState writes_;
+  KeyHolds holds_;
   std::function<void(const LayoutChange&)> listener_;
 };
 

@@ -101,15 +101,28 @@ Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range
 }
 
 Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
-                               LoadFence fence, std::optional<PublishDraft> publish) {
-  while (true) {
+                               LoadFence fence, std::optional<PublishDraft> publish,
+                               std::optional<CheckedEpochs> checked) {
+  Time patient_until = env_.now() + (deadline - env_.now()) / 2;
+  for (Backoff backoff(10ms, 200ms); true;) {
     const FinishLoad finish{{load, pages},
                             publish ? TableId{} : change.table,
                             fence,
                             co_await secure(load, deadline),
                             publish};
-    Result<ChangeOutcome> made = co_await attempt(client_.make_change(change, finish, deadline));
-    if (!made && made.error().code() == ErrorCode::kStale) continue;
+    Command command = finish;
+    if (checked) {
+      command = FinishCheckedLoad{finish, *checked};
+    } else if (env_.now() < patient_until) {
+      command = UnlessHeld{finish};
+    }
+    Result<ChangeOutcome> made =
+        co_await attempt(client_.make_change(change, std::move(command), deadline));
+    if (!made && made.error().code() == ErrorCode::kStale && !checked) {
+      patient_until = std::min(patient_until, env_.now() + kPatienceForHolds);
+      co_await env_.sleep_until(std::min(patient_until, env_.now() + backoff.next(env_.random())));
+      continue;
+    }
     const ChangeOutcome outcome = made.take();
     CW_PROBE("ingest.load_committed");
     co_return outcome.epoch;

@@ -24,7 +24,8 @@ class BulkLoader {
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
                bool deletes, std::string user);
   Task<Epoch> commit(LoadId load, uint64_t pages, Time deadline, ClientChange change,
-                     LoadFence fence, std::optional<PublishDraft> publish);
+                     LoadFence fence, std::optional<PublishDraft> publish,
+                     std::optional<CheckedEpochs> checked);
 
  private:
   using Page = std::shared_ptr<const WriteBatch>;

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "ingest/offers.h"
 #include "ingest/offload.h"
+#include "io/backoff.h"
 
 namespace chunkwise {
 namespace {
@@ -71,8 +72,17 @@ Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline) {
   const uint64_t bytes =
       co_await offload_if_large(env_, batch.batch->byte_size() / 16,
                                 [whole = batch.batch] { return whole->expanded_size(); });
+  Time patient_until = env_.now() + (deadline - env_.now()) / 2;
+  Backoff backoff(100ms, 1s);
   for (bool may_have_committed = false; true;) {
-    auto outcome = co_await attempt(write_once(info, batch, bytes, deadline));
+    auto outcome = co_await attempt(write_once(info, batch, bytes, deadline, patient_until));
+    if (outcome && outcome->fate == BatchFate::kHeld) {
+      CW_PROBE("ingest.write_held");
+      patient_until = std::min(patient_until, env_.now() + kPatienceForHolds);
+      co_await wait_for_load(info.table, outcome->epoch,
+                             std::min(patient_until, env_.now() + backoff.next(env_.random())));
+      continue;
+    }
     if (outcome && outcome->fate == BatchFate::kCommitted) co_return outcome->epoch;
     if (outcome && outcome->fate == BatchFate::kNoTable) throw table_dropped_error();
     if (outcome && outcome->fate == BatchFate::kForgotten) throw forgotten_error(info.id);
@@ -90,13 +100,22 @@ Task<Epoch> Intake::write(BatchInfo info, TableBatch batch, Time deadline) {
   }
 }
 
+// Most holds end with their load's commit, which the layout shows.
+Task<> Intake::wait_for_load(TableId table, Epoch held_in, Time deadline) {
+  while (env_.now() < deadline) {
+    const TableInfo* info = view_.layout().table(table);
+    if (info != nullptr && info->last_load >= held_in) co_return;
+    co_await until(deadline, view_.reach(view_.epoch().next()));
+  }
+}
+
 Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t bytes,
-                                      Time deadline) {
+                                      Time deadline, Time patient_until) {
   // In this order, so that writes to a range that is down leave the room to others.
   co_await wait_until_writable(batch, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
   Future<BatchOutcome> decided =
-      queue_.emplace_back(std::move(info), batch, bytes, deadline).outcome.future();
+      queue_.emplace_back(std::move(info), batch, bytes, deadline, patient_until).outcome.future();
   queued_bytes_ += bytes;
   arrived_.notify();
   if (auto outcome = co_await until(deadline + settings_.seal_interval, decided))
@@ -246,7 +265,10 @@ Task<CommandResult> Intake::commit(StoredChunk chunk, const std::vector<Queued>&
   for (const Queued& write : writes) {
     command.batches.push_back(write.info);
   }
-  auto result = co_await attempt(client_.submit(std::move(command), deadline));
+  const bool is_patient =
+      env_.now() < std::ranges::min(writes | std::views::transform(&Queued::patient_until));
+  Command sent = is_patient ? Command(UnlessHeld{std::move(command)}) : std::move(command);
+  auto result = co_await attempt(client_.submit(std::move(sent), deadline));
   log_in_doubt_ = !result;
   if (result) note_epoch(result->epoch);
   co_return result.take();

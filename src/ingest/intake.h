@@ -40,10 +40,13 @@ class Intake {
     TableBatch batch;
     uint64_t bytes = 0;  // Its expanded size.
     Time deadline;
+    Time patient_until;  // It then no longer waits for holds on its keys.
     Promise<BatchOutcome> outcome;
   };
 
-  Task<BatchOutcome> write_once(BatchInfo info, TableBatch batch, uint64_t bytes, Time deadline);
+  Task<BatchOutcome> write_once(BatchInfo info, TableBatch batch, uint64_t bytes, Time deadline,
+                                Time patient_until);
+  Task<> wait_for_load(TableId table, Epoch held_in, Time deadline);
   Epoch known_epoch() const { return std::max(newest_epoch_, view_.epoch()); }
   Task<> wait_until_writable(const TableBatch& batch, Time deadline);
   std::optional<Error> obstacle(const TableBatch& batch) const;

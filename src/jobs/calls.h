@@ -27,8 +27,9 @@ struct Round {
   bool relay = false;
   // If not 0 there is no program, and each body is a Page of at most this many records.
   uint64_t page_records = 0;
-  uint64_t page_bytes = 0;  // About the most in one.
-  uint64_t page_room = 0;   // As PageRequest::room.
+  uint64_t page_bytes = 0;             // About the most in one.
+  uint64_t page_room = 0;              // As PageRequest::room.
+  std::optional<Epoch> changed_after;  // As in ReadPoint.
   // How much earlier its job began.
   int64_t seniority_nanoseconds = 0;
   int64_t began_nanoseconds = 0;  // By the clock of the driver's node.
@@ -38,7 +39,7 @@ struct Round {
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
   CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
-            keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room,
+            keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room, changed_after,
             seniority_nanoseconds, began_nanoseconds, job, number)
 };
 

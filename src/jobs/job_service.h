@@ -28,6 +28,8 @@ struct ReadPoint {
   TableInfo table;
   std::vector<TableInfo> second_tables;  // Those that a job may read too.
   Snapshot snapshot;
+  // If set, pages have the keys that changed after it, in place of records; see changed_keys.h.
+  std::optional<Epoch> changed_after;
   Time started;
   Time deadline;
   Duration waited{};  // As in ReadOptions.

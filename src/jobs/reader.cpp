@@ -212,6 +212,7 @@ Task<Page> Reader::read_page(PageRequest request) {
        .page_records = max_records,
        .page_bytes = std::min(kPageBytes, context_.settings.job_memory_bytes / kMemoryPerPageByte),
        .page_room = request.room,
+       .changed_after = point_.changed_after,
        .source = std::move(source)},
       keys);
   Route route = request.scattered ? route_to_heads(order) : head_.route_to_holders(order);

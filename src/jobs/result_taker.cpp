@@ -32,6 +32,11 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
       began_(point.snapshot.stamp.epoch) {
   if (!save_as_) return;
   if (!change_.attempt.id) change_.attempt = context.store.client().new_attempt();
+  snapshot_ = point.snapshot;
+  read_.insert(point.table.id);
+  for (const TableInfo& table : point.second_tables) {
+    read_.insert(table.id);
+  }
   began_ = std::min(began_, change_.attempt.first_tried_after);
   renewing_.spawn(renew_forever());
 }
@@ -50,6 +55,7 @@ void ResultTaker::clean_up(Command command) {
 }
 
 void ResultTaker::drop_staged() {
+  conflicts_.reset();
   if (load_) clean_up(AbandonLoad{std::exchange(load_, {}), table_});
   if (!draft_) return;
   clean_up(DiscardDraft{std::exchange(draft_, {})});
@@ -103,6 +109,18 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
   table_ = point.table.id;
   existing_ = std::move(point);
   jobs_ = &jobs;
+  if (read_.contains(table_)) co_await find_snapshot_to_check();
+}
+
+// A late copy of a request must not undo a load that followed its first attempt, even one that the
+// job reads. Where it is too late to tell that load's keys, any load refuses the save.
+Task<> ResultTaker::find_snapshot_to_check() {
+  if (began_ < std::min(existing_->table.last_load, snapshot_.epoch)) {
+    Result<Snapshot> older = co_await attempt(context_.store.snapshots().at(began_, deadline_));
+    if (!older) co_return;
+    snapshot_ = older.take();
+  }
+  is_fenced_from_loads_ = false;
 }
 
 Task<> ResultTaker::take(ResultPart part) {
@@ -135,6 +153,11 @@ Task<> ResultTaker::stage(ResultPart part) {
 Task<> ResultTaker::begin_load() {
   load_ = LoadId{context_.env.random().nonzero()};
   pages_ = 0;
+  if (existing_ && read_.contains(table_)) {
+    ReadPoint read = *existing_;
+    read.snapshot = snapshot_;
+    conflicts_.emplace(context_, *jobs_, std::move(read));
+  }
   if (!existing_ || save_as_->mode != SaveMode::kReplace) co_return;
   for (std::optional<Key> next = Key{}; next;) {
     Page keys = co_await jobs_->read_page(
@@ -146,6 +169,7 @@ Task<> ResultTaker::begin_load() {
 
 Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
   if (records.size == 0) co_return;
+  if (conflicts_) records = co_await conflicts_->add(std::move(records));
   stages_.add(context_.store.stage_load(load_, table_, pages_++, std::move(records), deadline_,
                                         deletes, change_.user));
   co_await await_stages(kPagesInFlight - 1);
@@ -162,17 +186,26 @@ Task<> ResultTaker::finish(const JobOutcome& outcome) {
   const auto waiting = progress_->wait_for_log();
   co_await await_stages(0);
   LoadFence fence;
-  if (pages_ > 0) fence.loads = began_;
+  if (pages_ > 0 && is_fenced_from_loads_) fence.loads = began_;
   if (save_as_->mode == SaveMode::kReplace) fence.writes = began_;
   std::optional<PublishDraft> publish;
   if (draft_) publish = {draft_, change_.table};
-  progress_->committing = true;
-  co_await context_.store.commit_load(load_, pages_, deadline_, change_, fence, publish);
+  is_finishing_ = true;
+  const auto commit = [&](std::optional<CheckedEpochs> checked) -> Task<> {
+    progress_->committing = true;
+    Result<Epoch> committed = co_await attempt(
+        context_.store.commit_load(load_, pages_, deadline_, change_, fence, publish, checked));
+    // No copy of that commit can succeed, so the job can be cancelled again.
+    if (!committed && committed.error().code() == ErrorCode::kStale) progress_->committing = false;
+    committed.take();
+  };
+  if (conflicts_ && pages_ > 0) co_return co_await conflicts_->commit(load_, commit);
+  co_await commit({});
 }
 
 Task<> ResultTaker::settle(JobOutcome& outcome) {
   const bool failed = outcome.exception || outcome.failure;
-  const bool is_in_doubt = change_.attempt.number > 0 || (failed && progress_->committing);
+  const bool is_in_doubt = change_.attempt.number > 0 || (failed && is_finishing_);
   if (!save_as_ || is_settled_ || !is_in_doubt) co_return;
   auto first = co_await attempt(
       context_.store.client().end_attempt(change_.attempt, context_.env.now() + kSettleTimeout));

@@ -3,11 +3,11 @@
 //
 // A new table is a draft until its records commit. Records are replaced by one load whose
 // first pages delete all that there were, so that load is refused if any write has come between.
-// Either way one change in the log makes the save, and only one of its attempts can.
+// Either way one change in the log makes the save, and only one of its attempts can. A save into a
+// table that the job has read would undo later changes to its keys, so it has a ConflictCheck.
 #pragma once
 
-#include "jobs/context.h"
-#include "jobs/job_service.h"
+#include "jobs/conflict_check.h"
 
 namespace chunkwise::jobs {
 
@@ -36,6 +36,7 @@ class ResultTaker {
   void drop_staged();
   Task<> renew_forever();
   Bytes count_as_value(uint64_t count) const;
+  Task<> find_snapshot_to_check();
   Task<> begin_load();
   Task<> stage(ResultPart part);
   Task<> stage_page(RecordBatch records, bool deletes);
@@ -51,13 +52,18 @@ class ResultTaker {
   ClientChange
       change_;  // Its table is the one that has the name, if any. Its note counts the records.
   Epoch began_;
+  Snapshot snapshot_;       // The job's, or the one that conflicts count from.
+  std::set<TableId> read_;  // By the job.
+  bool is_fenced_from_loads_ = true;
   JobService* jobs_ = nullptr;
   std::optional<ReadPoint> existing_;
+  std::optional<ConflictCheck> conflicts_;
   DraftId draft_;
   TableId table_;  // That the load is for.
   LoadId load_;
   uint64_t pages_ = 0;
   bool has_entries_ = false;
+  bool is_finishing_ = false;  // A failure may then be the work of another copy of the request.
   bool is_settled_ = false;
   Completions<> stages_;
   TaskGroup renewing_;

@@ -85,12 +85,18 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            CommitNextLoad{{LoadId{8}, 1}, Epoch{7}}, PublishDraft{DraftId{4}, kTable},
            DiscardDraft{DraftId{4}}, EndAttempt{attempt}, NoteTime{kTable, Epoch{5}, 6},
            FinishLoad{{LoadId{8}, 1}, kTable, {Epoch{5}, Epoch{6}}, {{NodeId{1}, Incarnation{11}}}},
+           HoldKeys{LoadId{8}, kTable, {Key{"a"}, Key{"m"}}},
+           FinishCheckedLoad{{{LoadId{8}, 1}, kTable}, {Epoch{5}, Epoch{6}}},
+           UnlessHeld{FinishLoad{{LoadId{8}, 1}, kTable}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
     names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
   }
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
   ClusterState restored;
-  restored.restore({state.horizon().epoch}, stored("state, format 2", state.save()));
+  restored.restore({state.horizon().epoch}, stored("state, format 3", state.save()));
+  EXPECT_EQ(restored.save(), state.save());
+  restored.restore({state.horizon().epoch},
+                   absl::HexStringToBytes(std::string(kStored.at("state, format 2"))));
   EXPECT_EQ(restored.save(), state.save());
 }
 

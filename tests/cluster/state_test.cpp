@@ -183,6 +183,65 @@ TEST_F(State, AFenceCountsADraftsLoadFromItsPublishing) {
   EXPECT_FALSE(run(FinishLoad{{LoadId{2}, 0}, kNew, {published, published}}).refusal);
 }
 
+class Holds : public State {
+ protected:
+  static constexpr LoadId kLoad{1};
+
+  Holds() { stage(kLoad); }
+
+  void stage(LoadId load) {
+    const CommitChunk part = chunk(100 + load.value);
+    run(StagePage{load, kTable, 0, {part.chunk}, {part.witnesses}});
+  }
+  Epoch hold() { return run(HoldKeys{kLoad, kTable, {Key{"a"}, Key{"m"}}}).epoch; }
+  std::optional<ErrorCode> finish(Epoch checked, Epoch after = {}) {
+    return run(FinishCheckedLoad{{{kLoad, 1}, kTable}, {after, checked}}).refusal;
+  }
+  BatchFate offer(const CommitChunk& command) {
+    return run(UnlessHeld{command}).batches.front().fate;
+  }
+};
+
+TEST_F(Holds, PatientChangesWaitUntilTheLoadHasEnded) {
+  const Epoch held = hold();
+  state.restore({epoch()}, state.save());
+  EXPECT_EQ(offer(chunk(1)), BatchFate::kHeld);
+  CommitChunk beside = chunk(2);
+  beside.chunk.bounds[kTable].begin = Key{"m"};
+  EXPECT_EQ(offer(beside), BatchFate::kCommitted);
+  stage(LoadId{2});
+  EXPECT_EQ(run(UnlessHeld{FinishLoad{{LoadId{2}, 1}}}).refusal, ErrorCode::kStale);
+  EXPECT_EQ(finish(held.previous()), ErrorCode::kStale);
+  EXPECT_FALSE(finish(held));
+  hold();  // A late repeat, as the next two are.
+  EXPECT_FALSE(finish(held));
+  EXPECT_EQ(offer(chunk(1)), BatchFate::kExpired);
+  EXPECT_EQ(offer(chunk(3)), BatchFate::kCommitted);
+}
+
+TEST_F(Holds, EveryOtherChangeEndsOneForGood) {
+  const RetentionRule rule{0, 60, 1};
+  run(SetRetention{kTable, rule, {}});
+  stage(LoadId{2});
+  for (const Command& change : std::vector<Command>{chunk(1), FinishLoad{{LoadId{2}, 1}},
+                                                    ExpireRecords{kTable, rule, 5, {}, epoch()}}) {
+    const Epoch held = hold();
+    ASSERT_FALSE(run(change).refusal);
+    EXPECT_EQ(finish(held), ErrorCode::kStale);
+    hold();
+    EXPECT_EQ(finish(held), ErrorCode::kStale);
+  }
+  run(AbandonLoad{kLoad});
+  EXPECT_EQ(offer(chunk(2)), BatchFate::kCommitted);
+}
+
+TEST_F(Holds, ACheckDoesNotCountOnceDeletesMayHaveBeenForgotten) {
+  const Epoch held = hold();
+  run(AdvanceRetention{held});
+  EXPECT_EQ(finish(held, held.previous()), ErrorCode::kSnapshotExpired);
+  EXPECT_FALSE(finish(held, held));
+}
+
 TEST_F(State, SpansChangeOnlyWhenKeysChangeTheirCell) {
   Layout layout = state.layout();
   const Epoch created = layout.spans_version();

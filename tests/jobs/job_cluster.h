@@ -41,9 +41,9 @@ class JobCluster {
     Duration time;
   };
 
-  explicit JobCluster(const Options& options) : simulator(options.seed), size(options.nodes) {
+  explicit JobCluster(const Options& options, StoreSettings settings = {})
+      : simulator(options.seed), size(options.nodes) {
     spdlog::set_level(spdlog::level::err);
-    StoreSettings settings;
     settings.cluster.cell_size = options.cell_size;
     for (size_t i = 0; i < size; ++i) {
       simulator.add_node(fmt::format("n{}", i), [=](Env& env) {

@@ -323,7 +323,7 @@ def test_a_save_is_refused_if_its_table_changed_after_its_first_attempt(cluster,
         request = link.caught()
         getattr(scene.table, how)([{"key": 2, "value": 2}])
         request.cut()
-        with pytest.raises(chunkwise.InvalidInput, match=f"another {how}"):
+        with pytest.raises(chunkwise.InvalidInput, match=r"record \(2\) .* was written"):
             saving.result()
         assert scene.values(scene.name) == [100, 2]
 

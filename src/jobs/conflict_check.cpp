@@ -1,0 +1,139 @@
+#include "jobs/conflict_check.h"
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "ingest/offload.h"
+#include "io/backoff.h"
+
+namespace chunkwise::jobs {
+namespace {
+
+constexpr uint64_t kKeysInPage = 131'072;
+// A check that is this quick leaves little for the next, which writers wait for.
+constexpr Duration kQuickCheck = 50ms;
+
+// Calls `visit` with each row's number and encoded key.
+void for_each_key(const Schema& schema, const ColumnBatch& rows, const auto& visit) {
+  Key key;
+  for (size_t row = 0; row < rows.size; ++row) {
+    key.bytes.clear();
+    append_key(key.bytes, schema, rows, row);
+    visit(row, key);
+  }
+}
+
+}  // namespace
+
+ConflictCheck::ConflictCheck(Context& context, JobService& jobs, ReadPoint read)
+    : context_(context),
+      jobs_(jobs),
+      read_(read.snapshot),
+      checked_(std::move(read)),
+      memory_(context.env.memory().charge(0)) {}
+
+Task<RecordBatch> ConflictCheck::add(RecordBatch page) {
+  const uint64_t bytes = page.byte_size();
+  auto [records, keys] = co_await offload_if_large(
+      context_.env, bytes,
+      [schema = checked_.table.schema, page = std::move(page), keys = keys_,
+       hashes = hashes_]() mutable {
+        for_each_key(schema, page.view(schema), [&](size_t /*row*/, const Key& key) {
+          hashes->push_back(checksum(key.bytes));
+          if (!keys) keys = {key, key.successor()};
+          if (key < keys->begin) keys->begin = key;
+          if (key >= *keys->end) keys->end = key.successor();
+        });
+        return std::pair(std::move(page), std::move(keys));
+      },
+      Haste::kJob);
+  keys_ = std::move(keys);
+  memory_.resize(hashes_->size() * sizeof(uint64_t));
+  co_return std::move(records);
+}
+
+Task<> ConflictCheck::commit(LoadId load, Commit commit) {
+  Env& env = context_.env;
+  co_await offload_if_large(
+      env, memory_.bytes(), [hashes = hashes_] { return std::ranges::sort(*hashes); }, Haste::kJob);
+  for (Backoff backoff(20ms, 2s); true; co_await env.sleep(backoff.next(env.random()))) {
+    co_await catch_up();
+    const HoldKeys hold{load, checked_.table.id, keys_.value()};
+    co_await context_.store.client().submit(hold, checked_.deadline);
+    co_await check_to_latest();
+    Result<> committed = co_await attempt(commit({read_.epoch, checked_.snapshot.epoch}));
+    if (committed || committed.error().code() != ErrorCode::kStale) co_return committed.take();
+    CW_PROBE("jobs.hold_lost");
+  }
+}
+
+Task<> ConflictCheck::catch_up() {
+  for (Duration last = Duration::max(); true;) {
+    const Time began = context_.env.now();
+    co_await check_to_latest();
+    const Duration took = context_.env.now() - began;
+    if (took <= kQuickCheck || took > std::exchange(last, took) / 4 * 3) co_return;
+  }
+}
+
+Task<> ConflictCheck::check_to_latest() {
+  StoreNode& store = context_.store;
+  const Epoch after = checked_.snapshot.epoch;
+  ReadPoint latest = checked_;
+  latest.snapshot = co_await store.snapshots().latest(latest.deadline);
+  co_await store.client().reach(latest.snapshot.epoch, latest.deadline);
+  latest.table = co_await store.client().find_table(latest.table.id, latest.deadline);
+  checked_.table = latest.table;
+  latest.changed_after = after;
+  // The first check may find many keys. Later ones find few, and should be quick.
+  PageRequest request{.columns = latest.table.schema.key, .scattered = after > read_.epoch};
+  co_await refuse_own_keys(latest, std::move(request), "was written or deleted");
+  for (const Expiry& expiry : expiries_at(latest.table.expiries, latest.snapshot.epoch)) {
+    if (expiry.epoch > after) co_await check_expiry(expiry);
+  }
+  checked_.snapshot = std::move(latest.snapshot);
+}
+
+// An expiry leaves no versions, so this looks for the records that it was to take.
+Task<> ConflictCheck::check_expiry(const Expiry& expiry) {
+  const Schema& schema = checked_.table.schema;
+  PageRequest request{.columns = schema.key, .bounds = {{.column = expiry.column, .high = Key{}}}};
+  append_key_field(request.bounds.front().high->bytes, schema.columns[expiry.column],
+                   expiry.before);
+  if (std::ranges::count(schema.key, expiry.column) == 0) request.columns.push_back(expiry.column);
+  return refuse_own_keys(checked_, std::move(request), "expired",
+                         [expiry](const ColumnBatch& rows, size_t row) {
+                           return expiry.matches(rows.columns[expiry.column], row);
+                         });
+}
+
+Task<> ConflictCheck::refuse_own_keys(ReadPoint point, PageRequest request, std::string_view what,
+                                      Filter filter) {
+  request.max_records = kKeysInPage;
+  for (std::optional<Key> next = keys_->begin; next;) {
+    request.keys = KeySet(KeyInterval{*next, keys_->end});
+    Page page = co_await jobs_.read_page(point, request);
+    next = std::move(page.resume);
+    const uint64_t bytes = page.records.byte_size();
+    const std::optional<Key> own = co_await offload_if_large(
+        context_.env, bytes,
+        [schema = point.table.schema, records = std::move(page.records), hashes = hashes_, filter] {
+          std::optional<Key> found;
+          const ColumnBatch rows = records.view(schema);
+          for_each_key(schema, rows, [&](size_t row, const Key& key) {
+            if (found || (filter && !filter(rows, row))) return;
+            if (std::ranges::binary_search(*hashes, checksum(key.bytes))) found = key;
+          });
+          return found;
+        },
+        Haste::kJob);
+    if (!own) continue;
+    CW_PROBE("jobs.key_conflict");
+    throw Error(ErrorCode::kInvalidInput,
+                "the record {} of table '{}' {} after snapshot {}, and saving the job's result "
+                "would undo that. Nothing was saved; run it again at a new snapshot, or leave out "
+                "the records that are changing",
+                describe(point.table.schema, *own), point.table.name, what, read_.epoch);
+  }
+}
+
+}  // namespace chunkwise::jobs
