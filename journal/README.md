@@ -418,6 +418,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Backslashes of Spark and MySQL](file-72-backslashes.md)
 - [Spark's output was refused](file-74-sparks-output.md)
 - [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
+- [Plain values only for a list of checked operations](wrong-13-a-list-of-checked-operations.md)
 
 ## Bugs: methods and decisions
 

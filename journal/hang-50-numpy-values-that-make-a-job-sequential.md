@@ -9,3 +9,5 @@ None was given back, as none is a small change. A `partial` shifts its function'
 A check on a running total keeps its loop from splitting.
 
 The expected failures are in `tests/client/test_foreign_values.py`.
+
+**Later.** A check on a running total turned out to leave its loop parallel, so totals of short integers no longer get stand-ins. See [the list of checked operations](wrong-13-a-list-of-checked-operations.md), which sends more of the rare uses to them.

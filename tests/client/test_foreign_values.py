@@ -21,6 +21,8 @@ WINTER, NY = pandas.Timestamp("2026-02-01", tz="UTC"), zoneinfo.ZoneInfo("Americ
 EXACT, EXACT_DAY = pandas.Timestamp(1767225600 * 10**9), pandas.Timedelta(86400 * 10**9)
 YEAR, MONTHS = numpy.int32(2026), list(numpy.arange(4, dtype="int32"))
 WEIGHTS, SETTINGS = list(numpy.array([0.3, 1e-9, -0.2])), {"floor": LIMIT, "fee": 0.15}
+BIG_ID, IDS = numpy.int64(2**56), set(numpy.arange(0, 90, 7))
+MEANS = dict(pandas.Series([0.3, 0.4, 0.5, 0.6, 0.7], [f"n{n}" for n in range(5)]))
 @dataclass
 class Options:
     floor: float
@@ -289,6 +291,7 @@ HIDDEN = [
     "return (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER.astimezone(NY)).total_seconds()",
     "return repr(LIMIT), (datetime.datetime(2026, 7, 1, tzinfo=NY) - WINTER).total_seconds()",
     "return f'{WEEK!s:>20}'",
+    "return (WEEK + datetime.datetime(2026, 3, 7, 2, 30, tzinfo=NY)).isoformat()",
     "return [round(number=t.x * LIMIT, ndigits=2) for t in rows]",
     "day = datetime.timedelta(1)\n"
     "return [(datetime.datetime(2036, 1, 1, 0, 0, 0, t.id) - EXACT) / day for t in rows]",
@@ -353,9 +356,15 @@ def test_a_hash_of_64_bits_that_numpy_rounds_or_rejects_is_refused(notebook, val
         notebook.compare()
 
 
-def test_short_integers_of_two_widths_leave_a_job_parallel(notebook):
-    define(notebook, "return [YEAR - (2000 + t.n) for t in rows if t.n % SMALL]")
+def test_short_integers_of_two_widths_are_held_to_the_narrower(notebook):
+    define(notebook, "return [t.n % SMALL + MONTHS[1] for t in rows]")
     assert modes_of_right_answer(notebook) == {"parallel"}
+    define(notebook, "return [(2000 + t.n) % SMALL + MONTHS[1] + YEAR * 1000 for t in rows]")
+    if numpy.__version__ < "2":  # A Python integer widens its numbers.
+        modes_of_right_answer(notebook)
+    else:
+        with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+            notebook.compare()
 
 
 def test_a_model_takes_features_that_numpy_has_scaled(notebook):
@@ -373,6 +382,18 @@ def test_an_overflow_in_the_library_is_refused(notebook):
 
 
 PARALLEL = [
+    "n = 0\nfor t in rows: n += YEAR\nreturn n",
+    "n = 0\nfor t in rows: n += (t.n - COUNT) ** 2\nreturn n",
+    "c = collections.Counter()\nfor t in rows: c[t.name.upper()] += t.n * COUNT\nreturn c",
+    "return [t.x for t in rows if t.id == COUNT or t.id * 2**50 == BIG_ID]",
+    "return sum(t.amount for t in rows if t.id in IDS and t.n not in MONTHS)",
+    "return sum(t.amount * COUNT for t in rows if t.amount > LIMIT)",
+    "return [t.x - MEANS[t.name] for t in rows if t.x > MEANS.get(t.name, 0)]",
+    "day = datetime.datetime(2025, 12, 1)\n"
+    "return [t.id for t in rows if START <= day + datetime.timedelta(t.id) < START + WEEK]",
+    "best = 0\nfor t in rows:\n    if t.x * LIMIT > best: best = t.x * LIMIT\nreturn best",
+    "by = collections.defaultdict(Decimal)\nfor t in rows: by[t.id % COUNT] += t.amount\n"
+    "return sorted(by.items())",
     "return sum(1 for t in rows if t.id + 2000 >= YEAR - 1 and abs(t.n - MONTHS[2]) <= 1)",
     "return collections.Counter((t.id - YEAR) * 12 + t.n for t in rows)",
     "return sum(t.x * SMALL for t in rows)",
@@ -520,26 +541,33 @@ def test_checked_arithmetic_stays_parallel_and_native(notebook):
         assert ways == {("parallel", "native")}
 
 
-@pytest.mark.known_issue("wrong-13")
-def test_a_running_total_of_numpy_integers_wraps(notebook):
-    notebook.run(f"{VALUES}\ndef job(rows): return int(COUNT * 10**18 + COUNT * 10**18)")
-    notebook.compare()
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return int(COUNT * 10**18 + COUNT * 10**18)",
+        "n = 0\nfor t in rows: n += COUNT * 10**16\nreturn int(n)",
+        "c = collections.Counter()\nfor t in rows: c[t.name.upper()] += COUNT * 10**17\nreturn c",
+        "by = {}\nfor t in rows: by[t.n] = by.get(t.n, 0) + (t.x > -LIMIT) * 2**60\nreturn by",
+        "return int(1 >> -COUNT)",
+        "return [float((1 + t.x) ** COUNT) for t in rows]",
+    ],
+)
+def test_a_total_that_wraps_or_an_operation_off_the_list_is_refused(notebook, body):
+    define(notebook, body)
+    with pytest.raises(chunkwise.Refused, match=r"holds a NumPy .*pass its item\(\)"):
+        notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-13")
 def test_a_total_that_starts_as_a_bool_in_a_list_stops_at_true(notebook):
     define(notebook, "s = [rows[1].name.startswith('n')]\ns[0] += 9 > LIMIT\nreturn int(s[0])")
     notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-13")
 @pytest.mark.parametrize(
     "value",
     [
         "bool(COUNT * 2**51 + 1 > 5.0 * 2**51)",
         "float((2**53 + 3) / COUNT)",
-        "bool(rows[1].amount > COUNT)",
-        "int(1 >> -COUNT)",
     ],
 )
 def test_a_rare_operand_meets_a_numpy_integer(notebook, value):
@@ -547,7 +575,17 @@ def test_a_rare_operand_meets_a_numpy_integer(notebook, value):
     notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-13")
+@pytest.mark.parametrize(
+    "value", ["rows[1].amount > COUNT", "{t.amount: t.id for t in rows}[COUNT * 4 + 1]"]
+)
+def test_a_decimal_is_not_compared_with_a_numpy_integer(notebook, value):
+    notebook.module.allow_any_library()
+    notebook.module.patch("chunkwise.packing.wording.IS_NEWER", False)
+    define(notebook, f"return {value}")
+    notebook.compare()
+    assert notebook.raised[0] == "TypeError"
+
+
 @pytest.mark.parametrize(
     "body",
     [
@@ -560,23 +598,17 @@ def test_a_numpy_bool_that_is_not_followed_stops_at_true(notebook, body):
     notebook.compare()
 
 
-@pytest.mark.known_issue("wrong-13")
-def test_a_tuple_is_in_an_array_that_has_one_of_its_items(txns):
-    assert txns.run(lambda rows, known: (1, 5) in known, known=numpy.array([1, 2]))
+def test_a_tuple_is_not_sought_in_an_array(txns):
+    known = numpy.array([1, 2])
+    with pytest.raises(chunkwise.Refused, match=r"pass known.tolist\(\)"):
+        txns.run(lambda rows, known: (1, 5) in known, known=known)
+    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+        txns.run(lambda rows, known, pair: pair in known, known=known, pair=(1, 5))
 
 
-@pytest.mark.known_issue("wrong-13")
 def test_a_timestamps_fixed_zone_keeps_its_name(notebook):
     notebook.run(f"{VALUES}\nTOKYO = WINTER.tz_convert(zoneinfo.ZoneInfo('Etc/GMT-9'))")
     notebook.run("def job(rows): return TOKYO.tzname()")
-    notebook.compare()
-
-
-@pytest.mark.known_issue("wrong-13")
-def test_a_power_with_a_numpy_exponent_has_numpys_last_digit(notebook):
-    define(notebook, "return [float((1 + t.x) ** COUNT) for t in rows]")
-    if notebook.module.job(notebook.rows) == [(1 + t.x) ** 5 for t in notebook.rows]:
-        pytest.skip("NumPy has no power of its own for this processor")
     notebook.compare()
 
 
@@ -585,7 +617,6 @@ def test_a_power_with_a_numpy_exponent_has_numpys_last_digit(notebook):
     "body",
     [
         "return [repr(t.x * LIMIT) for t in rows]",
-        "n = 0\nfor t in rows: n += YEAR\nreturn n",
         "out = io.StringIO()\nwriter = csv.writer(out)\n"
         "for t in rows: writer.writerow([t.x * LIMIT])\nreturn out.getvalue()",
     ],

@@ -13,7 +13,8 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   aliases.py       refuses what is one object here and would be two in the cluster
   foreign.py       the plain values that stand for those of NumPy and pandas
   foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
-  foreign_checks.py  watches that as the job runs; foreign_certain.py finds what is surely NumPy's
+  foreign_list.py  the operations that plain values may take, each with its condition
+  foreign_checks.py  checks those as the job runs; foreign_certain.py finds what is surely NumPy's
   packer.py        follows names from the function to all that it needs
   lookups.py       adds what the job could reach without naming it
   units.py         lays the statements out as the request's sources

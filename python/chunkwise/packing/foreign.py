@@ -24,6 +24,14 @@ def is_numpy_number(value: Any) -> bool:
     return is_foreign(value, "numpy", "float64") or kind_of(value) in (Kind.INT, Kind.SHORT_INT)
 
 
+def _fixed_zone(zone: datetime.tzinfo, offset: datetime.timedelta) -> datetime.tzinfo:
+    """The cluster lacks pytz and dateutil, whose zones may have no name."""
+    if is_foreign(zone, "zoneinfo", "ZoneInfo") or type(zone) is datetime.timezone:
+        return zone
+    name = zone.tzname(None) or ""
+    return datetime.UTC if name == "UTC" and not offset else datetime.timezone(offset, name)
+
+
 def plain_value(value: Any) -> Any:
     """`value` itself, unless it is such a number or time."""
     if is_foreign(value, "pandas", "Timedelta") and not value.nanoseconds:
@@ -33,7 +41,7 @@ def plain_value(value: Any) -> Any:
         if value.tzinfo is None:
             return value.to_pydatetime()
         if (offset := value.tzinfo.utcoffset(None)) is not None:
-            return value.to_pydatetime().replace(tzinfo=datetime.timezone(offset))
+            return value.to_pydatetime().replace(tzinfo=_fixed_zone(value.tzinfo, offset))
     return plain(value)
 
 
@@ -69,26 +77,11 @@ def times_equal_dates() -> bool:
     return "pandas" in sys.modules and sys.modules["pandas"].__version__.startswith("1.")
 
 
-def is_numpy_1() -> bool:
-    """It widens an integer to take a Python one, where NumPy 2 raises OverflowError."""
-    return bool(sys.modules["numpy"].__version__.startswith("1."))
-
-
-def _short_limits(samples: Mapping[Kind, list[Any]]) -> list[Any]:
-    kinds = {type(each) for each in samples.get(Kind.SHORT_INT, ())}
-    return list(map(sys.modules["numpy"].iinfo, kinds))
-
-
-def widest_short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
-    """No type of short integer among them holds more."""
-    limits = _short_limits(samples)
-    return min((e.min for e in limits), default=0), max((e.max for e in limits), default=0)
-
-
 def short_range(samples: Mapping[Kind, list[Any]]) -> tuple[int, int]:
     """What each type of short integer among them can hold. Nothing, if one is a uint64, which
     gives a float with other integers."""
-    limits = _short_limits(samples)
+    kinds = {type(each) for each in samples.get(Kind.SHORT_INT, ())}
+    limits = list(map(sys.modules["numpy"].iinfo, kinds))
     if not limits or any(each.max >= 2**63 for each in limits):
         return 0, -1
     return max(each.min for each in limits), min(each.max for each in limits)
@@ -129,7 +122,8 @@ def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: 
         name = ast.unparse(parent.func)
         return name == "len" or (dimensions == 1 and name in _READERS)
     if isinstance(parent, ast.Compare) and parent.comparators == [use]:
-        return dimensions == 1 and isinstance(parent.ops[0], ast.In | ast.NotIn)
+        is_sought = isinstance(parent.ops[0], ast.In | ast.NotIn)
+        return dimensions == 1 and is_sought and not isinstance(parent.left, ast.Tuple | ast.List)
     return dimensions == 1 and getattr(parent, "iter", None) is use
 
 

@@ -9,7 +9,6 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from .foreign import is_numpy_number
-from .foreign_routes import bindings, name_of
 
 _ARITHMETIC = ast.Add, ast.Sub, ast.Mult, ast.Pow, ast.Div, ast.FloorDiv, ast.Mod
 _EMPTY = {"{}", "Counter()", "defaultdict(float)", "defaultdict(int)"}
@@ -99,39 +98,6 @@ def converted_uses(body: list[ast.AST]) -> Iterator[ast.AST]:
             ) if bound[name] == 1:
                 later = (node for each in body[place + 1 :] for node in ast.walk(each))
                 yield from (node for node in later if getattr(node, "id", "") == name)
-
-
-class Counts:
-    """Tells running totals, which a check would keep from folding, from what may be a bool."""
-
-    def __init__(self, nodes: list[ast.AST]) -> None:
-        self._given: dict[str, list[ast.expr]] = collections.defaultdict(list)  # By target's text.
-        self._filled: set[str] = set()
-        for node in nodes:
-            if isinstance(node, ast.arg):
-                self._given[node.arg].append(_UNKNOWN)
-            for target, value, depth in bindings(node):
-                self._given[ast.unparse(target)].append(_UNKNOWN if depth else value)
-                if isinstance(target, ast.Subscript):
-                    self._filled.add(ast.unparse(target.value))
-
-    def has(self, node: ast.expr, seen: frozenset[str] = frozenset()) -> bool:
-        match node:
-            case ast.Constant(value):
-                return type(value) in (int, float)
-            case ast.BinOp(_, op):
-                return isinstance(op, _ARITHMETIC)
-            case ast.IfExp(_, first, second):
-                return self.has(first, seen) and self.has(second, seen)
-            case ast.Call(ast.Attribute(container, "get"), [_, default]):
-                return ast.unparse(container) in self._filled and self.has(default, seen)
-            case ast.Call(ast.Name("max" | "min"), given):
-                return all(self.has(each, seen) for each in given)
-            case ast.Call(function):
-                return name_of(function) in ("float", "int", "len", "sum")
-        text = ast.unparse(node)
-        values = self._given.get(text, [_UNKNOWN])
-        return text in seen or all(self.has(each, seen | {text}) for each in values)
 
 
 class Certain:

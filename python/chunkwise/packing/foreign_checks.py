@@ -1,143 +1,48 @@
-"""Edits the arithmetic in which only the data tells a NumPy number from a Python one.
+"""Edits a job so that each operation on what may be NumPy's or pandas' is checked as it runs.
 
-Where an operand is surely NumPy's, `round` and `sum` work as NumPy has them. Where it only may be,
-and the job comes to a value on which the two disagree, it starts again with stand-ins. The edits
-call small functions in a module that is sent with the job, so pieces run them like its other code.
+The checks are those of foreign_list.py, in a module that is sent with the job, so pieces run them
+like its other code. If one fails, or an operation has none, the job runs with stand-ins. Where an
+operand is surely NumPy's, `round` and `sum` work as NumPy has them.
 """
 
 import ast
 import re
 import sys
+import textwrap
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
+from . import foreign_list as listed
 from .agreed import IS_NEWER
-from .foreign import Kind, is_numpy_1, libraries, time_units, widest_short_range
-from .foreign_certain import Certain, Counts, converted_uses
+from .foreign import Kind, libraries, short_range, times_equal_dates
+from .foreign_certain import Certain, converted_uses
+from .foreign_routes import name_of
 from .snippets import Edit, span
 from .values import SUPPORT
 
 MODULE = "_chunkwise_numpy"
 ALIAS = "_numpy_checks"  # Its name in the job's modules.
 
-# `doubt` returns only in a run that has stand-ins, and each edit then does what the job says.
-_HEAD = f"""\
-import builtins
-from datetime import date, datetime, timedelta, timezone
-from decimal import Decimal
-IS_PLAIN = not {SUPPORT}.has_stand_ins
-plain = builtins if IS_PLAIN else {SUPPORT}
-def doubt():
-    if IS_PLAIN: __import__('sys').audit('chunkwise.stand_ins')
-def is_wide(x):
-    return type(x) is int and (x > 9223372036854775807 or x < -9223372036854775808)
-def holds(x, kinds):
-    if isinstance(x, dict): x = list(x.items())
-    if not isinstance(x, (list, tuple, set, frozenset)):
-        return not (x is None or isinstance(x, (str, int, float, date, timedelta, Decimal)))
-    return any([isinstance(each, kinds) or holds(each, kinds) for each in x])
-def skips_an_hour(x, y, z):
-    if type(x) is not datetime: x, y = y, x
-    if not IS_PLAIN or type(x) is not datetime or x.tzinfo is None: return False
-    if type(y) is datetime: return x.tzinfo is y.tzinfo and x.utcoffset() != y.utcoffset()
-    real = z.astimezone(timezone.utc).astimezone(z.tzinfo)
-    return x.utcoffset() != z.utcoffset() or z.utcoffset() != real.utcoffset()
-def nanoseconds(x):
-    return ((x.days * 86400 + x.seconds) * 1000000 + x.microseconds) * 1000
-def item(x):
-    return x if type(x) is float or type(x) is int or type(x) is bool else x.item()
-def numpy_round(x, digits):
-    if digits < 0: return type(x)(round(x / 10.0**-digits, 0) * 10.0**-digits)
-    return round(x * 10.0**digits, 0) / 10.0**digits
-def rounds_alike(x, digits):
-    return digits is None or (type(x) is not float and (type(x) is not int or digits >= 0))"""
-_POWER = """\
-if isinstance(x, (int, float)) and type(y) is float and x < 0 and y % 1 != 0: doubt()
-if FLAG and type(x) is int and type(y) is int and (y < 0 or is_wide(x**y)): doubt()
-try: x**y
-except (OverflowError, ZeroDivisionError): doubt()"""
-_ZERO = "isinstance(y, (int, float)) and y == 0"
-# pandas cuts a span down to its unit, which may be a second.
-_SCALED = """\
-z = x SIGN y
-if type(z) is timedelta and (z.microseconds or {}): doubt()"""
-# It takes that many units as a float. These lines are written once for each UNIT that it may have.
-_IN_UNITS = {
-    "product": "if isinstance(x, timedelta) and isinstance(y, float):\n"
-    "    if int(nanoseconds(x) // UNIT * y) * UNIT != nanoseconds(z): doubt()",
-    "quotient": "if isinstance(x, timedelta) and isinstance(y, float):\n"
-    "    if int(nanoseconds(x) // UNIT / y) * UNIT != nanoseconds(z): doubt()\n"
-    "if UNIT == 1 and isinstance(y, timedelta) and (abs(x.days) > 103 or abs(y.days) > 103):\n"
-    "    if float(nanoseconds(x)) / float(nanoseconds(y)) != z: doubt()",
-}
-_DIVIDED = _SCALED.format("z * y != x")
-# Each kind of function: its parameters, its check, and what it gives. FLAG says that the operand is
-# surely NumPy's for "round", and elsewhere that it may be a NumPy integer.
-_CHECKS = {
-    # A quotient of spans is plain, whatever has scaled them.
-    "divisor": ("y", f"if {_ZERO} or type(y) is timedelta: doubt()", "y"),
-    "remainder": ("x, y", f"if {_ZERO} and not isinstance(x, str): doubt()", "x % y"),
-    "divmod": ("x, y", f"if {_ZERO}: doubt()", "divmod(x, y)"),
-    "fits": ("x", "if is_wide(x): doubt()", "x"),
-    "factor": ("x, y", "if type(x) is int and is_wide(x * y): doubt()", "y"),
-    "power": ("x, y", _POWER, "x**y"),
-    "exponent": ("x, y", _POWER, "y"),
-    "shift": ("x, y", "if is_wide(x << y): doubt()", "y"),
-    "round": (
-        "number, ndigits",
-        "if rounds_alike(number, ndigits) or number != number: return round(number, ndigits)\n"
-        "if FLAG and IS_PLAIN and abs(ndigits) <= 22: return numpy_round(number, ndigits)\n"
-        "if abs(ndigits) > 22 or numpy_round(number, ndigits) != round(number, ndigits): doubt()",
-        "round(number, ndigits)",
-    ),
-    # From 3.12 on `sum` compensates for rounding up to the first of NumPy's floats, wherever it is.
-    "sum": (
-        "items, start=0",
-        "items = list(items)\ntotal = sum(items, start)\n"
-        "ends = (plain.sum(items[n:], sum(items[:n], start)) for n in range(len(items)))\n"
-        "if type(total) is float and (len(items) > 300 or any(x != total for x in ends)): doubt()",
-        "total",
-    ),
-    "total": ("x", "if type(x) is float or (FLAG and is_wide(x)): doubt()", "x"),
-    "no_integer": ("x", "if type(x) is int: doubt()", "x"),
-    "short": ("x", "if type(x) is int and (x < LEAST or x > MOST): doubt()", "x"),
-    "no_whole": ("x", "if type(x) is int or type(x) is bool: doubt()", "x"),
-    "no_bool": ("x", "if type(x) is bool: doubt()", "x"),
-    "addend": ("x, y", "if type(x) is bool: doubt()", "y"),
-    "no_scalar": ("x", "if isinstance(x, (int, float, date, timedelta)): doubt()", "x"),
-    "no_text": ("x", "if isinstance(x, str): doubt()", "x"),
-    # pandas counts the hours that pass, and datetime those on the clock.
-    "later": ("x, y", "if skips_an_hour(x, y, x + y): doubt()", "x + y"),
-    "earlier": ("x, y", "if skips_an_hour(x, y, x - y): doubt()", "x - y"),
-    "no_span": ("x", "if type(x) is timedelta: doubt()", "x"),
-    "shown": ("x", "if not isinstance(x, (str, int, float)) and holds(x, KINDS): doubt()", "x"),
-    "shown_time": ("x", "if not isinstance(x, (str, int, float, date)): doubt()", "x"),
-    "quotient": ("x, y", _DIVIDED.replace("SIGN", "/"), "z"),
-    "whole_quotient": ("x, y", _DIVIDED.replace("SIGN", "//"), "z"),
-    "product": (
-        "x, y",
-        "if type(y) is timedelta: x, y = y, x\n"
-        + _SCALED.format("x and z / x != y").replace("SIGN", "*"),
-        "z",
-    ),
-    "seconds": (
-        "x",
-        "if type(x) is timedelta and x.microseconds:\n"
-        "    if x.total_seconds() != x.days * 86400 + x.seconds + x.microseconds / 1e6: doubt()",
-        "x",
-    ),
-}
-# Their result may fit in a NumPy integer although an operand does not.
-_NARROWING = {ast.Add: "+", ast.Sub: "-", ast.FloorDiv: "//", ast.BitAnd: "&"}
-_CHECKS |= {op.__name__.lower(): ("x, y", "", f"x {sign} y") for op, sign in _NARROWING.items()}
-_OF_TIMES = {ast.Div: "quotient", ast.FloorDiv: "whole_quotient", ast.Mult: "product"}
-KEEP_THE_TYPE = frozenset("harmonic_mean mean pstdev pvariance stdev variance".split())
-_DIVISIONS = ast.Div, ast.FloorDiv, ast.Mod
+KEEP_THE_TYPE = frozenset("mean pstdev pvariance stdev variance".split())
+_SEEK_THEIR_SECOND = frozenset(
+    "bisect bisect_left bisect_right heappush heappushpop heapreplace insort insort_left".split()
+)
+# These compare the items of their last argument, or else of their owner.
+_SORT = frozenset(
+    """heapify max median median_high median_low min most_common nlargest nsmallest quantiles sort
+    sorted""".split()
+)
+_TAKE_A_KEY = frozenset("add discard get pop remove setdefault".split())
+_TAKE_KEYS = frozenset(
+    """Counter dict difference fromkeys frozenset intersection isdisjoint issubset issuperset set
+    union update""".split()
+)
+_COMPUTE = frozenset("abs divmod pow round sum".split())
 _BEFORE_OPERATOR = re.compile(rb"[\s)\\]*(#.*)?")
 
 Holds = Callable[[ast.AST], bool]
 # A call to put around a node, those for its parts, and what to replace in it.
-Plan = tuple[str, dict[ast.AST, str], list[Edit]]
+Plan = tuple[str, dict[ast.AST, list[str]], list[Edit]]
 _NOTHING: Plan = "", {}, []
 
 
@@ -145,49 +50,38 @@ class Flow(NamedTuple):
     """Whether an expression may be of NumPy or pandas. `plain` are the uses that surely are not."""
 
     number: Holds
-    integer: Holds
+    integer: Holds  # Or a bool.
     short: Holds
     truth: Holds
     time: Holds
     text: Holds
     member: Holds  # Whether it may be an attribute that only the library's value has.
+    hashed: Holds  # Whether it surely is a set or a dict.
+    has_counter: bool
+    has_decimal_keys: bool  # Among the values that are sent.
     plain: set[ast.AST]
     plain_among: Callable[[list[ast.AST]], Iterable[ast.AST]]
     telling: set[str]  # Dumps of errors and messages, which need stand-ins once they are made.
 
 
-def _is_number(node: ast.AST) -> bool:
-    return isinstance(node, ast.Constant) and isinstance(node.value, int | float)
+def _is_harmless(node: ast.AST) -> bool:
+    """Whether it is a constant that passes each check of what is compared."""
+    value: Any = node.value if isinstance(node, ast.Constant) else node
+    return value is None or type(value) is str or type(value) in (int, float) and value < 2**53
 
 
-def _gives_a_zone(node: ast.AST) -> bool:
+def _sought(node: ast.AST) -> ast.expr | None:
+    """What it may look for in a set or a dict."""
     match node:
-        case ast.Call(ast.Attribute(_, name), _, keywords):
-            return name == "astimezone" or any(each.arg == "tzinfo" for each in keywords)
-    return False
-
-
-def _short_checks(nodes: list[ast.AST], is_short: Holds) -> dict[ast.AST, str]:
-    """A result must fit. A running total has no check of its own, so it may only take floats."""
-    checks: dict[ast.AST, str] = {}
-    totals: set[ast.AST] = set()
-    for node in nodes:  # Each comes before its parts.
-        match node:
-            case ast.Assign([target], ast.BinOp(left, ast.Add(), right) as total) if is_short(
-                total
-            ):
-                if ast.unparse(left) == ast.unparse(target) or ".get(" in ast.unparse(left):
-                    totals.add(total)
-                    checks[right] = "no_whole"
-            case ast.AugAssign(left, op, right) if is_short(left) or is_short(right):
-                if not isinstance(op, ast.Div):
-                    checks[right] = "no_whole"
-            case ast.Call(ast.Name("sum")) if is_short(node):
-                checks[node] = "no_whole"
-            case ast.BinOp() | ast.UnaryOp() | ast.Call(ast.Name("abs" | "round")):
-                if node not in totals and is_short(node):
-                    checks.setdefault(node, "short")
-    return checks
+        case ast.Subscript(_, key) | ast.Compare(key, [ast.In() | ast.NotIn()]):
+            return None if isinstance(key, ast.Slice) else key
+        case ast.Call(function, [key, *_]) if name_of(function) in _TAKE_A_KEY | _TAKE_KEYS:
+            return key
+        case ast.DictComp(key) | ast.SetComp(key):
+            return key
+        case ast.Set() | ast.BinOp(_, ast.BitAnd() | ast.BitOr() | ast.BitXor()):
+            return node
+    return None
 
 
 def _start(node: ast.expr) -> ast.stmt:
@@ -204,9 +98,8 @@ def _sign_of(node: ast.BinOp, lines: Sequence[str]) -> ast.stmt:
         text = lines[line - 1].encode()
         skipped = _BEFORE_OPERATOR.match(text, column)
         if skipped and skipped.end() < len(text):
-            return span(
-                line, skipped.end(), skipped.end() + 1 + isinstance(node.op, ast.Pow | ast.FloorDiv)
-            )
+            width = len(listed.OPERATORS[type(node.op)].sign)
+            return span(line, skipped.end(), skipped.end() + width)
         line, column = line + 1, 0
 
 
@@ -239,21 +132,21 @@ class Checks:
     ) -> None:
         """`nodes` are all of the job's. `samples` are of the values that are sent."""
         self._flow, self._needs_stand_ins = flow, needs_stand_ins
-        self._libraries, self._widest_short = libraries(samples), widest_short_range(samples)
-        self._time_units = time_units(samples)
+        self._libraries, self._short_range = libraries(samples), short_range(samples)
         self._sure = Certain(params, variables, nodes)
-        self._counts = Counts(nodes)
-        self._short_checks: dict[ast.AST, str] = {}
-        self._changes_zones = any(_gives_a_zone(node) and flow.time(node) for node in nodes)
+        self._seeks_integers = any(map(flow.integer, filter(None, map(_sought, nodes))))
+        self._needs_stand_ins |= self._seeks_integers and flow.has_decimal_keys
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
-        self._hidden.update(n.name for n in nodes if isinstance(n, ast.FunctionDef))
+        self._defined = {n.name for n in nodes if isinstance(n, ast.FunctionDef)}
         self._hidden.update(n.arg for n in nodes if isinstance(n, ast.arg))
         self._hidden.update(n.asname or n.name for n in nodes if isinstance(n, ast.alias))
         self._hidden.update(
             n.id for n in nodes if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)
         )
         self._functions: dict[str, str] = {}  # Their names, by their text.
-        self._openings: dict[ast.AST, str] = {}  # Calls whose last argument each node becomes.
+        self._openings: dict[
+            ast.AST, list[str]
+        ] = {}  # Calls whose last argument each node becomes.
         self._errors: set[ast.AST] = set()
         self._lines: Sequence[str] = ()
 
@@ -262,7 +155,7 @@ class Checks:
         lines = [f"{SUPPORT}.use_stand_ins()"] * self._needs_stand_ins
         lines += (
             f"if {SUPPORT}.has_stand_ins: {SUPPORT}.describe_libraries(*{self._libraries!a})",
-            _HEAD,
+            listed.HEAD,
         )
         return "\n".join(lines + [f"def {name}{text}" for text, name in self._functions.items()])
 
@@ -271,23 +164,24 @@ class Checks:
         self._lines = lines
         nodes = [node for statement in body for node in ast.walk(statement)]
         self._flow.plain.update(converted_uses(body), self._flow.plain_among(nodes))
-        self._short_checks = _short_checks(nodes, self._flow.short)
         for node in nodes:
             error = getattr(node, "exc", None) or getattr(node, "msg", None)
             self._errors.update([error] if error and ast.dump(error) in self._flow.telling else [])
         return [edit for node in body for edit in self._edits(node)]
 
-    def _function(self, kind: str, flag: bool = False, kinds: str = "", misfit: str = "") -> str:
-        parameters, check, result = _CHECKS[kind]
-        for unit in self._time_units if kind in _IN_UNITS else ():
-            check += "\n" + _IN_UNITS[kind].replace("UNIT", str(unit))
-        if misfit:
-            check += f"\nif isinstance(x, int) and isinstance(y, int) and ({misfit}): doubt()"
-        body = check.replace("FLAG", str(flag)).replace("KINDS", kinds)
-        least, most = self._libraries[-1]
-        body = body.replace("LEAST", str(least)).replace("MOST", str(most))
-        text = f"({parameters}):\n{body}\nreturn {result}".replace("\n", "\n    ")
+    def _function(self, kind: str, parameters: str, body: str) -> str:
+        text = f"({parameters}):\n{textwrap.indent(body, '    ')}".replace(f"{ALIAS}.", "")
         return f"{ALIAS}.{self._functions.setdefault(text, f'{kind}_{len(self._functions)}')}"
+
+    def _call(self, kind: str, parameters: str, check: str, result: str) -> str:
+        body = f"if IS_PLAIN:\n{textwrap.indent(check, '    ')}\nreturn {result}"
+        return self._function(kind, parameters, body) + "("
+
+    def _check(self, kind: str, **settings: object) -> str:
+        condition = listed.VALUE_CHECKS[kind]
+        for name, value in settings.items():
+            condition = condition.replace(name, str(value))
+        return self._call(kind, "x", f"if not ({condition}): doubt()", "x")
 
     def _unchecked(self) -> Plan:
         self._needs_stand_ins = True
@@ -295,44 +189,54 @@ class Checks:
 
     def _edits(self, node: ast.AST) -> Iterator[Edit]:
         own, openings, replacements = self._plan(node)
-        calls = [each for each in (self._openings.pop(node, ""), self._outer(node), own) if each]
+        error = f"({ALIAS}.doubt() or " * (node in self._errors)
+        calls = [each for each in (*self._openings.pop(node, ()), error, own) if each]
         if calls and isinstance(node, ast.expr):
             yield _start(node), "".join(calls)
-        self._openings |= openings
+        for inner, more in *self._key_checks(node), *openings.items():
+            self._openings.setdefault(inner, []).extend(more)
         editable = list(_editable_parts(node, self._lines))
         for part in ast.iter_child_nodes(node):
             if part in editable:
                 yield from self._edits(part)
-            elif any(self._plan(each) != _NOTHING or self._outer(each) for each in ast.walk(part)):
+            elif any(self._plan(e) != _NOTHING or e in self._openings for e in ast.walk(part)):
                 self._unchecked()
         yield from replacements
         if calls and isinstance(node, ast.expr):
             yield _end(node), ")" * len(calls)
 
-    def _outer(self, node: ast.AST) -> str:
-        if node in self._errors:
-            return f"({ALIAS}.doubt() or "
-        return f"{self._function(self._short_checks[node])}(" if node in self._short_checks else ""
-
-    def _around(self, kind: str, flag: bool = False) -> Plan:
-        return f"{self._function(kind, flag)}(", {}, []
-
     def _on_parts(self, kind: str, parts: Iterable[ast.expr]) -> Plan:
-        return "", {part: f"{self._function(kind)}(" for part in parts}, []
+        """A generator passes each, and may lack brackets of its own."""
+        return "", {e: [self._check(kind)] for e in parts if type(e) is not ast.GeneratorExp}, []
 
-    def _in_place_of(
-        self, kind: str, node: ast.BinOp, flag: bool = False, misfit: str = ""
-    ) -> Plan:
-        function = self._function(kind, flag, misfit=misfit)
-        return f"{function}(", {}, [(_sign_of(node, self._lines), ",")]
+    def _key_checks(self, node: ast.AST) -> Iterator[tuple[ast.AST, list[str]]]:
+        """No Decimal may become a key in a job that looks for a NumPy integer."""
+        if not self._seeks_integers:
+            return
+        keys: list[Any] = [_sought(node)]
+        match node:
+            case ast.Set() | ast.Dict():
+                keys = getattr(node, "keys", None) or getattr(node, "elts", [])
+            case ast.BinOp() | ast.Compare():
+                return
+            case ast.Call(function, [items, *_]) if name_of(function) in _TAKE_KEYS:
+                if not isinstance(items, ast.GeneratorExp | ast.ListComp | ast.Starred):
+                    body = listed.KEYS.replace("KEY", self._check("key")[:-1])
+                    yield items, [self._function("keys", "x", body) + "("]
+                keys = [getattr(items, "elt", None)]
+        for key in keys:
+            for part in key.elts if isinstance(key, ast.Tuple) else filter(None, [key]):
+                if isinstance(part, ast.Starred | ast.GeneratorExp | ast.Slice):
+                    self._unchecked()
+                elif not _is_harmless(part):
+                    yield part, [self._check("key")]
 
-    def _misfit(self, node: ast.expr, is_division: bool) -> str:
-        """The test for an integer `x` or `y` that NumPy refuses here, or turns into a float."""
-        if self._short_checks.get(node) == "short" and not is_numpy_1():
-            return "x < {0} or y < {0} or x > {1} or y > {1}".format(*self._widest_short)
-        if not (is_division and self._flow.integer(node)):
-            return ""
-        return f"{2**63 - 1} < x < {2**64}" if is_numpy_1() else f"x > {2**63 - 1} or x < {-2**63}"
+    def _limits(self, *operands: ast.expr) -> tuple[int, int]:
+        return self._short_range if any(map(self._flow.short, operands)) else listed.INT64
+
+    def _is_foreign(self, *nodes: ast.expr) -> bool:
+        flow = self._flow
+        return any(flow.number(each) or flow.time(each) or flow.text(each) for each in nodes)
 
     def _plan(self, node: ast.AST) -> Plan:
         flow = self._flow
@@ -340,150 +244,264 @@ class Checks:
             case ast.BinOp(ast.Constant(str(text)), ast.Mod(), right):
                 is_shown = re.search(r"%(\(.*?\))?[^a-zA-Z]*s", text)
                 return self._plan_text(getattr(right, "elts", [right]) if is_shown else [])
-            case ast.BinOp(left, op, right) if type(op) in _OF_TIMES and flow.time(node):
-                if flow.number(node):
-                    return self._unchecked()
-                return self._in_place_of(_OF_TIMES[type(op)], node)
-            case ast.BinOp(left, ast.Mod(), right) if flow.time(right):
-                if flow.number(node):
-                    return self._unchecked()
-                return self._on_parts("no_text", [left])
-            case ast.BinOp(_, ast.Add() | ast.Sub() as op) if self._changes_zones and flow.time(
-                node
-            ):
-                if flow.truth(node.left) or flow.truth(node.right):
-                    return self._unchecked()
-                return self._in_place_of("later" if isinstance(op, ast.Add) else "earlier", node)
-            case ast.AugAssign(left, op, right) if type(op) in _OF_TIMES or self._changes_zones:
-                if flow.time(left) or flow.time(right):
-                    return self._unchecked()
-            case ast.Call(ast.Attribute(value, "total_seconds")) if flow.time(value):
-                return self._on_parts("seconds", [value])
-        match node:
-            case ast.BinOp(left, op, right) if flow.number(left) or flow.number(right):
-                return self._with_operands_checked(
-                    node, self._plan_operation(node, left, op, right)
-                )
-            case ast.AugAssign(left, op, right) if flow.number(left) or flow.number(right):
-                return self._plan_update(left, op, right)
+            case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
+                if self._is_foreign(left, right):
+                    return self._plan_operation(node, left, type(op), right)
+            case ast.UnaryOp(op, operand) if not isinstance(op, ast.Not):
+                return self._plan_sign(operand)
+            case ast.Compare(left, ops, others) if self._is_foreign(left, *others):
+                return self._plan_comparison(left, ops, others)
+            case ast.Subscript(container, index) if flow.truth(index):
+                if not (flow.hashed(container) or isinstance(index, ast.Tuple)):
+                    is_slice = isinstance(index, ast.Slice)
+                    return self._unchecked() if is_slice else self._on_parts("no_bool", [index])
+            case ast.Attribute(value, "isoformat") if flow.time(value):
+                return self._on_parts("no_span", [value])
             case ast.Attribute(value, _, ast.Load()) if flow.member(node):
                 return self._on_parts("no_scalar", [value])
-            case ast.Call(ast.Name("round" | "pow"), _, keywords) if flow.number(node) and any(
-                each.arg in ("number", "exp") for each in keywords
-            ):
-                return self._unchecked()
             case ast.FormattedValue(value, conversion, spec) if not spec or conversion == ord("s"):
                 return self._plan_text([value])
-            case ast.Call(_, given) if any(isinstance(each, ast.Starred) for each in given):
-                pass
-            case ast.Call(ast.Name("print"), given, keywords):
-                if any(each.arg == "file" for each in keywords):
+            case ast.Call():
+                return self._plan_call(node)
+        return _NOTHING
+
+    def _operation_check(self, left: ast.expr, op: type, right: ast.expr) -> str:
+        flow, check = self._flow, "pass"
+        if flow.number(left) or flow.number(right) or flow.text(left) or flow.text(right):
+            integers = flow.integer(left), flow.integer(right)
+            check = listed.number_check(op, integers, self._limits(left, right))
+        if op is ast.Mult and (flow.text(left) or flow.text(right)):
+            check += "\nif isinstance(x, str) or isinstance(y, str): doubt()"
+        if not (flow.time(left) or flow.time(right)):
+            return check
+        is_scaled_oddly = op is ast.Mult and (flow.short(left) or flow.short(right))
+        condition = "False" if is_scaled_oddly else listed.TIME_CHECKS.get(op, "False")
+        return (
+            "if is_dated(x) or is_dated(y):\n"
+            f"    if not ({condition}): doubt()\nelse:\n{textwrap.indent(check, '    ')}"
+        )
+
+    def _plan_operation(self, node: ast.AST, left: ast.expr, op: type, right: ast.expr) -> Plan:
+        if op not in listed.OPERATORS:
+            return self._unchecked()
+        kind, check = op.__name__.lower(), self._operation_check(left, op, right)
+        if isinstance(node, ast.BinOp):
+            call = self._call(kind, "x, y", check, f"x {listed.OPERATORS[op].sign} y")
+            return call, {}, [(_sign_of(node, self._lines), ",")]
+        # The target is read once more. What has a call in it is kept in a variable for that.
+        openings: dict[ast.AST, list[str]] = {}
+
+        def again(part: ast.expr, name: str) -> str:
+            if not any(isinstance(each, ast.Call | ast.NamedExpr) for each in ast.walk(part)):
+                return f"({ast.unparse(part)})"
+            openings[part] = [f"({ALIAS}_{name} := ", "("]
+            return f"{ALIAS}_{name}"
+
+        match left:
+            case ast.Subscript(_, ast.Slice()):
+                return self._unchecked()
+            case ast.Subscript(owner, index):
+                target = f"{again(owner, 'owner')}[{again(index, 'key')}]"
+            case ast.Attribute(owner, name):
+                target = f"{again(owner, 'owner')}.{name}"
+            case _:
+                target = ast.unparse(left)
+        return (
+            "",
+            openings | {right: [f"{self._call(kind, 'x, y', check, 'y')}{target}, ", "("]},
+            [],
+        )
+
+    def _plan_sign(self, operand: ast.expr) -> Plan:
+        """Of `-`, `+`, `~` and `abs`."""
+        if not self._flow.integer(operand):
+            return _NOTHING
+        least, most = self._limits(operand)
+        return "", {operand: [self._check("negated", LEAST=least, MOST=most)]}, []
+
+    def _plan_comparison(self, left: ast.expr, ops: list[ast.cmpop], others: list[Any]) -> Plan:
+        if all(isinstance(op, ast.Is | ast.IsNot) for op in ops):
+            return _NOTHING
+        if not any(isinstance(op, ast.In | ast.NotIn) for op in ops):
+            return self._compared([left, *others], [left, *others])
+        if len(ops) > 1:
+            return self._unchecked()
+        return self._plan_search(left, others[0])
+
+    def _plan_search(self, sought: ast.expr, items: ast.expr) -> Plan:
+        among = [sought, items]
+        if self._flow.hashed(items):  # Only equal values meet.
+            return _NOTHING
+        if isinstance(items, ast.List | ast.Tuple) or not self._is_foreign(sought):
+            return self._compared([sought, *getattr(items, "elts", [])], among)
+        check = self._comparison_with(among)
+        loop = f"for each in x if isinstance(x, (list, tuple, deque)) else (): {check}each)"
+        return "", {sought: [check], items: [self._call("all_compared", "x", loop, "x")]}, []
+
+    def _compared(self, checked: list[ast.expr], among: list[ast.expr]) -> Plan:
+        """Tuples are compared item by item if all are written out."""
+        if checked == among and all(isinstance(each, ast.Tuple) for each in among):
+            columns = [list(e) for e in zip(*(getattr(each, "elts") for each in among))]
+            plans = [self._compared(each, each) for each in columns]
+            return "", {part: calls for plan in plans for part, calls in plan[1].items()}, []
+        if any(isinstance(each, ast.Starred) for each in checked):
+            return self._unchecked()
+        if checked == among and any(isinstance(each, ast.Tuple) for each in among):
+            plan = self._on_parts("a_tuple", [e for e in among if type(e) is not ast.Tuple])
+            for each in among:
+                plan[1].update(self._ordered(each, among) if type(each) is ast.Tuple else {})
+            return plan
+        if not self._is_foreign(*among):
+            return _NOTHING
+        return "", {e: [self._comparison_with(among)] for e in checked if not _is_harmless(e)}, []
+
+    def _comparison_with(self, among: list[ast.expr]) -> str:
+        flow = self._flow
+        if not any(map(flow.integer, among)):
+            return self._check(
+                f"compared_with_{'float' if any(map(flow.number, among)) else 'other'}"
+            )
+        # NumPy 1 takes a uint64 and a signed integer as floats.
+        is_rounded = any(map(flow.short, among)) and sys.modules["numpy"].__version__ < "2"
+        least, most = (1 - 2**53, 2**53 - 1) if is_rounded else listed.INT64
+        return self._check("compared_with_integer", LEAST=least, MOST=most)
+
+    def _order_check(self, among: list[ast.expr], is_whole: bool = True) -> str:
+        check = listed.ORDERED.replace("COMPARED(", self._comparison_with(among))
+        if times_equal_dates() and any(map(self._flow.time, among)):
+            check += "\nif type(x) is date: doubt()"
+        check = self._call("ordered", "x", check, "x")
+        whole = listed.ORDERED_WHOLE.replace("ORDERED(", check)
+        return self._call("ordered", "x", whole, "x") if is_whole else check
+
+    def _ordered(self, value: ast.expr, among: list[ast.expr]) -> dict[ast.AST, list[str]]:
+        """It is compared with others like it, or with what `among` holds."""
+        if not isinstance(value, ast.Tuple):
+            return {value: [self._order_check([value, *among])]}
+        if any(isinstance(each, ast.Starred) for each in value.elts):
+            return self._unchecked()[1]
+        parts = [e for e in value.elts if self._is_foreign(e, *among) and not _is_harmless(e)]
+        return {e: [self._order_check([e, *among], is_whole=False)] for e in parts}
+
+    def _plan_sort(self, name: str, items: ast.expr, key: ast.expr | None) -> Plan:
+        """Where the item or its key is written out, only what may be NumPy's is checked."""
+        match key or items:
+            case ast.Lambda(_, item) | ast.GeneratorExp(item) | ast.ListComp(item):
+                return ("", self._ordered(item, []), []) if self._is_foreign(item) else _NOTHING
+        among = [items, key] if key else [items]
+        if not self._is_foreign(*among):
+            return _NOTHING
+        check = self._order_check(among)[:-1]
+        if key:
+            body = f"return key and (lambda x: {check}(key(x)))"
+            return "", {key: [self._function("keyed", "key", body) + "("]}, []
+        if name in ("heapify", "most_common", "sort"):  # They need the container itself.
+            loop = f"for each in x{'.values()' * (name == 'most_common')}: {check}(each)"
+            return "", {items: [self._call("all_ordered", "x", loop, "x")]}, []
+        if name_of(getattr(items, "func", items)) == "items":  # No two have one key.
+            check = f"(lambda x: ({check}(x[0]), x)[1])"
+        return self._unchecked() if "map" in self._hidden else ("", {items: [f"map({check}, "]}, [])
+
+    def _plan_call(self, call: ast.Call) -> Plan:
+        flow, name, given = self._flow, name_of(call.func), call.args
+        named = [each.value for each in call.keywords]
+        owner = [call.func.value] if isinstance(call.func, ast.Attribute) else []
+        if not self._is_foreign(*owner, *given, *named):
+            return _NOTHING
+        if name not in ("print", "zip") and any(isinstance(e, ast.Starred) for e in given):
+            return self._unchecked()
+        key = next((each.value for each in call.keywords if each.arg == "key"), None)
+        match name, owner, given:
+            case "print", [], _:
+                if any(each.arg == "file" for each in call.keywords):
                     return self._plan_text(given)
                 return self._on_parts("no_span", filter(flow.time, given))
-            case ast.Call(ast.Name("str" | "format") | ast.Attribute(_, "format"), given):
-                return self._plan_text([*given, *(each.value for each in node.keywords)])
-            case ast.Call(ast.Attribute(value, "item"), [], []) if flow.number(value):
-                line, end = node.end_lineno or 0, node.end_col_offset or 0
-                if self._lines[line - 1].encode()[:end].endswith(b".item()"):
+            case "str" | "format", _, _:
+                return self._plan_text([*given, *named])
+            case "total_seconds", [value], [] if flow.time(value):
+                return self._on_parts("seconds", [value])
+            case "astimezone", [value], _ if flow.time(value):
+                is_given = len(given) == 1 and not isinstance(given[0], ast.Constant)
+                return self._on_parts("aware", [value]) if is_given else self._unchecked()
+            case "item", [value], []:
+                line, end = call.end_lineno or 0, call.end_col_offset or 0
+                is_there = self._lines[line - 1].encode()[:end].endswith(b".item()")
+                if is_there and flow.number(value):
                     return f"{ALIAS}.item(", {}, [(span(line, end - len(".item()"), end), "")]
                 return self._unchecked()
-            case ast.Call(ast.Attribute(value, "total"), []) if IS_NEWER and flow.number(value):
-                return self._unchecked()
-            case ast.Call(ast.Attribute(value, "item")) if flow.text(value):
-                return self._unchecked()
-            case ast.Call(ast.Attribute(_, "prod"), [items]) if flow.integer(items):
-                return self._around("fits")
-            case ast.Call(
-                ast.Name(name) | ast.Attribute(_, name),
-                [ast.GeneratorExp(item) | ast.ListComp(item), *_],
-            ) if name in KEEP_THE_TYPE and flow.integer(item):
-                return self._on_parts("no_integer", [item])
-            case ast.Call(ast.Name(name) as function, [first, *_] as given):
-                if name not in self._hidden and any(map(flow.number, given)):
-                    return self._plan_call(node, function, first)
-        return _NOTHING
-
-    def _with_operands_checked(self, node: ast.BinOp, plan: Plan) -> Plan:
-        misfit = self._misfit(
-            node, isinstance(node.op, ast.FloorDiv) and not _is_number(node.right)
-        )
-        if not misfit or type(node.op) not in _NARROWING:
-            return plan
-        own, _, replacements = self._in_place_of(
-            type(node.op).__name__.lower(), node, misfit=misfit
-        )
-        return own, plan[1], replacements
-
-    def _plan_operation(
-        self, node: ast.BinOp, left: ast.expr, op: ast.operator, right: ast.expr
-    ) -> Plan:
-        constant = getattr(right, "value", None) if _is_number(right) else None
-        is_integer = self._flow.integer(left) or self._flow.integer(right)
-        if isinstance(op, ast.Mod) and not constant:
-            return self._in_place_of("remainder", node, misfit=self._misfit(node, True))
-        if isinstance(op, _DIVISIONS) and not constant:
-            return self._on_parts("divisor", [right])
-        if isinstance(op, ast.Pow) and type(constant) is not int:
-            return self._in_place_of("power", node, is_integer)
-        if is_integer and isinstance(op, ast.Mult | ast.Pow | ast.LShift):
-            return self._around("fits")
-        if isinstance(op, ast.Add | ast.Sub):
-            others = (b for a, b in ((left, right), (right, left)) if self._flow.truth(a))
-            return self._on_parts("no_bool", [e for e in others if not self._counts.has(e)])
-        return _NOTHING
-
-    def _plan_update(self, left: ast.expr, op: ast.operator, right: ast.expr) -> Plan:
-        is_integer = self._flow.integer(left) or self._flow.integer(right)
-        if isinstance(op, _DIVISIONS) and not isinstance(right, ast.Tuple):
-            return self._on_parts("divisor", [right])
-        kind = {ast.Mult: "factor" * is_integer, ast.LShift: "shift", ast.Pow: "exponent"}.get(
-            type(op)
-        )
-        if isinstance(op, ast.Add | ast.Sub):
-            if self._flow.truth(left) and not self._counts.has(right):
-                return self._on_parts("no_bool", [right])
-            kind = "addend" * (self._flow.truth(right) and not self._counts.has(left))
-        if not kind:
+            case "total", [value], [] if flow.number(value):
+                return self._unchecked() if IS_NEWER else (self._check("fits"), {}, [])
+            case "update" | "Counter", _, [items] if flow.has_counter and flow.integer(items):
+                return self._on_parts("no_dict", [items] * (name == "update"))
+            case "ceil" | "floor", _, [value] if flow.integer(value):
+                return self._on_parts("exact", [value])
+            case _, _, [ast.GeneratorExp(item) | ast.ListComp(item), *_] if name in KEEP_THE_TYPE:
+                return self._on_parts("no_integer", [item] * flow.integer(item))
+            case _, _, [_, sought, *_] if name in _SEEK_THEIR_SECOND:
+                return self._unchecked() if key else ("", self._ordered(sought, given[:1]), [])
+            case "max" | "min", [], [_, _, *_]:
+                return self._unchecked() if key else self._compared(given, given)
+            case "count" | "index" | "remove", [items], [sought, *_]:
+                return self._plan_search(sought, items)
+            case "most_common" | "sort", [items], _:
+                return self._plan_sort(name, items, key)
+            case _, _, [*_, items] if name in _SORT:
+                return self._plan_sort(name, items, key)
+        if name not in _COMPUTE or name in self._defined or ast.unparse(call.func) == "math.pow":
             return _NOTHING
-        if any(isinstance(each, ast.Call) for each in ast.walk(left)):  # It is evaluated again.
+        if owner or name in self._hidden:
             return self._unchecked()
-        return "", {right: f"{self._function(kind, is_integer)}({ast.unparse(left)}, "}, []
+        match name, given:
+            case "abs", [value]:
+                return self._plan_sign(value)
+            case "divmod" | "pow", [left, right] if not named:
+                check = self._operation_check(
+                    left, ast.Pow if name == "pow" else ast.FloorDiv, right
+                )
+                check += "\nif isinstance(x, Decimal) or isinstance(y, Decimal): doubt()"
+                function = self._call(name, "x, y", check, f"{name}(x, y)")[:-1]
+                return "", {}, [(call.func, function)]
+            case "round", [value, *_] if flow.number(value) and len(given + named) == 2:
+                body = listed.ROUND.replace("IS_SURE", str(self._sure.is_numpy_or_zero(value)))
+                body = body.replace("IS_SHORT", str(flow.short(value)))
+                return "", {}, [(call.func, self._function(name, "number, ndigits", body))]
+            case "round", [value, *_]:
+                return self._on_parts("exact", [value] * flow.integer(value))
+            case "sum", [items, *_] if not flow.time(items):
+                return self._plan_sum(call.func, items)
+            case "sum", [items, *_] if not flow.number(items):
+                return self._check("compared_with_other"), {}, []
+        return self._unchecked()
 
-    def _plan_call(self, call: ast.Call, function: ast.Name, first: ast.expr) -> Plan:
-        name, count = function.id, len(call.args) + len(call.keywords)
-        is_integer = any(map(self._flow.integer, call.args))
-        if name == "round" and count == 2 and self._flow.number(first):
-            is_sure = self._sure.is_numpy_or_zero(first)
-            return "", {}, [(function, self._function("round", is_sure))]
-        if name in ("divmod", "pow") and len(call.args) == count == 2:
-            kind = name.replace("pow", "power")
-            misfit = self._misfit(call, name == "divmod")
-            return "", {}, [(function, self._function(kind, is_integer, misfit=misfit))]
-        if name != "sum" or isinstance(getattr(first, "elt", None), ast.Compare):
+    def _plan_sum(self, function: ast.expr, items: ast.expr) -> Plan:
+        """Integers wrap, so only the total has to fit."""
+        if isinstance(getattr(items, "elt", None), ast.Compare):
             return _NOTHING
-        around = f"{self._function('fits')}(" if is_integer else ""
+        around = self._check("fits") if self._flow.integer(items) else ""
+        if self._flow.short(items):
+            around = self._check("no_integer")
         if not IS_NEWER:
             return around, {}, []
-        if self._sure.has_numpy_items(first):
+        if self._sure.has_numpy_items(items):
             return around, {}, [(function, f"{ALIAS}.plain.sum")]
-        loops = [each.iter for each in getattr(first, "generators", [])]
+        loops = [each.iter for each in getattr(items, "generators", [])]
         if all(re.fullmatch(r".*\.(items|values)\(\)", ast.unparse(each)) for each in loops):
-            return around, {}, [(function, self._function("sum"))]
+            return around, {}, [(function, self._function("sum", "items, start=0", listed.SUM))]
         # It may go through a table, of which a list would be far too slow.
-        return self._around("total", is_integer)
+        return self._unchecked() if self._flow.short(items) else (self._check("no_float"), {}, [])
 
     def _plan_text(self, shown: list[ast.expr]) -> Plan:
         """From NumPy 2 on, a container's text names the types of its numbers."""
         flow, names_types = self._flow, repr(sys.modules["numpy"].float64(1)) != "1.0"
-        openings: dict[ast.AST, str] = {}
+        openings: dict[ast.AST, list[str]] = {}
         for each in shown:
             if isinstance(each, ast.Compare | ast.GeneratorExp | ast.Starred):
                 continue
             is_number = flow.number(each) and not self._sure.is_numpy_or_zero(each)
             if flow.time(each):
-                openings[each] = f"{self._function('shown_time')}("
+                openings[each] = [self._check("shown_time")]
             elif names_types and (is_number or flow.text(each)):
                 kinds = "float, " + ("int" if flow.integer(each) else "bool")
                 kinds += ", str" * flow.text(each)
-                openings[each] = f"{self._function('shown', kinds=f'({kinds})')}("
+                openings[each] = [self._check("shown", KINDS=f"({kinds})")]
         return "", openings, []

@@ -6,11 +6,11 @@ Names are not told apart by scope, nor attributes by their objects. Only the rou
 
 import ast
 import collections
-import datetime
-import decimal
-import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
+
+from .foreign_list import MATH
+from .support.stand_ins import LISTED_MEMBERS
 
 _STORE = frozenset("add append appendleft extend insert setdefault update".split())
 _STORE_IN_FIRST = frozenset("heappush heappushpop heapreplace insort insort_left".split())
@@ -26,29 +26,29 @@ _CALL_THEIR_FIRST = frozenset("defaultdict dropwhile filter filterfalse map take
 _COPIES = frozenset(
     "Counter OrderedDict copy deepcopy defaultdict deque dict list set sorted tuple".split()
 )
+_HASHED = frozenset("Counter OrderedDict defaultdict dict frozenset set".split())
 _SHOW_ITEMS = frozenset("enumerate items reversed values zip".split())
 # These at most compare the values that they are given, pass them on, or take them as floats. The
 # rest of what they do with them is checked by foreign_uses.py and foreign_checks.py.
 _KNOWN_CALLS = frozenset(
     {
         *"""abs all any bisect bisect_left bisect_right bool chain Decimal date datetime divmod
-        float fmean format frozenset groupby harmonic_mean heapify heappop int iter len max mean
+        float fmean format frozenset groupby heapify heappop int iter len max mean
         median median_high median_low min next pairwise pow print pstdev pvariance range stdev str
-        sum timedelta variance dumps isinstance quantiles
+        sum timedelta variance dumps isinstance prod quantiles
         SimpleNamespace""".split(),
         *_STORE_IN_FIRST,
         *_CHOOSING,
         *_CALL_THEIR_FIRST,
         *_COPIES,
         *_SHOW_ITEMS,
-        *{*dir(math)} - {"sumprod"},
+        *MATH,
     }
 )
-_KNOWN_METHODS = frozenset(
-    name
-    for kind in (collections.Counter, collections.deque, list, set, str, datetime.datetime)
-    for name in (*dir(kind), *dir(decimal.Decimal), "item", "total_seconds")
-    if not name.startswith("_") and name not in ("format_map", "subtract")
+_KNOWN_METHODS = LISTED_MEMBERS | frozenset(
+    """add append appendleft clear copy count difference discard endswith extend index insert
+    intersection isdisjoint issubset issuperset join keys lower pop popitem popleft quantize remove
+    reverse setdefault sort split startswith strip total union update upper fromkeys""".split()
 )
 _KNOWN_CALLBACKS = frozenset("abs attrgetter float get int itemgetter len list set".split())
 _PLAIN_DECORATORS = frozenset("cache classmethod lru_cache property staticmethod".split())
@@ -215,6 +215,19 @@ class Routes:
             is_new_list(v) and not deeper for v, deeper in sources
         )
         return is_named_list or is_new_list(node)
+
+    def is_hashed(self, node: ast.AST, sent: Mapping[str, list[Any]]) -> bool:
+        """Whether it surely is a set or a dict."""
+
+        def is_new(value: ast.AST) -> bool:
+            is_made = name_of(getattr(value, "func", ast.Pass())) in _HASHED
+            return is_made or isinstance(value, ast.Set | ast.Dict | ast.SetComp | ast.DictComp)
+
+        if not isinstance(node, ast.Name) or node.id in self._arguments:
+            return is_new(node)
+        known = [is_new(v) and not depth for v, depth in self._sources[node.id] if depth >= 0]
+        known += [isinstance(each, set | frozenset | dict) for each in sent.get(node.id, ())]
+        return bool(known) and all(known)
 
     def _note(self, node: ast.AST) -> None:
         for target, value, depth in bindings(node):

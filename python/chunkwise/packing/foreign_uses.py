@@ -1,13 +1,13 @@
 """Decides whether plain values will do for a job's NumPy numbers and pandas times.
 
 What is computed from such a value is of its library too. Plain values do if each use of those is
-known, and cannot tell the two apart, or only by the data, which foreign_checks.py then watches. Any
+known, and cannot tell the two apart, or is on foreign_list.py and checked as the job runs. Any
 other job gets stand-ins (support/stand_ins.py).
 """
 
 import ast
 import collections
-import datetime
+import decimal
 import gc
 import inspect
 import re
@@ -21,6 +21,7 @@ from .foreign import Kind, common_kind, kind_of, times_equal_dates
 from .foreign_certain import converted_uses, held_functions
 from .foreign_checks import KEEP_THE_TYPE, Checks, Flow
 from .foreign_routes import COMPREHENSIONS, Routes, name_of, parts
+from .support.stand_ins import LISTED_MEMBERS
 from .values import is_standard
 
 # What these give is plain, whatever they are given.
@@ -40,6 +41,12 @@ _SEEN_ALIKE = {
 }
 _PARTS_OF_TIMES = frozenset("year month day hour minute second days seconds".split())
 _TAKE_NO_INTEGER = frozenset("Decimal dumps timedelta".split())  # Of NumPy's.
+_TAKE_NO_BOOL = frozenset(
+    """combinations date datetime enumerate insert islice median most_common nlargest nsmallest
+    permutations pop prod quantiles range replace round sample split""".split()
+)
+_ADD_OR_MULTIPLY = frozenset("median prod quantiles".split())
+_TAKE_ONLY_ONE = frozenset("deepcopy deque int permutations round sum".split()) | KEEP_THE_TYPE
 _SEE_ALL = frozenset("eval exec globals locals".split())
 # Attributes of pandas' times that records and the job's own objects often have too.
 _COMMON_NOUNS = frozenset("components quarter tz unit value week".split())
@@ -59,7 +66,7 @@ class _Sent:
         self.bare: set[str] = set()  # Those that are such a value, and do not just contain one.
         self.definitions: list[tuple[str, str]] = []  # A function or class, and a name that has it.
         self.attributes = {name for name, _ in others}  # The names that an object may have.
-        self.has_defaultdict = False
+        self.has_defaultdict = self.has_counter = self.has_decimal_keys = False
         self.has_hidden = False  # An object of the library holds such a value.
         self.values: dict[str, list[Any]] = collections.defaultdict(list)
         for name, value in *params.items(), *others:
@@ -81,10 +88,17 @@ class _Sent:
                     continue
                 seen[id(part)] = part
                 self.has_defaultdict |= isinstance(part, collections.defaultdict)
+                self.has_counter |= isinstance(part, collections.Counter)
+                if isinstance(part, dict | set | frozenset):
+                    self.has_decimal_keys |= any(map(_has_decimal, part))
                 is_hidden |= type(part) not in _HOLDERS and is_standard(type(part).__module__)
                 members = list(_members(part))
                 self.attributes.update(key for key, _ in members)
                 waiting += [(key or inner, each, is_hidden) for key, each in members]
+
+
+def _has_decimal(key: Any) -> bool:
+    return any(map(_has_decimal, key)) if isinstance(key, tuple) else type(key) is decimal.Decimal
 
 
 def _members(value: Any) -> Iterator[tuple[str, Any]]:
@@ -138,16 +152,14 @@ def _inside(definition: Any) -> Iterator[tuple[str, Any]]:
         yield from ((each.name, each.default) for each in parameters)
 
 
-def _only_of_pandas() -> set[str]:
-    pandas = sys.modules["pandas"]
-    theirs = {*dir(pandas.Timestamp), *dir(pandas.Timedelta)}
-    plain = {*dir(datetime.datetime), *dir(datetime.timedelta)}
-    return {name for name in theirs - plain if not name.startswith("_")}
-
-
-def _only_of_numpy(kind: Kind) -> set[str]:
-    theirs = {*dir(sys.modules["numpy"].float64)} - {*dir(float), "item"}
-    return set() if kind is Kind.TEXT else {name for name in theirs if not name.startswith("_")}
+def _unlisted_members(kind: Kind) -> set[str]:
+    if kind in (Kind.TIME, Kind.SPAN):
+        names = {*dir(sys.modules["pandas"].Timestamp), *dir(sys.modules["pandas"].Timedelta)}
+    elif kind is Kind.TEXT:
+        names = {*dir(sys.modules["numpy"].str_)} - {*dir(str)}
+    else:
+        names = {*dir(sys.modules["numpy"].float64), *dir(int)}
+    return {name for name in names - LISTED_MEMBERS if not name.startswith("_")}
 
 
 def _passes_on_an_argument(method: ast.FunctionDef, parents: Mapping[ast.AST, ast.AST]) -> bool:
@@ -171,17 +183,19 @@ class _Uses:
         routes: Routes,
         plain: set[ast.AST],
         with_truths: bool = True,
+        compared: "_Uses | None" = None,
     ) -> None:
-        """`plain` are uses that have been converted. `with_truths` follows comparisons too."""
+        """`plain` are uses that have been converted. `with_truths` follows comparisons too.
+        With `compared`, it follows only what comes of comparing the values of that."""
+        self._compared = compared
         self._with_truths = with_truths and kind not in (Kind.TIME, Kind.SPAN, Kind.TEXT)
         self._kind, self._bare, self._routes, self._plain = kind, sent.bare, routes, plain
-        self._names = set(sent.holders[kind])
+        self._names = set(() if compared else sent.holders[kind])
         self._attributes = routes.attributes | sent.attributes
-        self._bools: set[str] = set()
         self._truths = set(self._names) if kind is Kind.BOOL else set()
         self._is_time = kind in (Kind.TIME, Kind.SPAN)
         defined = {node.name for node in nodes if isinstance(node, ast.FunctionDef)}
-        self._lacking = (_only_of_pandas() if self._is_time else _only_of_numpy(kind)) - defined
+        self._lacking = _unlisted_members(kind) - defined
         self._make_plain = _MAKE_PLAIN - defined
         self._unknown_fills: list[ast.expr] = []
         flows, size = list(routes.flows), None
@@ -196,10 +210,9 @@ class _Uses:
         for definition, name in sent.definitions:
             made: list[ast.expr] = lambdas if definition == "<lambda>" else [ast.Name(definition)]
             flows += [(each, [name]) for each in made]
-        growing = self._names, self._valued, self._truths, self._bools
+        growing = self._names, self._valued, self._truths
         while size != (size := sum(map(len, growing))):
             for value, targets in flows:
-                self._bools.update(targets if self._is_bool(value) else ())
                 if self.holds(value):
                     self._names.update(targets)
                     self._valued.update(() if value in keys or self._is_keyed(value) else targets)
@@ -236,6 +249,8 @@ class _Uses:
             )
             if is_plain or not self._with_truths:
                 return False
+            if self._compared:
+                return self._compared.holds(node)
         if isinstance(node, ast.JoinedStr) or isinstance(getattr(node, "op", None), ast.Not):
             return False
         return any(map(self.holds, parts(node)))
@@ -254,17 +269,6 @@ class _Uses:
             case ast.Call(ast.Name("sum")):
                 return False
         return name_of(node) in self._truths or any(map(self.is_truth, parts(node)))
-
-    def _is_bool(self, node: ast.AST) -> bool:
-        """Whether it may be a bool of either kind, or a container of them."""
-        match node:
-            case ast.Compare() | ast.Constant(bool()) | ast.UnaryOp(ast.Not()):
-                return True
-            case ast.Call(function, [*_, last]) if name_of(function) in ("get", "defaultdict"):
-                return name_of(last) == "bool" or self._is_bool(last)
-            case ast.Subscript(container):
-                return self._is_bool(container)
-        return self.is_truth(node) or name_of(node) in self._bools
 
     def _shows_items(self, node: ast.AST) -> bool:
         """Whether its text may hold such a value's `repr`."""
@@ -285,24 +289,12 @@ class _Uses:
         is_common = node.attr in self._attributes or hasattr(list, node.attr)
         return not is_common and self.holds(node.value)
 
-    def _operation_differs(self, op: ast.operator, left: ast.expr, right: ast.expr) -> bool:
-        if self._is_time or not (self.holds(left) or self.holds(right)):
-            return False
-        if isinstance(op, ast.Add | ast.Sub | ast.Mult):
-            if any(map(self.is_truth, (left, right))) and all(map(self._is_bool, (left, right))):
-                return True
-        return False
-
     def _differs(self, node: ast.AST) -> bool:
         match node:
             case ast.BinOp(ast.Constant(str(text)), ast.Mod(), right) if re.search(
                 "%[^%a-z]*[ra]", text
             ):
                 return self.holds(right)
-            case ast.BinOp(left, op, right) | ast.AugAssign(left, op, right):
-                return self._operation_differs(op, left, right)
-            case ast.UnaryOp(ast.Invert() | ast.USub(), operand):
-                return self.is_truth(operand)
             case ast.Compare(left, [ast.Is() | ast.IsNot()], [right]):
                 is_none = any(getattr(each, "value", 0) is None for each in (left, right))
                 return not is_none and (self.is_truth(left) or self.is_truth(right))
@@ -318,8 +310,12 @@ class _Uses:
                 )
             case ast.FunctionDef(name) if name[:2] == "__" and not name.endswith("init__"):
                 return name in self._names or _passes_on_an_argument(node, self._routes.parents)
+            case ast.Name("abs") if self._kind in (Kind.INT, Kind.SHORT_INT, Kind.BOOL):
+                return getattr(self._routes.parents[node], "func", None) is not node
             case ast.Name(name):
                 return name in _SEE_ALL
+            case ast.keyword("order"):  # Such a dataclass compares its fields.
+                return "self" in self._names
             case ast.Call(function, given, keywords) if node not in self._plain:
                 given = [*given, *(each.value for each in keywords)]
                 return any(map(self.holds, given)) and self._call_differs(function, given)
@@ -327,22 +323,21 @@ class _Uses:
 
     def _call_differs(self, function: ast.expr, given: list[ast.expr]) -> bool:
         name, is_integer = name_of(function), self._kind in (Kind.INT, Kind.SHORT_INT)
-        if (
-            name in ("prod", "pow", "divmod", "median", "quantiles")
-            and self._kind is Kind.SHORT_INT
-        ):
+        if name in _ADD_OR_MULTIPLY and (is_integer or self._is_time):
             return True
+        if name in _TAKE_ONLY_ONE and any(map(self.holds, given[1:])):
+            return True
+        if name in ("nlargest", "nsmallest") and self._kind is Kind.SHORT_INT:  # It is negated.
+            return self.holds(given[0])
         if name == "isinstance":
             classes = set(map(name_of, getattr(given[-1], "elts", given[-1:])))
             is_sent = getattr(given[0], "id", "") in self._bare - self._routes.variables
             return not (is_sent and classes <= _SEEN_ALIKE.get(self._kind, set()))
-        if name == "sum" and any(map(self.holds, given[1:])):
-            return True
         if name in KEEP_THE_TYPE and not isinstance(given[0], ast.GeneratorExp | ast.ListComp):
             return is_integer or self.is_truth(given[0])
         if name in _TAKE_NO_INTEGER and self._kind is not Kind.FLOAT:  # That is a float's subclass.
             return True
-        if name in ("round", "range", "prod", *_TAKE_NO_INTEGER, *KEEP_THE_TYPE):
+        if name in (*_TAKE_NO_BOOL, *_TAKE_NO_INTEGER, *KEEP_THE_TYPE):
             return any(map(self.is_truth, given))
         if name == "format" and isinstance(function, ast.Attribute):
             text = getattr(function.value, "value", None)
@@ -433,16 +428,23 @@ def plan_checks(
     shorts = None
     if is_alike and Kind.SHORT_INT in samples:
         shorts = _Uses(Kind.SHORT_INT, sent, nodes, routes, plain, with_truths=False)
+    counts = None
+    if is_alike and Kind.FLOAT in uses:
+        counts = _Uses(Kind.INT, sent, nodes, routes, plain, compared=uses[Kind.FLOAT])
+    integer = of([Kind.INT, Kind.SHORT_INT, Kind.BOOL], _Uses.holds)
     flow = Flow(
         short=shorts.holds if shorts else lambda _: False,
         plain_among=lambda among: _plain_uses(sent, among, routes),
         telling={ast.dump(each) for each in errors if each and is_alike},
         number=of(numbers, _Uses.holds),
-        integer=of([Kind.INT, Kind.SHORT_INT], _Uses.holds),
+        integer=lambda node: integer(node) or bool(counts and counts.holds(node)),
         truth=of(numbers, _Uses.is_truth),
         time=of([Kind.TIME, Kind.SPAN], _Uses.holds),
         text=of([Kind.TEXT], _Uses.holds),
         member=of(Kind, _Uses.may_lack),
+        hashed=lambda node: routes.is_hashed(node, sent.values),
+        has_counter=sent.has_counter or "Counter" in words,
+        has_decimal_keys=sent.has_decimal_keys,
         plain=plain,
     )
     return Checks(flow, params, variables, nodes, samples, not is_alike)

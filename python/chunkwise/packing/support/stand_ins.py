@@ -20,6 +20,12 @@ _SIGNS = {
     **{"pow": "**", "and": "&", "or": "|", "xor": "^", "lshift": "<<", "rshift": ">>"},
 }
 _COMPARISONS = {"eq": "==", "ne": "!=", "lt": "<", "le": "<=", "gt": ">", "ge": ">="}
+# The members that a job may use, of a stand-in or of the plain value in its place.
+LISTED_MEMBERS = frozenset(
+    """astimezone date day days fold hour isocalendar isoformat isoweekday item microsecond
+    microseconds minute month replace second seconds strftime time timestamp toordinal
+    total_seconds tzinfo utcoffset weekday year""".split()
+)
 
 
 class _Foreign(StandIn):
@@ -227,6 +233,9 @@ _TRUTHS = object.__new__(_Bool), object.__new__(_Bool)
 _TRUTHS[0]._value, _TRUTHS[1]._value = False, True
 
 
+_PLAIN_POWERS = {_Float, float, int, bool}
+
+
 def _is_wide(value: Any) -> bool:
     return isinstance(value, int) and not -(2**63) <= value < 2**63
 
@@ -248,7 +257,13 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
         result = operation(x, y)  # NumPy hands any other object its plain value.
         is_boxed = name in _COMPARISONS and not is_text if own._is_numpy_1 else is_text
         return _Bool(result) if is_boxed and other is not None else result
-    if _is_wide(other) and not (isinstance(own, _Whole) and name in _COMPARISONS):
+    is_exact = isinstance(own, _Whole) and name in _COMPARISONS
+    if own._is_numpy_1 and type(x) is type(y) is int and min(abs(x), abs(y)) >= 2**53:
+        # It compares a uint64 with a signed integer as floats.
+        is_exact &= max(x, y) < 2**63 and _ShortInteger not in (type(left), type(right))
+        if not is_exact and name in _COMPARISONS:
+            own._refuse_operation(name, left, right)
+    if _is_wide(other) and not is_exact:
         own._refuse_operation(name, left, right)
     if float in (type(x), type(y)) or name == "truediv":
         x, y = float(x), float(y)
@@ -264,9 +279,11 @@ def _operate_on_numbers(own: _Number, name: str, left: Any, right: Any) -> Any:
             result = None if is_whole and not 0 <= y < 64 else operation(x, y)
         except (ArithmeticError, TypeError):
             pass
+    kinds = {type(left), type(right)}
+    if name == "pow" and (_Bool in kinds or type(result) is float and kinds - _PLAIN_POWERS):
+        result = None  # NumPy has a power of its own for each processor.
     if type(result) not in (int, float) or _is_wide(result):
         own._refuse_operation(name, left, right)
-    kinds = {type(left), type(right)}
     if _ShortInteger in kinds and type(x) is not float:
         stays_short = _Integer not in kinds and not (own._is_numpy_1 and kinds & {int})
         held = all(each in _ShortInteger._range for each in (x, y, result))
@@ -299,6 +316,16 @@ class _Timestamp(_Time, datetime.datetime):
         return datetime.datetime.combine(self.date(), self.timetz())
 
     to_pydatetime = _plain
+
+    def tzname(self) -> Any:
+        name = self._plain().tzname()
+        return self._refuse("`.tzname` of a zone without one") if name == "" else name
+
+    def dst(self) -> Any:
+        return self._refuse("`.dst`")
+
+    def timetuple(self) -> Any:
+        return self._refuse("`.timetuple`") if self.tzinfo else self._plain().timetuple()
 
     def replace(self, *parts: Any, **named: Any) -> Any:
         return _as_time(self._plain().replace(*parts, **named))
@@ -349,6 +376,13 @@ def _nanoseconds(span: datetime.timedelta) -> int:
     return span // datetime.timedelta.resolution * 1000
 
 
+def _is_in_range(value: Any) -> bool:
+    """Of 64 bits of nanoseconds."""
+    if isinstance(value, datetime.datetime):
+        return 1677 < value.year < 2262
+    return not (isinstance(value, datetime.timedelta) and _is_wide(_nanoseconds(value)))
+
+
 def _units_of(*spans: datetime.timedelta) -> list[int]:
     return [unit for unit in _Time._units if not any(_nanoseconds(x) % unit for x in spans)]
 
@@ -389,6 +423,8 @@ def _operate_on_times(own: _Time, name: str, left: Any, right: Any) -> Any:
         if len(results) != 1:
             own._refuse_operation(name, left, right)
         return results.pop()
+    if not all(map(_is_in_range, (x, y, result))):
+        own._refuse_operation(name, left, right)
     is_zoned = zone and isinstance(result, datetime.datetime)
     return _as_time(result.astimezone(zone) if is_zoned else result)
 
