@@ -419,6 +419,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Spark's output was refused](file-74-sparks-output.md)
 - [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
 - [Plain values only for a list of checked operations](wrong-13-a-list-of-checked-operations.md)
+- [A load's only files were deleted (loss-70), and one that came back was not read (hang-71)](loss-70-no-file-goes-while-a-range-lacks-it.md)
 
 ## Bugs: methods and decisions
 

@@ -68,7 +68,7 @@ void ReplicaHost::unsettle(const Replica& replica) {
 
 void ReplicaHost::follow_view() {
   expire_reservations();
-  unsettled_.merge(std::exchange(unmerged_, {}));
+  unsettled_.merge(std::exchange(awaiting_, {}));
   if (std::exchange(followed_trim_, view_.trim()) != view_.trim() && all_complete_ < view_.trim()) {
     for (const auto& [start, held] : in_use_) {
       if (held.replica->complete() < view_.trim()) unsettle(*held.replica);
@@ -124,18 +124,23 @@ void ReplicaHost::reconcile(std::span<const Range* const> ranges) {
   }
   const TableKeys affected = keys.unite(TableKeys(std::move(spans)));
   const TableKeys served = serving(affected);
+  std::vector<ReplicaPtr> spare;
   for (const ReplicaPtr& replica : overlapping) {
     share_out(replica, keys.of(replica->label().table), candidates);
+    if (replica->damaged() && !replica->retired()) spare.push_back(replica);
   }
 
   std::erase_if(incomplete_,
                 [&](RangeId id) { return candidates.contains(id) || layout.range(id) == nullptr; });
   for (auto& [id, replicas] : candidates) {
     if (const Range& range = *layout.range(id); wants(range)) {
-      settle(range, std::move(replicas));
+      settle(range, std::move(replicas), spare);
     } else {
       read_seconds_.erase(id);
     }
+  }
+  for (const ReplicaPtr& replica : spare) {
+    drop_if_replaced(replica);
   }
   if (serving(affected) != served) all_keys_.reset();
   changed_.wake_all();
@@ -181,12 +186,12 @@ void ReplicaHost::share_out(ReplicaPtr replica, const KeySet& listed, Candidates
     }
   };
 
-  const Range* home = first_wanted(table, replica->keys());
-  if (home == nullptr) return store_.drop(replica);
+  if (first_wanted(table, replica->keys()) == nullptr) return store_.drop(replica);
   if (replica->damaged()) {
-    // It cannot be split, so it stays with one range until that has another copy.
-    if (std::exchange(reserved, std::nullopt)) unsettle(*replica);
-    return place(std::move(replica), *home);
+    // It cannot be split, so it stays whole until it is replaced.
+    if (!reserved) return;
+    damage_found_.notify();
+    return unsettle(*replica);
   }
   const Layout& layout = view_.layout();
   const Range* left = &layout.range_at(table, replica->keys().begin);
@@ -262,11 +267,11 @@ bool ReplicaHost::wants(const Range& range) const {
   return range.holder(view_.self()) != nullptr || reservations_.contains(range.id);
 }
 
-// Picks the replicas that will serve the range.
-void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates) {
+// Picks the replicas that will serve the range, and adds the others to `spare`.
+void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates,
+                         std::vector<ReplicaPtr>& spare) {
   std::ranges::sort(candidates, std::greater(), &Replica::complete);
   const Epoch oldest = range.oldest_replica(view_.trim());
-  std::vector<ReplicaPtr> spare;
   for (ReplicaPtr& replica : candidates) {
     if (!replica->damaged() && replica->complete() >= oldest &&
         replicas_in(range.table, replica->keys()).empty()) {
@@ -290,12 +295,27 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates)
   for (const KeyInterval& gap : gaps.intervals()) {
     use(store_.create({table.id, range.id, table.schema, gap}, empty_through), range);
   }
-  for (const ReplicaPtr& replica : spare) {
-    CW_PROBE("cluster.replica_replaced");
-    if (replica->damaged()) damage_found_.notify();
-    store_.drop(replica);
-  }
   merge_neighbours(range);
+}
+
+// What looks like damage may pass, and it may then be the last copy.
+void ReplicaHost::drop_if_replaced(const ReplicaPtr& spare) {
+  const TableId table = spare->label().table;
+  const auto is_behind = [&](const ReplicaPtr& heir) { return heir->complete() < spare->synced(); };
+  for (const Range* range : view_.layout().ranges_in(table, spare->keys())) {
+    if (!wants(*range)) continue;
+    const KeyInterval keys = range->keys.intersect(spare->keys());
+    if (!missing(table, keys).empty()) return;
+    // They may be waiting for a sound copy of a part, which needs the place of the damaged one.
+    if (std::ranges::any_of(replicas_in(table, keys), is_behind) &&
+        !store_.has_doubted_part(*spare)) {
+      awaiting_.insert(range->id);
+      return;
+    }
+  }
+  CW_PROBE("cluster.replica_replaced");
+  if (spare->damaged()) damage_found_.notify();
+  store_.drop(spare);
 }
 
 void ReplicaHost::merge_neighbours(const Range& range) {
@@ -303,7 +323,7 @@ void ReplicaHost::merge_neighbours(const Range& range) {
   ReplicaPtr left = parts.front();
   for (const ReplicaPtr& right : std::span(parts).subspan(1)) {
     if (left->complete() != right->complete()) {
-      unmerged_.insert(range.id);
+      awaiting_.insert(range.id);
       left = right;
       continue;
     }

@@ -4,7 +4,8 @@
 // take several turns of the event loop, and meanwhile their old replicas serve.
 //
 // Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of keys that
-// the node should hold is dropped only once others cover its range. For the node's thread only.
+// the node should hold is dropped only once others have all that it had synced. For the node's
+// thread only.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -119,7 +120,9 @@ class ReplicaHost {
   void expire_reservations();
   bool wants(const Range& range) const;
   void follow_tables();
-  void settle(const Range& range, std::vector<ReplicaPtr> candidates);
+  void settle(const Range& range, std::vector<ReplicaPtr> candidates,
+              std::vector<ReplicaPtr>& spare);
+  void drop_if_replaced(const ReplicaPtr& spare);
   void merge_neighbours(const Range& range);
   void use(ReplicaPtr replica, const Range& range);
   void put_in_use(Held held);
@@ -163,7 +166,7 @@ class ReplicaHost {
   std::map<RangeId, double> read_seconds_;
   std::map<Epoch, std::vector<NodeId>> unavailable_;
   absl::btree_set<RangeId> unsettled_;  // To be looked at.
-  absl::btree_set<RangeId> unmerged_;   // Likewise, once their replicas may have reached one epoch.
+  absl::btree_set<RangeId> awaiting_;   // Likewise, once their replicas may have caught up.
   Signal more_to_settle_;
   bool tables_changed_ = false;
   bool tables_removed_ = false;

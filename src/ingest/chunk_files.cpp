@@ -66,14 +66,11 @@ Task<uint64_t> find_header(Env& env, std::string name, uint64_t offset, uint64_t
 Task<> ChunkFiles::open() {
   for (const auto& [number, size] : co_await list_files(env_)) {
     newest_file_ = number;
-    if (co_await recover(number, size)) {
-      files_.insert(number);
-    } else {
-      // It is not removed, and each scrub tries it again.
-      CW_PROBE("ingest.file_unreadable");
-      spdlog::warn("not all of {} can be read, so its writes must be copied again",
-                   file_name(number));
-    }
+    if (co_await recover(number, size)) continue;
+    // It is not removed, and each scrub tries it again.
+    CW_PROBE("ingest.file_unreadable");
+    spdlog::warn("not all of {} can be read, so its writes must be copied again",
+                 file_name(number));
   }
   start_file();
   tasks_.spawn(write_forever());
@@ -84,6 +81,7 @@ Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
   // A process that was killed may have left chunks that read back but are not yet durable.
   if (!co_await reread(env_, [&] { return env_.disk().sync(name); })) co_return false;
   bool readable = true;
+  uint64_t in_order = 0;
   for (uint64_t offset = 0; offset + sizeof(Header) <= size;) {
     auto bytes =
         co_await reread(env_, [&] { return env_.disk().read(name, offset, sizeof(Header)); });
@@ -106,6 +104,11 @@ Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
       known = {file, offset, header.size, header.chunk_checksum, header.expiry, false, env_.now()};
     }
     offset += header.size;
+    in_order += sizeof(Header) + header.size;
+  }
+  if (readable) {
+    files_.insert(file);
+    found_[file] = in_order;
   }
   co_return readable;
 }
@@ -230,8 +233,9 @@ Task<> ChunkFiles::scrub(bool all) {
   if (!listed && listed.error().code() != ErrorCode::kDiskFailure) co_return;
   std::map<uint64_t, uint64_t> sizes = listed ? listed.take() : std::map<uint64_t, uint64_t>();
   for (const auto& [file, size] : sizes) {
-    if (known.contains(file) || files_.contains(file)) continue;
-    if (co_await recover(file, size)) files_.insert(file);
+    const auto found = found_.find(file);
+    const bool is_new = !known.contains(file) && !files_.contains(file);
+    if (is_new || (found != found_.end() && found->second != size)) co_await recover(file, size);
   }
   std::vector<std::pair<ChunkId, Place>> doubtful;
   for (const auto& [id, place] : places_) {
@@ -302,6 +306,7 @@ Task<> ChunkFiles::drop(const std::set<ChunkId>& chunks, Epoch trim) {
   for (const auto& [id, place] : places_) {
     unused.erase(place.file);
   }
+  std::erase_if(unused, [&](uint64_t file) { return found_.contains(file); });
   if (writing_) unused.erase(newest_file_);
   if (unused.contains(newest_file_)) start_file();
   for (const uint64_t file : unused) {

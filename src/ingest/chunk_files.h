@@ -5,7 +5,8 @@
 //
 // A chunk is past use once the trim epoch has passed its commit. If the holder never hears of a
 // commit, that is its expiry epoch, so an orphan goes only when it can no longer commit.
-// For the node's thread only.
+// A file that it has found may hold more than can be read of it now, so that also waits for
+// `release_found_files`. For the node's thread only.
 #pragma once
 
 #include <set>
@@ -44,6 +45,8 @@ class ChunkFiles {
   // Treats an ordinary chunk as a parked one, until the next start.
   void park(ChunkId id);
   std::set<ChunkId> past_use(Epoch trim) const;
+  // No chunk from before the start is needed any more.
+  void release_found_files() { found_.clear(); }
   // Drops those of `chunks` that are not parked, and then the files that have none left.
   Task<> drop(const std::set<ChunkId>& chunks, Epoch trim);
 
@@ -85,8 +88,9 @@ class ChunkFiles {
   Env& env_;
   uint64_t file_bytes_;
   std::map<ChunkId, Place> places_;
-  std::map<ChunkId, Epoch> commits_;  // A third holder may hear of one before it has the chunk.
-  std::set<uint64_t> files_;          // Those that it has made or read. It removes no other.
+  std::map<ChunkId, Epoch> commits_;    // A third holder may hear of one before it has the chunk.
+  std::set<uint64_t> files_;            // Those that it has made or read. It removes no other.
+  std::map<uint64_t, uint64_t> found_;  // Those it has read, with the bytes that were in order.
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

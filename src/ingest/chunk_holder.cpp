@@ -32,14 +32,9 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       disk_(disk),
       settings_(settings),
       service_(env.rpc()) {
-  // They were stored before this node joined, which bounds their expiry.
-  const Part recovered{Epoch{view_.epoch().value + settings_.chunk_expiry_epochs}, env.now()};
-  for (const auto& [id, segment] : store_.staged()) {
-    parts_[ChunkId{id}] = recovered;
-    recovered_parts_.insert(ChunkId{id});
-  }
+  note_found_parts();
   for (const ChunkId id : files_.parked()) {
-    parts_[id] = recovered;
+    parts_[id] = found_part(/*is_committed=*/false);
   }
   service_.serve<StoreChunk>([this, &offers](StoreChunk request) -> Task<Incarnation> {
     offers.make(request.info, request.bytes);
@@ -53,6 +48,17 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       [this](ReadSlices request) { return read_slices(std::move(request)); });
   tasks_.spawn(clean_up_forever());
   tasks_.spawn(check_parts_forever(damage_found));
+}
+
+// It was stored before this node joined, which bounds its expiry.
+ChunkHolder::Part ChunkHolder::found_part(bool is_committed) const {
+  return {Epoch{joined_.value + settings_.chunk_expiry_epochs}, env_.now(), is_committed};
+}
+
+void ChunkHolder::note_found_parts() {
+  for (const auto& [id, is_committed] : store_.take_found_parts()) {
+    parts_.try_emplace(ChunkId{id}, found_part(is_committed));
+  }
 }
 
 void ChunkHolder::note_commit(const ChunkRef& chunk) {
@@ -101,10 +107,7 @@ Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
         return std::pair(std::move(sent), std::move(kept));
       });
   if (load_part(info.id) != nullptr) damaged_parts_.erase(info.id);  // It has been revived.
-  if (damaged_parts_.contains(info.id)) {
-    store_.unstage(info.id.value);
-    co_await store_.save();  // That removes its file.
-  }
+  if (damaged_parts_.contains(info.id)) co_await store_.remove_damaged_part(info.id.value);
   std::erase_if(damaged_parts_, [](const auto& entry) { return entry.second.expired(); });
   if (damaged_parts_.contains(info.id)) {
     throw Error(ErrorCode::kDiskFailure, "{} still has a damaged copy of chunk {}", env_.address(),
@@ -212,13 +215,11 @@ Task<HeldChunks> ChunkHolder::find_parts(FindParts request) {
   co_return held;
 }
 
-// One from before the last start may be damaged, and one whose staging failed is in no manifest.
+// One from before the last start may be damaged.
 Task<bool> ChunkHolder::has_part(ChunkId id) {
   const SegmentPtr part = load_part(id);
   if (part == nullptr || sound_parts_.contains(id)) co_return part != nullptr;
-  if (!co_await verify(id, part)) co_return false;
-  if (!recovered_parts_.contains(id)) co_await store_.save();
-  if (load_part(id) != part) co_return false;
+  if (!co_await verify(id, part) || load_part(id) != part) co_return false;
   sound_parts_.insert(id);
   co_return true;
 }
@@ -271,6 +272,7 @@ Task<Bytes> ChunkHolder::copy_from(Address peer, const ChunkInfo& chunk) {
 Task<> ChunkHolder::clean_up_forever() {
   for (uint64_t second = 0; true; ++second) {
     co_await env_.sleep(1s);
+    note_found_parts();
     const uint64_t period = view_.layout().nodes().size() / kQuestionsEachSecond + 1;
     const bool may_ask = (second + view_.self().value) % period == 0;
     if (may_ask || view_.horizon().parked_bytes == 0) co_await attempt(drop_trimmed());
@@ -291,6 +293,10 @@ Task<> ChunkHolder::drop_trimmed() {
       files_.park(id);
       parts_[id] = {{}, env_.now(), /*seen_in_log=*/true};
     }
+  }
+  // A copy from before the start counts only for the epochs until then.
+  if (horizon.parked_bytes == 0 && (horizon.trim >= joined_ || horizon.untrimmed_bytes == 0)) {
+    files_.release_found_files();
   }
   co_await files_.drop(trimmed, horizon.trim);
 }
@@ -319,7 +325,6 @@ Task<bool> ChunkHolder::verify(ChunkId id, SegmentPtr part) {
   CW_PROBE("ingest.corrupt_load_part");
   store_.doubt(id.value);
   sound_parts_.erase(id);
-  recovered_parts_.erase(id);
   damaged_parts_[id] = part;
   ++lost_parts_;
   co_return false;
@@ -377,7 +382,6 @@ void ChunkHolder::drop(ChunkId id) {
   files_.release(id);
   parts_.erase(id);
   sound_parts_.erase(id);
-  recovered_parts_.erase(id);
 }
 
 }  // namespace chunkwise

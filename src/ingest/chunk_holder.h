@@ -46,6 +46,8 @@ class ChunkHolder {
     std::shared_ptr<const ChunkBatches> batches;
   };
 
+  Part found_part(bool is_committed) const;
+  void note_found_parts();
   Task<> store(ChunkInfo info, Bytes received);
   Task<Bytes> read(ChunkId id, uint64_t offset);
   Task<Bytes> copy_from(Address peer, const ChunkInfo& chunk);
@@ -55,7 +57,7 @@ class ChunkHolder {
   void cache(ChunkId id, Cached cached);
   Task<HeldChunks> keep(KeepChunks request);
   Task<HeldChunks> find_parts(FindParts request);
-  // Whether it is whole and synced. Throws kDiskFailure.
+  // Whether it is whole and synced.
   Task<bool> has_part(ChunkId id);
   // A damaged one is dropped.
   Task<bool> verify(ChunkId id, SegmentPtr part);
@@ -77,9 +79,9 @@ class ChunkHolder {
   DiskWatch& disk_;
   const IngestSettings& settings_;
 
+  const Epoch joined_ = view_.epoch();
   std::map<ChunkId, Part> parts_;
-  std::set<ChunkId> sound_parts_;      // Of loads: those known to be whole and synced,
-  std::set<ChunkId> recovered_parts_;  // and those found at the start.
+  std::set<ChunkId> sound_parts_;  // Of loads: those known to be whole and synced.
   uint64_t lost_parts_ = 0;
   std::set<ChunkId> disowned_;
   std::set<ChunkId> obtaining_;

@@ -36,7 +36,7 @@ std::optional<Manifest> ManifestFile::parse(const std::optional<Bytes>& file) co
 Task<ManifestFile::Loaded> ManifestFile::load() {
   auto aside = co_await read_whole(env_, kAsideName);
   auto file = co_await read_whole(env_, kName);
-  aside_ = !aside ? Aside::kUnreadable : *aside ? Aside::kRead : Aside::kNone;
+  aside_ = !aside ? Aside::kUnreadable : *aside ? Aside::kReleased : Aside::kNone;
   Loaded loaded;
   if (!file) {
     if (aside_ != Aside::kNone) {
@@ -67,7 +67,7 @@ Task<std::optional<Manifest>> ManifestFile::read_aside() {
 }
 
 Task<> ManifestFile::save(Manifest manifest) {
-  const bool has_strays = !manifest.strays.empty();
+  const bool replaces_aside = aside_ == Aside::kReleased;
   const bool is_long = manifest.replicas.size() > kManyReplicas;
   auto make_file = [owned = std::move(manifest)]() mutable {
     return std::exchange(owned, {}).to_file();
@@ -80,7 +80,7 @@ Task<> ManifestFile::save(Manifest manifest) {
   }
   checksum_ = checksum(file);
   co_await env_.disk().replace(kName, std::move(file));
-  if (aside_ == Aside::kRead || (aside_ == Aside::kUnreadable && !has_strays)) {
+  if (replaces_aside) {
     aside_ = Aside::kNone;
     std::ignore = env_.disk().remove(kAsideName);
   }

@@ -22,8 +22,9 @@ class ManifestFile {
   Task<> save(Manifest manifest);
   // The one that was put aside, if it could not be read before and can be now.
   Task<std::optional<Manifest>> read_aside();
-  // All that is saved from now on includes it. Not during a save.
-  void note_aside_taken() { aside_ = Aside::kRead; }
+  bool has_unread_aside() const { return aside_ == Aside::kUnreadable; }
+  // The next save removes it. All that is saved from now on must include it, or make up for it.
+  void release_aside() { aside_ = Aside::kReleased; }
   bool exists() const { return checksum_.has_value(); }
   // Whether the disk still has what was last loaded or saved. Not during a save.
   Task<bool> is_intact();
@@ -33,7 +34,7 @@ class ManifestFile {
 
   Env& env_;
   std::optional<uint64_t> checksum_;  // None if there is no file to expect.
-  enum class Aside : uint8_t { kNone, kUnreadable, kRead } aside_ = Aside::kNone;
+  enum class Aside : uint8_t { kNone, kUnreadable, kReleased } aside_ = Aside::kNone;
 };
 
 }  // namespace chunkwise

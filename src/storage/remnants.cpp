@@ -2,10 +2,14 @@
 
 namespace chunkwise {
 
+void Remnants::set_label(FileId id, const SegmentLabel& label) {
+  if (const auto file = files_.find(id); file != files_.end()) file->second.label = label;
+}
+
 void Remnants::add_to(Manifest& manifest) const {
   manifest.replicas.insert(manifest.replicas.end(), replicas_.begin(), replicas_.end());
-  for (const auto& [file, label] : files_) {
-    manifest.strays.insert(file);
+  for (const auto& [id, file] : files_) {
+    if (file.is_stray) manifest.strays.insert(id);
   }
 }
 
@@ -16,7 +20,7 @@ void Remnants::keep_only(const std::map<TableId, KeySet>& lacking) {
   };
   std::erase_if(replicas_, [&](const SavedReplica& replica) { return is_replaced(replica.label); });
   std::erase_if(files_, [&](const auto& file) {
-    return file.second ? is_replaced(*file.second) : lacking.empty();
+    return file.second.label ? is_replaced(*file.second.label) : lacking.empty();
   });
 }
 

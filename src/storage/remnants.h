@@ -1,6 +1,6 @@
-// What a start found on disk and could not use: replicas that lack a file, and files that a lost
-// manifest or a damaged replica left behind. They may be the last copy, so they stay, across
-// restarts, until the node has their keys again. Plain values.
+// What a start found on disk and could not use: replicas that lack a file, and files that are in no
+// sound replica. They may be the last copy, so they stay, across restarts, until the node has their
+// keys again. Plain values.
 #pragma once
 
 #include <map>
@@ -14,8 +14,14 @@ class Remnants {
   bool empty() const { return replicas_.empty() && files_.empty(); }
 
   void keep(SavedReplica replica) { replicas_.push_back(std::move(replica)); }
-  // `label` is none if the file's footer cannot be read.
-  void keep(FileId file, std::optional<SegmentLabel> label) { files_[file] = std::move(label); }
+  struct File {
+    std::optional<SegmentLabel> label;  // None if its footer cannot be read.
+    bool is_stray = false;              // The manifest lists it so. Any start finds the others.
+  };
+  void keep(FileId id, File file) { files_[id] = std::move(file); }
+  void set_label(FileId id, const SegmentLabel& label);
+  void forget_file(FileId id) { files_.erase(id); }
+  const std::map<FileId, File>& files() const { return files_; }
 
   const std::vector<SavedReplica>& replicas() const { return replicas_; }
   void forget_replica(size_t index) { replicas_.erase(replicas_.begin() + index); }
@@ -26,7 +32,7 @@ class Remnants {
 
  private:
   std::vector<SavedReplica> replicas_;
-  std::map<FileId, std::optional<SegmentLabel>> files_;
+  std::map<FileId, File> files_;
 };
 
 }  // namespace chunkwise

@@ -14,6 +14,10 @@ namespace {
 
 constexpr size_t kReplicasInOneTurn = 8192;
 
+bool is_part_of_load(const Segment& segment) {
+  return !segment.label().through;
+}
+
 }  // namespace
 
 void StorageSettings::declare(Settings& settings) {
@@ -39,31 +43,49 @@ ReplicaStore::~ReplicaStore() {
 
 Task<> ReplicaStore::open() {
   auto [manifest, is_whole] = co_await manifest_.load();
-  const std::set<FileId> found = co_await files_.list();
+  const std::set<FileId> found = co_await files_.find_new();
+  // All first, so that none stays mapped if they are many.
+  std::ranges::for_each(found, [&](FileId id) { files_.note(id); });
   const std::set<FileId> named = manifest.files();
+  std::set<FileId> unnamed_parts;
   for (const FileId id : found) {
-    if (named.contains(id) && !manifest.strays.contains(id)) continue;
-    if (!is_whole) manifest.strays.insert(id);
-    if (co_await files_.is_part_of_load(id)) manifest.staged.insert(id);
-  }
-  files_.keep_only(manifest.files());
-  const std::set<FileId> strays = std::exchange(manifest.strays, {});
-  for (const FileId id : strays) {
-    const SegmentPtr segment = co_await files_.peek(id);
-    remnants_.keep(id, segment ? std::optional(segment->label()) : std::nullopt);
-  }
-  for (const FileId id : manifest.files()) {
     co_await files_.open(id);
-    if (!files_.find(id) && manifest.staged.contains(id)) co_await files_.spare_if_unreadable(id);
+    if (named.contains(id)) continue;
+    if (!is_whole) manifest.strays.insert(id);
+    const SegmentPtr segment = files_.find(id);
+    if (segment && is_part_of_load(*segment)) unnamed_parts.insert(id);
   }
-  co_await files_.sync(manifest.files());
+  co_await files_.sync_all(unnamed_parts);
+
+  // Nothing below waits or fails. After a failure above, a caller may try again with a new store.
   histories_ = std::move(manifest.histories);
-  // Nothing below waits or fails, so a caller may try again after a failure above.
-  for (const FileId id : manifest.staged) {
-    if (SegmentPtr segment = files_.find(id)) staged_.emplace(id, std::move(segment));
+  std::map<FileId, bool> is_bulk_layer;
+  for (const SavedReplica& saved : manifest.replicas) {
+    for (const HeldLayer& held : saved.layers) {
+      is_bulk_layer[held.file] = held.layer.bulk;
+    }
+  }
+  std::set<FileId> all = found;
+  all.insert(named.begin(), named.end());
+  for (const FileId id : all) {
+    const SegmentPtr segment = files_.find(id);
+    const auto layer = is_bulk_layer.find(id);
+    const bool is_layer = layer != is_bulk_layer.end();
+    if (const bool is_stray = manifest.strays.contains(id); is_stray || !is_layer) {
+      remnants_.keep(id, {segment ? std::optional(segment->label()) : std::nullopt, is_stray});
+    }
+    // One replica may have a part as a layer while another, here or elsewhere, has yet to take it.
+    if (segment ? !is_part_of_load(*segment) : is_layer && !layer->second) continue;
+    found_parts_.push_back({id, is_layer});
+    if (segment) {
+      staged_.emplace(id, segment);
+    } else {
+      CW_PROBE("storage.unreadable_file_spared");
+      doubted_.insert(id);
+    }
   }
   for (SavedReplica& saved : manifest.replicas) {
-    recover(std::move(saved), strays);
+    recover(std::move(saved), manifest.strays);
   }
   upkeep_->start();
 }
@@ -87,6 +109,11 @@ void ReplicaStore::recover(SavedReplica saved, const std::set<FileId>& strays) {
                           [&](const HeldLayer& held) { return strays.contains(held.file); })) {
     replica->mark_damaged({ErrorCode::kCorrupt, "its files have yet to pass their check"});
   }
+}
+
+void ReplicaStore::keep_remnants_of(const std::map<TableId, KeySet>& lacking) {
+  remnants_.keep_only(lacking);
+  if (lacking.empty() && manifest_.has_unread_aside()) manifest_.release_aside();
 }
 
 Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
@@ -221,9 +248,10 @@ Task<SegmentPtr> ReplicaStore::stage(FileId id, Bytes segment) {
   CW_CHECK(id != 0);
   const SegmentPtr written = co_await files_.write(id, std::move(segment));
   staged_.emplace(id, written);
+  doubted_.erase(id);
   if (files_.has_many()) upkeep_->notice_files();
   // A start takes back the parts that no manifest names, but takes having none for damage.
-  if (files_.is_kept(id) || !manifest_.exists()) co_await save();
+  if (!manifest_.exists()) co_await save();
   co_return written;
 }
 
@@ -233,7 +261,21 @@ void ReplicaStore::unstage(FileId id) {
 }
 
 void ReplicaStore::doubt(FileId id) {
-  doubted_.insert(staged_.extract(id));
+  staged_.erase(id);
+  doubted_.insert(id);
+}
+
+Task<> ReplicaStore::remove_damaged_part(FileId id) {
+  unstage(id);
+  remnants_.forget_file(id);
+  Result<> saved = co_await attempt(save());
+  if (files_.find(id) && !staged_.contains(id)) doubted_.insert(id);
+  saved.take();
+}
+
+bool ReplicaStore::has_doubted_part(const Replica& replica) const {
+  return std::ranges::any_of(replica.layers_,
+                             [&](const HeldLayer& held) { return doubted_.contains(held.file); });
 }
 
 void ReplicaStore::set_retention(Epoch epoch) {
@@ -260,11 +302,18 @@ Task<> ReplicaStore::save() {
   if (saves_done_ >= ticket) co_return;
   const uint64_t covered = saves_asked_;
 
+  // These have no SegmentPtr to keep them.
+  const auto keep_unplaced = [this](std::set<FileId>& files) {
+    files.insert(doubted_.begin(), doubted_.end());
+    std::ranges::copy(std::views::keys(remnants_.files()), std::inserter(files, files.end()));
+  };
   // The set of replicas is that of this moment. Each has an epoch of its own, so it may be
   // described later, even once it is retired.
   Manifest manifest{env_.cluster_id()};
   const std::vector<ReplicaPtr> replicas = replicas_;
   remnants_.add_to(manifest);
+  std::set<FileId> files;
+  keep_unplaced(files);
   manifest.replicas.reserve(manifest.replicas.size() + replicas.size());
   std::vector<std::pair<Replica*, Epoch>> described;
   for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
@@ -283,10 +332,9 @@ Task<> ReplicaStore::save() {
   for (const auto& [id, segment] : staged_) {
     manifest.staged.insert(manifest.staged.end(), id);
   }
-  std::ranges::copy(std::views::keys(doubted_),
-                    std::inserter(manifest.staged, manifest.staged.end()));
+  manifest.staged.insert(doubted_.begin(), doubted_.end());
   manifest.histories = newest_stamp_ ? std::vector{newest_stamp_()} : histories_;
-  std::set<FileId> files = manifest.files();
+  files.merge(manifest.files());
   files_.keep(files);
   co_await manifest_.save(std::move(manifest));
 
@@ -294,6 +342,7 @@ Task<> ReplicaStore::save() {
     replica->synced_ = std::max(replica->synced_, complete);
   }
   saves_done_ = covered;
+  keep_unplaced(files);  // Some may be new.
   files_.keep_only(std::move(files));
 }
 
@@ -358,6 +407,27 @@ Task<> ReplicaStore::check_files() {
   co_await save();
 }
 
+// Until one has been read, it may be a part or a remnant.
+Task<> ReplicaStore::find_returned_files() {
+  for (const FileId id : co_await files_.find_new()) {
+    CW_PROBE("storage.file_returned");
+    files_.note(id);
+    if (!remnants_.files().contains(id)) remnants_.keep(id, {});
+    doubted_.insert(id);
+    found_parts_.push_back({id});
+  }
+}
+
+Task<> ReplicaStore::revive_parts() {
+  for (const FileId id : std::set(doubted_)) {
+    if (!doubted_.contains(id)) continue;
+    Result<SegmentPtr> segment = co_await attempt(files_.reopen(id));
+    if (!segment || doubted_.erase(id) == 0) continue;
+    remnants_.set_label(id, (*segment)->label());
+    if (is_part_of_load(**segment)) staged_.emplace(id, segment.take());
+  }
+}
+
 Task<> ReplicaStore::revive_manifest() {
   std::optional<Manifest> earlier = co_await manifest_.read_aside();
   // One of format 1 names no history, and only a start can check it.
@@ -369,15 +439,10 @@ Task<> ReplicaStore::revive_manifest() {
   for (SavedReplica& saved : earlier->replicas) {
     remnants_.keep(std::move(saved));
   }
-  manifest_.note_aside_taken();
+  manifest_.release_aside();
 }
 
 Task<> ReplicaStore::revive_remnants(std::function<void(const Replica&)> on_revived) {
-  for (const FileId id : std::set(files_.spared())) {
-    if (!files_.spared().contains(id)) continue;
-    Result<SegmentPtr> segment = co_await attempt(files_.reopen(id));
-    if (segment && !(*segment)->label().through) staged_.emplace(id, segment.take());
-  }
   for (size_t index = remnants_.replicas().size(); index-- > 0;) {
     SavedReplica saved = remnants_.replicas()[index];
     const Result<> opened = co_await attempt([&]() -> Task<> {
@@ -400,10 +465,9 @@ Task<> ReplicaStore::revive_remnants(std::function<void(const Replica&)> on_revi
 
 Task<> ReplicaStore::revive(std::function<void(const Replica&)> on_revived) {
   co_await attempt(revive_manifest());
+  co_await attempt(find_returned_files());
+  co_await revive_parts();
   co_await revive_remnants(on_revived);
-  for (const auto& [id, segment] : std::map(doubted_)) {
-    if (co_await attempt(files_.scrub(id, segment))) staged_.insert(doubted_.extract(id));
-  }
   std::vector<ReplicaPtr> damaged;
   std::ranges::copy_if(replicas_, std::back_inserter(damaged),
                        [](const ReplicaPtr& each) { return each->damaged_ && !each->revived_; });

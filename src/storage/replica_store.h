@@ -3,8 +3,11 @@
 //
 // One manifest lists every replica, so a crash leaves the node as it was at some `save`: a split or
 // merge is there whole or not at all. Changes to the set of replicas take effect at once in memory,
-// and are durable after the next `save` or `sync`. A file is removed only when neither the saved
-// manifest nor any replica or view uses it.
+// and are durable after the next `save` or `sync`.
+//
+// No file goes while a range lacks what it holds. Only a save removes files, and only those that no
+// replica, view, remnant or part of a load uses. A start removes none: what it cannot place is a
+// remnant until `keep_remnants_of`, and what may be a part counts as one until `unstage`.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -54,9 +57,9 @@ class ReplicaStore {
   // For a manifest that is read after the start. `check` throws unless the log has that history.
   void check_history_with(std::function<Task<>(Stamp)> check) { check_history_ = std::move(check); }
 
-  bool has_remnants() const { return !remnants_.empty(); }
+  bool has_remnants() const { return !remnants_.empty() || manifest_.has_unread_aside(); }
   // The node has a sound copy of all that it should hold, but for these keys.
-  void keep_remnants_of(const std::map<TableId, KeySet>& lacking) { remnants_.keep_only(lacking); }
+  void keep_remnants_of(const std::map<TableId, KeySet>& lacking);
 
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
@@ -87,13 +90,23 @@ class ReplicaStore {
 
   // Keeps a segment of a bulk load (encode_bulk_segment) durably, across restarts, until `unstage`.
   // Any number of replicas can then take it as a Change, and use the same file for as long as they
-  // need it. Staging an id again does nothing. After a restart, some that were unstaged may be
-  // back. Throws kCorrupt.
+  // need it. Staging an id again does nothing. Throws kCorrupt.
   Task<SegmentPtr> stage(FileId id, Bytes segment);
   void unstage(FileId id);
   // For one that fails its check. It is not staged, but is kept until `unstage` or `revive`.
   void doubt(FileId id);
+  // Makes way for a sound copy of a doubted one, by removing its file unless a replica uses that.
+  Task<> remove_damaged_part(FileId id);
+  bool has_doubted_part(const Replica& replica) const;
   const std::map<FileId, SegmentPtr>& staged() const { return staged_; }
+
+  struct FoundPart {
+    FileId id = 0;
+    bool is_committed = false;  // A replica has taken it.
+  };
+  // What `open` and `revive` have found, and staged or doubted. Only the log knows which of them
+  // are still needed.
+  std::vector<FoundPart> take_found_parts() { return std::exchange(found_parts_, {}); }
 
   // Compaction may drop what only snapshots below `epoch` would see.
   // Give it every table's expiries through that epoch first.
@@ -117,9 +130,9 @@ class ReplicaStore {
   // have another size. Throws kDiskFailure.
   Task<> check_files();
 
-  // What looked like damage may have been a disk that was away. This checks such files again. It
-  // stages sound parts again, and makes new replicas of remnants and of what the damaged ones had
-  // flushed. Do not call keep_remnants_of meanwhile.
+  // What looked like damage may have been a disk that was away. This checks such files again, and
+  // those that have come back. It stages sound parts again, and makes new replicas of remnants and
+  // of what the damaged ones had flushed. Do not call keep_remnants_of meanwhile.
   Task<> revive(std::function<void(const Replica&)> on_revived);
 
   // Whether a save would remove files.
@@ -137,6 +150,8 @@ class ReplicaStore {
 
   // One that has any of `strays` was damaged, and counts so until it is revived.
   void recover(SavedReplica saved, const std::set<FileId>& strays);
+  Task<> find_returned_files();
+  Task<> revive_parts();
   Task<> revive_manifest();
   Task<> revive_remnants(std::function<void(const Replica&)> on_revived);
   // A new replica with the layers that `parents` have in `keys`, but not their recent writes.
@@ -159,7 +174,8 @@ class ReplicaStore {
   mutable absl::flat_hash_set<const Replica*> unflushed_;
   std::map<TableId, SharedSchema> schemas_;
   std::map<FileId, SegmentPtr> staged_;
-  std::map<FileId, SegmentPtr> doubted_;
+  std::set<FileId> doubted_;
+  std::vector<FoundPart> found_parts_;
   // Other threads may be the last to hold a batch.
   std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();
   Epoch retention_;

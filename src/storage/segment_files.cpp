@@ -26,53 +26,36 @@ FileId parse_file_name(std::string_view name) {
 
 }  // namespace
 
-Task<std::set<FileId>> SegmentFiles::list() {
+Task<std::set<FileId>> SegmentFiles::find_new() {
+  const std::set<FileId> removed_before = std::exchange(removed_, {});
   std::set<FileId> found;
   for (const FileInfo& file : co_await env_.disk().list(std::string(kFolder))) {
-    if (const FileId id = parse_file_name(file.name)) {
-      files_.try_emplace(id);
-      found.insert(id);
-    }
+    const FileId id = parse_file_name(file.name);
+    if (id == 0 || removed_before.contains(id) || removed_.contains(id)) continue;
+    if (!files_.contains(id)) found.insert(id);
   }
   co_return found;
 }
 
 Task<> SegmentFiles::open(FileId id) {
-  if (SegmentPtr segment = co_await peek(id)) adopt(id, std::move(segment));
+  Result<ImagePtr> image = co_await reread(env_, [&] { return env_.disk().map(file_name(id)); });
+  Result<SegmentPtr> segment = capture([&] { return open_segment(image.take()); });
+  if (segment || segment.error().code() == ErrorCode::kInvalidInput) {
+    co_return adopt(id, segment.take());
+  }
+  spdlog::warn("{}: {}", file_name(id), segment.error().what());
 }
 
-Task<> SegmentFiles::sync(const std::set<FileId>& ids) {
-  std::vector<Future<>> syncs;
-  for (const FileId id : ids) {
-    if (find(id)) syncs.push_back(env_.disk().sync(file_name(id)));
+Task<> SegmentFiles::sync_all(const std::set<FileId>& vital) {
+  std::map<FileId, Future<>> syncs;
+  for (const auto& [id, file] : files_) {
+    if (file.segment) syncs.emplace(id, env_.disk().sync(file_name(id)));
   }
   // A disk that cannot sync is soon found to be failing, and until then can still be read.
-  for (const Future<>& each : syncs) {
-    co_await attempt(each);
+  for (const auto& [id, each] : syncs) {
+    Result<> synced = co_await attempt(each);
+    if (vital.contains(id)) synced.take();
   }
-}
-
-Task<bool> SegmentFiles::is_part_of_load(FileId id) {
-  const SegmentPtr segment = co_await peek(id);
-  if (!segment) co_await spare_if_unreadable(id);
-  if (!segment || segment->label().through) co_return false;
-  co_await env_.disk().sync(file_name(id));
-  co_return true;
-}
-
-Task<> SegmentFiles::spare_if_unreadable(FileId id) {
-  for (uint64_t offset = 0; true; offset += kScrubPieceBytes) {
-    auto piece = co_await attempt(env_.disk().read(file_name(id), offset, kScrubPieceBytes));
-    if (!piece || !*piece) break;
-    if ((*piece)->size() == kScrubPieceBytes) continue;
-    // The error that kept it from being opened may have passed just now.
-    Result<ImagePtr> image = co_await attempt(env_.disk().map(file_name(id)));
-    if (image && !capture([&] { return open_segment(image.take()); })) co_return;
-    break;
-  }
-  CW_PROBE("storage.unreadable_file_spared");
-  files_.erase(id);
-  spared_.insert(id);
 }
 
 Task<SegmentPtr> SegmentFiles::reopen(FileId id) {
@@ -85,7 +68,6 @@ Task<SegmentPtr> SegmentFiles::reopen(FileId id) {
 }
 
 void SegmentFiles::adopt(FileId id, SegmentPtr segment) {
-  spared_.erase(id);
   File& file = files_[id];
   if (file.segment) return;
   if (has_many() && segment.use_count() == 1 && segment->image().use_count() == 1) {
@@ -112,15 +94,6 @@ void SegmentFiles::unmap_idle(const absl::flat_hash_map<FileId, int>& resting) {
       file.segment->image()->unmap();
     }
   }
-}
-
-Task<SegmentPtr> SegmentFiles::peek(FileId id) {
-  if (!files_.contains(id)) co_return nullptr;
-  Result<ImagePtr> image = co_await reread(env_, [&] { return env_.disk().map(file_name(id)); });
-  Result<SegmentPtr> segment = capture([&] { return open_segment(image.take()); });
-  if (segment || segment.error().code() == ErrorCode::kInvalidInput) co_return segment.take();
-  spdlog::warn("{}: {}", file_name(id), segment.error().what());
-  co_return nullptr;
 }
 
 SegmentPtr SegmentFiles::find(FileId id) const {
@@ -228,7 +201,7 @@ void SegmentFiles::keep_only(std::set<FileId> ids) {
     const auto& [id, file] = entry;
     if (saved_.contains(id) || file.in_use()) return false;
     ids_.erase(file.segment.get());
-    // If this fails, the next start finds the file again.
+    removed_.insert(id);  // If that fails, the file is found again.
     std::ignore = env_.disk().remove(file_name(id));
     return true;
   });

@@ -20,21 +20,15 @@ class SegmentFiles {
 
   explicit SegmentFiles(Env& env) : env_(env) {}
 
-  // Finds the files on disk, and gives their ids.
-  Task<std::set<FileId>> list();
-  // Opens one of the files found, unless it is missing, unreadable or damaged in its footer.
+  // The files on disk that it does not know.
+  Task<std::set<FileId>> find_new();
+  // It knows the file from now on, and so removes it once nothing keeps it.
+  void note(FileId id) { files_.try_emplace(id); }
+  // Opens a file, unless it is missing, unreadable or damaged in its footer.
   Task<> open(FileId id);
-  // For files that it found, since a folder may just have been copied into place.
-  Task<> sync(const std::set<FileId>& ids);
-  // The same, but the segment is only the caller's, and null if it cannot be had.
-  Task<SegmentPtr> peek(FileId id);
-  // Whether one of the files found is a whole segment of a bulk load. It is then durable. One
-  // that cannot be read may be, and is spared.
-  Task<bool> is_part_of_load(FileId id);
-  // For one of the files found that could not be opened. If that is for a read that fails, it is
-  // left on the disk.
-  Task<> spare_if_unreadable(FileId id);
-  const std::set<FileId>& spared() const { return spared_; }
+  // For files that it found, since a folder may just have been copied into place. Throws
+  // kDiskFailure if one of `vital` cannot be synced.
+  Task<> sync_all(const std::set<FileId>& vital);
   // Opens a file that the start could not use, and checks every byte. Throws as `write` does.
   Task<SegmentPtr> reopen(FileId id);
   // Null if it is not open.
@@ -65,10 +59,10 @@ class SegmentFiles {
   // 0 if the segment is not in one of these files.
   FileId id_of(const SegmentPtr& segment) const;
 
-  // Call before writing a manifest that names `ids`, and again once it is durable.
+  // Call before writing a manifest that names `ids`, and again once it is durable. Only the second
+  // call removes files.
   void keep(const std::set<FileId>& ids);
   void keep_only(std::set<FileId> ids);
-  bool is_kept(FileId id) const { return saved_.contains(id); }
   bool any_unused() const;
 
  private:
@@ -87,7 +81,7 @@ class SegmentFiles {
   std::map<FileId, File> files_;
   absl::flat_hash_map<const Segment*, FileId> ids_;
   std::set<FileId> saved_;
-  std::set<FileId> spared_;
+  std::set<FileId> removed_;  // Since `find_new` was last called. They may still be listed.
 };
 
 }  // namespace chunkwise

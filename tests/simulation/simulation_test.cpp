@@ -66,7 +66,9 @@ TEST(Simulation, EveryPromiseIsKept) {
                             "ledger.dropped_duplicate",
                             "log.disk_behind_mark",
                             "nemesis.damage_repaired",
-                            "nemesis.returned_from_the_past"}) {
+                            "nemesis.half_saved_load_hidden",
+                            "nemesis.returned_from_the_past",
+                            "storage.file_returned"}) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
   }
 }

@@ -47,6 +47,7 @@ void Drive::truncate(const std::string& name, uint64_t size) {
 }
 
 void Drive::sync(const std::string& name) {
+  require_readable(name);
   File& file = existing(name);
   if (random_.chance(faults_.failed_sync)) {
     file.unsynced.clear();  // As Linux does, it forgets that these still have to be written.
@@ -60,10 +61,12 @@ void Drive::replace(const std::string& name, const Bytes& contents) {
   fail_with(faults_.failed_write, "write", name);
   fail_with(faults_.failed_sync, "sync", name);
   files_[name] = {contents, contents};
+  faults_.unreadable.erase(name);
 }
 
 void Drive::rename(const std::string& from, const std::string& to) {
   fail_with(faults_.failed_write, "rename", from);
+  if (faults_.unreadable.erase(from) > 0) faults_.unreadable.insert(to);
   File file = std::move(existing(from));
   if (!file.durable) file.durable.emplace();
   files_.erase(from);
@@ -72,6 +75,7 @@ void Drive::rename(const std::string& from, const std::string& to) {
 
 std::optional<Bytes> Drive::read(const std::string& name, uint64_t offset, uint64_t size) {
   fail_with(faults_.failed_read, "read", name);
+  require_readable(name);
   const auto file = files_.find(name);
   if (file == files_.end()) return std::nullopt;
   const Bytes& contents = file->second.contents;
@@ -80,6 +84,7 @@ std::optional<Bytes> Drive::read(const std::string& name, uint64_t offset, uint6
 
 ImagePtr Drive::map(const std::string& name) {
   fail_with(faults_.failed_read, "map", name);
+  require_readable(name);
   return make_image(existing(name).contents);
 }
 
@@ -120,7 +125,11 @@ DiskCopy Drive::copy() const {
 
 void Drive::restore(const DiskCopy& copy) {
   files_.clear();
-  for (const auto& [name, contents] : copy) {
+  add(copy);
+}
+
+void Drive::add(const DiskCopy& files) {
+  for (const auto& [name, contents] : files) {
     files_[name] = {contents, contents};
   }
 }
@@ -143,6 +152,10 @@ Drive::File& Drive::existing(const std::string& name) {
   const auto file = files_.find(name);
   if (file == files_.end()) throw failure("open", name, "No such file or directory");
   return file->second;
+}
+
+void Drive::require_readable(const std::string& name) const {
+  if (faults_.unreadable.contains(name)) throw failure("open", name, "Permission denied");
 }
 
 // Makes the size durable, and each unsynced sector with probability `share_kept`.

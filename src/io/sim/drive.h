@@ -28,6 +28,7 @@ class Drive {
   void crash();
   DiskCopy copy() const;
   void restore(const DiskCopy& copy);
+  void add(const DiskCopy& files);
   bool corrupt(const std::string& prefix);
 
  private:
@@ -44,6 +45,7 @@ class Drive {
   };
 
   File& existing(const std::string& name);
+  void require_readable(const std::string& name) const;
   void flush(File& file, double share_kept);
   void tear(File& file);
   void fail_with(double probability, std::string_view action, const std::string& name);

@@ -119,6 +119,7 @@ class Machine final : public SimNode {
     CW_CHECK(!running_);
     hardware_.drive.restore(copy);
   }
+  void add_files(const DiskCopy& files) override { hardware_.drive.add(files); }
   bool corrupt_file(const std::string& prefix) override { return hardware_.drive.corrupt(prefix); }
 
   bool stop() {

@@ -13,6 +13,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "io/env.h"
 
@@ -51,6 +52,7 @@ struct DiskFaults {
   double failed_sync = 0;   // What was not yet synced still reads back, but is lost in a crash.
   double failed_read = 0;
   uint64_t capacity_bytes = uint64_t{1} << 40;  // Writes past it fail.
+  std::set<std::string> unreadable;             // Listed, but not to be read, mapped or synced.
 };
 
 // The files of a disk, by name.
@@ -94,6 +96,8 @@ class SimNode {
   virtual DiskCopy copy_disk() const = 0;
   // For a stopped node: rolls its disk back to a copy, or with {} empties it.
   virtual void restore_disk(const DiskCopy& copy) = 0;
+  // Puts these files on its disk, durably, whether it is running or not.
+  virtual void add_files(const DiskCopy& files) = 0;
   // Flips one bit in a random non-empty file whose name starts with `prefix`; false if there is
   // none. Images that are already mapped keep the old bytes.
   virtual bool corrupt_file(const std::string& prefix = "") = 0;

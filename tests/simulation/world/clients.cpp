@@ -287,6 +287,7 @@ Task<> Clients::load() {
 
 Task<> Clients::load_once() {
   const LoadId id{loads_begun_};
+  const size_t hidings = world_.hidings;
   Batch& whole = world_.model.add_batch();
   whole.refused = true;  // Until it asks for the commit.
   const uint64_t pages = 1 + random_.below(3);
@@ -318,8 +319,10 @@ Task<> Clients::load_once() {
     expect_failure(epoch.error(), {ErrorCode::kUnavailable, ErrorCode::kOutcomeUnknown});
     spdlog::debug("load {}: {}", id, epoch.error().what());
     const std::string_view reason = epoch.error().what();
-    if (reason.find("was lost") != std::string::npos) throw Violation("load {}: {}", id, reason);
-    whole.refused = reason.find("load was abandoned") != std::string::npos;
+    // A load must be refused while every copy of a page is out of reach, and never otherwise.
+    const bool is_lost = reason.find("was lost") != std::string::npos;
+    if (is_lost && hidings == world_.hidings) throw Violation("load {}: {}", id, reason);
+    whole.refused = is_lost || reason.find("load was abandoned") != std::string::npos;
     if (whole.refused) co_return;
     co_await pause();
   }

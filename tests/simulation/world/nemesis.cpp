@@ -18,7 +18,7 @@ void Nemesis::strike() {
     void (Nemesis::*apply)(Machine&);
     int weight;
   };
-  static constexpr std::array<Fault, 19> kFaults{{
+  static constexpr std::array<Fault, 20> kFaults{{
       {"stop", &Nemesis::stop_process, 6},
       {"pause", &Nemesis::pause, 4},
       {"reboot", &Nemesis::reboot, 2},
@@ -38,6 +38,7 @@ void Nemesis::strike() {
       {"ambush", &Nemesis::ambush, 3},
       {"slow disk", &Nemesis::slow_disk, 3},
       {"return from the past", &Nemesis::return_from_the_past, 2},
+      {"hide segments", &Nemesis::hide_segments, 2},
   }};
   watch_repair();
   if (random_.chance(0.45)) return recover_something();
@@ -210,6 +211,60 @@ void Nemesis::corrupt_disk(Machine& machine) {
     machine.node.corrupt_file();
   }
   revive(machine);
+}
+
+// A load commits and its ranges split. Once a node has saved it for only some of them, all nodes
+// start without their segments, which later come back whole. So no disk has lost anything.
+void Nemesis::hide_segments(Machine& machine) {
+  if (damage_) return;
+  const auto last_load = [&] {
+    const Server* leader = world_.leader();
+    const TableInfo* table = leader ? leader->store.leader_layout().table(world_.table) : nullptr;
+    return table == nullptr ? Epoch{} : table->last_load;
+  };
+  const Epoch earlier = last_load();
+  if (!world_.simulator.run_until([&] { return last_load() > earlier; }, 3s)) return;
+  const Epoch loaded = last_load();
+  split(machine);
+  const auto has_saved_some = [&](const Machine& each) {
+    if (!each.node.running()) return false;
+    const std::vector<ReplicaPtr>& replicas = each.server().store.replicas().replicas();
+    const size_t saved = std::ranges::count_if(
+        replicas, [&](const ReplicaPtr& replica) { return replica->synced() >= loaded; });
+    return saved > 0 && saved < replicas.size();
+  };
+  if (world_.simulator.run_until(
+          [&] { return std::ranges::any_of(world_.machines, has_saved_some); }, 1s)) {
+    CW_PROBE("nemesis.half_saved_load_hidden");
+  }
+
+  ++world_.hidings;
+  const bool are_absent = random_.chance(0.5);
+  std::map<Machine*, DiskCopy> absent;
+  for (Machine& each : world_.machines) {
+    each.node.crash();
+    DiskCopy disk = each.node.copy_disk();
+    DiskCopy segments;
+    for (const auto& [name, bytes] : disk) {
+      if (name.starts_with("segments/")) segments.emplace(name, bytes);
+    }
+    if (are_absent) {
+      std::erase_if(disk, [&](const auto& file) { return segments.contains(file.first); });
+      each.node.restore_disk(disk);
+      absent[&each] = segments;
+    }
+    revive(each);
+    if (are_absent) continue;
+    for (const auto& [name, bytes] : segments) {
+      each.node.disk_faults().unreadable.insert(name);
+    }
+  }
+  world_.simulator.run_for(random_.between(2s, 12s));
+  for (Machine& each : world_.machines) {
+    each.node.disk_faults().unreadable.clear();
+    each.node.add_files(absent[&each]);
+    if (random_.chance(0.5)) stop_process(each);
+  }
 }
 
 void Nemesis::destroy(Machine& machine) {

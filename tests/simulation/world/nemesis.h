@@ -37,6 +37,7 @@ class Nemesis {
   void roll_back_voter(Machine& machine);
   void return_from_the_past(Machine& machine);
   void corrupt_disk(Machine& machine);
+  void hide_segments(Machine& machine);
   void destroy(Machine& machine);
   void add_node(Machine& machine);
   void drain(Machine& machine);

@@ -102,6 +102,7 @@ class World {
   Model model;
   TableId table;
   Epoch table_created;
+  size_t hidings = 0;                     // How often every node has started without its segments.
   std::function<void(Server&)> on_start;  // Of any node's process.
   std::deque<Machine> machines;
   Simulator simulator;
