@@ -1,6 +1,5 @@
 """A newer Python gets its own answer, or a refusal that names what has changed."""
 
-import contextlib
 import faulthandler
 import re
 import sys
@@ -169,40 +168,48 @@ def test_a_possessive_group_matches_as_here(notebook):
         assert "possessive" in str(refusal)
 
 
-@pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info < (3, 12), reason="it changed in 3.12")
-def test_a_difference_that_is_on_no_list(notebook):
-    notebook.run("def job(rows): return [math.hypot(t.x * 1e-308, 3e-309) for t in rows]")
-    with contextlib.suppress(chunkwise.Refused):
+def is_refused_or_right(notebook, name):
+    try:
         notebook.compare()
+    except chunkwise.Refused as refusal:
+        assert name in str(refusal) and sys.version_info[:3] != (3, 11, 2)
 
 
-@pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info[:3] == (3, 11, 2), reason="this is the cluster's Python")
-def test_a_difference_of_a_patch_release_that_is_not_asked_about(notebook):
+@pytest.mark.parametrize(
+    "call", ["hypot(t.x * 1e-308, 3e-309)", "dist((t.x * 1e-308, 0), (0, 3e-309))"]
+)
+def test_a_length_that_is_too_small_to_scale(notebook, call):
+    notebook.run(f"def job(rows): return [math.{call} for t in rows]")
+    is_refused_or_right(notebook, "math." + call.partition("(")[0])
+    notebook.run(f"def job(rows): return [math.{call.replace('e-30', 'e-')} for t in rows]")
+    assert notebook.compare() == {"parallel"}
+
+
+def test_the_members_of_an_enums_member(notebook):
     notebook.module.allow_any_library()
     notebook.run("class Level(enum.Enum):\n    LOW = 1\ndef job(rows): return dir(Level.LOW)")
-    with contextlib.suppress(chunkwise.Refused):
-        notebook.compare()
+    is_refused_or_right(notebook, "dir of an enum")
 
 
-@pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info < (3, 13), reason="it changed in 3.13")
 def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook):
     notebook.run("import array")
     notebook.run("def job(rows):\n try: return len(array.array('w'))\n except ValueError: pass")
-    with contextlib.suppress(chunkwise.Refused):
-        notebook.compare()
+    is_refused_or_right(notebook, "type code w")
 
 
-@pytest.mark.known_issue("wrong-20")
-@pytest.mark.skipif(sys.version_info < (3, 13), reason="it changed in 3.13, and in patch releases")
-def test_an_interface_whose_ipv4_address_is_written_as_ipv6(notebook):
+@pytest.mark.parametrize("each", ["", " for t in rows"], ids=["once", "in a pass"])
+def test_an_interface_whose_ipv4_address_is_written_as_ipv6(notebook, each):
     notebook.module.allow_any_library()
     notebook.run("import ipaddress\nTEXT = '::ffff:10.0.0.1/120'")
-    notebook.run("def job(rows): return ipaddress.ip_interface(TEXT).reverse_pointer")
-    with contextlib.suppress(chunkwise.Refused):
-        notebook.compare()
+    notebook.run(f"def job(rows): return [ipaddress.ip_interface(TEXT).reverse_pointer{each}]")
+    is_refused_or_right(notebook, "ip_interface")
+
+
+@pytest.mark.parametrize("call", ["urljoin('a', '////b/c')", "urldefrag('////b/c#d').url"])
+def test_a_url_that_starts_with_four_slashes(notebook, call):
+    notebook.module.allow_any_library()
+    notebook.run(f"import urllib.parse\ndef job(rows): return urllib.parse.{call}")
+    is_refused_or_right(notebook, call.partition("(")[0])
 
 
 @pytest.mark.known_issue("promise-50")

@@ -209,6 +209,7 @@ CHANGES = [
     Change(12, "that member of a path", f"pathlib {_OF_PATHS}"),
     Change(12, "the flag of b64decode", "<b64decode of 3>|<validate=>", _TYPE),
     Change(12, "csv's quoting with that option", f"writer|DictWriter {_CSV_OPTIONS}"),
+    Change(13, "the type code w of an array", "<w> array", _VALUE),
     Change(13, "array.clear", "array clear", _ATTRIBUTE),
     Change(13, "the name of re.error", f"re <name of a class> {_PATTERNS}", _TYPE),
     Change(12, "the directives of strptime", "<%Od> strptime", _VALUE),

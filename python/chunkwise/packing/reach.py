@@ -61,6 +61,7 @@ _QUOTING_OF_TEXT = "QUOTE_MINIMAL", "QUOTE_ALL", "QUOTE_NONE"
 _STRING_MARKS = {
     "<.6_>": r"\.\d*[_,][eEfFgG%]?(}|$)",
     "<::ffff:>": "(?i):ffff:",
+    "<w>": "^w$|'w'",
     "<%:z>": r"%:z",
     r"<\B>": r"\\B",
     r"<\z>": r"\\z",

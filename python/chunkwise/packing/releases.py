@@ -41,7 +41,7 @@ _QUESTIONS = [
     ("urllib.parse", "urlparse urlsplit urljoin", "{}.urlsplit(' http://a/b').scheme"),
     (
         "urllib.parse",
-        "urlunparse urlunsplit geturl",
+        "urlunparse urlunsplit geturl urljoin urldefrag",
         "{}.urlunsplit(('', '', '//a', '', ''))",
     ),
     (
@@ -50,6 +50,11 @@ _QUESTIONS = [
         "hasattr({}, '_has_control_character')",
     ),
 ]
+
+
+class _Pair(enum.Enum):
+    FIRST = 1
+    SECOND = 2
 
 
 def _works(function: Callable[..., object], *arguments: str) -> bool:
@@ -92,6 +97,7 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
     "base64": ("b64decode urlsafe_b64decode", _reads_padding_otherwise),
     "csv": ("writer DictWriter", _quotes_any_line_break),
     "flags": ("Flag IntFlag", lambda: vars(enum.Flag)["_boundary_"] is enum.STRICT),
+    "enum dir": ("dir", lambda: "SECOND" not in dir(_Pair.FIRST)),
     "mapped text": (
         _OF_IPV6,
         lambda: "." in str(ipaddress.ip_address("::ffff:7f00:1")),
@@ -134,7 +140,7 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     for module, users, question in _QUESTIONS:
         # A Source's imports have not run here, but they are in its text.
         is_imported = module.partition(".")[0] in text or (packer.sent and module in sys.modules)
-        if is_imported and (names := sorted(reached.intersection(users.split()))):
+        if is_imported and (names := sorted(filter(is_reached, users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
             packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
 

@@ -153,6 +153,24 @@ void watch_lookup() {
   replace(function, std::bit_cast<PyCFunction>(call));
 }
 
+// Only the cluster's loses a digit where all the numbers are too small to be scaled.
+template <bool kOfPoints>
+void watch_tiny_norms() {
+  static constexpr const char* kName = kOfPoints ? "math.dist" : "math.hypot";
+  const py::object function = library_object(kName);
+  static const auto real = std::bit_cast<_PyCFunctionFast>(PyCFunction_GetFunction(function.ptr()));
+  const _PyCFunctionFast call = [](PyObject* self, PyObject* const* all, Py_ssize_t count) {
+    return for_python([&] {
+      py::object norm = checked(real(self, all, count));
+      if (const double size = PyFloat_AS_DOUBLE(norm.ptr()); size > 0 && size < 1e-305) {
+        refuse(fmt::format("use {} for a length under 1e-305", kName));
+      }
+      return norm;
+    });
+  };
+  replace(function, std::bit_cast<PyCFunction>(call));
+}
+
 // randrange asks this of each bound, and only the cluster's goes on if there is none.
 void watch_random_bounds() {
   static const py::handle index = py::cpp_function([](py::handle bound) {
@@ -460,6 +478,8 @@ void follow(const ClientPython& client) {
     watch_strftime<false>("datetime.time");
     watch_lookup<true>();
     watch_lookup<false>();
+    watch_tiny_norms<true>();
+    watch_tiny_norms<false>();
     watch_random_bounds();
     check_iso_weeks();
   }

@@ -7,6 +7,17 @@
 namespace chunkwise {
 namespace {
 
+// For a change that is not followed.
+constexpr const char* kRefuse = R"(
+def refuse(what, audit=__import__("sys").audit):
+    audit("chunkwise.refuse", f"{what}, as your Python and the cluster's differ there")
+)";
+
+// Only the cluster's lists the other members.
+constexpr const char* kEnumDir = R"(
+MEMBERS = [(Enum, "__dir__", lambda self: refuse("use dir of an enum's member"))]
+)";
+
 // A Flag rejects unknown bits, and the bits of a member that has several count as known.
 constexpr const char* kFlags = R"(
 def known_bits(cls):
@@ -74,7 +85,7 @@ MEMBERS = [
 ]
 )";
 
-// An IPv4 address that is written as IPv6 keeps its dots.
+// An IPv4 address that is written as IPv6 keeps its dots. What else changed with that is refused.
 constexpr const char* kMappedText = R"(
 def __str__(self, plain=IPv6Address.__str__):
     if self.ipv4_mapped is None:
@@ -85,10 +96,18 @@ def exploded(self):
     text = self._explode_shorthand_ip_string()
     return text if self.ipv4_mapped is None else f"{text[:30]}{self.ipv4_mapped}"
 
+def __init__(self, address, plain=IPv6Interface.__init__):
+    plain(self, address)
+    if self.ipv4_mapped is not None:
+        refuse("make an ip_interface of an IPv4 address that is written as IPv6")
+
 def reverse_pointer(self):
+    if self._scope_id:
+        refuse("read the reverse_pointer of an address with a scope")
     return ".".join(self._explode_shorthand_ip_string()[::-1].replace(":", "")) + ".ip6.arpa"
 
 MEMBERS = [
+    (IPv6Interface, "__init__", __init__),
     (IPv6Address, "__str__", __str__),
     (IPv6Address, "exploded", property(exploded)),
     (IPv6Address, "reverse_pointer", property(reverse_pointer)),
@@ -117,9 +136,10 @@ std::map<std::string_view, std::vector<LibraryMember>>& members_by_change() {
   return all;
 }
 
-// `text` sees the names of `module`.
+// `text` sees the names of `module`, and `refuse`.
 void define(std::string_view change, const char* module, const char* text) {
   const py::dict names = py::module_::import(module).attr("__dict__").attr("copy")();
+  py::exec(kRefuse, names);
   py::exec(text, names);
   for (const py::handle each : names["MEMBERS"]) {
     const auto parts = py::reinterpret_borrow<py::tuple>(each);
@@ -130,6 +150,7 @@ void define(std::string_view change, const char* module, const char* text) {
 }  // namespace
 
 void make_later_members() {
+  define("enum dir", "enum", kEnumDir);
   define("flags", "enum", kFlags);
   define("mapped text", "ipaddress", kMappedText);
   define("mapped kinds", "ipaddress", kMappedKinds);
