@@ -7,7 +7,7 @@
 #include <string_view>
 #include <utility>
 
-#include "program/value.h"
+#include "program/program.h"
 
 namespace chunkwise::codegen {
 
@@ -46,9 +46,10 @@ enum class Tag : uint64_t {
   kBuilt = ordinal(Kind::kBuilt),
 
   kNamedTuple = 40,
-  kRange,  // start, stop, step
-  kSlice,  // start, stop, step
-  kView,   // Of a dict.
+  kSecondRecord,  // Stored as a named tuple is, but no sequence to the job.
+  kRange,         // start, stop, step
+  kSlice,         // start, stop, step
+  kView,          // Of a dict.
   kIterator,
   kMethod,     // A dict's `get` (number 1) or `__getitem__`, as a key function.
   kHasher,     // One of kHashers, and the bytes that it was made with.
@@ -136,11 +137,13 @@ inline constexpr Tags kImmediates = kWordless | kNumbers | kTimes;
 inline constexpr Tags kAtoms =
     Tag::kStr | Tag::kBytes | Tag::kBigInt | Tag::kDecimal | Tag::kLibrary | Tag::kBuilt;
 inline constexpr Tags kTuples = Tag::kTuple | Tag::kNamedTuple;
+// The fields of one of the program's classes, by position.
+inline constexpr Tags kFixedFields = Tag::kNamedTuple | Tag::kSecondRecord;
 inline constexpr Tags kIndexables = kTuples | Tag::kList | Tag::kDeque;
 // Held as a Sequence.
-inline constexpr Tags kSequences = kIndexables | Tag::kRecord | Tag::kFunction | Tag::kRange |
-                                   Tag::kSlice | Tag::kView | Tag::kIterator | Tag::kMethod |
-                                   Tag::kHasher | Tag::kMatch;
+inline constexpr Tags kSequences = kIndexables | kFixedFields | Tag::kRecord | Tag::kFunction |
+                                   Tag::kRange | Tag::kSlice | Tag::kView | Tag::kIterator |
+                                   Tag::kMethod | Tag::kHasher | Tag::kMatch;
 inline constexpr Tags kSets = Tag::kSet | Tag::kFrozenSet;
 inline constexpr Tags kDicts = Tag::kDict | Tag::kCounter | Tag::kOrderedDict | Tag::kDefaultDict;
 // Held as a Table.
@@ -152,6 +155,11 @@ inline constexpr Tags kMutables = Tag::kList | Tag::kDeque | Tag::kSet | kDicts 
 inline constexpr Tags kExactWords = Tag::kInt | Tag::kStr | Tag::kBytes | kTimes;
 inline constexpr Tags kAnyValue =
     (kImmediates | kAtoms | kCompounds | Tag::kException) - Tag::kUnbound;
+
+inline Tag tag_of_instances(const Class& type) {
+  if (!type.has_fixed_fields()) return Tag::kObject;
+  return type.table ? Tag::kSecondRecord : Tag::kNamedTuple;
+}
 
 inline constexpr int64_t kMicrosPerSecond = 1'000'000;
 inline constexpr int64_t kMicrosPerDay = 86'400 * kMicrosPerSecond;

@@ -1,7 +1,6 @@
 #include "cpython/classes.h"
 
 #include "cpython/objects.h"
-#include "cpython/second_records.h"
 
 namespace chunkwise {
 namespace {
@@ -16,12 +15,8 @@ class ClassBuilder {
   py::object type_at(size_t index) {
     if (!definitions_.classes.at(index)) {
       definitions_.classes[index] = create(program_.classes[index]);
-      definitions_.classes[index].attr("__qualname__") = program_.classes[index].qualified_name;
-      if (program_.classes[index].is_of_second_table()) {
-        make_second_record_class(definitions_.classes[index], false);
-        if (definitions_.records != nullptr) {
-          watch_hashes(*definitions_.records, definitions_.classes[index], false);
-        }
+      if (!program_.classes[index].table) {
+        definitions_.classes[index].attr("__qualname__") = program_.classes[index].qualified_name;
       }
     }
     return definitions_.classes[index];
@@ -83,6 +78,8 @@ class ClassBuilder {
         if (!bases.empty()) break;  // One of them has the fields.
         return library_object("collections.namedtuple")(description.name, fields,
                                                         "rename"_a = true);
+      case ClassKind::kSecondRecord:
+        return make_second_record_class(description.table.value(), false);
       case ClassKind::kEnum:
         return create_enum(description, bases);
       case ClassKind::kPlain:

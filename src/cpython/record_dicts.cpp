@@ -7,7 +7,6 @@
 #include "cpython/objects.h"
 #include "cpython/record_slots.h"
 #include "cpython/recursion.h"
-#include "cpython/second_records.h"
 
 namespace chunkwise {
 namespace {
@@ -52,6 +51,21 @@ PyObject* restore_key(PyObject* object, PyObject* names) {
   });
 }
 
+// For a record dict that has just raised AttributeError. Python normalises the names in source
+// text, so `name` may yet be a column's. Else the error stands.
+PyObject* field_by_normal_name(PyObject* record, PyObject* name) {
+  py::error_already_set missing;
+  return guarded([&] {
+    for (const auto [column, value] : py::reinterpret_borrow<py::dict>(record)) {
+      if (PyUnicode_Check(column.ptr()) && !PyUnicode_IS_ASCII(column.ptr()) &&
+          library_object("unicodedata.normalize")("NFKC", column).equal(py::handle(name))) {
+        return py::reinterpret_borrow<py::object>(value);
+      }
+    }
+    throw missing;
+  });
+}
+
 PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
   PyObject* const own = PyObject_GenericGetAttr(object, name);
   PyObject* const entry = own == nullptr ? PyDict_GetItem(object, name) : nullptr;
@@ -61,21 +75,9 @@ PyObject* get_entry_as_attribute(PyObject* object, PyObject* name) {
   return Py_NewRef(entry);
 }
 
-bool is_any_record(py::handle object) {
-  return is_table_record(object) || is_second_record_class(py::type::handle_of(object));
-}
-
 // Anything but a record is left as it is.
 py::object as_dict(py::handle object) {
-  if (is_second_record_class(py::type::handle_of(object))) return fields_of_second_record(object);
   return is_table_record(object) ? py::dict() | object : py::reinterpret_borrow<py::object>(object);
-}
-
-py::object wrap_encoder(const py::object& encode) {
-  if (!has_second_record_classes()) return encode;
-  return py::cpp_function([encode](py::handle value, py::handle level) {
-    return encode(with_second_records_as_dicts(value), level);
-  });
 }
 
 void let_json_take_records() {
@@ -84,19 +86,16 @@ void let_json_take_records() {
       py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
         const py::list options = given;
         options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
-          if (!is_table_record(value)) return with_second_records_as_dicts(otherwise(value));
+          if (!is_table_record(value)) return otherwise(value);
           return checked(guarded([&] { return as_dict(value); }));
         });
-        return wrap_encoder(real(*options));
+        return real(*options);
       });
-  encoder.attr("_make_iterencode") =
-      py::cpp_function([real = py::object(encoder.attr("_make_iterencode"))](
-                           const py::args& given) { return wrap_encoder(real(*given)); });
 }
 
 // Whether one of dict's methods is given a record in place of a dict.
 bool meets_record(PyObject* method, PyObject* self) {
-  return PyDescr_TYPE(method) == &PyDict_Type && !PyDict_Check(self) && is_any_record(self);
+  return PyDescr_TYPE(method) == &PyDict_Type && !PyDict_Check(self) && is_table_record(self);
 }
 
 py::object dict_for(PyObject* method, py::handle record) {
@@ -152,19 +151,6 @@ void let_dict_take_records() {
 }
 
 }  // namespace
-
-PyObject* field_by_normal_name(PyObject* record, PyObject* name) {
-  py::error_already_set missing;
-  return guarded([&] {
-    for (const auto [column, value] : py::dict(as_dict(record))) {
-      if (PyUnicode_Check(column.ptr()) && !PyUnicode_IS_ASCII(column.ptr()) &&
-          library_object("unicodedata.normalize")("NFKC", column).equal(py::handle(name))) {
-        return py::reinterpret_borrow<py::object>(value);
-      }
-    }
-    throw missing;
-  });
-}
 
 py::handle record_dict_type() {
   static PyMethodDef methods[] = {

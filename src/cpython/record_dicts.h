@@ -22,8 +22,4 @@ void replace_for_pprint(py::object (*replace)(py::handle));
 // For json's encoder, pprint, and dict's own methods, as in `dict.get(t, name)`. Call it once.
 void let_library_take_records();
 
-// For a record dict or a second table's record that has just raised AttributeError. Python
-// normalises the names in source text, so `name` may yet be a column's. Else the error stands.
-PyObject* field_by_normal_name(PyObject* record, PyObject* name);
-
 }  // namespace chunkwise

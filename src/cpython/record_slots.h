@@ -1,4 +1,4 @@
-// What the classes of the job's table's records and of a second table's have in common.
+// What the classes of records and of the dicts made from them have in common.
 #pragma once
 
 #include <pybind11/pybind11.h>

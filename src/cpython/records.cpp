@@ -1,11 +1,14 @@
 #include "cpython/records.h"
 
+#include <absl/container/inlined_vector.h>
 #include <structmember.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <list>
 #include <ranges>
+#include <unordered_map>
 
 #include "base/error.h"
 #include "cpython/convert.h"
@@ -38,6 +41,8 @@ struct RecordClass::State {
   Schema schema;
   std::vector<ColumnIndex> eager;
   Fetch fetch;
+  bool in_driver = fetch != nullptr;
+  bool is_second = false;
   std::vector<std::string> normalised;  // By column.
   std::vector<PyMemberDef> members;
   std::vector<LazyColumn> lazy;
@@ -183,7 +188,7 @@ py::tuple key_of(PyObject* object) {
 
 py::object same_nan(PyObject* object, ColumnIndex column, py::object field) {
   const State& state = *as_record(object).state;
-  if (!is_nan(field) || !state.fetch) return field;
+  if (!is_nan(field) || !state.in_driver) return field;
   return state.nans.attr("setdefault")(py::make_tuple(key_of(object), column), field);
 }
 
@@ -227,7 +232,7 @@ PyObject* get_lazy(PyObject* object, void* column) {
 
 // In a piece these leave the record to the driver, as the analysis does not follow them.
 void require_driver(PyObject* object) {
-  if (!as_record(object).state->fetch) throw NotPlainData("a record that is used as a mapping");
+  if (!as_record(object).state->in_driver) throw NotPlainData("a record that is used as a mapping");
 }
 
 PyObject* get_normalised(PyObject* object, void* column) {
@@ -243,7 +248,7 @@ bool is_record(PyObject* object) {
 }
 
 bool has_column(PyObject* object, py::handle name) {
-  require_driver(object);
+  if (!as_record(object).state->is_second) require_driver(object);
   py::hash(name);  // Raises as a dict would.
   return std::ranges::any_of(as_record(object).state->schema.columns, [&](const Column& column) {
     return py::str(column.name).equal(name);
@@ -321,13 +326,25 @@ PyObject* make_from_keys(PyObject* /*type*/, PyObject* arguments) {
   return guarded([&] { return record_dict_type().attr("fromkeys")(*py::handle(arguments)); });
 }
 
+bool have_same_fields(PyObject* left, PyObject* right) {
+  const State& ours = *as_record(left).state;
+  const State& theirs = *as_record(right).state;
+  if (&ours == &theirs) return key_of(left).equal(key_of(right));
+  if (!std::ranges::is_permutation(ours.schema.columns, theirs.schema.columns, {}, &Column::name,
+                                   &Column::name)) {
+    return false;
+  }
+  if (!ours.is_second || !theirs.is_second) require_driver(left);
+  return fields_of(left).equal(fields_of(right));
+}
+
 PyObject* compare_records(PyObject* left, PyObject* right, int op) {
   if (op != Py_EQ && op != Py_NE) Py_RETURN_NOTIMPLEMENTED;
   if (PyDict_Check(right)) {
     return guarded([&] { return checked(PyObject_RichCompare(as_dict(left).ptr(), right, op)); });
   }
-  if (Py_TYPE(left) != Py_TYPE(right)) Py_RETURN_NOTIMPLEMENTED;
-  return guarded([&] { return py::bool_(key_of(left).equal(key_of(right)) == (op == Py_EQ)); });
+  if (!is_record(right)) Py_RETURN_NOTIMPLEMENTED;
+  return guarded([&] { return py::bool_(have_same_fields(left, right) == (op == Py_EQ)); });
 }
 
 Py_hash_t hash_record(PyObject* object) {
@@ -422,7 +439,56 @@ py::object allocate(const State& state, std::shared_ptr<RecordOrigin> origin, si
   return object;
 }
 
+// By their types.
+std::unordered_map<PyObject*, std::shared_ptr<State>>& states() {
+  static auto& all = *new std::unordered_map<PyObject*, std::shared_ptr<State>>;
+  return all;
+}
+
+std::shared_ptr<State> with_type(std::shared_ptr<State> state) {
+  state->type = make_type(*state);
+  return states()[state->type.ptr()] = state;
+}
+
+PyObject* call_record_maker(PyObject* type, PyObject* const* fields, Py_ssize_t count) {
+  return guarded([&] {
+    return make_second_record(type, absl::InlinedVector<py::handle, 16>(fields, fields + count));
+  });
+}
+
+PyMethodDef maker_definition{"Record", std::bit_cast<PyCFunction>(&call_record_maker),
+                             METH_FASTCALL};
+
 }  // namespace
+
+py::object make_second_record_class(const Schema& schema, bool in_driver) {
+  return with_type(std::make_shared<State>(schema, schema.all_columns(), nullptr, in_driver, true))
+      ->type;
+}
+
+const Schema* second_table_of(py::handle type) {
+  const auto found = states().find(type.ptr());
+  return found != states().end() && found->second->is_second ? &found->second->schema : nullptr;
+}
+
+py::object make_second_record(py::handle type, std::span<const py::handle> fields) {
+  const State& state = *states().at(type.ptr());
+  if (fields.size() != state.eager.size()) throw NotPlainData("a record of another table");
+  py::object object = allocate(state, nullptr, 0);
+  std::ranges::transform(fields, as_record(object.ptr()).slots(),
+                         [](py::handle field) { return field.inc_ref().ptr(); });
+  return settled(std::move(object));
+}
+
+py::object record_maker(py::handle type) {
+  return checked(PyCFunction_New(&maker_definition, type.ptr()));
+}
+
+py::object class_of_record_maker(py::handle function) {
+  const auto* const raw = reinterpret_cast<PyCFunctionObject*>(function.ptr());
+  if (!PyCFunction_Check(function.ptr()) || raw->m_ml != &maker_definition) return {};
+  return py::reinterpret_borrow<py::object>(raw->m_self);
+}
 
 bool is_record_method(std::string_view name) {
   return std::ranges::count(kReadingMethods, name) + std::ranges::count(kChangingMethods, name) > 0;
@@ -484,12 +550,9 @@ Key key_of_record(const Schema& schema, const Value& record) {
   return make_key(schema, fields);
 }
 
-RecordClass::RecordClass(Schema schema, std::vector<ColumnIndex> eager, Fetch fetch) {
-  static auto* const kept = new std::vector<std::shared_ptr<State>>;
-  state_ = kept->emplace_back(
-      std::make_shared<State>(std::move(schema), std::move(eager), std::move(fetch)));
-  state_->type = make_type(*state_);
-}
+RecordClass::RecordClass(Schema schema, std::vector<ColumnIndex> eager, Fetch fetch)
+    : state_(with_type(
+          std::make_shared<State>(std::move(schema), std::move(eager), std::move(fetch)))) {}
 
 const Schema& RecordClass::schema() const {
   return state_->schema;

@@ -1,5 +1,5 @@
 // Records as Python objects. They act as read-only dicts whose columns are also attributes, and are
-// equal when their keys are.
+// hash by their keys. A second table's are of the same kind.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -37,6 +37,15 @@ std::optional<ColumnIndex> column_of_attribute(const Schema& schema, const std::
 py::object field_to_python(ColumnType type, const ColumnView& column, size_t row);
 
 Key key_of_record(const Schema& schema, const Value& record);
+
+// A program knows one table, whose records are its kRecord values. A second table's have all their
+// columns, and are kObject values of a class like this one, so that any loop can use them.
+py::object make_second_record_class(const Schema& schema, bool in_driver);
+const Schema* second_table_of(py::handle type);  // Null for any other object.
+py::object make_second_record(py::handle type, std::span<const py::handle> fields);
+// That as a Python function of the fields, since calling a record's class makes a dict.
+py::object record_maker(py::handle type);
+py::object class_of_record_maker(py::handle function);  // Null for any other object.
 
 // Where a record finds the columns that it was not made with.
 class RecordOrigin : public std::enable_shared_from_this<RecordOrigin> {

@@ -105,6 +105,10 @@ class ValueReader {
     if (definitions_.records != nullptr && type.is(definitions_.records->type())) {
       return definitions_.records->to_value(object);
     }
+    if (second_table_of(type) != nullptr) {
+      return Value::of_items(Kind::kObject, entries_of(fields_of_record(object)),
+                             class_index(type));
+    }
     if (Py_TYPE(raw)->tp_name == kRecordClassName) throw NotPlainData("another table's record");
     if (Value container = read_container(object); container.bound()) {
       note_mutable(object);

@@ -1,5 +1,6 @@
 // The tables that a job takes as parameters. A program knows the records of one table, so a second
-// table's never leave the generator that turns each into a named tuple, which any loop can use.
+// table's never leave the generator that makes each anew, in a form that any loop can use
+// (cpython/records.h).
 #pragma once
 
 #include "base/job.h"
@@ -7,7 +8,7 @@
 
 namespace chunkwise {
 
-// Puts a unit with the class and the generator of each second table before the job's own.
+// Puts a unit with the generator of each second table before the job's own.
 JobRequest with_second_tables(JobRequest request);
 
 // For one run of a job, after its sources have run. It must outlive that run's JobTable.
@@ -19,7 +20,6 @@ class SecondTables {
  private:
   struct Opened;
   std::vector<std::shared_ptr<Opened>> opened_;
-  std::vector<py::object> classes_;  // Of their records.
 };
 
 }  // namespace chunkwise

@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
-#include "cpython/second_records.h"
 #include "frontend/place.h"
 
 namespace chunkwise {
@@ -330,6 +329,7 @@ bool has_member_attribute(py::handle type, const std::string& name) {
 
 ClassKind kind_of_class(py::handle type) {
   if (PyExceptionClass_Check(type.ptr())) return ClassKind::kException;
+  if (second_table_of(type) != nullptr) return ClassKind::kSecondRecord;
   if (derives_from(type, "enum.Enum")) return ClassKind::kEnum;
   if (derives_from(type, "builtins.tuple") && py::hasattr(type, "_fields")) {
     return ClassKind::kNamedTuple;
@@ -428,10 +428,19 @@ std::vector<FieldOfClass> fields_of(py::handle type) {
 }
 
 Class outline_of(py::handle type) {
+  if (const Schema* table = second_table_of(type)) {
+    Class outline{.name = "Record",
+                  .qualified_name = "Record",
+                  .kind = ClassKind::kSecondRecord,
+                  .equality = true,
+                  .frozen = true,
+                  .table = *table};
+    std::ranges::transform(table->columns, std::back_inserter(outline.fields), &Column::name);
+    return outline;
+  }
   Class outline{.name = type.attr("__name__").cast<std::string>(),
                 .qualified_name = type.attr("__qualname__").cast<std::string>(),
-                .kind = kind_of_class(type),
-                .has_reordered_twin = has_reordered_twin(type)};
+                .kind = kind_of_class(type)};
   for (const FieldOfClass& field : fields_of(type)) {
     if (field.is_compared) outline.fields.push_back(field.name);
   }

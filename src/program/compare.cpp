@@ -107,7 +107,6 @@ const Class* standard_class(const Value& value, Classes classes) {
     return nullptr;
   }
   const Class& type = classes[value.number()];
-  if (type.has_reordered_twin) return nullptr;
   for (const char* method :
        {"__eq__", "__ne__", "__hash__", "__lt__", "__le__", "__gt__", "__ge__"}) {
     if (type.methods.contains(method)) return nullptr;
@@ -130,6 +129,32 @@ Value fields_of(const Value& object, const Class& type) {
     fields.push_back(attribute(object, name));
   }
   return Value::tuple(std::move(fields));
+}
+
+bool is_second_record(const Value& value, Classes classes) {
+  const Class* type = standard_class(value, classes);
+  return type != nullptr && type->table.has_value();
+}
+
+Value key_of(const Value& record, const Class& type) {
+  std::vector<Value> items;
+  for (const ColumnIndex column : type.table->key) {
+    items.push_back(attribute(record, type.fields[column]));
+  }
+  return Value::tuple(std::move(items));
+}
+
+// A record hashes by its table's key, and equals one with the same fields in any order. So it is
+// the same key as another exactly when these tuples are.
+Value keyed_form(const Value& record, const Class& type) {
+  std::vector<Value> items = {key_of(record, type)};
+  std::vector<std::string> names = type.fields;
+  std::ranges::sort(names);
+  for (std::string& name : names) {
+    items.push_back(attribute(record, name));
+    items.push_back(Value::str(std::move(name)));
+  }
+  return Value::tuple(std::move(items));
 }
 
 // A library object that is the same key as another exactly when these are the same Value.
@@ -195,6 +220,8 @@ std::optional<uint64_t> hash_object(const Value& object, Classes classes) {
   if (const auto plain = built_in_form(object, classes)) return hash_key(*plain, classes);
   const Class* type = standard_class(object, classes);
   if (type == nullptr) return std::nullopt;
+  if (type->table)
+    return holds_nan(object) ? std::nullopt : hash_key(key_of(object, *type), classes);
   if (type->kind == ClassKind::kEnum) return hash_key(attribute(object, "value"), classes);
   if (type->kind == ClassKind::kDataclass && type->equality && type->frozen) {
     return hash_key(fields_of(object, *type), classes);
@@ -401,6 +428,10 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
   }
   if (!hash_object(object, classes)) return false;
   const Class& type = classes[object.number()];
+  if (type.table) {
+    append_tagged(out, Kind::kRecord, "");
+    return append_identity(out, keyed_form(object, type), classes);
+  }
   if (std::ranges::count(classes, type.qualified_name, &Class::qualified_name) > 1) return false;
   append_tagged(out, Kind::kObject, type.qualified_name);
   return append_identity(
@@ -488,6 +519,10 @@ bool same_key(const Value& left, const Value& right, Classes classes) {
   if (is_number(left) && is_number(right)) return compare_numbers(left, right) == 0;
   if (const auto plain = built_in_form(left, classes)) return same_key(*plain, right, classes);
   if (const auto plain = built_in_form(right, classes)) return same_key(left, *plain, classes);
+  if (is_second_record(left, classes) && is_second_record(right, classes)) {
+    return same_key(keyed_form(left, classes[left.number()]),
+                    keyed_form(right, classes[right.number()]), classes);
+  }
   if (left.kind() != right.kind() || left.number() != right.number()) return false;
   const auto same = [&](const Value& a, const Value& b) { return same_key(a, b, classes); };
   switch (left.kind()) {

@@ -37,10 +37,10 @@ std::optional<Column> column_for(const Type& type) {
   return column;
 }
 
-bool is_named_tuple(const Shape& object, const Program& program) {
+bool has_fixed_fields(const Shape& object, const Program& program) {
   const Class& type = program.classes.at(object.number);
-  return type.kind == ClassKind::kNamedTuple && object.names == type.fields &&
-         !type.fields.empty() && type.fields.size() <= kMaxTuplePositions;
+  return type.has_fixed_fields() && object.names == type.fields && !type.fields.empty() &&
+         type.fields.size() <= kMaxTuplePositions;
 }
 
 Type type_of(const Column& column) {
@@ -118,7 +118,8 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
     }
     return packing;
   }
-  const bool is_named = kind == Kind::kObject && maker != nullptr && is_named_tuple(*shape, *maker);
+  const bool is_named =
+      kind == Kind::kObject && maker != nullptr && has_fixed_fields(*shape, *maker);
   if (has_room && (is_named || (kind == Kind::kTuple && shape->number != kAnyLength))) {
     if (is_named) packing.whole = Whole::named_tuple(*maker, shape->number);
     for (const Type& part : shape->parts) {

@@ -83,30 +83,38 @@ struct Sink {
             subtracts)
 };
 
-enum class ClassKind : uint8_t { kPlain, kDataclass, kNamedTuple, kEnum, kException };
+enum class ClassKind : uint8_t {
+  kPlain,
+  kDataclass,
+  kNamedTuple,
+  kEnum,
+  kException,
+  kSecondRecord
+};
 
-// A class that the job defines. An enum's instances have the attributes "name" and "value".
+// A class that the job defines, or that of a second table's records. An enum's instances have the
+// attributes "name" and "value".
 struct Class {
   std::string name;
   std::string qualified_name;
   ClassKind kind = ClassKind::kPlain;
   std::vector<Value> bases;         // Library names, or classes of the program as kInt.
-  std::vector<std::string> fields;  // A named tuple's, or those that a dataclass compares.
+  std::vector<std::string> fields;  // Its fixed attributes, or those that a dataclass compares.
   bool equality = false;            // A dataclass's eq,
   bool order = false;               // order
   bool frozen = false;              // and frozen.
   std::map<std::string, FunctionIndex> methods;     // Those that calls were not inlined for.
   std::map<std::string, FunctionIndex> properties;  // Likewise.
   std::map<std::string, Value> constants;           // Class attributes, or an enum's members.
-  // Of a second table whose columns another has in another order. Only the driver may compare or
-  // hash its instances.
-  bool has_reordered_twin = false;
+  std::optional<Schema> table;                      // kSecondRecord. The fields are its columns.
 
-  // A named tuple that also acts as a dict (cpython/second_records.h).
-  bool is_of_second_table() const { return qualified_name.starts_with(kSecondTablesFile); }
+  // Whether an instance is its fields and nothing more, and so can be stored by position.
+  bool has_fixed_fields() const {
+    return kind == ClassKind::kNamedTuple || kind == ClassKind::kSecondRecord;
+  }
 
   CW_FIELDS(name, qualified_name, kind, bases, fields, equality, order, frozen, methods, properties,
-            constants, has_reordered_twin)
+            constants, table)
 };
 
 // What a kUnbox may find.

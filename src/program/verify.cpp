@@ -176,7 +176,12 @@ void verify(const Program& program) {
     verify_sink(program, sink);
   }
   for (const Class& type : program.classes) {
-    require(type.kind <= ClassKind::kException, "a class is of no known kind");
+    require(type.kind <= ClassKind::kSecondRecord, "a class is of no known kind");
+    require(type.table
+                ? type.kind == ClassKind::kSecondRecord &&
+                      std::ranges::equal(type.fields, type.table->columns, {}, {}, &Column::name)
+                : type.kind != ClassKind::kSecondRecord,
+            "a class does not fit its table");
     for (const auto* table : {&type.methods, &type.properties}) {
       for (const auto& [name, function] : *table) {
         require(is_function(function), "a method is out of range");

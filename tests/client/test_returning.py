@@ -219,7 +219,7 @@ def test_a_second_tables_records_come_back_with_all_its_columns(txns, cluster):
     cluster.table("accounts").add_column("tier", "int")
     submitted = txns.submit(job, {"accounts": accounts})
     for result in submitted.result(), cluster.job(submitted.id).result():
-        assert [each._asdict() for each in result] == [{"id": 1, "home": "US", "tier": None}]
+        assert [vars(each) for each in result] == [{"id": 1, "home": "US", "tier": None}]
 
 
 def test_a_set_comes_back_in_the_jobs_order(txns):

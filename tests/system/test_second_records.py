@@ -1,4 +1,4 @@
-"""A second table's records are named tuples, and act as the dicts of `scan` where tuples do not."""
+"""A second table's records are of the same kind as the first table's, and act as `scan`'s do."""
 
 import pytest
 
@@ -74,9 +74,32 @@ dict.get(a, "home")
 ([*a], a == {"id": a.id, "home": "ab"})
 (a == (a.id, "ab"), len(a.keys()))
 copy.copy(a).pop("home")
+list(a)
+"ab" in a
+isinstance(a, tuple)
+a == (a.id, "ab")
+a[0]
+a[:1]
+a < (9,)
+a + (1,)
+"%d %s" % a
+[f"{x}{y}" for x, y in [a]]
+sorted(a)
+max(a)
+len(a)
+bool(a)
+hash(a)
+"-".join(a)
+list(zip(a, a))
+list(map(len, [a]))
+sorted(set(a))
+sorted(set(a) & {"id"})
+{"id"}.issubset(a)
+dict([a])
+list(reversed(a))
+hasattr(a, "_asdict")
+hasattr(a, "count")
 """.strip().splitlines()
-AS_TUPLES = "a[0], a[-1], a[:1], tuple(a), a._asdict(), a._replace(id=0)[:], 'ab' in a, a < (9,)"
-AS_TUPLES += ", '%d %s' % a"
 LOOPS = [
     "def job(rows, accounts): return [{} for a in accounts]",
     """
@@ -112,7 +135,7 @@ def outcome(run):
     try:
         return repr(run())
     except Exception as error:
-        return repr(error)
+        return repr(error).replace("chunkwise.Record", "Record")
 
 
 def agree(table, text, rows):
@@ -131,24 +154,22 @@ def test_they_act_as_scanned_records(accounts, loop):
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)
-def test_they_are_still_named_tuples(accounts):
-    text = f"def job(rows, accounts): return [({AS_TUPLES}) for a in accounts], accounts[0]"
-    found, first = accounts.run(chunkwise.Source(text, "job"), accounts=accounts)
-    as_dict = {"id": 1, "home": "cd"}
-    assert found[1] == (1, "cd", (1,), (1, "cd"), as_dict, (0, "cd"), False, True, "1 cd")
-    assert first == (0, "ab") and first.home == "ab"
+def test_they_come_back_as_the_first_tables_do(accounts):
+    def job(rows, accounts):
+        return {t.id: t for t in rows}, {a.id: a for a in accounts}
+
+    first, second = accounts.run(job, accounts=accounts)
+    assert first == second and vars(second[1]) == {"id": 1, "home": "cd"}
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)
-def test_one_can_be_changed(accounts):
-    text = """
-def job(rows, accounts):
-    for a in accounts:
-        entries = a if isinstance(a, dict) else a._asdict()
-        entries["fee"] = a.id / 2
-    return [(a.fee, hasattr(a, "update")) for a in accounts], len(set(accounts))
-"""
-    assert agree(accounts, text, list(accounts.scan()))
+def test_changing_one_is_refused(accounts):
+    def job(rows, accounts):
+        for a in accounts:
+            a["fee"] = a.id / 2
+
+    with pytest.raises(chunkwise.Refused, match="record"):
+        accounts.run(job, accounts=accounts)
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)
@@ -176,27 +197,24 @@ def test_they_find_equal_records_of_the_jobs_table_in_a_set(accounts):
     assert not [text for text in texts if not agree(accounts, HEAD + text, rows)]
 
 
-@pytest.mark.parametrize("accounts", [32000], indirect=True)
-def test_a_job_that_takes_them_for_dicts_keeps_its_other_passes(accounts):
-    def job(rows, accounts):
-        homes = {a["id"]: a["home"] for a in accounts}
-        return sum(homes[t.id] == "ab" for t in rows)
-
-    submitted = accounts.submit(job, {"accounts": accounts})
-    assert submitted.result() == 500
-    assert submitted.receipt["passes"][-1]["mode"] == "parallel"
+JOINS = [
+    'homes = {a["id"]: a["home"] for a in accounts}; return sum(homes[t.id] < "b" for t in rows)',
+    'return sum(by_id[t.id]["home"] == "ab" for t in rows)',
+    "return sum(by_id[t.id] == by_id[t.id // 2] for t in rows)",
+    "return len(collections.Counter(by_id[t.id % 700] for t in rows))",
+]
 
 
-@pytest.mark.parametrize("accounts", [100], indirect=True)
-def test_showing_one_or_asking_its_class_leaves_it_a_tuple(accounts):
-    text = """
-import json, pprint
-def job(rows, accounts):
-    a = accounts[1]
-    print(a, pprint.pformat(a), json.dumps(a), isinstance(a, str), a == {}, "gh" in a)
-    return len(set(accounts)), [(id, home) for id, home in accounts][1]
-"""
-    assert accounts.run(chunkwise.Source(text, "job"), accounts=accounts) == (1500, (1, "cd"))
+@pytest.mark.parametrize("accounts", [100, 32000], ids=["held", "sent"], indirect=True)
+def test_subscripts_and_whole_records_as_keys_stay_native(accounts):
+    rows = list(accounts.scan())
+    for body in JOINS:
+        text = f"{HEAD}def job(rows, accounts): by_id = {{a.id: a for a in accounts}}; {body}"
+        assert agree(accounts, text, rows), body
+        job = accounts.submit(chunkwise.Source(text, "job"), {"accounts": accounts})
+        job.result()
+        ways = {(each["mode"], each["engine"]) for each in job.receipt["passes"]}
+        assert ways == {("parallel", "native")}, (body, job.receipt)
 
 
 @pytest.mark.parametrize("loop", LOOPS, ids=["plainly", "forgivingly", "always the same"])
@@ -210,7 +228,6 @@ def test_a_column_whose_name_python_normalises_is_an_attribute(start_cluster, lo
     assert not [use for use in uses if not agree(table, HEAD + loop.format(use), rows)]
 
 
-@pytest.mark.known_issue("wrong-17")
 @pytest.mark.parametrize("accounts", [100], indirect=True)
 def test_a_loop_over_one_gives_its_columns(accounts):
     assert agree(accounts, LOOPS[0].format("list(a)"), list(accounts.scan()))

@@ -36,6 +36,8 @@ RECORDS = """
 theirs = {b.id: b for b in bank}; return sum(r != theirs[r.id] for r in ledger)
 theirs = {b.id: b for b in bank}; return [r.id for r in ledger if (r, 1) != (theirs[r.id], 1)]
 return sum(r == b for r, b in zip(ledger, bank))
+return [(r.__eq__(b), b.__ne__(r), r is b, id(r) == id(b)) for r, b in zip(ledger[:9], bank)]
+theirs = {b.id: b for b in bank}; return [t.id for t in txns if t != theirs[t.id]]
 one = bank[7]; return [r.id for r in ledger if r == one]
 some = bank[:9]; return [r.id for r in ledger if r in some]
 return len(set(ledger) - set(bank)), len({*ledger, *bank})
@@ -99,16 +101,6 @@ def test_they_find_scanned_records_whose_columns_are_in_another_order(tables):
     assert tables["txns"].run(job, bank=tables["bank"], known=known) == [5]
 
 
-def test_they_stay_tuples_unless_they_are_compared(tables):
-    def job(txns, ledger, bank):
-        fees = sum(fee for _, _, fee in ledger), sum(fee for _, fee, _ in bank)
-        return fees, len(set(bank)), bank[5], sum(t.fee for t in txns)
-
-    submitted = tables["txns"].submit(job, {name: tables[name] for name in ["ledger", "bank"]})
-    assert submitted.result() == ((4500, 4533), 1500, (5, 36, 3), 4500)
-    assert submitted.receipt["passes"][-1]["mode"] == "parallel"
-
-
 def test_loops_that_read_their_fields_are_parallel(tables):
     def job(txns, ledger, bank):
         ours, theirs = {r.id: r for r in ledger}, {b.id: b for b in bank}
@@ -123,11 +115,12 @@ def test_loops_that_read_their_fields_are_parallel(tables):
     "term, total",
     [
         ("ours.get(t.id) != None and theirs.get(t.id) != None", 1500),
-        ("ours[t.id][2] - theirs[t.id][1] + len(ours[t.id])", 4467),
+        ("ours[t.id]['fee'] - theirs[t.id]['fee'] + len(ours[t.id])", 4467),
         ("ours[t.id] == ours[5]", 1),
+        ("ours[t.id] != theirs[t.id]", 1),
     ],
 )
-def test_so_are_loops_in_which_the_two_kinds_cannot_meet(tables, term, total):
+def test_so_are_loops_that_compare_them(tables, term, total):
     body = "ours, theirs = {r.id: r for r in ledger}, {b.id: b for b in bank}\n    "
     source = chunkwise.Source(HEAD + body + f"return sum({term} for t in txns)", "job")
     submitted = tables["txns"].submit(source, {n: tables[n] for n in ["ledger", "bank", "empty"]})
@@ -135,10 +128,43 @@ def test_so_are_loops_in_which_the_two_kinds_cannot_meet(tables, term, total):
     assert submitted.receipt["passes"][-1]["mode"] == "parallel"
 
 
-@pytest.mark.known_issue("wrong-17")
 def test_records_whose_columns_have_other_names_differ(start_cluster):
     db = start_cluster(1).connect()
     ours, theirs = (db.create_table(name, {name: "int"}, name) for name in ["ours", "theirs"])
     ours.write([{"ours": 1}])
     theirs.write([{"theirs": 1}])
     assert not ours.run(lambda _, ours, theirs: ours[0] == theirs[0], ours=ours, theirs=theirs)
+
+
+ODD = """
+return [r.id for r in ledger if r in set(bank)][:9], len({*ledger, *bank, *txns})
+a, b = {r.id: r for r in ledger}, {r.id: r for r in bank}; return sum(a[k] == b[k] for k in a)
+a = {r.id: r for r in ledger}; return len(collections.Counter(a[t.id % 50] for t in txns))
+a = {r.id: r for r in ledger}; return sum(a[t.id] == a[t.id % 50] for t in txns)
+a, b = list(ledger), list(bank); return len({(a, b)[t.id % 2][t.id // 2] for t in txns})
+return len(set(ledger) & set(empty)), sum(r == e for r, e in zip(ledger, empty))
+return [r.id for r in sorted(ledger, key=lambda r: (r.note is None, -r.c0))][:9]
+""".strip().splitlines()
+
+
+@pytest.mark.parametrize("width, hold_above", [(1, 100), (1, 32000), (14, 100)])
+def test_records_with_a_nan_none_or_another_key(start_cluster, width, hold_above):
+    db = start_cluster(1, workers=2, hold_above=hold_above).connect()
+    numbers = [f"c{i}" for i in range(width)]
+    columns = {"id": "int", "x": "float", "note": "str?", **dict.fromkeys(numbers, "int")}
+    odd = [{"x": float("nan"), "note": "a"}, {"x": 0.5, "note": None}, {"x": 1.0, "note": "b"}]
+    rows = [{"id": i, **odd[i % 3], **dict.fromkeys(numbers, i)} for i in range(300)]
+    made = {}
+    for name in ["txns", "ledger", "bank", "empty"]:
+        ordered = dict(reversed(columns.items())) if name == "bank" else columns
+        made[name] = db.create_table(name, ordered, ("id", "c0") if name == "empty" else "id")
+        made[name].load(rows)
+    assert not disagreeing(made, ODD)
+
+
+def test_they_are_saved_by_their_columns_names(start_cluster):
+    db = start_cluster(1, workers=2, hold_above=100).connect()
+    bank = db.create_table("bank", {"id": "int", "fee": "int"}, "id")
+    bank.load({"id": i, "fee": i % 7} for i in range(1500))
+    bank.save(lambda _, bank: {b.id: b for b in bank}, {"bank": bank}, to="kept")
+    assert [(r.id, r.fee) for r in db.table("kept").scan()] == [(i, i % 7) for i in range(1500)]

@@ -165,8 +165,10 @@ Abstract Heap::item(const Abstract& container, const Value* key) const {
   if ((container.kinds & kBytes) != 0) result.kinds |= kInt | kBytes;
   if ((container.kinds & (kBuilt | kForeign)) != 0) result.kinds |= kScalars;
   for (const uint32_t id : container.objects) {
-    // A named tuple's parts go by name.
-    result.merge(item(objects_[id], objects_[id].kind == Kind::kObject ? nullptr : key));
+    // A named tuple's parts go by name, and its subscripts by position.
+    const Object& object = objects_[id];
+    const bool is_by_key = object.kind != Kind::kObject || program_.classes[object.index].table;
+    result.merge(item(object, is_by_key ? key : nullptr));
   }
   return result;
 }
@@ -203,6 +205,7 @@ Abstract Heap::iterated(const Abstract& iterable) const {
   for (const uint32_t id : iterable.objects) {
     const Object& object = objects_[id];
     result.merge(object.is(kDicts) ? object.keys : item(object, nullptr));
+    if (object.kind == Kind::kObject && program_.classes[object.index].table) result.kinds |= kStr;
   }
   return result;
 }

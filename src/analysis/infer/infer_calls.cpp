@@ -192,9 +192,8 @@ bool Inferrer::has_lasting_effect(FunctionIndex function, const Abstract& reache
   });
 }
 
-// Python calls these by itself, so an operation on an object may run any of them. It
-// `may_meet_others` unless the object is surely neither hashed nor compared with another.
-Abstract Inferrer::run_special_methods(const Abstract& operands, bool may_meet_others) {
+// Python calls these by itself, so an operation on an object may run any of them.
+Abstract Inferrer::run_special_methods(const Abstract& operands) {
   const Abstract everything = operands.objects.empty() ? operands : heap_.everything_in(operands);
   if (!is_blind_to_identity(*instruction_))
     heap_.mark(result_.compared, everything.kinds & (kForeign | kBuilt));
@@ -214,12 +213,6 @@ Abstract Inferrer::run_special_methods(const Abstract& operands, bool may_meet_o
       refuse(fmt::format("it compares or hashes `{}` objects by their identity", type.name));
     }
     const Op op = instruction_->op;
-    // An operator may compare too, as in `a.items() - b.items()`.
-    if (type.has_reordered_twin && may_meet_others &&
-        std::ranges::count_if(loop_.program.classes, &Class::has_reordered_twin) > 1 &&
-        (!is_blind_to_identity(*instruction_) || op == Op::kBinary || op == Op::kInPlace)) {
-      refuse("it uses whole records of a table whose columns another has in another order");
-    }
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
@@ -258,7 +251,7 @@ void Inferrer::render(const Abstract& value) {
              object.kind != Kind::kDefaultDict;
     if (object.kind != Kind::kObject) continue;
     const Class& type = program.classes[object.index];
-    exact &= type.kind == ClassKind::kNamedTuple || type.kind == ClassKind::kEnum ||
+    exact &= type.has_fixed_fields() || type.kind == ClassKind::kEnum ||
              type.methods.contains("__repr__") || type.methods.contains("__str__");
   }
   if ((heap_.object_kinds(everything.objects) & kSets) != 0) refuse(kUnknownSetOrder);

@@ -104,7 +104,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
 
   if (name == "builtins.len") {
     for (const uint32_t id : first.objects) {
-      if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}}, false);
+      if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
     }
     cannot_raise(call.positional.size() == 1 && (first.kinds & ~(kStr | kBytes)) == 0 &&
                  (heap_.object_kinds(first.objects) & ~(kSequences | kSets | kDicts)) == 0);

@@ -62,6 +62,8 @@ bool may_inherit_from_library(const Class& type, const std::string& name) {
     case ClassKind::kNamedTuple:
       return std::ranges::count(type.fields, name) == 0 &&
              (name.starts_with('_') || is_among(name, "count index"));
+    case ClassKind::kSecondRecord:
+      return std::ranges::count(type.fields, name) == 0;
     case ClassKind::kEnum:
       return scalars_may_have(name);
     case ClassKind::kException:
@@ -276,7 +278,7 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
                  (right.kinds == 0 && (containers & ~(kSequences | kSets | kDicts)) == 0 &&
                   is_hashable(left) && !now_->runs_job_code));
   } else {
-    result.merge(run_special_methods(both, !left.only(kNone) && !right.only(kNone)));
+    result.merge(run_special_methods(both));
     cannot_raise(relation == "==" || relation == "!=" ? !now_->runs_job_code
                                                       : are_ordered(left, right));
   }
@@ -299,7 +301,7 @@ Abstract Inferrer::get_item(const Call& call) {
       heap_.add_key(id, key);
       heap_.put(id, constant, call_value(Abstract(object.factory), {}));
     }
-    if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}, false));
+    if (object.kind == Kind::kObject) result.merge(run_special_methods({0, {id}}));
     if (object.kind == Kind::kObject &&
         loop_.program.classes[object.index].methods.contains("__getitem__")) {
       refuse("it subscripts one of the job's objects in a way that could not be followed");

@@ -88,7 +88,7 @@ class Inferrer {
   Abstract instantiate(uint32_t class_index, const Call& call);
   Abstract call_function(FunctionIndex index, std::span<const Abstract> arguments);
   Abstract apply_key(const Abstract& function, const Abstract& item);
-  Abstract run_special_methods(const Abstract& operands, bool may_meet_others = true);
+  Abstract run_special_methods(const Abstract& operands);
   // Whether it can get at the object other than through its arguments.
   bool can_see(const Abstract& callable, uint32_t object) const;
   bool has_lasting_effect(FunctionIndex function, const Abstract& reached);

@@ -13,7 +13,7 @@ constexpr size_t kMostEntries = 256;
 // Whether its instances do nothing but hold their attributes.
 bool only_holds(const Class& type) {
   return (type.kind == ClassKind::kPlain || type.kind == ClassKind::kDataclass ||
-          type.kind == ClassKind::kNamedTuple) &&
+          type.has_fixed_fields()) &&
          type.properties.empty();
 }
 

@@ -135,7 +135,6 @@ Ref identical(Flow& f, Ref left, Ref right) {
 }
 
 Ref contains(Flow& f, Ref container, Ref item) {
-  if (may_be_second_record(f, container)) return f.boolean(by_machine(f, "in", item, container));
   if (container->is_spread(kTuples) && item->is(kImmediates | Tag::kStr | Tag::kTuple)) {
     Wire found = f.getFalse();
     for (const Ref other : container->items)
@@ -158,11 +157,6 @@ Ref contains(Flow& f, Ref container, Ref item) {
 
 }  // namespace
 
-bool may_be_second_record(const Flow& f, Ref value) {
-  return value->tags().has(Tag::kNamedTuple) &&
-         std::ranges::any_of(f.program.classes, &Class::is_of_second_table);
-}
-
 Ref emit_tag_test(Flow& f, Ref value, Tags tags) {
   Operand test = *f.boolean(f.has_tag(value, tags));
   test.tested = value->tag;
@@ -179,7 +173,8 @@ Wire emit_truth(Flow& f, Ref value) {
   }
   if (value->is(Tag::kNone | Tag::kFloat))
     return f.both(present, f.CreateFCmpUNE(value->payload, f.number(0)));
-  if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kFunction | Tag::kMatch))
+  if (value->is(Tag::kNone | kInstants | Tag::kDate | Tag::kRecord | Tag::kSecondRecord |
+                Tag::kFunction | Tag::kMatch))
     return present;
   if (value->is(kNumbers)) return f.CreateFCmpUNE(f.as_double(value), f.number(0));
   if (value->is_spread(Tag::kBuilt)) return f.getTrue();

@@ -135,6 +135,9 @@ Ref get_from_spread(Flow& f, Ref tuple, Ref key) {
 Ref get_narrowed(Flow& f, Ref container, Ref key) {
   if (container->is(Tag::kNone)) f.raise(Failure::kTypeError);
   if (container->is_spread(kTuples)) return get_from_spread(f, container, key);
+  if (container->is(Tag::kSecondRecord) && key->constant.kind() == Kind::kStr) {
+    return emit_get_attribute(f, operation(Op::kGetAttribute, key->constant.text()), container);
+  }
   if (container->is(Tag::kStr) && key->is_spread(Tag::kSlice)) {
     return apply(f, operation(Op::kGetItem),
                  {container, key->items[0], key->items[1], key->items[2]}, {Tag::kStr});

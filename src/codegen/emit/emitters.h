@@ -72,7 +72,6 @@ Wire decimal_as_double(Flow& f, Ref number);
 // comparisons.cpp
 Wire emit_truth(Flow& f, Ref value);
 Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right);
-bool may_be_second_record(const Flow& f, Ref value);
 Ref emit_tag_test(Flow& f, Ref value, Tags tags);
 
 // containers.cpp

@@ -53,7 +53,7 @@ std::optional<Tags> tags_of_class(Ref type) {
       {"builtins.bytes", Tag::kBytes},
       {"builtins.list", Tag::kList},
       {"builtins.tuple", kTuples},
-      {"builtins.dict", kDicts | Tag::kRecord},
+      {"builtins.dict", kDicts | Tag::kRecord | Tag::kSecondRecord},
       {"builtins.set", Tag::kSet},
       {"decimal.Decimal", Tag::kDecimal}};
   if (type->is_spread(Tag::kTuple)) {
@@ -97,8 +97,7 @@ Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs&
   }
   if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
     const auto tags = tags_of_class(arguments[1]);
-    if (tags && !(tags->has(kDicts) && may_be_second_record(f, arguments[0])))
-      return emit_tag_test(f, arguments[0], *tags);
+    if (tags) return emit_tag_test(f, arguments[0], *tags);
   }
   if (name == "getattr" && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
     return emit_get_attribute(f, operation(Op::kGetAttribute, arguments[1]->constant.text()),

@@ -10,7 +10,7 @@
 namespace chunkwise::codegen {
 namespace {
 
-constexpr Tags kInstances = Tag::kObject | Tag::kNamedTuple;
+constexpr Tags kInstances = Tag::kObject | kFixedFields;
 constexpr int kMaxBases = 16;
 
 using Members = std::map<std::string, FunctionIndex> Class::*;
@@ -80,7 +80,7 @@ Ref attribute_of_instance(Flow& f, const Instruction& instruction, Ref object, i
     if (found == type.constants.end()) f.give_up();
     return f.literal(found->second);
   };
-  if (object->is(Tag::kNamedTuple)) {
+  if (object->is(kFixedFields)) {
     const auto field = std::ranges::find(type.fields, name);
     return field == type.fields.end() ? class_constant()
                                       : item_at(f, object, field - type.fields.begin());
@@ -144,15 +144,15 @@ Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& argume
   if (type.kind == ClassKind::kException) return f.make({Tag::kException}, f.word(0));
   if (type.kind == ClassKind::kEnum) f.give_up();
   const NodeId node = f.types.node_at(f.site);
-  if (type.kind == ClassKind::kNamedTuple) {
-    f.types.note_number(node, Tag::kNamedTuple, instruction.index);
+  if (type.has_fixed_fields()) {
+    f.types.note_number(node, tag_of_instances(type), instruction.index);
     Refs fields;
     for (const std::string& field : type.fields) {
       const auto given = std::ranges::find(instruction.keywords, field);
       if (given == instruction.keywords.end()) f.give_up();
       fields.push_back(arguments[given - instruction.keywords.begin()]);
     }
-    return f.aggregate({Tag::kNamedTuple, instruction.index}, std::move(fields));
+    return f.aggregate({tag_of_instances(type), instruction.index}, std::move(fields));
   }
   f.types.note_number(node, Tag::kObject, instruction.index);
   const Site site = f.site;
@@ -175,8 +175,8 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
     });
   }
   return f.split(object,
-                 {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kNone, Tag::kTimestamp,
-                  Tag::kTimedelta, Tag::kDatetime},
+                 {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kSecondRecord, Tag::kNone,
+                  Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
                  [&](Ref one) {
                    if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
                      f.raise(Failure::kAttributeError);
@@ -214,7 +214,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
     const auto method = find_member(f.program, number, &Class::methods, call.name);
     if (method && !call.keywords.empty()) throw Unsupported(call.name + " is called with keywords");
     if (method) return emit_function(f, *method, all);
-    if (all[0]->is(Tag::kNamedTuple)) return apply(f, call, all);
+    if (all[0]->is(kFixedFields)) return apply(f, call, all);
     const Ref callee =
         attribute_of_instance(f, operation(Op::kGetAttribute, call.name), all[0], number);
     return emit_call(f, callee, {all.begin() + 1, all.end()}, call.keywords);
@@ -235,8 +235,8 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
   if (arguments[0]->tags().count() > kMostTagsToSplit)
     return f.split(arguments[0], {Tag::kObject, Tag::kTimedelta}, on);
   return f.split(arguments[0],
-                 {Tag::kObject, Tag::kNamedTuple, Tag::kList, Tag::kDeque, Tag::kNone,
-                  Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
+                 {Tag::kObject, Tag::kNamedTuple, Tag::kSecondRecord, Tag::kList, Tag::kDeque,
+                  Tag::kNone, Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
                  on);
 }
 

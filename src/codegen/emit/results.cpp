@@ -328,7 +328,7 @@ class Inference {
 // Compiled code calls an object's methods itself, but a named tuple's fields have any names.
 bool may_be_the_jobs(const Instruction& member, Ref owner) {
   return member.op == Op::kGetAttribute &&
-         owner->tags().has(Tag::kObject | Tag::kNamedTuple | Tag::kRecord);
+         owner->tags().has(Tag::kObject | kFixedFields | Tag::kRecord);
 }
 
 // Empty unless the table of operations says which scalars it usually gives.

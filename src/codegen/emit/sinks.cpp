@@ -36,8 +36,8 @@ bool is_frozen(Ref value) {
 
 // Two items that could change might be one object, which only the whole shows.
 Form form_of(Ref value) {
-  if (!value->is_spread(kTuples | Tag::kRecord) || value->items.empty() || !is_frozen(value) ||
-      (value->is(Tag::kTuple) && value->spread->number != 0)) {
+  if (!value->is_spread(kTuples | kFixedFields | Tag::kRecord) || value->items.empty() ||
+      !is_frozen(value) || (value->is(Tag::kTuple) && value->spread->number != 0)) {
     return {};
   }
   Form form{value->spread->tag, value->spread->number};
@@ -167,7 +167,7 @@ class SinkEmitter {
   }
 
   void describe(Ref key, KeyWords& keys) {
-    if (key->is_spread(kTuples)) {
+    if (key->is_spread(kTuples | kFixedFields)) {
       keys.form +=
           "(" + std::to_string(key->spread->tag == Tag::kTuple ? -1 : key->spread->number) + ":";
       for (const Ref item : key->items)

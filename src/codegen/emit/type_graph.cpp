@@ -45,7 +45,7 @@ NodeId TypeGraph::node_at(Site site) {
 void TypeGraph::note_number(NodeId id, Tag tag, int64_t number) {
   Node& node = nodes_[find(id)];
   const size_t known = tag == Tag::kFunction ? program_.functions.size() : program_.classes.size();
-  if (!(Tag::kFunction | Tag::kObject | Tag::kNamedTuple).has(tag)) return;
+  if (!(Tag::kFunction | Tag::kObject | kFixedFields).has(tag)) return;
   if (static_cast<size_t>(number) >= known) throw Unsupported("a variable's type is not valid");
   if (!(tag == Tag::kFunction ? node.functions : node.classes).insert(number).second) return;
   changed = true;
@@ -165,9 +165,8 @@ bool TypeGraph::merge(Layout& into, const Layout& from, Site site) {
 }
 
 Tag TypeGraph::tag_of(const Shape& shape) const {
-  if (shape.kind == Kind::kObject && static_cast<size_t>(shape.number) < program_.classes.size() &&
-      program_.classes[shape.number].kind == ClassKind::kNamedTuple) {
-    return Tag::kNamedTuple;
+  if (shape.kind == Kind::kObject && static_cast<size_t>(shape.number) < program_.classes.size()) {
+    return tag_of_instances(program_.classes[shape.number]);
   }
   if (shape.kind == Kind::kBuilt && shape.names == std::vector<std::string>{"builtins.range"}) {
     return Tag::kRange;
@@ -183,7 +182,8 @@ void TypeGraph::import_parts(const Shape& shape, NodeId id, Site site) {
     std::string part = kLoose;
     if (kDicts.has(tag) && i != 1) part = i == 0 ? kKeys : kFactory;
     if (tag == Tag::kObject && i < shape.names.size()) part = part_named(shape.names[i]);
-    if ((kTuples | Tag::kFunction).has(tag) && shape.number != kAnyLength) part = part_at(i);
+    if ((kTuples | kFixedFields | Tag::kFunction).has(tag) && shape.number != kAnyLength)
+      part = part_at(i);
     store(id, part, import(shape.parts[i], subsite(site, i)));
   }
   for (size_t i = 0; tag == Tag::kRecord && i < program_.record_columns.size(); ++i) {
@@ -216,7 +216,7 @@ Layout TypeGraph::import_layout(const Type& type, Site site) {
     for (size_t i = 0; i < program_.record_columns.size(); ++i) {
       layout.items.push_back({load(layout.type.node, part_at(i))});
     }
-  } else if ((kTuples | Tag::kFunction).has(tag) && shape.number != kAnyLength &&
+  } else if ((kTuples | kFixedFields | Tag::kFunction).has(tag) && shape.number != kAnyLength &&
              shape.parts.size() <= kMaxTuplePositions) {
     layout.spread = Spread{tag, tag == Tag::kTuple ? 0 : shape.number};
     for (size_t i = 0; i < shape.parts.size(); ++i) {

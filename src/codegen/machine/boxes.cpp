@@ -15,7 +15,7 @@ namespace {
 
 constexpr Tags kTexts = Tag::kStr | Tag::kBytes | Tag::kDecimal;
 constexpr Tags kScalars = kImmediates | kTexts;
-constexpr Tags kRows = kTuples | Tag::kRecord;
+constexpr Tags kRows = kTuples | kFixedFields | Tag::kRecord;
 
 class BoxWriter {
  public:
@@ -89,7 +89,7 @@ class BoxWriter {
     if (is(cell, kScalars)) return sign_scalar(cell), true;
     if (!is(cell, kRows) || (cell.tag == Tag::kTuple && object_of(cell).number != 0)) return false;
     signature_ += static_cast<char>(cell.tag);
-    if (cell.tag == Tag::kNamedTuple) signature_ += fmt::format("({})", object_of(cell).number);
+    if (is(cell, kFixedFields)) signature_ += fmt::format("({})", object_of(cell).number);
     for (const Cell item : sequence_of(cell).cells()) {
       if (!is(item, kScalars)) return false;
       sign_scalar(item);
@@ -112,7 +112,7 @@ class BoxWriter {
     }
     if (cell.tag == Tag::kRecord) return write_record(sequence_of(cell).cells());
     const std::span<const Cell> items = sequence_of(cell).cells();
-    if (cell.tag == Tag::kNamedTuple) {
+    if (is(cell, kFixedFields)) {
       ValueHead{Kind::kObject, object_of(cell).number, {}, static_cast<uint32_t>(2 * items.size())}
           .append_to(bytes_);
       for (size_t i = 0; i < items.size(); ++i) {
@@ -183,8 +183,9 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
   }
   const std::vector<Class>& classes = machine.program().classes;
   if (tag == Tag::kObject && static_cast<uint64_t>(head.number) < classes.size() &&
-      classes[head.number].kind == ClassKind::kNamedTuple) {
-    const Cell cell = heap.blank_sequence(Tag::kNamedTuple, head.items / 2, head.number);
+      classes[head.number].has_fixed_fields()) {
+    const Cell cell =
+        heap.blank_sequence(tag_of_instances(classes[head.number]), head.items / 2, head.number);
     for (Cell& item : sequence_of(cell).cells()) {
       ValueHead::take(bytes);  // Its name.
       item = read(machine, bytes, depth + 1);

@@ -38,11 +38,11 @@ Cell Machine::object_to_cell(const Value& value) {
   if (static_cast<uint64_t>(value.number()) >= program_.classes.size()) give_up();
   const Class& type = program_.classes[value.number()];
   const auto items = value.items();
-  if (type.kind == ClassKind::kNamedTuple) {
+  if (type.has_fixed_fields()) {
     std::vector<Value> fields;
     for (size_t i = 1; i < items.size(); i += 2)
       fields.push_back(items[i]);
-    return fill_sequence(*this, Tag::kNamedTuple, value.number(), fields);
+    return fill_sequence(*this, tag_of_instances(type), value.number(), fields);
   }
   if (type.kind != ClassKind::kEnum) return fill_table(*this, Tag::kObject, value.number(), items);
   // Members are compared by address.
@@ -133,7 +133,7 @@ Value Machine::to_value(Cell cell, int depth) const {
       items[program_.record_columns[i]] = to_value(cells[i]);
     return Value::of_items(Kind::kRecord, std::move(items));
   }
-  if (cell.tag == Tag::kNamedTuple) {
+  if (is(cell, kFixedFields)) {
     for (size_t i = 0; i < cells.size(); ++i) {
       items.push_back(Value::str(class_of(cell).fields.at(i)));
       add(cells[i]);

@@ -190,7 +190,7 @@ Cell Machine::open(uint32_t index, Cell bytes) {
 Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   const auto is_flat = [](Cell part) { return !is(part, kCompounds); };
   const auto is_immutable = [&](Cell part) {
-    return is_flat(part) || (is(part, kTuples | Tag::kRecord) &&
+    return is_flat(part) || (is(part, kTuples | kFixedFields | Tag::kRecord) &&
                              std::ranges::all_of(sequence_of(part).cells(), is_flat));
   };
   if (is_immutable(cell)) return cell;

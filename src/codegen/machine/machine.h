@@ -55,10 +55,6 @@ class Machine {
     return cell.tag == Tag::kFunction && program_.functions[object_of(cell).number].is_live;
   }
   const Class& class_of(Cell object) const { return program_.classes[object_of(object).number]; }
-  // CPython is left to use one as a dict.
-  bool is_second_record(Cell cell) const {
-    return cell.tag == Tag::kNamedTuple && class_of(cell).is_of_second_table();
-  }
   Heap& heap() { return heap_; }
 
   // Runs one of the manifest's operations. May return a kFailed cell in place of raising.

@@ -44,6 +44,25 @@ bool equal_dicts(const Machine& machine, Cell left, Cell right, int depth) {
   return all;
 }
 
+// Within one table the key decides, and between two the fields of each name.
+bool equal_records(const Machine& machine, Cell left, Cell right, int depth) {
+  const Class& ours = machine.class_of(left);
+  const Class& theirs = machine.class_of(right);
+  const auto are_same = [&](size_t one, size_t other) {
+    return same_item(machine, sequence_of(left).items[one], sequence_of(right).items[other],
+                     depth + 1);
+  };
+  if (&ours == &theirs) {
+    return std::ranges::all_of(ours.table->key, [&](size_t i) { return are_same(i, i); });
+  }
+  if (ours.fields.size() != theirs.fields.size()) return false;
+  for (size_t i = 0; i < ours.fields.size(); ++i) {
+    const std::optional<ColumnIndex> other = theirs.table->find(ours.fields[i]);
+    if (!other || !are_same(i, *other)) return false;
+  }
+  return true;
+}
+
 bool same_dataclass(const Machine& machine, Cell left, Cell right) {
   return left.tag == Tag::kObject && right.tag == Tag::kObject &&
          object_of(left).number == object_of(right).number &&
@@ -140,9 +159,9 @@ bool equal(const Machine& machine, Cell left, Cell right, int depth) {
     return table_of(left).size == table_of(right).size && is_subset(machine, left, right);
   }
   if (is(left, kDicts) && is(right, kDicts)) return equal_dicts(machine, left, right, depth);
-  if (is(left, kDicts) ? machine.is_second_record(right)
-                       : is(right, kDicts) && machine.is_second_record(left)) {
-    give_up();
+  if (is(left, kDicts | Tag::kSecondRecord) && is(right, kDicts | Tag::kSecondRecord)) {
+    if (left.tag != right.tag) give_up();
+    return equal_records(machine, left, right, depth);
   }
   if (same_dataclass(machine, left, right) && machine.class_of(left).equality) {
     return same_items(machine, compared_fields(machine, left), compared_fields(machine, right),

@@ -47,6 +47,9 @@ uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
   if (is(key, kTuples)) {
     for (const Cell item : sequence_of(key).cells())
       add(item);
+  } else if (key.tag == Tag::kSecondRecord) {
+    for (const ColumnIndex column : machine.class_of(key).table->key)
+      add(sequence_of(key).items[column]);
   } else if (key.tag == Tag::kFrozenSet) {
     for_each_entry(table_of(key),
                    [&](Cell item, Cell) { combined += hash(machine, item, depth + 1); });

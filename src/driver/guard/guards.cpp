@@ -9,7 +9,6 @@
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "cpython/records.h"
-#include "cpython/second_records.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
@@ -89,12 +88,10 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
     }));
     return noted ? 0 : -1;
   }
-  if (among(name, {"chunkwise.refuse", kStandInsEvent, kSecondRecordAsDictEvent})) {
+  if (among(name, {"chunkwise.refuse", kStandInsEvent})) {
     const auto noted = py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
       if (name == kStandInsEvent) {
         require_stand_ins();
-      } else if (name == kSecondRecordAsDictEvent) {
-        require_second_tables_as_dicts();
       } else if (Py_SIZE(arguments) == 1) {  // From a stand-in of the client's.
         refuse_at(find_caller().line, text_of(PyTuple_GET_ITEM(arguments, 0)));
       }

@@ -56,12 +56,12 @@ std::function<py::object()> once(std::function<py::object()> build) {
   };
 }
 
-// As holds_mutables, but that named tuples count as tuples.
+// As holds_mutables, but that named tuples and a second table's records count as tuples.
 bool holds_changeable(const Type& type, const HeldCollection& held) {
   return std::ranges::any_of(type.shapes, [&](const Shape& shape) {
     const bool is_tuple = shape.kind == Kind::kTuple ||
                           (shape.kind == Kind::kObject &&
-                           kind_of_class(held.classes.at(shape.number)) == ClassKind::kNamedTuple);
+                           outline_of(held.classes.at(shape.number)).has_fixed_fields());
     const auto changes = [&](const Type& part) { return holds_changeable(part, held); };
     return is_tuple ? std::ranges::any_of(shape.parts, changes) : holds_mutables({{shape}});
   });
@@ -78,7 +78,8 @@ HeldRemote::HeldRemote(const StreamContext& context, HeldCollection::Ptr held)
 
 HeldRemote::Ptr HeldRemote::make(const StreamContext& context, HeldCollection::Ptr held,
                                  const std::string& name, const Kinship& kin) {
-  // A second table's rows become named tuples, so any record that it gains is of the job's table.
+  // A second table's records are kObject values, so any kRecord that it gains is of the job's
+  // table.
   const StreamContext& home = context.home != nullptr ? *context.home : context;
   if (held->records != &home.records) {
     const auto moved = std::make_shared<HeldCollection>(*held);

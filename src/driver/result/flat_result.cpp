@@ -31,9 +31,9 @@ bool FlatResult::add_fields(const Packing& packing) {
   };
   if (packing.column) return add(packing);
   const Whole& whole = packing.whole;
-  const bool is_named_tuple =
-      whole.kind == Kind::kObject && py::hasattr(rows_.held->classes.at(whole.number), "_fields");
-  return (whole.kind == Kind::kTuple || is_named_tuple) && std::ranges::all_of(packing.items, add);
+  // Only an object with fixed fields has columns of its own.
+  return (whole.kind == Kind::kTuple || whole.kind == Kind::kObject) &&
+         std::ranges::all_of(packing.items, add);
 }
 
 py::object FlatResult::first_entry() const {

@@ -48,15 +48,13 @@ bool is_container(py::handle object) {
 
 class Survey {
  public:
-  explicit Survey(py::handle record_type) : record_type_(record_type) {}
-
   bool is_plain(py::handle object, int depth) {
     PyObject* const raw = object.ptr();
     ++objects;
     if (PyUnicode_CheckExact(raw) && PyUnicode_IS_ASCII(raw)) return true;
     if (PyLong_CheckExact(raw) || PyFloat_CheckExact(raw)) return true;
     if (!is_container(object) && is_scalar_type(object)) return scalar_to_value(object).bound();
-    if (py::type::handle_of(object).is(record_type_)) return true;
+    if (is_table_record(object)) return true;
     if (depth > kMaxDepth) return false;
     if (!is_shared(object)) return holds_plain(object, depth);
     if (const auto [known, is_new] = shared_.try_emplace(raw, false); !is_new) return known->second;
@@ -99,21 +97,20 @@ class Survey {
     return true;
   }
 
-  py::handle record_type_;
   absl::flat_hash_map<PyObject*, bool> shared_;  // False too while it is being gone through.
 };
 
 class Writer {
  public:
   Writer(Bytes& out, std::span<const py::object> classes, const RecordClass& records)
-      : out_(out), classes_(classes), records_(records), values_(out, pickler_, classes, records) {}
+      : out_(out), classes_(classes), values_(out, pickler_, classes, records) {}
 
   void write(py::handle object) {
     PyObject* const raw = object.ptr();
     const bool is_text = PyUnicode_CheckExact(raw);
     const bool is_long =
         (is_text && PyUnicode_GET_LENGTH(raw) > kLongestSharedText) || PyBytes_CheckExact(raw);
-    const bool has_identity = is_long || PyObject_IS_GC(raw) != 0 || is_record(object);
+    const bool has_identity = is_long || PyObject_IS_GC(raw) != 0 || is_table_record(object);
     if (!has_identity || !is_shared(object)) return write_new(object);
     if (const auto known = places_.find(raw); known != places_.end()) {
       return values_.recall(known->second);
@@ -124,10 +121,6 @@ class Writer {
   }
 
  private:
-  bool is_record(py::handle object) const {
-    return py::type::handle_of(object).is(records_.type());
-  }
-
   void write_items(py::handle container, char closing) {
     out_ += kMark;
     for_each_item(container, [&](PyObject* item) { return write(item), true; });
@@ -141,7 +134,7 @@ class Writer {
       return write_items(object, PyTuple_Check(raw) ? kTuple : PyList_Check(raw) ? kList : kDict);
     }
     if (const Value scalar = scalar_to_value(object); scalar.bound()) return values_.write(scalar);
-    if (is_record(object)) {
+    if (is_table_record(object)) {
       values_.recall(ValuePickler::kNamespace);
       return write_attributes(fields_of_record(object));
     }
@@ -164,7 +157,6 @@ class Writer {
 
   Bytes& out_;
   std::span<const py::object> classes_;
-  const RecordClass& records_;
   PartPickler pickler_;
   ValuePickler values_;
   absl::flat_hash_map<PyObject*, uint32_t> places_;
@@ -174,7 +166,7 @@ class Writer {
 }  // namespace
 
 std::optional<Bytes> pickle_plain(py::handle value, const RecordClass& records) {
-  Survey survey(records.type());
+  Survey survey;
   try {
     if (!survey.is_plain(value, 0) || survey.objects < kFewestObjects) return std::nullopt;
   } catch (const NotPlainData&) {

@@ -43,7 +43,10 @@ bool pickles_plainly(py::handle type) {
 
 bool ValuePickler::writes(const Type& type, std::span<const py::object> classes) {
   return !has_shape(type, [&](const Shape& shape) {
-    if (shape.kind == Kind::kObject) return !pickles_plainly(classes[shape.number]);
+    if (shape.kind == Kind::kObject) {
+      const py::object& maker = classes[shape.number];
+      return second_table_of(maker) == nullptr && !pickles_plainly(maker);
+    }
     return shape.kind == Kind::kDefaultDict || shape.kind > Kind::kObject;
   });
 }
@@ -58,7 +61,8 @@ ValuePickler::ValuePickler(Bytes& out, PartPickler& pickler, std::span<const py:
     constants.push_back(library_object(name));
   }
   for (const py::object& type : classes) {
-    constants.push_back(type ? type : py::none());
+    const bool is_record = second_table_of(type) != nullptr;
+    constants.push_back(is_record ? constants[kNamespace] : type ? type : py::none());
     is_named_tuple_.push_back(type && is_named_tuple(type));
   }
   for (const Column& column : records.schema().columns) {

@@ -50,11 +50,9 @@ class Flow {
  private:
   Possible table(const Node& module, const std::string& parameter, const Schema& schema) {
     const Possible record = Possible::of(heap_.dict(module, parameter));
-    for (size_t i = 0; const Column& column : schema.columns) {
+    for (const Column& column : schema.columns) {
       heap_.store(record, Possible::text(column.name), {kind_of(column.type)});
       heap_.columns |= kind_of(column.type);
-      // The records of a second table are named tuples.
-      if (!parameter.empty()) heap_.store(record, Possible::place(i++), {kind_of(column.type)});
     }
     return heap_.list(module, parameter, record);
   }

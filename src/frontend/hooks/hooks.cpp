@@ -85,13 +85,9 @@ bool is_record(py::handle object) {
   return std::string_view(Py_TYPE(object.ptr())->tp_name) == "chunkwise.Record";
 }
 
-// Each read of a record makes its fields anew, and each loop over a second table its records, with
-// or without passes, unless the job runs as plain Python.
+// Each read of a record makes its fields anew, with or without passes, unless the job runs as plain
+// Python.
 bool is_made_anew(py::handle object) {
-  if (PyTuple_Check(object.ptr()) && !PyTuple_CheckExact(object.ptr())) {
-    return text_of(checked(PyType_GetQualName(Py_TYPE(object.ptr()))))
-        .starts_with(kSecondTablesFile);
-  }
   return PyUnicode_CheckExact(object.ptr()) || scalar_to_value(object).kind() > Kind::kBool;
 }
 
@@ -105,8 +101,10 @@ void doubt_identity(py::handle object, std::string_view question) {
 PyObject* hook_id(PyObject* /*module*/, PyObject* object) {
   return for_python([&] {
     if (!is_record(object)) doubt_identity(object, "id");
+    // Two tables may have equal records.
+    const py::tuple key = py::make_tuple(py::type::handle_of(object), py::handle(object));
     PyObject* first = is_record(object)
-                          ? PyDict_SetDefault(current_run().identified.ptr(), object, object)
+                          ? PyDict_SetDefault(current_run().identified.ptr(), key.ptr(), object)
                           : object;
     return checked(first != nullptr ? PyLong_FromVoidPtr(first) : nullptr);
   });

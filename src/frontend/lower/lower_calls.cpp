@@ -151,6 +151,9 @@ Operand Lowerer::call(const Operand& callee, Arguments arguments) {
 
 Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
   if (is_job_class(callee)) return construct(callee, std::move(arguments));
+  if (const py::object type = class_of_record_maker(callee)) {
+    return Operand::in(make_object(type, outline_of(type).fields, arguments.positional).reg);
+  }
   if (const auto name = model_of_sum(callee))
     return call_library(*name, callee, std::move(arguments));
   if (auto result = call_of_time(callee, arguments)) return *result;

@@ -436,6 +436,11 @@ uint32_t Lowerer::class_index(py::handle type) {
     return static_cast<uint32_t>(found - known.begin());
   };
   if (position() < known.size()) return position();
+  if (second_table_of(type) != nullptr) {
+    known.push_back(py::reinterpret_borrow<py::object>(type));
+    program_.classes.push_back(outline_of(type));
+    return position();
+  }
   if (!is_job_class(type)) throw NotPlainData("a " + name_for_people(type));
   if (const std::string why = why_not_plain(type, source_); !why.empty()) throw NotPlainData(why);
   Class outline = outline_of(type);

@@ -102,9 +102,7 @@ std::pair<std::set<uint32_t>, Receivers> ClassFlow::of(FunctionIndex function, R
 bool ClassFlow::holds_order(Id id, std::set<Id>& visited) {
   if (id == kNoId || !visited.insert(find(id)).second) return false;
   const Set& set = at(id);
-  const auto may_hide = [&](uint32_t type) {
-    return program_.classes[type].kind != ClassKind::kNamedTuple;
-  };
+  const auto may_hide = [&](uint32_t type) { return !program_.classes[type].has_fixed_fields(); };
   return set.ordered || std::ranges::any_of(set.classes, may_hide) ||
          std::ranges::any_of(set.parts, [&](Id part) { return holds_order(part, visited); });
 }
@@ -198,7 +196,7 @@ void ClassFlow::add_instance(Id id, uint32_t type) {
   for (const char* name : kWalkers) {
     if (program_.classes[type].methods.contains(name)) unite(items(id), unknown_);
   }
-  if (program_.classes[type].kind != ClassKind::kNamedTuple) return;
+  if (!program_.classes[type].has_fixed_fields()) return;
   for (const std::string& field : program_.classes[type].fields) {
     unite(items(id), attribute(field));
   }

@@ -19,7 +19,6 @@ namespace {
 constexpr std::string_view kPlain = "<plain>";
 constexpr std::string_view kPlainWithIdentity = "<plain with identity>";
 constexpr const char* kRecordCopies = "<copies of records>";
-constexpr const char* kRealDicts = "<second tables as dicts>";
 
 std::string reason_for(std::string_view name, uint32_t line) {
   return fmt::format("line {} uses {}, which could tell a split run from a plain one", line, name);
@@ -207,14 +206,6 @@ std::optional<RareFeature> find_rare_feature(const JobSource& source, const Name
   return found;
 }
 
-bool has_second_tables_as_dicts() {
-  return current_run().banned.contains(kRealDicts);
-}
-
-void require_second_tables_as_dicts() {
-  if (!has_second_tables_as_dicts()) give_up_model(kRealDicts);
-}
-
 void note_change_to_record() {
   const auto copies = [](const auto& unit) {
     return std::ranges::any_of(unit->tree->nodes, [](const Node& node) {
@@ -250,6 +241,10 @@ bool is_being_iterated(py::handle object) {
 }
 
 bool holds_finaliser(py::handle object) {
+  return holds_any(object, has_finaliser);
+}
+
+bool holds_any(py::handle object, const std::function<bool(PyObject*)>& test) {
   struct Search {
     std::vector<PyObject*> waiting;
     std::unordered_set<PyObject*> seen;
@@ -262,7 +257,7 @@ bool holds_finaliser(py::handle object) {
   while (!search.waiting.empty()) {
     PyObject* const next = search.waiting.back();
     search.waiting.pop_back();
-    if (has_finaliser(next)) return true;
+    if (test(next)) return true;
     if (PyFunction_Check(next)) {
       if (PyObject* cells = PyFunction_GET_CLOSURE(next)) add(cells, &search);
     } else if (PyObject_IS_GC(next) != 0 && !PyType_Check(next) && !PyModule_Check(next)) {

@@ -28,11 +28,6 @@ void note_rare_feature(std::string_view name, uint32_t line, bool sees_identity)
 // The running job changes a record. Throws ModelUnfaithful if that may be meant for a copy.
 void note_change_to_record();
 
-// Whether each second table is a list of real dicts in this run.
-bool has_second_tables_as_dicts();
-// Throws ModelUnfaithful unless it is.
-void require_second_tables_as_dicts();
-
 // Workers have a standard library of their own, so a job that has patched one of the classes that
 // they use may run no pass. The first call, before any job, notes what those hold.
 bool library_is_patched();
@@ -41,6 +36,10 @@ void change_library_as_workers_do(const std::function<void()>& change);
 
 // Set while the splitter itself looks into the job's objects.
 inline bool splitter_is_looking = false;
+
+// Whether `test` holds for the object, or for a container inside it. Classes and modules are not
+// entered.
+bool holds_any(py::handle object, const std::function<bool(PyObject*)>& test);
 
 // Whether the job's code runs when `object`, or one that it holds, is freed.
 bool holds_finaliser(py::handle object);

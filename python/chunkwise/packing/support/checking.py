@@ -1,6 +1,5 @@
 """The driver calls `prepare` before it runs a job's sources, and `find_difference` afterwards."""
 
-import collections
 import contextlib
 import dataclasses
 import decimal
@@ -15,15 +14,6 @@ from .originals import Originals, watch_originals
 from .rebuilding import plain_of, return_hooks, take_hooks
 
 hashes_texts_alike = False
-scanned_columns: set[tuple[str, ...]] = set()  # Of the tables of which records have been sent.
-
-
-def _note_scanned(sent: Description) -> None:
-    """Only several, as a single record is hardly put in a set."""
-    met = [each for _, each in sent._seen.values()] + sent._unnumbered
-    records = [each for each in met if type(each).__module__ == "chunkwise.records"]
-    counts = collections.Counter([tuple(each) for each in records])
-    scanned_columns.update(columns for columns, count in counts.items() if count > 1)
 
 
 def prepare(text: str) -> dict[str, Any]:
@@ -61,7 +51,6 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     description = describe(definitions, variables, plain=plain_of)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
-        _note_scanned(description)
         sent = Originals(description, expected["digest"])
         watch_originals(sent, set(expected["returnable"]))
         return None

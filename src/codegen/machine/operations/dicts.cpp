@@ -24,7 +24,6 @@ void assign_all(Machine& machine, Cell target, Cell source) {
 }
 
 void count_all(Machine& machine, Cell counter, Cell source, bool subtracts) {
-  if (machine.is_second_record(source)) give_up();
   Table& table = table_of(counter);
   const auto count = [&](Cell key, Cell amount) {
     const Cell* found = find(machine, table, key);

@@ -115,9 +115,9 @@ Cell get_attribute(const Call& call) {
     const int64_t most = object_of(call[0]).number;
     return most < 0 ? Cell::none() : Cell::integer(most);
   }
-  if (!is(call[0], Tag::kObject | Tag::kNamedTuple)) return kDeclined;
+  if (!is(call[0], Tag::kObject | kFixedFields)) return kDeclined;
   const Class& type = call.machine.class_of(call[0]);
-  if (call[0].tag == Tag::kNamedTuple) {
+  if (is(call[0], kFixedFields)) {
     const int64_t position = std::ranges::find(type.fields, name) - type.fields.begin();
     if (position < sequence_of(call[0]).size) return sequence_of(call[0]).items[position];
   } else if (const Cell* value = find_exact(table_of(call[0]), call.machine.heap().str(name))) {
@@ -267,10 +267,6 @@ bool contains(Machine& machine, Cell container, Cell item) {
     return find_part(text_of(container), text_of(item)) != kNowhere;
   }
   if (container.tag == Tag::kIterator) give_up();
-  if (machine.is_second_record(container) && item.tag == Tag::kStr &&
-      std::ranges::count(machine.class_of(container).fields, text_of(item)) > 0) {
-    give_up();
-  }
   return std::ranges::any_of(items_of(machine, container),
                              [&](Cell other) { return same_item(machine, other, item); });
 }

@@ -10,10 +10,10 @@ namespace {
 // Whether it is a record, or a short tuple of scalars and of such things.
 bool has_plain_items(Cell cell, int depth = 0) {
   constexpr int kMaxDepth = 3;
-  if (!is(cell, kTuples)) return cell.tag == Tag::kRecord;
+  if (!is(cell, kTuples | kFixedFields)) return cell.tag == Tag::kRecord;
   const Sequence& tuple = sequence_of(cell);
-  return depth < kMaxDepth && (cell.tag == Tag::kNamedTuple || tuple.number == 0) &&
-         tuple.size > 0 && std::cmp_less_equal(tuple.size, kMaxTuplePositions) &&
+  return depth < kMaxDepth && (is(cell, kFixedFields) || tuple.number == 0) && tuple.size > 0 &&
+         std::cmp_less_equal(tuple.size, kMaxTuplePositions) &&
          std::ranges::all_of(tuple.cells(), [&](Cell item) {
            return !is(item, kCompounds) || has_plain_items(item, depth + 1);
          });
@@ -22,7 +22,7 @@ bool has_plain_items(Cell cell, int depth = 0) {
 }  // namespace
 
 Whole whole_of(const Program& program, Tag tag, int64_t number) {
-  if (tag == Tag::kNamedTuple) return Whole::named_tuple(program, number);
+  if (kFixedFields.has(tag)) return Whole::named_tuple(program, number);
   return tag == Tag::kRecord ? Whole::record_of(program) : Whole();
 }
 
@@ -40,7 +40,7 @@ size_t ColumnBuilder::push_words(const Cell* cells, size_t stride, size_t count)
 bool ColumnBuilder::push_items(const Machine& machine, Cell cell) {
   if ((items_.empty() && !is_empty()) || !has_plain_items(cell)) return false;
   const Sequence& tuple = sequence_of(cell);
-  const bool is_named = cell.tag == Tag::kNamedTuple;
+  const bool is_named = is(cell, kFixedFields);
   if (items_.empty()) {
     whole_ = whole_of(machine.program(), cell.tag, tuple.number);
   } else if (tuple.size != std::ssize(items_) ||
