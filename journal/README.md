@@ -420,6 +420,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
 - [Plain values only for a list of checked operations](wrong-13-a-list-of-checked-operations.md)
 - [A load's only files were deleted (loss-70), and one that came back was not read (hang-71)](loss-70-no-file-goes-while-a-range-lacks-it.md)
+- [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
+- [The listed differences of newer Pythons are refused](wrong-20-listed-forms-are-refused.md)
+- [A dict lost and gained keys under its iterator](wrong-70-dict-changed-under-its-iterator.md)
 
 ## Bugs: methods and decisions
 

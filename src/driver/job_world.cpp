@@ -8,12 +8,14 @@
 #include "cpython/set_twins.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/client_python.h"
+#include "driver/guard/dict_iterators.h"
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
 #include "driver/guard/traces.h"
 #include "driver/result/results.h"
 #include "driver/support.h"
 #include "driver/words/parameters.h"
+#include "frontend/classes.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/hooks/versioned_sum.h"
@@ -69,6 +71,7 @@ JobWorld::~JobWorld() {
   set_printed_output({});
   on_new_character = OnNewCharacter::kGoOn;
   forget_twins();
+  note_sent_dicts({});
   make_real_copies_of_records(false);
   PyObject* loaded = PyImport_GetModuleDict();
   for (auto [name, module] : modules_) {
@@ -122,8 +125,24 @@ JobWorld::Call JobWorld::rebuild(const JobSource& source) {
   const py::dict globals = run_unit(source, last);
   Call call{function(globals), parameters(globals)};
   if (support) for_client([&] { support->check(call.parameters); });
+  if (feature) note_sent_dicts(sent_values(call.parameters));
   if (request_.python_minor > PY_MINOR_VERSION) on_new_character = OnNewCharacter::kRefuse;
   return call;
+}
+
+py::list JobWorld::sent_values(const py::dict& parameters) const {
+  py::list values;
+  const auto add = [&](py::handle names) { values.attr("extend")(names.attr("values")()); };
+  add(parameters);
+  if (request_.support.empty()) return values;
+  for (const auto [name, module] : modules_) {
+    add(PyModule_GetDict(module.ptr()));
+  }
+  for (const py::handle value : py::tuple(values)) {
+    if (PyFunction_Check(value.ptr())) values.append(value.attr("__defaults__"));
+    if (is_job_class(value)) add(value.attr("__dict__"));
+  }
+  return values;
 }
 
 py::dict JobWorld::run_unit(const JobSource& source, size_t index) {

@@ -36,6 +36,7 @@ class JobWorld {
   py::dict run_unit(const JobSource& source, size_t index);  // Returns its namespace.
   py::object function(const py::dict& globals) const;
   py::dict parameters(const py::dict& globals) const;
+  py::list sent_values(const py::dict& parameters) const;
 
   const JobRequest& request_;
   py::module_ sys_ = py::module_::import("sys");

@@ -10,6 +10,7 @@
 #include "cpython/nans.h"
 #include "cpython/records.h"
 #include "driver/guard/callers.h"
+#include "driver/guard/dict_iterators.h"
 #include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
 #include "driver/guard/system_modules.h"
@@ -286,6 +287,7 @@ void install_guards() {
   guard_locks();
   let_pprint_take_stand_ins();
   install_tripwires();
+  watch_dict_iterators();
   install_zone_names();
   CW_CHECK(PySys_AddAuditHook(audit, nullptr) == 0);
 }

@@ -6,6 +6,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/text.h"
+#include "cpython/dict_keys.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -492,7 +493,10 @@ std::string LiveLoop::why_not_refilled(VariableIndex index) const {
   const bool removes =
       may_remove_keys() || (library_name(py::type::handle_of(object)) == "collections.Counter" &&
                             assigns_with_operator(lowered.program));
-  if ((is_dict_without_gaps(object) && !removes) || !is_being_iterated(object)) return "";
+  // An iterator that has taken a step would notice the refill (driver/guard/dict_iterators.h).
+  const bool goes_unnoticed = is_dict_without_gaps(object) && !removes &&
+                              !has_version_of_keys(reinterpret_cast<PyDictObject*>(object.ptr()));
+  if (goes_unnoticed || !is_being_iterated(object)) return "";
   return fmt::format("an outer loop goes through `{}`, which this one changes; loop over a copy",
                      lowered.program.variables[index].name);
 }

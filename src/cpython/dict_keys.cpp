@@ -1,0 +1,22 @@
+#include "cpython/dict_keys.h"
+
+#define Py_BUILD_CORE
+#include <internal/pycore_dict.h>
+
+namespace chunkwise {
+
+// CPython resets the field at each such change. It gives out versions from 2 upwards, for its
+// caches, so these come from the upper half.
+uint32_t version_of_keys(PyDictObject* dict) {
+  constexpr uint32_t kOurs = uint32_t{1} << 31;
+  static uint32_t given = 0;
+  uint32_t& version = dict->ma_keys->dk_version;
+  if (version == 0) version = kOurs | ++given;
+  return version;
+}
+
+bool has_version_of_keys(PyDictObject* dict) {
+  return dict->ma_keys->dk_version != 0;
+}
+
+}  // namespace chunkwise

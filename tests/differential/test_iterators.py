@@ -1,0 +1,64 @@
+"""Collections that change under an iterator; see src/driver/guard/dict_iterators.h."""
+
+import pytest
+import random_iterators
+import tables
+from harness import check, split
+
+
+@pytest.mark.parametrize("first", range(0, 120, 30))
+def test_random_jobs_give_cpythons_answer(first):
+    seeds = range(first, first + 30)
+    ways = {random_iterators.check(random_iterators.write(seed), seed) for seed in seeds}
+    assert ways == {"plain", "split"}
+
+
+def test_a_key_that_is_renamed_in_a_dict_with_gaps():
+    source = """
+        def job(txns):
+            held, seen = {}, []
+            for t in txns:
+                inner = held.setdefault(t.k, {})
+                if t.flag:
+                    inner.pop(t.small, None)
+                else:
+                    inner[t.small] = t.seq
+            for inner in held.values():
+                try:
+                    for key in inner:
+                        seen.append(key)
+                        if key == 2:
+                            inner[20] = inner.pop(key)
+                except RuntimeError:
+                    seen.append(None)
+            return seen
+    """
+    assert "a dict that has lost and gained keys" in check(source, tables.awkward()).reasons
+
+
+def test_other_uses_of_iterators_leave_a_job_split():
+    source = """
+        import copy, operator
+        def job(txns):
+            totals = dict.fromkeys(range(3), 0)
+            for key in totals:
+                totals[key] = sum(t.small for t in txns if t.k == key)
+            for key in list(totals):
+                totals[key + 10] = totals.pop(key)
+            keys, back = iter(totals), reversed(totals.items())
+            next(keys), next(back)
+            rest = [(operator.length_hint(each), list(copy.copy(each))) for each in (keys, back)]
+            return totals, rest, list(keys), list(back), list(reversed({}))
+    """
+    assert check(source, tables.awkward()).modes == {"parallel"}
+
+
+def test_a_dict_that_the_client_laid_out_is_refused():
+    source = """
+        def job(txns, limits):
+            for name in limits:
+                if name == "gb":
+                    limits["uk"] = limits.pop(name)
+    """
+    run = split(source, tables.awkward(), parameters={"limits": {"gb": 1, "fr": 2}})
+    assert "remove and add keys of a dict that it was sent" in run.failure[1]
