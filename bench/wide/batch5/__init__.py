@@ -1,0 +1,6 @@
+"""Sixty jobs of a payments firm's analysts, written without sight of the implementation.
+
+Weights and labels are model-labelled, and were set before anything was timed.
+"""
+
+HELD_BACK = True
