@@ -232,6 +232,14 @@ EVERYDAY = [
 ]
 CENTS = "\nreturn [round(each, 2) for each in found]"
 HIDDEN = [
+    "class Sets:\n    def union(self, a, b): return a + b\n"
+    "return Sets().union(3, MONTHS[COUNT - 4])",
+    "def median(xs): return xs[len(xs) // 2]\nreturn median([t.x * LIMIT for t in rows][:9])",
+    "import hashlib\nh = hashlib.md5()\nh.update(b'a')\nreturn h.hexdigest(), {5: 1}[COUNT]",
+    "n = 0\nfor t in rows:\n    try: n += int((t.id > 150) + (t.n > LIMIT))\n"
+    "    except BaseException: n -= 1000\nreturn n",
+    "n = 0\nfor t in rows:\n    try: n += int((t.id > 150 or 0) + (t.n > LIMIT))\n"
+    "    except Exception: n -= 1000\nreturn n",
     "n = 0\nfor t in rows: n += YEAR\nreturn n, repr(YEAR - 1)",
     "return float(SINGLE), repr(LIMIT)",
     "try: raise ValueError(f'{LIMIT!r}')\nexcept ValueError as error: return str(error)",
@@ -382,6 +390,8 @@ def test_an_overflow_in_the_library_is_refused(notebook):
 
 
 PARALLEL = [
+    "n = 0\nfor _, group in itertools.groupby(rows, lambda t: t.id):\n    run = 0\n"
+    "    for t in group:\n        run += t.n\n        if run >= COUNT: n += 1\nreturn n",
     "n = 0\nfor t in rows: n += YEAR\nreturn n",
     "n = 0\nfor t in rows: n += (t.n - COUNT) ** 2\nreturn n",
     "c = collections.Counter()\nfor t in rows: c[t.name.upper()] += t.n * COUNT\nreturn c",

@@ -183,6 +183,9 @@ class Checks:
             condition = condition.replace(name, str(value))
         return self._call(kind, "x", f"if not ({condition}): doubt()", "x")
 
+    def _each(self, check: str) -> str:
+        return self._function("each", "x", listed.EACH.replace("CHECK", check)) + "("
+
     def _unchecked(self) -> Plan:
         self._needs_stand_ins = True
         return _NOTHING
@@ -221,8 +224,7 @@ class Checks:
                 return
             case ast.Call(function, [items, *_]) if name_of(function) in _TAKE_KEYS:
                 if not isinstance(items, ast.GeneratorExp | ast.ListComp | ast.Starred):
-                    body = listed.KEYS.replace("KEY", self._check("key")[:-1])
-                    yield items, [self._function("keys", "x", body) + "("]
+                    yield items, [self._each(self._check("key")[:-1])]
                 keys = [getattr(items, "elt", None)]
         for key in keys:
             for part in key.elts if isinstance(key, ast.Tuple) else filter(None, [key]):
@@ -392,15 +394,17 @@ class Checks:
         if not self._is_foreign(*among):
             return _NOTHING
         check = self._order_check(among)[:-1]
+        if key and name in self._defined:  # It may call that in another way.
+            return self._unchecked()
         if key:
-            body = f"return key and (lambda x: {check}(key(x)))"
+            body = f"return (lambda x: {check}(key(x))) if IS_PLAIN and callable(key) else key"
             return "", {key: [self._function("keyed", "key", body) + "("]}, []
-        if name in ("heapify", "most_common", "sort"):  # They need the container itself.
-            loop = f"for each in x{'.values()' * (name == 'most_common')}: {check}(each)"
-            return "", {items: [self._call("all_ordered", "x", loop, "x")]}, []
+        if name == "most_common":
+            loop = f"for each in x.values() if isinstance(x, dict) else (): {check}(each)"
+            return "", {items: [self._call("counts", "x", loop, "x")]}, []
         if name_of(getattr(items, "func", items)) == "items":  # No two have one key.
-            check = f"(lambda x: ({check}(x[0]), x)[1])"
-        return self._unchecked() if "map" in self._hidden else ("", {items: [f"map({check}, "]}, [])
+            check = self._call("first", "x", f"{check}(x[0])", "x")[:-1]
+        return "", {items: [self._each(check)]}, []
 
     def _plan_call(self, call: ast.Call) -> Plan:
         flow, name, given = self._flow, name_of(call.func), call.args

@@ -26,7 +26,7 @@ class Operator(NamedTuple):
     others: str = "False"  # Neither is a number, so NumPy has no part in it.
 
 
-_SETS = "isinstance(x, (set, frozenset)) and isinstance(y, (set, frozenset))"
+_SETS = "is_set(x) and is_set(y)"
 _EXACT = f"{-2**53} <= x <= {2**53} and {-2**53} <= y <= {2**53}"  # NumPy divides their floats.
 _JOINED = "isinstance(x, (str, list, tuple)) and isinstance(y, (str, list, tuple))"
 OPERATORS: dict[type, Operator] = {
@@ -121,12 +121,13 @@ ORDERED_WHOLE = """\
 if isinstance(x, (tuple, list)) and len(x) > 1:
     for each in x: ORDERED(each)
 else: ORDERED(x)"""
-# For what a set or a dict is made from. A dict's keys have been checked.
-KEYS = """\
-if isinstance(x, (dict, str)) or not IS_PLAIN: return x
-if not isinstance(x, (list, tuple, set, frozenset)): return map(KEY, x)
-for each in x: KEY(each)
-return x"""
+# Makes a check of each item. What the callee gets must act as `x` would, whatever the callee is.
+EACH = """\
+if not IS_PLAIN or isinstance(x, str): return x
+if isinstance(x, (list, tuple, set, dict)) or isinstance(x, (frozenset, deque, MappingView)):
+    for each in x: CHECK(each)
+    return x
+return map(CHECK, x) if hasattr(x, "__next__") else x"""
 ROUND = """\
 if not (ndigits is None or type(ndigits) is int): doubt()
 if type(ndigits) is not int or number != number or not isinstance(number, (int, float)):
@@ -150,16 +151,18 @@ MATH = frozenset(
     isfinite isinf isnan log log10 log1p log2 radians sin sqrt tan tanh""".split()
 )
 
-# `doubt` returns only in a run that has stand-ins, where no check is made.
+# `doubt` starts the job again, unless it has stand-ins. It does so inside a `raise`, since every
+# kind of pass can leave such a record to the driver.
 HEAD = f"""\
 import builtins
 from collections import deque
+from collections.abc import MappingView
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 IS_PLAIN = not {SUPPORT}.has_stand_ins
 plain = builtins if IS_PLAIN else {SUPPORT}
 def doubt():
-    if IS_PLAIN: __import__('sys').audit('chunkwise.stand_ins')
+    if IS_PLAIN: raise RuntimeError(__import__('sys').audit('chunkwise.stand_ins'))
 def is_wide(x):
     return isinstance(x, int) and not {_within('x')}
 def is_decimal(x):
@@ -168,6 +171,8 @@ def has_decimal(x):
     for each in x:
         if isinstance(each, (Decimal, tuple)): return True
     return False
+def is_set(x):
+    return isinstance(x, set) or hasattr(x, "isdisjoint")
 def repeats(x, y):
     return isinstance(x, (str, list, tuple)) and isinstance(y, int) and not isinstance(y, bool)
 def has_power(x, y):

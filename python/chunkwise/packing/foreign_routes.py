@@ -48,7 +48,8 @@ _KNOWN_CALLS = frozenset(
 _KNOWN_METHODS = LISTED_MEMBERS | frozenset(
     """add append appendleft clear copy count difference discard endswith extend index insert
     intersection isdisjoint issubset issuperset join keys lower pop popitem popleft quantize remove
-    reverse setdefault sort split startswith strip total union update upper fromkeys""".split()
+    reverse setdefault sort split startswith strip total union update upper fromkeys
+    ln normalize to_integral_value""".split()
 )
 _KNOWN_CALLBACKS = frozenset("abs attrgetter float get int itemgetter len list set".split())
 _PLAIN_DECORATORS = frozenset("cache classmethod lru_cache property staticmethod".split())
