@@ -105,6 +105,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
 - [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
+- [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)
 
 ## Bugs: lost data
 

@@ -24,6 +24,8 @@ So the rule is now that a form with two readings stays text or stops the load. E
 - **Always ask at `1,3`.** Between semicolons that is how half of Europe writes a number. So lists of at most two numbers still load as fractions there if they look just like fractions, and so do pairs such as `12,34` between tabs.
 - **Let a fraction anywhere in the column settle `(1)`.** `12.5`, `(1)`, `3.75` is just how a table marks a footnote, and a format that writes brackets also writes its decimals.
 
+[A review](no-guesses-reviewed.md) narrowed all three.
+
 A record that equals a title under `--second-header skip` was suspected too, but already stopped the load unless a header followed it.
 file-25 and file-26 change and drop nothing, so they are limits in [the manual](../docs/loading.md#totals), with tests of what happens.
 

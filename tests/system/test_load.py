@@ -218,7 +218,7 @@ def test_three_decimals_as_programs_write_them(db, load, text):
     ],
 )
 def test_values_beside_decimal_commas(db, load, text, option, wanted):
-    text = "id;v;usd\n" + "".join(f"{i};{v};1,50\n" for i, v in enumerate(text.split("|")))
+    text = "id;v;usd\n" + "".join(f"{i};{v};1,05\n" for i, v in enumerate(text.split("|")))
     made = load(text, "--key", "id", *([option] if option else []))
     assert repr([row[1] for row in rows(db, made)]) == repr(wanted)
 
@@ -282,7 +282,7 @@ def test_text_may_span_lines_and_hold_its_columns_name(db, load):
 
 
 def test_no_line_number_comes_twice(db, load, tmp_path):
-    made = load("n\n1\n2\n3\n", "--line-column", "line")
+    made = load("n\n1\n2\n3\n", "--line-column", "line", "--header-line", "1")
     (tmp_path / "more.json").write_text('[{"n": 7}, {"n": 8}]')
     options = tmp_path / "more.json", "--line-column", "line"
     load('[{"n": 4}, {"n": 5}, {"n": 6}]', *options, name="a.json", table=made.table)
@@ -290,7 +290,7 @@ def test_no_line_number_comes_twice(db, load, tmp_path):
 
 
 def test_numbered_loads_at_once_never_replace_each_other(db, load):
-    made = load("n\n0\n", "--line-column", "line")
+    made = load("n\n0\n", "--line-column", "line", "--header-line", "1")
 
     def add(n):
         text = "n\n" + f"{n}\n" * 2000

@@ -200,6 +200,9 @@ def column_of(load, values, options=""):
         ("12,-|1.200,-|15,50|12,50-", [12.0, 1200.0, 15.5, -12.5]),
         ("120.-|1'200.--|-5.\u2013|7.00-", [120.0, 1200.0, -5.0, -7.0]),
         ("(1.200)|(3)|15,50", [-1200.0, -3.0, 15.5]),
+        ("12.5|(1.1)", [12.5, -1.1]),
+        ("($1.10)|($2)", [-1.1, -2]),
+        ("(1,200.50)|(3.75)", [-1200.5, -3.75]),
         ("+5|-3|0", [5, -3, 0]),
         ("12,5|7,25|3", [12.5, 7.25, 3.0]),
         ("1,234,567|2,050", [1234567, 2050]),
@@ -273,6 +276,9 @@ def test_night_shifts_are_times_only_when_told(load):
     "values, kind, numbers",
     [
         ("(1)|(2)", "int", [-1, -2]),
+        ("(1.1)|(1.2)", "float", [-1.1, -1.2]),
+        ("(1,2)|(30,4)", "float", [-1.2, -30.4]),
+        ("(101,102,103)|(7)", "int", [-101102103, -7]),
         ("12.5|(1)|3.75", "float", [12.5, -1, 3.75]),
         ("1|2-|3", "int", [1, -2, 3]),
         ("+44|+1|+353", "int", [44, 1, 353]),
@@ -289,8 +295,13 @@ def test_what_may_be_no_number_becomes_one_only_when_told(load, values, kind, nu
     assert column_of(load, values, f"--type v={kind}") == numbers
 
 
-def test_prices_between_tabs_load(load):
-    assert load("id\tv\tw\n1\t12,50\t1.5\n", "--key id") == [(1, 12.5, 1.5)]
+@pytest.mark.parametrize("delimiter, other", [("\t", "x"), ("|", "x"), ("\t", 1.5), (";", 1.5)])
+def test_pairs_are_prices_only_if_the_file_shows_decimal_commas(load, delimiter, other):
+    text = f"id;v;w\n1;12,34;{other}\n".replace(";", delimiter)
+    assert "which may be a list" in load(text, "--key id")
+    assert load(text, "--key id --type v=str") == [(1, "12,34", other)]
+    assert load(text, "--key id --type v=float") == [(1, 12.34, other)]
+    assert load(text.replace("12,34", "12,05"), "--key id") == [(1, 12.05, other)]
 
 
 def test_versions_for_a_float_column_of_a_table_stop_the_load(load, table):

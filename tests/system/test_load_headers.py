@@ -27,7 +27,7 @@ KEYLESS = "--line-column=line"
         ),
         ("shop;Sum, EUR\nInn;12,50\nBar;7,25\n", KEYLESS, [("Inn", 12.5), ("Bar", 7.25)]),
         ("Ann;12,50\nBob;7,25\n", "--key a --columns a,n", [("Ann", 12.5), ("Bob", 7.25)]),
-        ("1\t12,50\n2\t7,25\n", "--key a --columns a,n", [(1, 12.5), (2, 7.25)]),
+        ("1\t12,50\n2\t7,05\n", "--key a --columns a,n", [(1, 12.5), (2, 7.05)]),
         ("sep=;\n1;12,50\n", "--key a --columns a,n", [(1, 12.5)]),
         ("id;tongues\n1;en,id,fr\n2;de,it,es\n", "--key id", [(1, "en,id,fr"), (2, "de,it,es")]),
         ("Made by:,Ann\nid,city\nx,Bonn\n", "--key id", [("x", "Bonn")]),
@@ -77,6 +77,11 @@ def test_the_header_and_delimiter_are_found(load, text, options, records):
             "line 3: this looks like a second",
         ),
         ("id,n\n1,5\nsku,count\n1,3\n", "--key id", "line 3: this looks like a second"),
+        (
+            "shop,n\nInn,5\n\nclerk,age\nAnn,30\n",
+            KEYLESS + " --header-line 1",
+            "line 4: this looks like a second",
+        ),
         ("shop,n\nInn,5\n\nClerk,Age\nAnn,30\n", KEYLESS, "line 4: this looks like a second"),
         (
             "id,2023,2024\nA,5,6\nid,2025,2026\nA,7,8\n",
@@ -157,6 +162,10 @@ def test_a_title_at_the_end_of_a_block_stops_the_load_too(load, title):
         "Pending,Ann\n2026-01-02,Bob\n",
         "Ann,Withheld\nBob,bob@example.org\n",
         "Ann,1984,1990\nBob,5,6\n",
+        "Pending,Ann,Withheld\n2026-01-02,Bob,5\n2026-01-03,Ann,6\n",
+        "Pending,Unknown,Withheld\n2026-01-02,Bob,5\n",
+        "Pending,NULL,Withheld\n2026-01-02,Bob,5\n",
+        "Pending\n5\n6\n",
     ],
 )
 def test_a_first_record_with_a_word_for_a_number_is_not_lost(load, text):

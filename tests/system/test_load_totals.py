@@ -86,6 +86,20 @@ def test_skipping_totals_drops_no_record(load, text, line):
     assert f"line {line}: this looks like" in load(text, KEYLESS + " --totals skip")
 
 
+@pytest.mark.parametrize(
+    "text, line",
+    [
+        ("n,shop\n5,A\n6,B\n11,Total\n", 4),
+        ("id,n,shop\n1,5,A\n2,6,B\n,11,Grand total\n", 4),
+        ("day,n,city,shop\n2026-01-01,5,Bonn,A\n2026-01-02,6,Rome,B\n,11,,Total amount\n", 4),
+        ("n,shop\n11,Total\n5,A\n6,B\n", 2),
+    ],
+)
+def test_a_total_of_few_whole_numbers_stops_the_load_and_goes_by_its_line(load, text, line):
+    assert f"line {line}: this looks like a row of totals" in load(text, KEYLESS)
+    assert [row[-1] for row in load(text, f"{KEYLESS} --totals {line}")] == ["A", "B"]
+
+
 def test_the_lines_of_totals_are_rows_of_one_file(load):
     text = SHOPS + "Total Wine,,7\nTotal,,18.5\n"
     assert load(text, KEYLESS + " --totals 5") == [*RECORDS, ("Total Wine", "", 7.0)]

@@ -199,10 +199,11 @@ def test_a_standard_scaler_does_not_show_its_type(name, kind):
         assert abs(library_scores(trained, rows) - list(map(score, rows.tolist()))).max() < 1e-6
 
 
-def test_a_scaled_linear_model_of_16_bit_floats_is_refused():
+@pytest.mark.parametrize("last", [linear.LogisticRegression(), xgboost.XGBClassifier(**XGB)])
+def test_a_scaled_model_of_16_bit_floats_is_refused(last):
     rows, labels = sample(1, False)
     rows = rows.astype("float16")
-    trained = WITHOUT_MISSING["logistic"]().fit(rows, labels)
+    trained = pipeline.make_pipeline(scaling.StandardScaler(), last).fit(rows, labels)
     assert_needs_sample(trained)
     with pytest.raises(chunkwise.Refused, match="float16"):
         chunkwise.model(trained, rows)
@@ -288,6 +289,24 @@ def test_lightgbm_on_integers_that_32_bits_do_not_hold(low, high, step, dtype):
         assert abs(trained.predict(given) - ours).max() < 1e-6
 
 
+@pytest.mark.parametrize("low", [0, 2**25])
+@pytest.mark.parametrize("is_booster", [True, False])
+def test_lightgbm_on_an_array_of_objects(is_booster, low):
+    """As `values` gives it for a frame of floats and bools."""
+    cents = numpy.random.default_rng(0).integers(0, 100, 2000) * 2
+    frame = pandas.DataFrame(
+        {"usd": low + cents / 100, "new": cents % 4 > 0, "id": low + cents * 9}
+    )
+    rows, target = frame.values, numpy.sin(cents / 3)
+    if is_booster:
+        trained = lightgbm.train({"verbose": -1, "n_jobs": 1}, lightgbm.Dataset(rows, target))
+    else:
+        trained = lightgbm.LGBMRegressor(verbose=-1, n_jobs=1).fit(rows, target)
+    between = rows + [0.01, 0, 9]
+    ours = list(map(chunkwise.model(trained, rows[:1]), between.tolist()))
+    assert abs(trained.predict(between) - ours).max() < 1e-6
+
+
 def test_lightgbm_with_one_split_among_large_integers():
     rows = numpy.repeat([[2**25], [2**25 + 12]], 50, axis=0)
     trained = lightgbm.LGBMRegressor(**LGB).fit(rows, rows[:, 0] % 7)
@@ -339,14 +358,19 @@ KEEP_ZEROS = {
 @pytest.mark.parametrize("dtype", ["float32", "float64"])
 @pytest.mark.parametrize("scaler", KEEP_ZEROS)
 @pytest.mark.parametrize("name", matrices())
-def test_xgboost_scores_zeros_as_in_its_sample(name, scaler, dtype):
+@pytest.mark.parametrize("method", ["exact", "hist"])
+def test_xgboost_scores_zeros_as_in_its_sample(method, name, scaler, dtype):
     rows, target = matrices()[name]
     for given in sparse.csr_matrix(rows.astype(dtype)), rows.astype(dtype):
-        last = xgboost.XGBRegressor(**XGB)
+        last = xgboost.XGBRegressor(tree_method=method, **XGB)
         trained = pipeline.Pipeline([("scale", KEEP_ZEROS[scaler]()), ("last", last)])
-        assert_needs_sample(trained.fit(given, target))
-        ours = list(map(chunkwise.model(trained, given[:1]), rows.tolist()))
-        assert abs(trained.predict(given) - ours).max() < 1e-6
+        scores = [chunkwise.model(trained.fit(given, target), given[:1])]
+        if (method, name, scaler) == ("exact", "one-hot", "none") and not sparse.issparse(given):
+            scores.append(chunkwise.model(trained))  # Its zeros go with its missing values.
+        else:
+            assert_needs_sample(trained)
+        for score in scores:
+            assert abs(trained.predict(given) - list(map(score, rows.tolist()))).max() < 1e-6
 
 
 def test_a_sparse_matrix_with_names_and_types():

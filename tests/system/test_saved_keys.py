@@ -42,6 +42,7 @@ MERGING = {
     "a clock change": local_hour,
     "a clock change in a tuple": lambda n: ("a", local_hour(n)),
     "a date beside its midnight": lambda n: date(2026, 3, 2) if n == 1 else naive_hour(n),
+    "a date beside its text": lambda n: {0: date(2026, 3, 2), 1: "2026-03-02"}.get(n, str(n)),
     "naive beside UTC": lambda n: naive_hour(n // 2).replace(
         tzinfo=timezone.utc if n % 2 else None
     ),

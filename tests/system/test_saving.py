@@ -110,13 +110,35 @@ def test_a_daily_list_that_starts_empty(db, numbers):
     assert save([], mode="append", key="id") == []
     first = [{"id": 1, "day": date(2026, 1, 2), "usd": 0}]
     first += [{"id": 2, "day": date(2026, 1, 2), "usd": Decimal("1.50")}]
-    midnight = datetime(2026, 1, 2, tzinfo=UTC)
-    saved = [(1, midnight, Decimal(0)), (2, midnight, Decimal("1.50"))]
+    saved = [(1, "2026-01-02", Decimal(0)), (2, "2026-01-02", Decimal("1.50"))]
     assert repr(save(first, mode="append", key="id")) == repr(saved)
-    at = datetime(2026, 1, 2, 1, tzinfo=ZoneInfo("Europe/Berlin"))
-    assert save([{"usd": 3, "day": at, "id": 0}], mode="append") == [(0, midnight, 3), *saved]
+    later = [{"usd": 3, "day": date(1, 2, 3), "id": 0}]
+    assert save(later, mode="append") == [(0, "0001-02-03", 3), *saved]
     with pytest.raises(chunkwise.InvalidInput, match="needs a key"):
         numbers.save(returned, {"value": [1]}, to="never", mode="append")
+
+
+def test_a_date_is_midnight_among_times_and_in_a_column_of_them(db, numbers):
+    _, save = saver(db, numbers)
+    day, midnight = date(1969, 1, 2), datetime(1969, 1, 2, tzinfo=UTC)
+    at = datetime(1969, 1, 2, 1, tzinfo=ZoneInfo("Europe/Berlin"))
+    assert save({1: day, 2: at, 3: day}) == [(n, midnight) for n in (1, 2, 3)]
+    assert save({4: day}, mode="replace") == [(4, midnight)]
+
+
+def test_saved_dates_meet_loaded_ones(db, load, table):
+    times = [{"at": datetime(2026, 3, 16 + n % 2, n % 24, n // 24)} for n in range(1000)]
+    events = table({"at": "timestamp"}, "at", times)
+
+    def by_day(events):
+        counts = {}
+        for each in events:
+            counts[each.at.date()] = counts.get(each.at.date(), 0) + 1
+        return counts
+
+    events.save(by_day, to=f"{events.name}_days")
+    saved = [tuple(record.values()) for record in db.table(f"{events.name}_days").scan()]
+    assert saved == load("day,n\n16.03.2026,500\n17.03.2026,500\n", "--key day")
 
 
 def test_replacing_needs_the_right_to_write(db, shared_cluster, numbers):

@@ -20,6 +20,7 @@ class Reading:
     predict: Callable[[Any], Any]  # The library's own scores for an array of rows.
     limits: Sequence[tuple[int, float]] = ()  # Each split's feature and number.
     rounds_features: bool = False  # To 32 bits, whatever their type.
+    rounds_objects: bool = False  # Likewise, in an array of Python objects.
     weights: Sequence[float] = ()  # Of a linear model.
     has_single_weights: bool = False
     zero_matters: bool = False  # Whether a zero that a sparse matrix leaves out scores otherwise.

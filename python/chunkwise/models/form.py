@@ -3,7 +3,7 @@ another form. A model hardly ever keeps it, so it comes from a sample of those r
 
   scalers   work in the type of their rows, and multiply a sparse matrix where they divide an array
   XGBoost   takes the zeros that a sparse matrix leaves out for missing values
-  LightGBM  rounds an array of integers to 32-bit floats
+  LightGBM  rounds an array of integers to 32-bit floats, and its Booster one of objects too
 """
 
 import math
@@ -81,9 +81,8 @@ def form_of_sample(sample: Sample, scalers: list[Any], reading: Reading) -> Form
             "out; call eliminate_zeros() on the matrix before training"
         )
     rounded = [kind == "float32" for kind in sample.types]
-    if reading.integer_matters and not (scalers or sample.is_frame):
-        if sample.types[0] == "object":
-            raise InvalidInput("the sample holds Python objects; train on an array of numbers")
+    may_round = reading.rounds_objects if sample.types[0] == "object" else reading.integer_matters
+    if may_round and not (scalers or sample.is_frame):
         rounded = [kind != "float64" for kind in sample.types]
     is_done_anyway = single or (reading.rounds_features and not scalers)
     return Form(single, sparse, tuple(rounded) if any(rounded) and not is_done_anyway else ())

@@ -30,6 +30,7 @@ def read(model: Any) -> Reading:
     forest = Forest(dump["max_feature_idx"] + 1, rounds_features=False)
     forest.roots += [_add(forest, tree["tree_structure"], factor) for tree in dump["tree_info"]]
     reading = forest.reading(0.0, _LINKS.get(objective, ""), predict)
+    reading.rounds_objects = not is_estimator  # An estimator makes float64 of them first.
     reading.integer_matters = any(_moves_an_integer(limit) for _, limit in reading.limits)
     return reading
 

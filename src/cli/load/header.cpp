@@ -238,7 +238,8 @@ bool differs_from_column(const Candidate& header, size_t place, bool (*is_such)(
 
 // Where no name shows the header, it may be the first record. A record can have words for its
 // numbers, as "Ann,Absent,Excused" has, but is then like the others in what it begins with. So a
-// header must differ from the rows below in two columns, and in the first or by its lower case.
+// header must differ from the rows below in two columns, and in the first or by its lower case,
+// and have nothing that they have.
 bool may_be_a_record(const Candidate& header) {
   if (has_a_records_value(header)) return true;
   if (has_index_of_pandas(header)) return false;
@@ -248,7 +249,15 @@ bool may_be_a_record(const Candidate& header) {
   bool is_no_odd_value = false;
   for (size_t place = 0; place < header.width; ++place) {
     const std::string& field = fields[place];
-    if (is_absent(field) || says_there_is_no_value(field)) continue;
+    if (is_blank(field)) continue;
+    const auto has_it_too = [&](const SampledRow& row) {
+      return place < row.fields.size() && row.fields[place] == field &&
+             std::ranges::any_of(row.fields, is_value);
+    };
+    if (is_absent(field) || says_there_is_no_value(field) ||
+        (is_word(field) && std::ranges::any_of(header.below, has_it_too))) {
+      return true;
+    }
     const bool by_case = !header.column_is(place, is_value) && (is_in_lower_case || place == 0) &&
                          is_lower_case(field) && differs_from_column(header, place, is_lower_case);
     const bool by_kind = header.column_is(place, is_value) ||
@@ -256,7 +265,7 @@ bool may_be_a_record(const Candidate& header) {
     differences += by_case || by_kind ? 1 : 0;
     is_no_odd_value |= by_case || (by_kind && place == 0);
   }
-  return !is_no_odd_value || differences < std::min<size_t>(header.width, 2);
+  return !is_no_odd_value || differences < 2;
 }
 
 // A header that nothing marks as one must be the first row, or be set apart from its titles.

@@ -275,8 +275,7 @@ void Inference::check_lists(const SurveyedFile& file, const ColumnSurvey& column
       !has_points && (delimiter == ';' || std::ranges::any_of(file.survey.columns, shows_commas));
   // Numbers are written with as many decimals each, or with no zero at their ends.
   const bool is_even = all.list_widths.count() == 1 || !all.has_padded_list;
-  const bool has_cents = all.list_widths.count() == 1 && all.list_widths[2] && delimiter != ',';
-  if (stored_ ? !has_points || delimiter != ',' : has_cents || (has_commas && is_even)) return;
+  if (stored_ ? !has_points || delimiter != ',' : has_commas && is_even) return;
   ask_for_type(file, column, column.list, spelling.type, "which may be a list",
                "take its comma for a decimal mark");
 }

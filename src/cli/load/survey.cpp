@@ -164,10 +164,10 @@ void ColumnSurvey::add_shape(const Number& number, std::string_view text, uint64
     late_minus.add(text, line);
     has_late_amount |= !number.whole || number.group_marks > 0 || !number.currency.empty();
   }
-  if (number.whole ? number.has_plus && number.currency.empty()
-                   : text.find_first_not_of("0123456789Ee") == text.npos) {
-    tagged.add(text, line);
-  }
+  const bool is_tagged = number.whole ? number.has_plus || text.starts_with('(')
+                                      : (text.starts_with('(') && number.group_marks == 0) ||
+                                            text.find_first_not_of("0123456789Ee") == text.npos;
+  if (is_tagged && number.currency.empty()) tagged.add(text, line);
   if (!number.whole) return;
   if (number.plain.size() > kExactFloatDigits) long_whole.add(text, line);
   if (negative || !number.currency.empty() || among({&number.grouped_by, 1}, {",", "'"})) return;

@@ -52,7 +52,7 @@ struct ColumnSurvey {
   Example tenth_version;  // Such as 3.10.
   Example list;           // Such as 2,10 or 101,102,103.
   Example late_minus;     // Such as (1) or 2-.
-  Example tagged;         // Such as +44 or 3E2.
+  Example tagged;         // Such as +44, 3E2 or (1.1).
   Example null_escape;    // A field \N.
   Example backslash;      // Any with one.
   Example nested;         // A JSON array or object.

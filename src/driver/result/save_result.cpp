@@ -1,8 +1,10 @@
 // A result becomes a table in two readings: the first finds its columns and their types, and the
 // second sends its records.
+#include <absl/time/civil_time.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <chrono>
 #include <numeric>
 
 #include "base/key_hashes.h"
@@ -76,18 +78,15 @@ std::optional<ColumnType> column_type_of(Kind kind) {
   return std::nullopt;
 }
 
-// Dates and other times are stored as a write from the client stores them.
+// Times are stored as a write from the client stores them. A date waits for its column's type.
 Value storable(py::handle field) {
   Value value = scalar_to_value(field);
   if (!value.bound()) value = scalar_to_value(words::unwatched(field));
   if (value.bound() && column_type_of(value.kind())) return value;
-  if (value.kind() == Kind::kNone) return value;
+  if (value.kind() == Kind::kNone || value.kind() == Kind::kDate) return value;
   if (const py::object plain = without_stand_in(field); !plain.is(field)) return storable(plain);
   const py::object datetime = library_object("datetime.datetime");
   const py::object utc = library_object("datetime.timezone.utc");
-  if (py::type::handle_of(field).is(library_object("datetime.date"))) {
-    return scalar_to_value(datetime.attr("combine")(field, library_object("datetime.time")(), utc));
-  }
   if (!py::type::handle_of(field).is(datetime)) return value;
   return scalar_to_value(field.attr("utcoffset")().is_none()
                              ? field.attr("replace")(py::arg("tzinfo") = utc)
@@ -105,8 +104,12 @@ bool is_plain_key(py::handle key) {
   return py::len(key) > 1 && std::all_of(key.begin(), key.end(), is_stored_as_it_is);
 }
 
-// A sum that starts from 0 may never have met a float or a Decimal.
+// A sum that starts from 0 may never have met a float or a Decimal. A date is text, as from any
+// source of a load, unless it is among times.
 bool fits(ColumnType value, ColumnType column) {
+  if (value == ColumnType::kDate &&
+      (column == ColumnType::kStr || column == ColumnType::kTimestamp))
+    return true;
   return value == column || (value == ColumnType::kInt &&
                              (column == ColumnType::kFloat || column == ColumnType::kDecimal));
 }
@@ -224,7 +227,8 @@ class Saver {
       const Kind kind = storable(fields[i]).kind();
       column.nullable = column.nullable || kind == Kind::kNone;
       if (kind == Kind::kNone) continue;
-      const std::optional<ColumnType> type = column_type_of(kind);
+      const std::optional<ColumnType> type =
+          kind == Kind::kDate ? ColumnType::kDate : column_type_of(kind);
       if (!type) {
         refuse(fmt::format("column '{}' would hold {:.60}, which fits no column type", column.name,
                            text_of(py::repr(fields[i]))));
@@ -299,7 +303,9 @@ class Saver {
       // A later result may have a None where this one has none.
       const bool stays_open =
           save_as_.mode != SaveMode::kRefuse && std::ranges::count(key, name) == 0;
-      columns.push_back({name, seen.type.value_or(ColumnType::kInt), seen.nullable || stays_open});
+      const ColumnType type =
+          seen.type == ColumnType::kDate ? ColumnType::kStr : seen.type.value_or(ColumnType::kInt);
+      columns.push_back({name, type, seen.nullable || stays_open});
     }
     if (save_as_.existing) check_names(columns);
     return Schema::make(std::move(columns), key);
@@ -367,7 +373,17 @@ class Saver {
     }
   }
 
+  static void append_date(ColumnData& column, int64_t days) {
+    if (column.type == ColumnType::kTimestamp) {
+      return column.append(int64_t{std::chrono::microseconds(std::chrono::days(days)).count()});
+    }
+    const absl::CivilDay day = absl::CivilDay() + days;
+    column.append(
+        std::string_view(fmt::format("{:04}-{:02}-{:02}", day.year(), day.month(), day.day())));
+  }
+
   void append(ColumnData& column, const Value& value) const {
+    if (value.kind() == Kind::kDate) return append_date(column, value.number());
     if (column.type == ColumnType::kInt || value.kind() != Kind::kInt) {
       return column.append(value.as_field());
     }
