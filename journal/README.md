@@ -424,6 +424,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
 - [The listed differences of newer Pythons are refused](wrong-20-listed-forms-are-refused.md)
 - [A dict lost and gained keys under its iterator](wrong-70-dict-changed-under-its-iterator.md)
+- [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
 
 ## Bugs: methods and decisions
 

@@ -133,6 +133,20 @@ def write_parquet(table: Table, file: Path, columns: Sequence[str], snapshot: in
     return len(records)
 
 
+def _replace_durably(file: Path, fresh: Path) -> None:
+    with fresh.open("rb") as written:
+        if file.exists():
+            shutil.copymode(file, fresh)
+        os.fsync(written.fileno())
+    fresh.replace(file)
+    if os.access(file.parent, os.R_OK):  # One that can only be written to cannot be synced.
+        folder = os.open(file.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
+
+
 def export(
     table: Table, file: Path, columns: Sequence[str] | None, snapshot: int | None, plain: bool
 ) -> int:
@@ -145,9 +159,5 @@ def export(
             count = write_csv(table, fresh, columns, snapshot, plain)
         else:
             count = write_parquet(table, fresh, columns, snapshot)
-        with fresh.open("rb") as written:
-            os.fsync(written.fileno())
-        if file.exists():
-            shutil.copymode(file, fresh)
-        fresh.replace(file)
+        _replace_durably(file, fresh)
     return count

@@ -220,7 +220,7 @@ void report_restored(const Json& table) {
 
 void back_up(const Target& target, const fs::path& folder) {
   Json backup = target.connect()->post("/v1/backup", Json::object());
-  if (fs::create_directories(folder)) posix::sync_folder(folder / "..");
+  posix::make_folder(folder);
   const Descriptor lock = posix::open(folder, O_RDONLY | O_DIRECTORY);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw Error(ErrorCode::kInvalidInput, "another backup is writing to {}; name a new folder",

@@ -244,7 +244,7 @@ bool has_left(const fs::path& folder, const Address& address) {
 
 void start_local_cluster(const UpOptions& options) {
   ServerSettings::from(options.settings);
-  create_directories(options.folder);
+  posix::make_folder(options.folder);
   const fs::path folder = canonical(options.folder);
   const Descriptor lock = lock_folder(folder);
   const std::optional<ClusterFile> file = ClusterFile::read(folder);

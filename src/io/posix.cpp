@@ -63,6 +63,26 @@ void sync_folder(const Path& folder) {
   if (fsync(open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) fail("sync", folder);
 }
 
+// One that exists may be just as new: made by hand, or by a process that was killed here.
+void make_folder(const Path& folder) {
+  const bool is_new = std::filesystem::create_directories(folder);
+  const auto device_of = [](const Path& path) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0) fail("inspect", path);
+    return status.st_dev;
+  };
+  try {
+    const dev_t device = device_of(folder);
+    for (Path above = canonical(folder); above.has_relative_path();) {
+      above = above.parent_path();
+      if (device_of(above) != device) break;
+      if (access(above.c_str(), R_OK | W_OK) == 0) sync_folder(above);
+    }
+  } catch (const Error&) {
+    if (is_new) throw;  // A node must start on a failing disk too.
+  }
+}
+
 std::optional<Bytes> read_file(const Path& path, uint64_t offset, uint64_t size) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return std::nullopt;

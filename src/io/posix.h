@@ -22,6 +22,9 @@ bool is_at(const Descriptor& file, const Path& path);
 void require_same_folder(const Descriptor& folder, const Path& path);
 void write_at(const Descriptor& file, uint64_t offset, std::string_view bytes, const Path& path);
 void sync_folder(const Path& folder);
+// Makes it and those above it if need be, so that they survive a power cut. Use it for every folder
+// whose loss would matter. Throws filesystem_error if it cannot be made.
+void make_folder(const Path& folder);
 
 // None if there is no such file.
 std::optional<Bytes> read_file(const Path& path, uint64_t offset = 0, uint64_t size = UINT64_MAX);

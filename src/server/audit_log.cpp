@@ -113,7 +113,7 @@ class LineFile {
   }
 
   std::unique_ptr<RotatingFile> open() {
-    create_directory(path_.parent_path());
+    posix::make_folder(path_.parent_path());
     permissions(path_.parent_path(), std::filesystem::perms::owner_all);
     spdlog::file_event_handlers events;
     events.after_open = [this](const std::string& /*name*/, std::FILE* stream) {

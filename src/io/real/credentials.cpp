@@ -34,7 +34,7 @@ std::string new_secret() {
 }  // namespace
 
 bool Credentials::create(const Path& folder) {
-  std::filesystem::create_directories(folder);
+  posix::make_folder(folder);
   const bool is_new = !exists(folder / "secret");
   if (is_new) posix::replace_file(folder / "secret", new_secret() + '\n');
   if (!exists(folder / "token")) {

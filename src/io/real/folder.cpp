@@ -114,7 +114,7 @@ class Folder::FileImage : public Image {
 };
 
 Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
-  if (fs::create_directories(root_)) posix::sync_folder(root_ / "..");
+  posix::make_folder(root_);
   lock_ = posix::open(root_, O_RDONLY | O_DIRECTORY);
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw Error(ErrorCode::kInvalidInput, "another node is running in {}", root_.string());
