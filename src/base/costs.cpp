@@ -18,6 +18,18 @@ constexpr uint64_t kLeastBytes = 4 << 20;
 
 }  // namespace
 
+void CriticalPath::add_after(const CriticalPath& next) {
+  add_beside({steps + next.steps, nanoseconds + next.nanoseconds, next.piece_nanoseconds,
+              next.piece_records});
+}
+
+void CriticalPath::add_beside(const CriticalPath& other) {
+  steps = std::max(steps, other.steps);
+  nanoseconds = std::max(nanoseconds, other.nanoseconds);
+  piece_nanoseconds = std::max(piece_nanoseconds, other.piece_nanoseconds);
+  piece_records = std::max(piece_records, other.piece_records);
+}
+
 void Costs::add(const LineCost& line) {
   const auto same = std::ranges::find_if(lines, [&](const LineCost& each) {
     return each.line == line.line && each.filename == line.filename;
@@ -34,6 +46,7 @@ void Costs::add(const Costs& other) {
   records += other.records;
   python_records += other.python_records;
   nanoseconds += other.nanoseconds;
+  path.add_beside(other.path);
   for (const LineCost& line : other.lines)
     add(line);
 }

@@ -18,11 +18,27 @@ struct LineCost {
   CW_FIELDS(filename, line, python_calls, allocated_bytes)
 };
 
+// The longest chain of work in which each step waited for the one before. More nodes do not help
+// it.
+struct CriticalPath {
+  uint64_t steps = 0;
+  uint64_t nanoseconds = 0;  // Of the workers' processors.
+  // The most of any one piece, on the path or off it.
+  uint64_t piece_nanoseconds = 0;
+  uint64_t piece_records = 0;
+
+  void add_after(const CriticalPath& next);
+  void add_beside(const CriticalPath& other);
+
+  CW_FIELDS(steps, nanoseconds, piece_nanoseconds, piece_records)
+};
+
 struct Costs {
   uint64_t records = 0;         // A record that several rounds read counts in each.
   uint64_t python_records = 0;  // Those that the Python engine ran.
   uint64_t nanoseconds = 0;     // Of the workers' processors.
   std::vector<LineCost> lines;
+  CriticalPath path;  // Within one round.
 
   // It keeps a few dozen lines at most, since a worker's word is not trusted.
   void add(const Costs& other);
@@ -33,7 +49,7 @@ struct Costs {
   // The time for each record, and the lines that are. Empty if no record was read.
   std::string describe() const;
 
-  CW_FIELDS(records, python_records, nanoseconds, lines)
+  CW_FIELDS(records, python_records, nanoseconds, lines, path)
 };
 
 }  // namespace chunkwise

@@ -117,8 +117,11 @@ struct JobOutcome {
   std::string python_version;
   std::vector<PassReceipt> passes;
   std::vector<CollectionNote> collections;
+  uint64_t driver_nanoseconds = 0;  // Of its processor.
+  CriticalPath path;                // Through all that the driver waited for. The node fills it in.
 
-  CW_FIELDS(value, exception, failure, printed, python_version, passes, collections)
+  CW_FIELDS(value, exception, failure, printed, python_version, passes, collections,
+            driver_nanoseconds, path)
 };
 
 }  // namespace chunkwise

@@ -53,6 +53,7 @@ class Gathering {
     std::vector<KeyInterval> runs;
     Time sent;
     uint64_t ticket = 0;
+    CriticalPath waited_for;  // In a relay, the work that made its seed.
     bool open = true;
     bool recalled = false;
     bool overdue = false;  // Its keys are being asked for elsewhere too.
@@ -68,6 +69,7 @@ class Gathering {
   struct Baton {
     KeyInterval keys;
     std::optional<Bytes> seed;
+    CriticalPath path;
   };
 
   // Uncovered keys that no request is expected to bring, each within one run of the share.
@@ -114,7 +116,7 @@ class Gathering {
                 order_.deadline, view_.layout().version(),
                 peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
-    requests_.push_back({node, std::move(runs), env_.now(), order.ticket});
+    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, last_baton_});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -186,6 +188,7 @@ class Gathering {
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
       const bool ends = !stop && context_.ends_round(*order_.round, tile.partial);
       const Key begin = tile.partial.interval.begin;
+      tile.partial.costs.path.add_after(request.waited_for);
       std::optional<Baton> baton = take_baton(tile.partial);
       if (!ledger_.offer(std::move(tile))) continue;
       if (ends) stop = begin;
@@ -223,7 +226,7 @@ class Gathering {
     const auto next = share.seeds.lower_bound(rest.begin);
     if (next != share.seeds.end()) rest = rest.intersect({{}, next->first});
     if (rest.empty()) return std::nullopt;
-    return Baton{std::move(rest), std::exchange(result.next_seed, std::nullopt)};
+    return Baton{std::move(rest), std::exchange(result.next_seed, std::nullopt), result.costs.path};
   }
 
   void hand_on(Baton baton) {
@@ -232,6 +235,7 @@ class Gathering {
     if (baton.seed) {
       CW_PROBE("jobs.seed_handed_on");
       order_.share.seeds.emplace(begin, std::move(*baton.seed));
+      last_baton_ = baton.path;
       plan_now();
       return;
     }
@@ -381,6 +385,7 @@ class Gathering {
   std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;
   std::optional<Stop> stop_;
+  CriticalPath last_baton_;
   Time began_ = env_.now();
   std::optional<Time> plan_at_ = Time{};
   std::optional<Time> late_at_;

@@ -424,6 +424,7 @@ Task<> HolderRole::run_lanes(Work& work) {
 }
 
 Task<> HolderRole::run_lane(Work& work) {
+  uint64_t lane_nanoseconds = 0;
   while (!work.pieces.empty()) {
     PlannedPiece planned = std::move(work.pieces.back());
     work.pieces.pop_back();
@@ -437,6 +438,8 @@ Task<> HolderRole::run_lane(Work& work) {
           refuse(work.round, keys, cut_smaller_if_it_helps(work, planned, result.error())));
       continue;
     }
+    lane_nanoseconds += result->costs.nanoseconds;
+    result->costs.path = {1, lane_nanoseconds, result->costs.nanoseconds, result->records};
     work.result_bytes += result->body.size();
     work.charge.resize(work.result_bytes);
     skip_rest_if_void(work, result->body);

@@ -27,6 +27,14 @@ Json describe_costs(const Costs& costs) {
           {"text", costs.describe()}};
 }
 
+Json describe_serial_work(const JobOutcome& outcome) {
+  return {{"steps", outcome.path.steps},
+          {"path_nanoseconds", outcome.path.nanoseconds},
+          {"driver_nanoseconds", outcome.driver_nanoseconds},
+          {"largest_piece_nanoseconds", outcome.path.piece_nanoseconds},
+          {"largest_piece_records", outcome.path.piece_records}};
+}
+
 Json describe_pass(const PassReceipt& pass) {
   return {{"filename", pass.filename},
           {"line", pass.line},
@@ -164,6 +172,7 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
             {"compile", report.compile_seconds},
             {"total", report.total_seconds}}},
           {"costs", describe_costs(costs)},
+          {"serial", describe_serial_work(report.outcome)},
           {"passes", passes},
           {"collections", collections}};
 }

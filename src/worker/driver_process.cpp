@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -70,6 +71,13 @@ long peak_kibibytes() {
   return usage.ru_maxrss;
 }
 
+uint64_t processor_nanoseconds() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return absl::ToInt64Nanoseconds(absl::DurationFromTimeval(usage.ru_utime) +
+                                  absl::DurationFromTimeval(usage.ru_stime));
+}
+
 // `untouched` is the digest of a process in which no job has left a trace.
 void serve_one_job(Pipe& node, size_t untouched) {
   auto start = decode<StartJob>(node.receive_now());
@@ -80,7 +88,11 @@ void serve_one_job(Pipe& node, size_t untouched) {
   const Restarts restarts{std::move(start.lessons),
                           [&] { return digest_shared_state() != untouched; },
                           [&] { node.send_now(encode(FromDriver(UncutState{}))); }};
-  const Bytes outcome = encode(FromDriver(run_job(start.request, link, send, restarts)));
+  const Bytes outcome = [&, began = processor_nanoseconds()] {
+    JobOutcome ended = run_job(start.request, link, send, restarts);
+    ended.driver_nanoseconds = processor_nanoseconds() - began;
+    return encode(FromDriver(std::move(ended)));
+  }();
   if (outcome.size() > kLongMessageBytes) link.send({.outcome_bytes = outcome.size()});
   try {
     node.send_now(outcome);

@@ -48,10 +48,19 @@ ToDriver reply_of(Result<Reply> result) {
   return JobFailure{error.code(), error.what()};
 }
 
+// A round, a page or a shuffle is at least one step. The driver's own node gives the other replies.
+CriticalPath path_to(const ToDriver& reply) {
+  const auto* round = std::get_if<RoundResult>(&reply);
+  if (round != nullptr) return round->statistics.costs.path;
+  return {std::holds_alternative<Page>(reply) || std::holds_alternative<ScratchTable>(reply) ? 1U
+                                                                                             : 0U};
+}
+
 using Ending = std::variant<JobOutcome, StartElsewhere>;
 
 Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
   co_await driver.send(co_await encode_aside(std::move(start)));
+  CriticalPath path;
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
     ToDriver reply;
@@ -84,8 +93,10 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {
+      std::get<JobOutcome>(message).path = path;
       co_return std::get<JobOutcome>(std::move(message));
     }
+    path.add_after(path_to(reply));
     co_await driver.send(co_await encode_aside(std::exchange(reply, {})));
   }
 }

@@ -31,10 +31,14 @@ def cluster(tmp_path_factory):
         started.destroy()
 
 
-def run(cluster, function, **params):
+def receipt_of(cluster, function, **params):
     job = cluster.connect().table("hot").submit(function, params, timeout=120)
     assert repr(job.result()) == repr(function(ENTRIES, **params))
-    return job.receipt["passes"][0]
+    return job.receipt
+
+
+def run(cluster, function, **params):
+    return receipt_of(cluster, function, **params)["passes"][0]
 
 
 def crowding(entries, width):
@@ -65,6 +69,42 @@ def test_heads_work_out_where_their_pieces_float_sums_start(cluster):
     before = probe(cluster, "jobs.seed_divided")
     assert run(cluster, sums_by_remainder)["mode"] == "parallel"
     assert probe(cluster, "jobs.seed_divided") > before
+
+
+def checksum(entries):
+    x = 0
+    for e in entries:
+        x = (x * 31 + e.amount) % 1_000_003
+    return x
+
+
+def total_and_busy_work(entries, turns):
+    x = sum(e.amount for e in entries)
+    for turn in range(turns):
+        x = (x * 31 + turn) % 1_000_003
+    return x
+
+
+def test_pieces_that_run_side_by_side_are_one_step(cluster):
+    receipt = receipt_of(cluster, total_and_busy_work, turns=0)
+    serial = receipt["serial"]
+    assert serial["steps"] == 1 and 0 < serial["largest_piece_records"] < len(ENTRIES)
+    assert 0 < serial["largest_piece_nanoseconds"] <= serial["path_nanoseconds"]
+    assert serial["path_nanoseconds"] < receipt["costs"]["nanoseconds"]
+
+
+def test_hand_overs_along_a_lane_are_steps(cluster):
+    before = probe(cluster, "jobs.seed_handed_on")
+    receipt = receipt_of(cluster, checksum)
+    hand_overs = probe(cluster, "jobs.seed_handed_on") - before
+    rounds = receipt["passes"][0]["rounds"]
+    assert rounds < receipt["serial"]["steps"] <= rounds + hand_overs  # Lanes may run side by side.
+
+
+def test_the_receipt_has_the_drivers_processor_time(cluster):
+    turns = 2_000_000
+    receipt = receipt_of(cluster, total_and_busy_work, turns=turns)
+    assert receipt["serial"]["driver_nanoseconds"] > 5 * turns  # No interpreter is that quick.
 
 
 def outcome_of(run_job):
