@@ -8,6 +8,7 @@ traffic.py    clients that run the mix of jobs
 reference.py  the right answers, from plain CPython and without the store
 checking.py   the verdict on a run's answers
 alone.py      each job by itself, against CPython
+counts.py     what one job costs, in counts and processor time
 cold.py       jobs on a table that is not in memory
 report.py     the printed tables
 scorecard.py  those that set us beside the peers and the targets

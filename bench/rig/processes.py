@@ -35,11 +35,15 @@ def own_cpu_seconds(pid: int) -> float:
     return float(times.user + times.system)
 
 
+def processor_clock(pid: int) -> float:
+    """A process's own seconds, without the ticks of `own_cpu_seconds`."""
+    return time.clock_gettime(~pid << 3 | 2)
+
+
 def cpu_seconds_with_ended_children(process: psutil.Process) -> float:
     with suppress(psutil.Error, OSError):
         times = process.cpu_times()
-        own = time.clock_gettime(~process.pid << 3 | 2)  # Its processor clock, which has no ticks.
-        return float(own + times.children_user + times.children_system)
+        return float(processor_clock(process.pid) + times.children_user + times.children_system)
     return 0.0
 
 
