@@ -1,0 +1,3 @@
+"""A week of requests to a payments firm's teams. Weights and labels are model-labelled."""
+
+HELD_BACK = True
