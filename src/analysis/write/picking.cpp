@@ -14,8 +14,11 @@ namespace {
 void cut(Block& block, const Inference& inference, const IndexSet& changing) {
   for (auto step = block.begin(); step != block.end(); ++step) {
     const Behaviour& behaviour = inference.of(*step);
+    // No engine reads a field by its name, and the driver has the whole record.
+    const bool needs_driver =
+        step->op == Op::kFieldByName || (step->op == Op::kStop && !step->name.empty());
     if (!behaviour.reached || !behaviour.unsafe.empty() || !behaviour.stores.empty() ||
-        behaviour.loads.intersects(changing) || (step->op == Op::kStop && !step->name.empty())) {
+        behaviour.loads.intersects(changing) || needs_driver) {
       // What only leads up to it often reads the very list that the driver's code will change.
       while (step != block.begin() && exits_of(step[-1]).empty()) {
         --step;
