@@ -7,9 +7,7 @@ from harness import check
 
 def wide_table(width):
     names = [f"c{i}" for i in range(1, width)]
-    rows = [
-        {"id": n, **{name: (n * i) % 7 for i, name in enumerate(names)}} for n in range(40)
-    ]
+    rows = [{"id": n, **{name: (n * i) % 7 for i, name in enumerate(names)}} for n in range(40)]
     return tables.Table(dict.fromkeys(["id", *names], "int"), ["id"], rows), names
 
 
