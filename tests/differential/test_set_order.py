@@ -18,10 +18,16 @@ def test_a_set_made_by_set_algebra_keeps_its_order():
     assert check(source, tables.awkward(40)).passes
 
 
-def test_a_set_that_holds_none_has_one_order_in_every_piece():
+class NoneOfPython312:
+    def __hash__(self):
+        return 0xFCA86420
+
+
+def test_a_set_that_holds_none_has_the_order_of_python_3_12_in_every_piece():
     source = "def job(txns): return [list({None, *range(t.seq % 1 + 40)}) for t in txns]"
     orders = pickle.loads(split(source, tables.awkward(60), cuts=[20]).value)
-    assert set(orders[0]) == {None, *range(40)} and orders == [orders[0]] * 60
+    none = NoneOfPython312()
+    assert orders == [[None if each is none else each for each in {none, *range(40)}]] * 60
 
 
 def test_a_set_of_strings_has_the_order_of_hash_seed_zero():

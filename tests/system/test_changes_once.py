@@ -311,19 +311,25 @@ def test_a_save_that_gets_no_answer_does_not_claim_to_have_written_nothing(clust
 
 
 @pytest.mark.parametrize("how", ["load", "write"])
-def test_a_save_is_refused_if_its_table_changed_after_its_first_attempt(cluster, tmp_path, how):
+@pytest.mark.parametrize("reads", ["first_snapshot", "latest_snapshot", "other_table"])
+def test_a_save_is_refused_if_its_table_changed_after_its_first_attempt(
+    cluster, tmp_path, how, reads
+):
+    """Where it does not read the first snapshot, only the time of that attempt can refuse it."""
     address = cluster.nodes[0]["address"]
     with closing(FaultyLink(cluster, address)) as link, ThreadPoolExecutor(1) as pool:
         scene = Scene(cluster, link, tmp_path, False)
+        source = scene.make(scene.new, 100) if reads == "other_table" else scene.table
         link.catch(b"save_as")
-        job, snapshot = chunkwise.Source(FEE, "fee"), scene.table.write([]).snapshot
-        saving = pool.submit(
-            scene.table.save, job, to=scene.name, mode="replace", snapshot=snapshot
-        )
+        job, first = chunkwise.Source(FEE, "fee"), scene.table.write([]).snapshot
+        snapshot = first if reads == "first_snapshot" else None
+        saving = pool.submit(source.save, job, to=scene.name, mode="replace", snapshot=snapshot)
         request = link.caught()
         getattr(scene.table, how)([{"key": 2, "value": 2}])
         request.cut()
-        with pytest.raises(chunkwise.InvalidInput, match=r"record \(2\) .* was written"):
+        names_key = reads == "first_snapshot" or (reads, how) == ("latest_snapshot", "load")
+        reason = r"record \(2\) .* was written" if names_key else f"another {how}"
+        with pytest.raises(chunkwise.InvalidInput, match=reason):
             saving.result()
         assert scene.values(scene.name) == [100, 2]
 

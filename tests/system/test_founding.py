@@ -233,6 +233,7 @@ def test_node_that_gives_up_its_seeds_survives_a_reboot(nodes, tmp_path):
     nodes.kill(0)
     nodes.start(0, [1])
     nodes.assert_has_the_writes(0)
+    wait_until(lambda: list(tmp_path.glob("keys0/*-seeded-*")))
     nodes.kill(0)
     nodes.start(0, [])
     nodes.assert_has_the_writes(0)
