@@ -31,6 +31,29 @@ for bools and for scaled spans. A running total of `int32`s is now parallel.
 **What failed.** One check that looped over a tuple's items made `heappushpop` of `(t.x * rate, t.id)` take 3,100 ms in place of 70, as the best-of rewrite no longer applied. A tuple that is written out now has a check on each item.
 `x.tzinfo is y.tzinfo` in a check made its loop sequential.
 
+The wide set's 246 jobs were then run with their numbers and times made NumPy's and pandas'. That found a job's own method `union` being handed a `map`, and a dozen jobs that had become sequential.
+A loop over groups cannot leave a call of `sys.audit` to the driver, but it can leave a `raise`, so a failed check now raises. `isinstance` and `type` of a time called CPython for each record, which took a Timestamp bound to 1,900 ns a record.
+Native code now has `isinstance` for times, and that bound takes 1 ns.
+
+## Cost
+
+On 400,000 records and four cores of a busy machine, the release and the fix took turns three times. Each figure is the best of three runs, in ms, packing included.
+
+| job | release | fix |
+|---|---|---|
+| compare with a float | 64, 82, 85 | 84, 69, 86 |
+| total of products with a float | 56, 92, 65 | 72, 79, 71 |
+| total of products with an integer | 69, 78, 60 | 72, 84, 92 |
+| `in` a set of ids | 75, 84, 73 | 71, 93, 72 |
+| a dict of means | 55, 64, 82 | 70, 95, 78 |
+| a Timestamp bound | 58, 65, 67 | 77, 95, 78 |
+| count comparisons in a Counter | 67, 79, 80 | 96, 104, 91 |
+| `most_common` of 100,000 such totals | 119, 105, 119 | 241, 281, 244 |
+| `max` of their values, and by `key=c.get` | 110, 128, 107 | 273, 261, 306 |
+
+Of the 246 jobs, 200 are parallel, against 205. Five became sequential and one parallel, with the same answers. One now raises the `TypeError` of a Decimal that is compared with an `int64`.
+The five compare a Decimal product of a NumPy integer, pass a generator to `Counter.update`, or have a check in a loop that carries a set or a balance from record to record.
+
 **Given up.** Short integers of two widths in one job are all held to the narrower, since the wider was not sound. The code did not shrink: the conditions and the checks of sorts and keys are longer than what they replace.
 
 **Not covered by the generated test.** Whether a value is followed through names and containers; `test_foreign_values.py` has cases for that. An error is compared by its class, not by its text. Sorting a NumPy number with a tuple raises `TypeError` where NumPy raises `ValueError`.

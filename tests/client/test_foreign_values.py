@@ -627,6 +627,7 @@ def test_a_timestamps_fixed_zone_keeps_its_name(notebook):
     "body",
     [
         "return [repr(t.x * LIMIT) for t in rows]",
+        "return [t.id for t in rows if t.amount > COUNT * Decimal('9.5')]",
         "out = io.StringIO()\nwriter = csv.writer(out)\n"
         "for t in rows: writer.writerow([t.x * LIMIT])\nreturn out.getvalue()",
     ],

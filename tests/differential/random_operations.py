@@ -86,6 +86,7 @@ USES = [
     "v = <*>; out.append(v if v == v else 'nan')",
     "v = <*>; counts[v is None, isinstance(v, bool), isinstance(v, int), isinstance(v, str)] += 1",
     "v = <*>; counts[isinstance(v, float), isinstance(v, Decimal), isinstance(v, bytes)] += 1",
+    "v = <*>; counts[isinstance(v, date), isinstance(v, datetime), isinstance(v, timedelta)] += 1",
     "if <b>: out.append(t.id)",
     "if <b> and <b>: counts[t.g] += 1",
     "v = <#>; counts[v if v == v else 'nan'] += 1",

@@ -279,7 +279,7 @@ class Checks:
         is_scaled_oddly = op is ast.Mult and (flow.short(left) or flow.short(right))
         condition = "False" if is_scaled_oddly else listed.TIME_CHECKS.get(op, "False")
         return (
-            "if is_dated(x) or is_dated(y):\n"
+            "if isinstance(x, (date, timedelta)) or isinstance(y, (date, timedelta)):\n"
             f"    if not ({condition}): doubt()\nelse:\n{textwrap.indent(check, '    ')}"
         )
 
@@ -371,7 +371,7 @@ class Checks:
     def _order_check(self, among: list[ast.expr], is_whole: bool = True) -> str:
         check = listed.ORDERED.replace("COMPARED(", self._comparison_with(among))
         if times_equal_dates() and any(map(self._flow.time, among)):
-            check += "\nif type(x) is date: doubt()"
+            check += "\nif isinstance(x, date) and not isinstance(x, datetime): doubt()"
         check = self._call("ordered", "x", check, "x")
         whole = listed.ORDERED_WHOLE.replace("ORDERED(", check)
         return self._call("ordered", "x", whole, "x") if is_whole else check

@@ -4,8 +4,8 @@ Each comes with the condition on its operands under which both give the same, wh
 the library's. If one fails, or an operation is not here, the job gets stand-ins, which refuse what
 they are not shown to do. tests/client/test_foreign_list.py compares the list with the libraries.
 
-The conditions are the text of functions that are sent with the job. They tell times by `type`, as
-native code has `isinstance` only for the other classes.
+The conditions are the text of functions that are sent with the job. They ask `isinstance`, since
+`type` is not native.
 """
 
 import ast
@@ -86,7 +86,7 @@ TIME_CHECKS: dict[type, str] = {
 
 # Checks of one value, `x`, each with the condition under which it passes.
 _IS_FLOAT = "isinstance(x, float)"
-_NO_NUMBER = "x is None or isinstance(x, str) or type(x) is datetime or is_span(x)"
+_NO_NUMBER = "x is None or isinstance(x, (str, datetime)) or is_span(x)"
 VALUE_CHECKS = {
     # NumPy rounds an integer to compare it with a float, and takes a tuple for an array.
     "compared_with_float": f"{_IS_FLOAT} or isinstance(x, int) and {_within('x', (-2**53, 2**53))}"
@@ -103,20 +103,18 @@ VALUE_CHECKS = {
     "no_bool": "not isinstance(x, bool)",
     # A Decimal that is compared with a NumPy integer raises TypeError, also as a key.
     "key": "not (isinstance(x, Decimal) or isinstance(x, tuple) and has_decimal(x))",
-    "aware": "type(x) is not datetime or x.tzinfo is not None",
+    "aware": "not isinstance(x, datetime) or x.tzinfo is not None",
     "no_dict": "not isinstance(x, dict)",
     "no_scalar": "not isinstance(x, (int, float, str, date, timedelta))",
-    "no_span": "type(x) is not timedelta",
+    "no_span": "not isinstance(x, timedelta)",
     "shown": "isinstance(x, (str, int, float)) or not holds(x, KINDS)",
-    "shown_time": "isinstance(x, (str, int, float)) or type(x) is datetime or type(x) is date",
-    "seconds": "type(x) is not timedelta or not x.microseconds"
+    "shown_time": "isinstance(x, (str, int, float, date))",
+    "seconds": "not isinstance(x, timedelta) or not x.microseconds"
     " or x.total_seconds() == x.days * 86400 + x.seconds + x.microseconds / 1e6",
 }
 
 # For what is sorted, or an item of a tuple that is. Other objects leave the libraries out.
-ORDERED = (
-    "if isinstance(x, (int, float, Decimal, tuple, list)) or type(x) is timedelta: COMPARED(x)"
-)
+ORDERED = "if isinstance(x, (int, float, Decimal, timedelta, tuple, list)): COMPARED(x)"
 ORDERED_WHOLE = """\
 if isinstance(x, (tuple, list)) and len(x) > 1:
     for each in x: ORDERED(each)
@@ -129,12 +127,13 @@ if isinstance(x, (list, tuple, set, dict)) or isinstance(x, (frozenset, deque, M
     return x
 return map(CHECK, x) if hasattr(x, "__next__") else x"""
 ROUND = """\
-if not (ndigits is None or type(ndigits) is int): doubt()
-if type(ndigits) is not int or number != number or not isinstance(number, (int, float)):
+if not (ndigits is None or isinstance(ndigits, int)) or isinstance(ndigits, bool): doubt()
+if not (IS_PLAIN and isinstance(ndigits, int)): return round(number, ndigits)
+if number != number or not isinstance(number, (int, float)):
     return round(number, ndigits)
 if isinstance(number, int) and ndigits >= 0: return round(number, ndigits)
 if abs(ndigits) > 22 or abs(number) > 9007199254740992 or (ndigits < 0 and IS_SHORT): doubt()
-elif IS_SURE and IS_PLAIN: return numpy_round(number, ndigits)
+elif IS_SURE: return numpy_round(number, ndigits)
 elif numpy_round(number, ndigits) != round(number, ndigits): doubt()
 return round(number, ndigits)"""
 # From 3.12 on `sum` compensates for rounding up to the first of NumPy's floats, wherever it is.
@@ -185,19 +184,17 @@ def holds(x, kinds):
     if not isinstance(x, (list, tuple, set, frozenset)):
         return not (x is None or isinstance(x, (str, int, float, date, timedelta, Decimal)))
     return any([isinstance(each, kinds) or holds(each, kinds) for each in x])
-def is_dated(x):
-    return type(x) is datetime or type(x) is timedelta or type(x) is date
 def is_span(x):
-    return type(x) is timedelta and -106750 < x.days < 106750
+    return isinstance(x, timedelta) and -106750 < x.days < 106750
 def is_time(x):
-    return 1677 < x.year < 2262 if type(x) is datetime else is_span(x)
+    return 1677 < x.year < 2262 if isinstance(x, datetime) else is_span(x)
 def scales(x, y):
-    if not (is_span(x) and type(y) is int and abs(y) < 2147483648): return False
-    return abs(nanoseconds(x) * y) < 9223000000000000000
+    if not (is_span(x) and isinstance(y, int)) or isinstance(y, bool): return False
+    return abs(y) < 2147483648 and abs(nanoseconds(x) * y) < 9223000000000000000
 def keeps_the_hour(x, y, z):
-    if type(x) is not datetime: x, y = y, x
-    if type(x) is not datetime or x.tzinfo is None: return True
-    if type(y) is datetime: return x.utcoffset() == y.utcoffset() or x.tzinfo != y.tzinfo
+    if not isinstance(x, datetime): x, y = y, x
+    if not isinstance(x, datetime) or x.tzinfo is None: return True
+    if isinstance(y, datetime): return x.utcoffset() == y.utcoffset() or x.tzinfo != y.tzinfo
     if x.tzinfo == timezone.utc: return True
     real = z.astimezone(timezone.utc).astimezone(z.tzinfo)
     return x.utcoffset() == z.utcoffset() == real.utcoffset()

@@ -55,6 +55,9 @@ std::optional<Tags> tags_of_class(Ref type) {
       {"builtins.tuple", kTuples},
       {"builtins.dict", kDicts | Tag::kRecord | Tag::kSecondRecord},
       {"builtins.set", Tag::kSet},
+      {"datetime.datetime", kInstants},
+      {"datetime.date", kInstants | Tag::kDate},
+      {"datetime.timedelta", Tag::kTimedelta},
       {"decimal.Decimal", Tag::kDecimal}};
   if (type->is_spread(Tag::kTuple)) {
     Tags all;
