@@ -53,6 +53,9 @@ It had failed reads only at random, and five retries hid them. The fault `hide s
 About 30 of 380 seeds reach that state. On the old code 16 of the 380 failed, all by keeping parts or files for ever; none lost a record, so the loss itself is shown only by the directed tests.
 A load that is still open then is rightly refused as lost, which the loader now accepts if, and only if, that fault struck meanwhile.
 
+A campaign of further seeds then found a leak in about one of 700: reading a torn intake file again brought back parked chunks that had been released, and nothing asked the log about them any more.
+Parked chunks in a file that returned after a start had always leaked so. Both now go to the holder as parts do.
+
 ## Cost
 
 None on the path of a write or a read. A node lists `segments/` once more every 10 s. A start opens each file once, where it opened unnamed and unreadable ones two or three times.

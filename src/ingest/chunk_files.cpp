@@ -102,6 +102,7 @@ Task<bool> ChunkFiles::recover(uint64_t file, uint64_t size) {
     if (std::tie(known.file, known.offset) < std::tie(file, offset) ||
         (known.lost && known.file != file)) {
       known = {file, offset, header.size, header.chunk_checksum, header.expiry, false, env_.now()};
+      if (header.expiry == kLastEpoch) found_parked_.push_back(header.id);
     }
     offset += header.size;
     in_order += sizeof(Header) + header.size;
@@ -261,14 +262,6 @@ bool ChunkFiles::has_checked(ChunkId id) const {
 
 void ChunkFiles::note_commit(const ChunkRef& chunk) {
   commits_[chunk.id] = chunk.epoch;
-}
-
-std::vector<ChunkId> ChunkFiles::parked() const {
-  std::vector<ChunkId> ids;
-  for (const auto& [id, place] : places_) {
-    if (place.expiry == kLastEpoch) ids.push_back(id);
-  }
-  return ids;
 }
 
 std::map<ChunkId, Epoch> ChunkFiles::unclaimed(Time time) const {

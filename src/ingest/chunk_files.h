@@ -37,8 +37,9 @@ class ChunkFiles {
   Task<> scrub(bool all);
 
   void note_commit(const ChunkRef& chunk);
-  // Parked chunks stay, whatever the trim epoch, until they are released.
-  std::vector<ChunkId> parked() const;
+  // Parked chunks stay, whatever the trim epoch, until they are released. These are the ones that
+  // it has found in files since the last call.
+  std::vector<ChunkId> take_found_parked() { return std::exchange(found_parked_, {}); }
   // The chunks that were here before `time` and whose commit it has not heard of, with expiries.
   std::map<ChunkId, Epoch> unclaimed(Time time) const;
   void release(ChunkId id) { places_.erase(id); }
@@ -91,6 +92,7 @@ class ChunkFiles {
   std::map<ChunkId, Epoch> commits_;    // A third holder may hear of one before it has the chunk.
   std::set<uint64_t> files_;            // Those that it has made or read. It removes no other.
   std::map<uint64_t, uint64_t> found_;  // Those it has read, with the bytes that were in order.
+  std::vector<ChunkId> found_parked_;
   uint64_t newest_file_ = 0;
   uint64_t newest_size_ = 0;
   bool writing_ = false;

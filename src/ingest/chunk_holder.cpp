@@ -33,9 +33,6 @@ ChunkHolder::ChunkHolder(Env& env, ClusterView& view, LogClient& log, ChunkFiles
       settings_(settings),
       service_(env.rpc()) {
   note_found_parts();
-  for (const ChunkId id : files_.parked()) {
-    parts_[id] = found_part(/*is_committed=*/false);
-  }
   service_.serve<StoreChunk>([this, &offers](StoreChunk request) -> Task<Incarnation> {
     offers.make(request.info, request.bytes);
     co_await this->store(std::move(request.info), std::move(request.bytes));
@@ -58,6 +55,9 @@ ChunkHolder::Part ChunkHolder::found_part(bool is_committed) const {
 void ChunkHolder::note_found_parts() {
   for (const auto& [id, is_committed] : store_.take_found_parts()) {
     parts_.try_emplace(ChunkId{id}, found_part(is_committed));
+  }
+  for (const ChunkId id : files_.take_found_parked()) {
+    parts_.try_emplace(id, found_part(/*is_committed=*/false));
   }
 }
 

@@ -1,5 +1,6 @@
 // No file goes while a range lacks what it holds. Each test keeps every copy of some records out of
 // reach for long enough that all clean-up has run, and then gives them back.
+#include "ingest/chunk_calls.h"
 #include "ingest/test_cluster.h"
 #include "storage/manifest.h"
 
@@ -189,6 +190,22 @@ TEST_P(LastCopyAway, AnIntakeFileIsReadWhenItIsBack) {
   simulator.run_for(3 * settings.ingest.orphan_after);
   give_back();
   expect_whole({{1, 1}});
+}
+
+TEST_P(LastCopyAway, AParkedChunkThatIsBackGoesIfNothingNeedsIt) {
+  start(kNodes);
+  create_table();
+  const auto batch =
+      std::make_shared<const WriteBatch>(WriteBatch::make(schema, records({{1, 1}})));
+  const StoreChunk parked = pack_chunk({ChunkId{9}, ChunkKind::kParked}, {{table, batch}});
+  simulator.run_on(machine(0), machine(0).env().rpc().call(address(1), parked, 1s));
+  crash_all();
+  ASSERT_EQ(files_in(1, "intake/"), 1);
+  take_away("intake/", GetParam());
+  start_all();
+  give_back();
+  simulator.run_for(3 * settings.ingest.orphan_after);
+  EXPECT_EQ(files_in(1, "intake/"), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LastCopyAway,
