@@ -294,7 +294,6 @@ def test_such_a_node_does_not_say_that_its_cluster_is_not_serving(first_waits):
     )
 
 
-@pytest.mark.known_issue("promise-62", race=True)
 def test_a_command_leaves_such_a_node_after_an_outage_of_the_others(first_waits):
     first_waits.kill(1, 2)
     with ThreadPoolExecutor(1) as pool:

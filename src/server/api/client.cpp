@@ -134,9 +134,9 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
   co_return response;
 }
 
-Task<bool> ApiClient::node_has(std::string attempt) {
+Task<bool> ApiClient::node_has(size_t node, std::string attempt) {
   HttpConnection connection(co_await with_timeout(
-      kConnectTimeout, Stream::connect(reactor_, nodes_[current_], credentials_.tls)));
+      kConnectTimeout, Stream::connect(reactor_, nodes_[node], credentials_.tls)));
   const HttpRequest request = make_request("GET", fmt::format("/v1/snapshot?timeout={}&attempt={}",
                                                               to_seconds(kCheckInterval), attempt));
   const HttpResponse response = co_await connection.exchange(request, kConnectTimeout);
@@ -147,11 +147,12 @@ Task<bool> ApiClient::node_has(std::string attempt) {
 
 // A request may rightly take long, so only its node can tell that it is not worth waiting for.
 Task<HttpResponse> ApiClient::throw_if_in_vain(std::string label) {
+  size_t others_asked = 0;
   for (bool was_missing = false; true;) {
     const Time before = scheduler_.now();
     co_await Scheduler::Sleep(scheduler_, before + kCheckInterval);
     if (heard_at_ > before) continue;
-    Result<bool> has = co_await attempt(node_has(label));
+    Result<bool> has = co_await attempt(node_has(current_, label));
     const bool is_missing = heard_at_ <= before && has && !*has;
     // Once may be a reply that is on its way.
     const bool is_lost = std::exchange(was_missing, is_missing) && is_missing;
@@ -159,12 +160,15 @@ Task<HttpResponse> ApiClient::throw_if_in_vain(std::string label) {
       doubts_.ended_attempt = true;
       throw Error(ErrorCode::kTimeout, "a request to {}, or its reply, was lost", nodes_[current_]);
     }
-    // The last node gets all the time: some requests need no commit log.
-    if (!has && heard_at_ <= before && doubts_.nodes_left + 1 < nodes_.size()) {
-      ++doubts_.nodes_left;
-      doubts_.ended_attempt = true;
-      throw Error(ErrorCode::kTimeout, "{}: {}", nodes_[current_], has.error().what());
+    if (has || heard_at_ > before || nodes_.size() == 1) continue;
+    // The last node gets all the time unless another is well: some requests need no commit log.
+    if (doubts_.nodes_left + 1 >= nodes_.size()) {
+      const size_t other = (current_ + 1 + others_asked++ % (nodes_.size() - 1)) % nodes_.size();
+      if (!co_await attempt(node_has(other, label)) || heard_at_ > before) continue;
     }
+    ++doubts_.nodes_left;
+    doubts_.ended_attempt = true;
+    throw Error(ErrorCode::kTimeout, "{}: {}", nodes_[current_], has.error().what());
   }
 }
 

@@ -51,7 +51,7 @@ class ApiClient {
   Result<HttpResponse> try_once(const HttpRequest& request, Duration silence);
   Task<HttpResponse> exchange(const HttpRequest& request, Duration silence);
   // Throws if the node is silent, or cannot reach the commit log.
-  Task<bool> node_has(std::string attempt);
+  Task<bool> node_has(size_t node, std::string attempt);
   Task<HttpResponse> throw_if_in_vain(std::string label);
   HttpResponse persist(HttpRequest request, Duration silence, bool is_change);
   uint64_t latest_snapshot();
