@@ -106,6 +106,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A review of the design, the defaults and the docs](design-review.md)
 - [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
 - [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)
+- [300 users in every benchmark](benchmark-users.md)
+- [Counting what grows with the cluster](growth-benchmark.md)
 
 ## Bugs: lost data
 
