@@ -105,3 +105,7 @@ Every change passes `ApiCall::commit_once`, and a write needs a table, so that o
 **Tests.** `test_a_first_machine_that_is_set_up_again_acknowledges_nothing`, in four forms. `test_node_that_gives_up_its_seeds_survives_a_reboot` wrote to a founder whose seed never ran, so it now writes before the node gets that seed.
 
 **Cost.** A single node that names itself as a seed no longer takes its first table.
+I weighed sparing it, as it is warned at every start. But `--seed db1` on every machine is common, and a db1 that is set up again is that same node, so the loss would have stayed for those clusters.
+
+Three of the testers' older scripts wrote to such a node, and can no longer be set up. Their triggers stay in the tests: an old disk under a founder that is its own seed in `test_founding.py`, a load of very many parts in
+`test_many_parts.py`, and one record that is rewritten without end in the `HotKey` tests of `replica_test.cpp`. The last two scripts pass on a node without seeds.
