@@ -26,5 +26,12 @@ With the fix, 1,900 seeds of that version and 1,000 of the present one were righ
 **Cost.** A step of a dict's iterator in CPython takes about 3 ns more: 20 million steps of `list(iter(d))` took 171 to 182 ms, against 106 to 109 ms. Native code pays nothing.
 A loop that would refill a carried dict under an outer loop's iterator is now sequential even if it removes no key, since that iterator would notice the refill.
 
-**Not covered** (reasoned, not shown). A copy of a sent dict may have other spare room than in the client, and runs as plain Python on the cluster's layout.
-A dict that is emptied and then updated from an unchanged `copy()` of itself, both within one loop over it, gets its old version back. Instances that share their keys do not reset the version when an attribute goes and comes.
+## What a second reader (a model) closed
+
+| remainder | now |
+|---|---|
+| a copy of a sent dict inherits the client's layout | the change is refused in any job that was sent a dict or an object of its own classes. Following copies was dropped: `dict(d)`, `{**d}` and `d \| e` clone the keys inside CPython, and a resize loses any mark in them |
+| a dict that is emptied and refilled from its own copy got its old version back | `update`, `\|=` and `__init__` of an empty dict reset the version. Watching `clear` would miss `popitem` |
+| instances share their keys, and so the version | an instance's dict gets keys of its own when it is first gone through. A change of keys is then refused, as the client's would still share them. `ma_version_tag` was dropped, since it also moves with values |
+
+Each has a test in `test_iterators.py`. The cost is a test for emptiness in those three calls, and one rebuilding of each instance dict that is gone through; not measured.

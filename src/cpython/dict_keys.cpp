@@ -19,4 +19,8 @@ bool has_version_of_keys(PyDictObject* dict) {
   return dict->ma_keys->dk_version != 0;
 }
 
+void forget_version_of_keys(PyDictObject* dict) {
+  if (dict->ma_used > 0) dict->ma_keys->dk_version = 0;  // Empty dicts share their keys.
+}
+
 }  // namespace chunkwise

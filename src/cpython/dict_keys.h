@@ -13,4 +13,6 @@ uint32_t version_of_keys(PyDictObject* dict);
 // False if nobody has asked for the version since then.
 bool has_version_of_keys(PyDictObject* dict);
 
+void forget_version_of_keys(PyDictObject* dict);
+
 }  // namespace chunkwise

@@ -132,15 +132,26 @@ JobWorld::Call JobWorld::rebuild(const JobSource& source) {
 
 py::list JobWorld::sent_values(const py::dict& parameters) const {
   py::list values;
-  const auto add = [&](py::handle names) { values.attr("extend")(names.attr("values")()); };
+  const auto add = [&](py::handle names) {
+    for (const auto [name, value] : py::dict(py::reinterpret_borrow<py::object>(names))) {
+      const std::string text = text_of(name);  // Those of Python's own are left out.
+      if (!text.starts_with("__") || !text.ends_with("__") || PyFunction_Check(value.ptr())) {
+        values.append(value);
+      }
+    }
+  };
   add(parameters);
   if (request_.support.empty()) return values;
   for (const auto [name, module] : modules_) {
-    add(PyModule_GetDict(module.ptr()));
+    if (text_of(name) != kSupportModule) add(PyModule_GetDict(module.ptr()));
   }
   for (const py::handle value : py::tuple(values)) {
-    if (PyFunction_Check(value.ptr())) values.append(value.attr("__defaults__"));
     if (is_job_class(value)) add(value.attr("__dict__"));
+  }
+  for (const py::handle value : py::tuple(values)) {
+    if (!PyFunction_Check(value.ptr())) continue;
+    values.append(value.attr("__defaults__"));
+    if (const py::handle named = PyFunction_GET_KW_DEFAULTS(value.ptr())) add(named);
   }
   return values;
 }

@@ -191,10 +191,62 @@ def test_the_members_of_an_enums_member(notebook):
     is_refused_or_right(notebook, "dir of an enum")
 
 
-def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook):
-    notebook.run("import array")
-    notebook.run("def job(rows):\n try: return len(array.array('w'))\n except ValueError: pass")
-    is_refused_or_right(notebook, "type code w")
+@pytest.mark.parametrize(
+    "call, refusal",
+    [
+        ("array.array('w')", "array.array"),
+        ("array.array[int]", "array.array"),
+        ("uuid.uuid5(uuid.NAMESPACE_DNS, b'a')", "uuid.uuid5"),
+        ("field(doc='a')", "doc="),
+        ("typing.TypeVar('T', infer_variance=True)", "infer_variance="),
+        ("Pair(1, 2)", "several values"),
+    ],
+)
+def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook, call, refusal):
+    notebook.run("import array, uuid\nclass Pair(enum.Enum):\n    A = 1, 2")
+    notebook.run(f"def job(rows):\n try: return repr({call})[:2]\n except Exception: pass")
+    is_refused_or_right(notebook, refusal)
+
+
+def test_catching_the_errors_of_everyday_calls(notebook):
+    notebook.run("import datetime, json")
+    notebook.run(
+        "def job(rows):\n bad = 0\n for t in rows:\n"
+        "  try: json.loads(t.name[t.n % 2:]), datetime.date(year=2026, month=t.n, day=31)\n"
+        "  except (TypeError, ValueError): bad += 1\n return bad"
+    )
+    assert notebook.compare() == {"parallel"}
+
+
+ODD_TEXT = r"""
+import csv, io, re
+from urllib.parse import parse_qs
+class Note:
+    def __init__(self, text): self.text = text
+    def __str__(self): return self.text
+def line(text):
+    csv.writer(out := io.StringIO(), lineterminator="\n").writerow([Note(text), 1.5, None])
+    return out.getvalue()
+"""
+
+
+@pytest.mark.parametrize("each", ["", " for t in rows"], ids=["once", "in a pass"])
+@pytest.mark.parametrize(
+    "call, odd, refusal",
+    [
+        ("parse_qs(b'a=' + TEXT.encode(), errors='ignore')", "%FFb", "parse_qs"),
+        ("line(TEXT)", "a\rb", "line break"),
+        ("TEXT.encode('idna')", "\u023a", "idna"),
+        ("bool(re.match('(?i)' + chr(0xA7DC), TEXT))", "\u019b", "U+019B"),
+    ],
+)
+def test_text_that_this_python_treats_otherwise(notebook, call, odd, refusal, each):
+    notebook.run(ODD_TEXT)
+    notebook.module.TEXT = "tea" if "parse" in call else "Caf\u00c9"
+    notebook.run(f"def job(rows): return [{call}{each}]")
+    notebook.compare()
+    notebook.module.TEXT = odd
+    is_refused_or_right(notebook, refusal)
 
 
 @pytest.mark.parametrize("each", ["", " for t in rows"], ids=["once", "in a pass"])

@@ -61,4 +61,73 @@ def test_a_dict_that_the_client_laid_out_is_refused():
                     limits["uk"] = limits.pop(name)
     """
     run = split(source, tables.awkward(), parameters={"limits": {"gb": 1, "fr": 2}})
-    assert "remove and add keys of a dict that it was sent" in run.failure[1]
+    assert "if it was sent dicts" in run.failure[1]
+
+
+@pytest.mark.parametrize("walked", ["limits.copy()", "dict(limits)", "{**limits}"])
+def test_a_copy_of_a_dict_that_the_client_laid_out_is_refused(walked):
+    source = f"""
+        def job(txns, limits):
+            own = {walked}
+            for name in own:
+                if name == "gb":
+                    own["uk"] = own.pop(name)
+    """
+    run = split(source, tables.awkward(), parameters={"limits": {"gb": 1, "fr": 2}})
+    assert "if it was sent dicts" in run.failure[1]
+
+
+WITH_GAPS = """
+    import collections
+    class Bag:
+        pass
+    def job(txns):
+        seen, held = [], {{}}
+        for t in txns:
+            inner = held.setdefault(t.k, {kind})
+            inner[t.small] = t.seq
+            inner.pop(t.seq % 3, None)
+        for inner in held.values():
+            for key in inner:
+                seen.append(key)
+                if len(seen) % 4 == 0:
+                    kept = dict.copy(inner)
+                    inner.clear()
+                    {refill}
+        return seen
+"""
+
+
+@pytest.mark.parametrize("kind", ["{}", "collections.defaultdict(int)"])
+@pytest.mark.parametrize(
+    "refill", ["inner.update(kept)", "inner |= kept", "dict.__init__(inner, kept)"]
+)
+def test_a_dict_that_is_refilled_from_its_own_copy(kind, refill):
+    run = check(WITH_GAPS.format(kind=kind, refill=refill), tables.awkward())
+    assert "a dict that has lost and gained keys" in run.reasons
+
+
+ATTRIBUTES = """
+    class Totals:
+        def __init__(self):
+            self.a = self.b = self.c = 0
+    def job(txns):
+        totals, seen = Totals(), []
+        for t in txns:
+            totals.a += t.small
+        for name in vars(totals):
+            seen.append(name)
+            if len(seen) == 1:
+                {change}
+        return seen, vars(totals)
+"""
+
+
+def test_attributes_that_go_and_come_under_an_iterator_are_refused():
+    run = split(ATTRIBUTES.format(change="del totals.a; totals.a = 1"), tables.awkward())
+    assert "goes through an object's attributes" in run.failure[1]
+
+
+def test_attributes_may_change_their_values_under_an_iterator():
+    source = ATTRIBUTES.format(change="totals.b = 1; Totals().d = 1")
+    assert check(source, tables.awkward()).modes == {"parallel"}

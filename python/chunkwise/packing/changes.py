@@ -113,6 +113,7 @@ CHANGES = [
     # Classes.
     Change(12, "asdict of a defaultdict", "defaultdict asdict|astuple", _TYPE),
     Change(12, "Enum's `in` with a value", f"{_ENUM} <In>|<NotIn>", _TYPE),
+    Change(12, "finding an enum's member by several values", "<tuple in an enum>", _TYPE),
     Change(12, "an enum that mixes in a class", "<enum with a mixin>"),
     Change(12, "inverting a Flag", "Flag|IntFlag <Invert>"),
     Change(13, "a class inside an enum", "<class in an enum>"),
@@ -209,7 +210,6 @@ CHANGES = [
     Change(12, "that member of a path", f"pathlib {_OF_PATHS}"),
     Change(12, "the flag of b64decode", "<b64decode of 3>|<validate=>", _TYPE),
     Change(12, "csv's quoting with that option", f"writer|DictWriter {_CSV_OPTIONS}"),
-    Change(13, "the type code w of an array", "<w> array", _VALUE),
     Change(13, "array.clear", "array clear", _ATTRIBUTE),
     Change(13, "the name of re.error", f"re <name of a class> {_PATTERNS}", _TYPE),
     Change(12, "the directives of strptime", "<%Od> strptime", _VALUE),

@@ -61,7 +61,6 @@ _QUOTING_OF_TEXT = "QUOTE_MINIMAL", "QUOTE_ALL", "QUOTE_NONE"
 _STRING_MARKS = {
     "<.6_>": r"\.\d*[_,][eEfFgG%]?(}|$)",
     "<::ffff:>": "(?i):ffff:",
-    "<w>": "^w$|'w'",
     "<%:z>": r"%:z",
     r"<\B>": r"\\B",
     r"<\z>": r"\\z",
@@ -85,6 +84,7 @@ class Reach:
     words: frozenset[str]
     library: list[Global]
     guards: list[Guard]
+    defined: frozenset[str]  # The job's own functions, classes, variables and parameters.
 
 
 @dataclass(frozen=True)
@@ -153,7 +153,7 @@ def reach_of(
             guards.append(Guard(kinds, reads_text, _summary(body).words, _summary(body).calls))
         else:
             guards.append(Guard(kinds, reads_text, frozenset(words), frozenset(calls)))
-    return Reach(frozenset(words), places, guards)
+    return Reach(frozenset(words), places, guards, defined)
 
 
 @functools.lru_cache(maxsize=256)
@@ -302,6 +302,9 @@ def _marks_of_members(kind: object) -> Iterator[str]:
     """Those of a class that is sent, which need not be in its statement."""
     if isinstance(kind, enum.EnumType) and dataclasses.is_dataclass(kind) and len(kind):
         yield "<enum with a mixin>"  # The text of its members has changed.
+    if isinstance(kind, enum.EnumType):
+        values = list(kind._value2member_map_)
+        yield from ["<tuple in an enum>"] * any(isinstance(each, tuple) for each in values)
     for member in vars(kind).values() if isinstance(kind, type) else ():
         if isinstance(member, functools.partial):
             yield "<partial in a class>"
@@ -363,6 +366,7 @@ def _marks(node: ast.AST, parents: Mapping[ast.AST, ast.AST]) -> Iterator[str]:
             values = [
                 getattr(each, "value", None) for each in node.body if isinstance(each, ast.Assign)
             ]
+            yield from ["<tuple in an enum>"] * any(isinstance(each, ast.Tuple) for each in values)
             has_text = any(isinstance(getattr(each, "value", None), str) for each in values)
             counts = "auto" in map(_callee, values) and "StrEnum" not in map(_name, node.bases)
             yield from ["<auto beside a text>"] * (has_text and counts)

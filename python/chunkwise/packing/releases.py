@@ -13,6 +13,7 @@ import itertools
 import re
 import sys
 import textwrap
+import urllib.parse
 import uuid
 import zoneinfo
 from collections.abc import Callable
@@ -57,7 +58,7 @@ class _Pair(enum.Enum):
     SECOND = 2
 
 
-def _works(function: Callable[..., object], *arguments: str) -> bool:
+def _works(function: Callable[..., object], *arguments: str | bytes) -> bool:
     try:
         function(*arguments)
     except ValueError:
@@ -96,6 +97,8 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
     ),
     "base64": ("b64decode urlsafe_b64decode", _reads_padding_otherwise),
     "csv": ("writer DictWriter", _quotes_any_line_break),
+    "query": ("parse_qs parse_qsl", lambda: _works(urllib.parse.parse_qs, b"a=%FF")),
+    "idna": ("idna", lambda: "\u023a".encode("idna") != b"xn--cgj"),
     "flags": ("Flag IntFlag", lambda: vars(enum.Flag)["_boundary_"] is enum.STRICT),
     "enum dir": ("dir", lambda: "SECOND" not in dir(_Pair.FIRST)),
     "mapped text": (
@@ -128,6 +131,7 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
         differences = ", ".join(_differs("ipaddress", each) for each in _OF_ADDRESSES)
         packer.units.add_statement(packer.home, f"{SUPPORT}.dispute_addresses({differences})")
     reached = words | {place.name for place in packer.standard}
+    reached |= {"idna"} if "idna" in text.lower() else set()  # A codec is named in a string.
 
     def is_reached(name: str) -> bool:
         """A method in a value that is sent shows only in the text."""

@@ -3,6 +3,7 @@ refused by name. What has not been shown to agree is refused.
 
   agreed.py    the library names, built-ins and special attributes that agree
   changes.py   the uses of those that do not
+  catching.py  the calls whose errors a job may catch
   wording.py   the text of errors
   reach.py     what a job uses
 
@@ -24,6 +25,7 @@ from typing import Any
 
 from ..errors import Refused
 from .agreed import CLUSTER_MINOR, IS_NEWER, NEWEST_MINOR, SPECIAL, WHOLE, is_agreed
+from .catching import refuse_catching
 from .changes import CHANGES
 from .foreign_checks import Checks
 from .reach import reach_of
@@ -83,6 +85,7 @@ def refuse_differences(
     for guard in reach.guards:
         if guard.reads_text:
             refuse_reading(guard)
+        refuse_catching(guard, reach)
 
 
 def _refuse_undefined_hints(snippet: Snippet, scope: Scope) -> None:

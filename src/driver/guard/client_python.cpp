@@ -17,7 +17,9 @@
 #include "driver/guard/guards.h"
 #include "driver/guard/later_library.h"
 #include "driver/guard/new_characters.h"
+#include "frontend/classes.h"
 #include "frontend/interrupt.h"
+#include "frontend/place.h"
 #include "frontend/source/rare_features.h"
 
 namespace chunkwise {
@@ -415,6 +417,19 @@ void check_line_breaks(py::handle dialect, py::handle row) {
   }
 }
 
+// The text that the writer would make of a field, unless it treats the field apart.
+py::object as_written(py::handle dialect, py::handle field) {
+  const bool is_bare = PyNumber_Check(field.ptr()) != 0 &&
+                       library_object("csv.QUOTE_NONNUMERIC").equal(dialect.attr("quoting"));
+  if (is_bare && is_job_class(py::type::handle_of(field))) {
+    refuse("write a number of its own class with QUOTE_NONNUMERIC");
+  }
+  if (is_bare || field.is_none() || PyUnicode_Check(field.ptr())) {
+    return py::reinterpret_borrow<py::object>(field);
+  }
+  return checked(PyObject_Str(field.ptr()));
+}
+
 void watch_csv_rows() {
   const py::object type = library_object("_csv.Writer");
   const py::object method = type.attr("writerow");
@@ -424,8 +439,12 @@ void watch_csv_rows() {
     return for_python([&] {
       if (Py_TYPE(row)->tp_iter == nullptr && PySequence_Check(row) == 0)
         return checked(real(self, row));  // It has an error of its own for that.
-      const py::object fields = checked(PySequence_Fast(row, "iterable expected"));
-      check_line_breaks(py::handle(self).attr("dialect"), fields);
+      const py::object dialect = py::handle(self).attr("dialect");
+      py::list fields;
+      for (const py::handle field : py::iter(row)) {
+        fields.append(as_written(dialect, field));
+      }
+      check_line_breaks(dialect, fields);
       return checked(real(self, fields.ptr()));
     });
   };
@@ -437,6 +456,43 @@ void watch_csv_rows() {
       return py::none();
     });
   });
+}
+
+// Only the cluster's parse_qsl takes bytes for ASCII text.
+void watch_queries() {
+  static const py::handle real = library_object("urllib.parse._decode_args").release();
+  static const py::handle is_wide = matcher(py::bytes(R"((?is).*([\x80-\xff]|%[89a-f]))"));
+  static const py::handle decode =
+      py::cpp_function([](const py::tuple& given) {
+        const py::object frame = caller_of(running_frame());
+        const py::object code = checked(reinterpret_cast<PyObject*>(
+            PyFrame_GetCode(reinterpret_cast<PyFrameObject*>(frame.ptr()))));
+        const py::object query = given[0];
+        if (py::str("parse_qsl").equal(py::str(code.attr("co_name"))) &&
+            PyObject_CheckBuffer(query.ptr()) != 0 && !is_wide(query).is_none()) {
+          refuse("use parse_qs on bytes that stand for more than ASCII");
+        }
+        return real(given);
+      }).release();
+  replace(py::module_::import("urllib.parse"), "_decode_args",
+          py::reinterpret_borrow<py::object>(decode));
+}
+
+// Only the cluster's folds the case of letters that came after Unicode 3.2.
+void watch_domain_names() {
+  static const py::handle real = library_object("stringprep.map_table_b3").release();
+  static const py::handle fold =
+      py::cpp_function([](py::handle letter) {
+        py::object folded = real(letter);
+        const py::object is_new = library_object("stringprep.in_table_a1");
+        for (const py::handle each : folded.equal(letter) ? py::str() : py::str(letter + folded)) {
+          if (py::bool_(is_new(each)))
+            refuse("use idna on a capital that Unicode 3.2 does not fold");
+        }
+        return folded;
+      }).release();
+  replace(py::module_::import("stringprep"), "map_table_b3",
+          py::reinterpret_borrow<py::object>(fold));
 }
 
 void read_times_of_later_uuids() {
@@ -463,6 +519,8 @@ void follow_change(std::string_view change) {
   if (change == "fractions") watch_iso_times<true>(), watch_iso_times<false>();
   if (change == "base64") watch_base64_padding();
   if (change == "csv") watch_csv_rows();
+  if (change == "query") watch_queries();
+  if (change == "idna") watch_domain_names();
   replace(later_members(change));
 }
 

@@ -1,10 +1,12 @@
 #include "driver/guard/dict_iterators.h"
 
-#include <unordered_map>
+#include <bit>
+#include <utility>
 
 #include "cpython/convert.h"
 #include "cpython/dict_keys.h"
 #include "driver/guard/guards.h"
+#include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/place.h"
@@ -23,13 +25,12 @@ struct DictIterator {
   int64_t position;
 };
 
-std::unordered_map<PyObject*, py::object>& sent_dicts() {
-  static auto& all = *new std::unordered_map<PyObject*, py::object>;
-  return all;
-}
+// Whether any dict may be laid out otherwise than in the client, even in plain Python. A copy
+// inherits a layout, so it is not known which.
+bool layouts_may_differ = false;
 
 // False with Python's error set.
-[[gnu::cold]] bool may_go_on(PyObject* dict) {
+[[gnu::cold]] bool may_go_on() {
   py::object frame = running_frame();
   const auto raw = [&] { return reinterpret_cast<PyFrameObject*>(frame.ptr()); };
   while (frame && !is_job_frame(raw())) {
@@ -38,17 +39,28 @@ std::unordered_map<PyObject*, py::object>& sent_dicts() {
   if (!frame) return PyErr_SetString(PyExc_BaseException, kUse), false;  // In a piece.
   return static_cast<bool>(py::reinterpret_steal<py::object>(for_python([&]() -> py::object {
     note_rare_feature(kUse, PyFrame_GetLineNumber(raw()), false);
-    if (sent_dicts().contains(dict)) {
+    if (layouts_may_differ) {
       refuse_for_job(
-          "remove and add keys of a dict that it was sent, in a loop over that dict; loop over "
-          "a list of its keys");
+          "remove and add keys of a dict in a loop over that dict, if it was sent dicts or goes "
+          "through an object's attributes; loop over a list of the keys");
     }
     return py::none();
   })));
 }
 
+// Instances of a class share their keys, whose version says nothing about any one of them.
+[[gnu::cold]] void give_own_keys(PyObject* dict) {
+  layouts_may_differ = true;
+  const auto items = py::reinterpret_steal<py::object>(PyDict_Copy(dict));
+  if (!items) return;
+  PyDict_Clear(dict);
+  PyDict_Update(dict, items.ptr());
+}
+
 uint32_t version_now(const DictIterator& iterator) {
-  return iterator.dict != nullptr ? version_of_keys(iterator.dict) : 0;
+  if (iterator.dict == nullptr) return 0;
+  if (iterator.dict->ma_values != nullptr) give_own_keys(&iterator.dict->ob_base);
+  return version_of_keys(iterator.dict);
 }
 
 void note_version(DictIterator& iterator, uint64_t version) {
@@ -65,7 +77,7 @@ void watch_steps() {
     const auto then = static_cast<uint32_t>(iterator.position >> 32);
     const uint32_t now = version_now(iterator);
     if (then != now && then != 0 && now != 0 && iterator.size == iterator.dict->ma_used &&
-        !may_go_on(reinterpret_cast<PyObject*>(iterator.dict))) {
+        !may_go_on()) {
       return nullptr;
     }
     iterator.position = static_cast<int32_t>(iterator.position);
@@ -90,6 +102,43 @@ void watch_reversal() {
                        });
 }
 
+// An empty dict takes over the keys of another, with their version, which may be its own old one.
+template <class Result, class... Arguments>
+auto noting_refills(Result (*function)(PyObject*, Arguments...)) {
+  static const auto real = function;
+  return +[](PyObject* self, Arguments... arguments) {
+    const bool was_empty = PyDict_GET_SIZE(self) == 0;
+    const Result result = real(self, arguments...);
+    if (was_empty) forget_version_of_keys(reinterpret_cast<PyDictObject*>(self));
+    return result;
+  };
+}
+
+// The three have different signatures, and so each a `real` of its own.
+void watch_refills() {
+  const auto member = [](const char* name) {
+    return PyDict_GetItemString(PyDict_Type.tp_dict, name);
+  };
+  PyCFunction& update = reinterpret_cast<PyMethodDescrObject*>(member("update"))->d_method->ml_meth;
+  update = std::bit_cast<PyCFunction>(noting_refills(std::bit_cast<ternaryfunc>(update)));
+  const auto replace = [&](const char* name, auto& slot) {
+    slot = noting_refills(slot);
+    reinterpret_cast<PyWrapperDescrObject*>(member(name))->d_wrapped = std::bit_cast<void*>(slot);
+  };
+  replace("__init__", PyDict_Type.tp_init);
+  replace("__ior__", PyDict_Type.tp_as_number->nb_inplace_or);
+  const py::object heir = library_object("collections.defaultdict");
+  reinterpret_cast<PyTypeObject*>(heir.ptr())->tp_as_number->nb_inplace_or =
+      PyDict_Type.tp_as_number->nb_inplace_or;
+}
+
+// An object of the job's has one for its attributes.
+bool holds_dict(py::handle values) {
+  return holds_any(values, [](PyObject* object) {
+    return PyDict_Check(object) || is_job_class(py::type::handle_of(object));
+  });
+}
+
 }  // namespace
 
 void watch_dict_iterators() {
@@ -103,15 +152,11 @@ void watch_dict_iterators() {
   watch_reversal<&PyDictKeys_Type>();
   watch_reversal<&PyDictValues_Type>();
   watch_reversal<&PyDictItems_Type>();
+  watch_refills();
 }
 
 void note_sent_dicts(py::handle values) {
-  sent_dicts().clear();
-  if (!values) return;
-  holds_any(values, [](PyObject* object) {
-    if (PyDict_Check(object)) sent_dicts()[object] = py::reinterpret_borrow<py::object>(object);
-    return false;
-  });
+  layouts_may_differ = values && holds_dict(values);
 }
 
 }  // namespace chunkwise

@@ -11,8 +11,8 @@ namespace chunkwise {
 // Once, before any job or piece.
 void watch_dict_iterators();
 
-// The dicts that `values` holds were laid out by the client, so plain Python would not help, and
-// such a change to one is refused. Each call replaces the last.
+// The dicts that `values` holds were laid out by the client, so plain Python would not help. If
+// there are any, every such change is refused. Each call replaces the last.
 void note_sent_dicts(pybind11::handle values);
 
 }  // namespace chunkwise

@@ -23,6 +23,7 @@ struct Watch {
 };
 
 constexpr std::u32string_view kRecased = U"\u019b\u0264\u10fc\ua7f2\ua7f3\ua7f4\uab69";
+constexpr std::u32string_view kPaired = kRecased.substr(0, 2);  // They have gained capitals.
 constexpr std::u32string_view kNumerals =
     U"\u4e24\u4eac\u4fe9\u5006\u62d0\u6d1e\u7695\u79ed\u920e\u94a9";
 constexpr const char* kStr = "builtins.str";
@@ -46,14 +47,14 @@ constexpr auto kWatches = std::to_array<Watch>({
     {kStr, "isnumeric", false, kNumerals},
     {kStr, "isidentifier", false, U"\u200c\u200d\u30fb\uff65"},
     {kStr, "isprintable", true},
-    {kPattern, "match"},
-    {kPattern, "fullmatch"},
-    {kPattern, "search"},
-    {kPattern, "findall"},
-    {kPattern, "finditer"},
-    {kPattern, "split"},
-    {kPattern, "sub"},
-    {kPattern, "subn"},
+    {kPattern, "match", false, kPaired},
+    {kPattern, "fullmatch", false, kPaired},
+    {kPattern, "search", false, kPaired},
+    {kPattern, "findall", false, kPaired},
+    {kPattern, "finditer", false, kPaired},
+    {kPattern, "split", false, kPaired},
+    {kPattern, "sub", false, kPaired},
+    {kPattern, "subn", false, kPaired},
     {kData, "normalize"},
     {kData, "is_normalized"},
     {kData, "combining"},
