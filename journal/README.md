@@ -428,6 +428,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A dict lost and gained keys under its iterator](wrong-70-dict-changed-under-its-iterator.md)
 - [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
 - [A loop over many columns got `Internal`](hang-70-a-field-by-name-in-a-picking-loop.md)
+- [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
 
 ## Bugs: methods and decisions
 

@@ -19,10 +19,19 @@
     if (archive.format() > 1) archive(__VA_ARGS__); \
   }
 
+// The same for one that has grown in format 3. Format 2 has the members in both parentheses.
+#define CW_REGROWN_FIELDS(first, second, ...)       \
+  template <class Archive>                          \
+  void serialize(Archive& archive) {                \
+    archive first;                                  \
+    if (archive.format() > 1) archive second;       \
+    if (archive.format() > 2) archive(__VA_ARGS__); \
+  }
+
 namespace chunkwise {
 
 // Of the commit log's saved state and commands; see docs/formats.md.
-inline constexpr uint32_t kFieldsFormat = 2;
+inline constexpr uint32_t kFieldsFormat = 3;
 
 using Bytes = std::string;
 

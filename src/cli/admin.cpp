@@ -55,6 +55,10 @@ void print_status(const Target& target, bool as_json) {
              status["serving"] == true ? "serving" : "not serving", text_of(status["epoch"]));
   print_log(status["log"]);
   print_copies(status);
+  for (const Json& range : status["ranges_lost"]) {
+    fmt::print("Lost, with no copy in reach: {}. See `chunkwise give-up-ranges`.\n",
+               text_of(range));
+  }
   for (const Json& range : status["ranges_without_majority"]) {
     fmt::print("No majority: {}.\n", text_of(range));
   }

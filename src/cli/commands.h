@@ -82,6 +82,9 @@ struct TableOptions {
   std::string keep;
   std::string unit;
   uint32_t oldest_year = 0;
+  bool accept_loss = false;
+  bool discard_older = false;
+  std::vector<Address> gone;
 };
 
 void list_tables(const Target& target, bool as_json);
@@ -89,6 +92,7 @@ void describe_table(const Target& target, const std::string& name, bool as_json)
 void drop_table(const Target& target, const std::string& name);
 void add_column(const Target& target, const TableOptions& options);
 void set_retention(const Target& target, const TableOptions& options);
+void give_up_ranges(const Target& target, const TableOptions& options);
 
 // jobs.cpp
 struct ListOptions {

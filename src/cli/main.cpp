@@ -246,6 +246,19 @@ class CommandLine {
     retention.add_option("--unit", table_.unit, "For an int column: s, ms, us or ns since 1970");
     retention.add_option("--oldest-year", table_.oldest_year,
                          "If an int's times go back over 9 years");
+    CLI::App& give_up =
+        add_table_command("give-up-ranges", "List or empty a table's ranges that have no copy left",
+                          [this] { give_up_ranges(target_, table_); });
+    CLI::Option* accept =
+        give_up.add_flag("--accept-loss", table_.accept_loss, "Empty them. This cannot be undone");
+    give_up.add_option("--gone", table_.gone, "HOST:PORT of nodes whose disks will never return")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->needs(accept);
+    give_up
+        .add_flag("--discard-older", table_.discard_older,
+                  "Also those that have lost only later writes")
+        ->needs(accept);
   }
 
   CLI::App& add_user_command(CLI::App* parent, const std::string& name, const std::string& help,

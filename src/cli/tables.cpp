@@ -26,14 +26,26 @@ Duration parse_age(const std::string& text) {
 }
 
 // However late the request arrives, it is for the table that has the name now.
-void change_table(const Target& target, std::string method, const std::string& name,
+Json change_table(const Target& target, std::string method, const std::string& name,
                   std::string_view action, const Json& body = nullptr) {
   const std::unique_ptr<ApiClient> client = target.connect();
   Result<Json> table = capture([&] { return client->get(table_path(name)); });
   // The change itself says which right it needs.
   const bool is_denied = !table && table.error().code() == ErrorCode::kDenied;
-  client->change(std::move(method), is_denied ? table_path(name, action) : path_of(*table, action),
-                 body);
+  return client->change(std::move(method),
+                        is_denied ? table_path(name, action) : path_of(*table, action), body);
+}
+
+void print_lost(const Json& ranges) {
+  for (const Json& range : ranges) {
+    for (const Json& keys : range["keys"]) {
+      fmt::print("No copy in reach of the keys {}, in range {}.\n", text_of(keys),
+                 text_of(range["range"]));
+    }
+    for (const Json& note : range["notes"]) {
+      fmt::print("  {}.\n", text_of(note));
+    }
+  }
 }
 
 }  // namespace
@@ -92,6 +104,30 @@ void set_retention(const Target& target, const TableOptions& options) {
   change_table(target, "POST", options.name, "retention", rule);
   fmt::print("{} drops records when {} is over {} old\n", options.name, options.column,
              options.keep);
+}
+
+void give_up_ranges(const Target& target, const TableOptions& options) {
+  const std::string& name = options.name;
+  if (!options.accept_loss) {
+    const Json lost = target.connect()->get(table_path(name, "lost-ranges"))["lost"];
+    if (lost.empty()) return fmt::print("Every range of {} has a copy.\n", name);
+    print_lost(lost);
+    return fmt::print("Nothing was changed. --accept-loss empties them, for good.\n");
+  }
+  const Json answer = change_table(
+      target, "POST", name, "give-up-ranges",
+      {{"accept_loss", true}, {"gone", options.gone}, {"discard_older", options.discard_older}});
+  for (const Json& keys : answer["emptied"]) {
+    fmt::print("Emptied the keys of {} {}, at snapshot {}.\n", name, text_of(keys),
+               text_of(answer["snapshot"]));
+  }
+  print_lost(answer["lost"]);
+  if (!answer["lost"].empty()) {
+    throw Error(ErrorCode::kUnavailable, "ranges of {} that were left as they are: {}", name,
+                answer["lost"].size());
+  }
+  if (answer["emptied"].empty())
+    fmt::print("Every range of {} has a copy. Nothing was changed.\n", name);
 }
 
 }  // namespace chunkwise

@@ -85,16 +85,45 @@ bool ClusterView::is_spared(const NodeInfo& node) const {
          (layout_.cells().at(node.cell).size() >= kLargeCell && is_relay(node.id));
 }
 
-Task<> ClusterView::require_majority(TableId table, KeySet keys, Time deadline) {
-  while (true) {
-    const auto& lacking = ranges_without_majority();
-    auto needed = std::ranges::find_if(lacking, [&](const Range* range) {
-      return range->table == table && keys.overlaps(range->keys);
-    });
-    if (needed == lacking.end()) co_return;
-    if (env_.now() >= deadline) throw no_majority_error(**needed);
+std::optional<Error> ClusterView::obstacle(
+    TableId table, absl::FunctionRef<bool(const KeyInterval&)> is_needed) const {
+  for (const Range* range : lost_ranges()) {
+    if (range->table == table && is_needed(range->keys)) return lost_error(*range);
+  }
+  for (const Range* range : ranges_without_majority()) {
+    if (range->table == table && is_needed(range->keys)) return no_majority_error(*range);
+  }
+  return std::nullopt;
+}
+
+Task<> ClusterView::require_available(TableId table, KeyInterval keys, Time deadline) {
+  const auto is_needed = [&](const KeyInterval& other) { return keys.overlaps(other); };
+  while (const std::optional<Error> error = obstacle(table, is_needed)) {
+    if (env_.now() >= deadline) throw Error(*error);
     co_await env_.sleep_until(std::min(deadline, env_.now() + 100ms));
   }
+}
+
+const std::vector<const Range*>& ClusterView::lost_ranges() const {
+  if (lost_) return *lost_;
+  lost_.emplace();
+  for (const auto& [id, version] : reported_lost_) {
+    const Range* range = layout_.range(id);
+    if (range != nullptr && range->version <= version) lost_->push_back(range);
+  }
+  return *lost_;
+}
+
+Error ClusterView::lost_error(const Range& range) const {
+  CW_PROBE("cluster.range_lost");
+  const std::vector<Address> down = suspects_of(range);
+  return {ErrorCode::kUnavailable,
+          "{} is lost: no node in reach has a whole copy{}{}. Bring back a node or a disk that has "
+          "one. Or, to go on without its records, see `chunkwise give-up-ranges {}`",
+          layout_.describe(range),
+          down.empty() ? "" : ", and there is no word from ",
+          fmt::join(down, " and "),
+          layout_.table(range.table)->name};
 }
 
 const std::vector<const Range*>& ClusterView::ranges_without_majority() const {
@@ -115,16 +144,27 @@ std::vector<const Range*> ClusterView::ranges_without_majority(const std::set<No
   return ranges;
 }
 
-Error ClusterView::no_majority_error(const Range& range) const {
-  CW_PROBE("cluster.no_majority");
+std::vector<Address> ClusterView::suspects_of(const Range& range) const {
   std::vector<Address> down;
   for (NodeId node : range.nodes()) {
     if (is_suspect(node)) down.push_back(address_of(node));
   }
+  return down;
+}
+
+Error ClusterView::no_majority_error(const Range& range) const {
+  CW_PROBE("cluster.no_majority");
+  const std::vector<Address> down = suspects_of(range);
   return {ErrorCode::kUnavailable,
           "{} has no reachable majority of its {} copies: no word from {}. Bring those nodes back, "
-          "or add nodes so that it can be repaired",
-          layout_.describe(range), range.holders.size(), fmt::join(down, " and ")};
+          "or {}",
+          layout_.describe(range),
+          range.holders.size(),
+          fmt::join(down, " and "),
+          down.size() < range.holders.size()
+              ? "add nodes so that it can be repaired"
+              : fmt::format("if they are gone for good, see `chunkwise give-up-ranges {}`",
+                            layout_.table(range.table)->name)};
 }
 
 void ClusterView::reset(const LayoutChange& whole, const Horizon& horizon) {
@@ -153,12 +193,14 @@ void ClusterView::set_health(Health health) {
   health_time_ = env_.now();
   failing_ = std::move(health.failing);
   slowest_cell_ = health.slowest_cell;
-  if (health.suspects == suspects_) return;
+  if (health.suspects == suspects_ && health.lost == reported_lost_) return;
+  reported_lost_ = std::move(health.lost);
   suspects_ = std::move(health.suspects);
   forget_derived();
 }
 
 void ClusterView::forget_derived() {
+  lost_.reset();
   without_majority_.reset();
   dead_cells_.reset();
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <functional>
 #include <memory>
@@ -16,14 +17,19 @@ namespace chunkwise {
 // Its relays have little to do, and can afford to answer every node after every round.
 inline constexpr size_t kSmallCell = 8;
 
+// Ranges of which no node in reach has a copy, though one that should has answered. Each is given
+// with its version, since the word does not hold for a later one.
+using LostRanges = std::map<RangeId, Epoch>;
+
 // The leader's word on the cluster, which relays pass on.
 struct Health {
   std::set<NodeId> suspects;
   Epoch epoch;               // That the log had reached.
   std::set<NodeId> failing;  // Their disks are full, hung or broken.
   CellId slowest_cell;       // The last whose deliveries held writes back.
+  LostRanges lost;
 
-  CW_FIELDS(suspects, epoch, failing, slowest_cell)
+  CW_FIELDS(suspects, epoch, failing, slowest_cell, lost)
 };
 
 class ClusterView {
@@ -80,14 +86,20 @@ class ClusterView {
   // preferred for whatever any node can do.
   bool is_spared(const NodeInfo& node) const;
 
-  // Returns once every range of `keys` has a majority of holders that seem to be up. The cost
-  // follows the number of suspects. At `deadline` it throws kUnavailable, naming the range.
-  Task<> require_majority(TableId table, KeySet keys, Time deadline);
-  // The ranges that lack one now; nearly always none.
+  // Names a range of the table that `is_needed`, and is lost or has no majority, if there is one.
+  // The cost follows the number of such ranges.
+  std::optional<Error> obstacle(TableId table,
+                                absl::FunctionRef<bool(const KeyInterval&)> is_needed) const;
+  // Returns once `keys` have no obstacle, or throws it at `deadline`.
+  Task<> require_available(TableId table, KeyInterval keys, Time deadline);
+  // The leader's word, and the present ranges for which it holds. Nearly always none.
+  const LostRanges& reported_lost() const { return reported_lost_; }
+  const std::vector<const Range*>& lost_ranges() const;
+  Error lost_error(const Range& range) const;
+  // The ranges without a majority of holders that seem to be up; nearly always none.
   const std::vector<const Range*>& ranges_without_majority() const;
   // Those that would if just these nodes were down.
   std::vector<const Range*> ranges_without_majority(const std::set<NodeId>& down) const;
-  Error no_majority_error(const Range& range) const;
 
   // For those who feed the view. Anything older than what it has is ignored.
   void reset(const LayoutChange& whole, const Horizon& horizon);
@@ -95,6 +107,8 @@ class ClusterView {
   void set_health(Health health);
 
  private:
+  std::vector<Address> suspects_of(const Range& range) const;
+  Error no_majority_error(const Range& range) const;
   void forget_derived();
   void finish(const Horizon& horizon);
   void announce(const LayoutChange* change);
@@ -113,7 +127,9 @@ class ClusterView {
   std::set<NodeId> suspects_;
   std::set<NodeId> failing_;
   CellId slowest_cell_;
+  LostRanges reported_lost_;
   Time health_time_;
+  mutable std::optional<std::vector<const Range*>> lost_;
   mutable std::optional<std::set<CellId>> dead_cells_;
   mutable std::optional<std::vector<const Range*>> without_majority_;
   std::vector<std::weak_ptr<Listener>> listeners_;

@@ -204,6 +204,28 @@ struct BatchInfo {
 // The nodes that have synced a chunk. One that has restarted since may have lost it.
 using Witnesses = std::map<NodeId, Incarnation>;
 
+// Empties keys that have no copy left, of all that was written through this epoch. Other nodes take
+// the place of the holders that are `gone`. Refused if a range has changed, or if a witness has
+// restarted, since it may have done so on a disk with a copy.
+struct GiveUpRanges {
+  static constexpr std::string_view kName = "GiveUpRanges";
+  struct Loss {
+    RangeId range;
+    Epoch version;
+    KeySet keys;  // Nearly always all of the range's.
+
+    CW_FIELDS(range, version, keys)
+  };
+
+  TableId table;
+  std::vector<Loss> losses;
+  Witnesses witnesses;  // All the nodes that should have had a copy.
+  std::set<NodeId> gone;
+  std::vector<NodeId> avoid;  // They seem to be down.
+
+  CW_FIELDS(table, losses, witnesses, gone, avoid)
+};
+
 struct CommitChunk {
   static constexpr std::string_view kName = "CommitChunk.2";
   ChunkInfo chunk;
@@ -434,7 +456,7 @@ using Command =
                  MergeRanges, MoveRange, CommitChunk, StagePage, CommitLoad, AbandonLoad,
                  RehomeChunks, DisownChunks, Trim, RenewLease, AdvanceRetention, CommitNextLoad,
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
-                 FinishCheckedLoad, UnlessHeld>;
+                 FinishCheckedLoad, UnlessHeld, GiveUpRanges>;
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.

@@ -19,9 +19,10 @@ struct Horizon {
   uint64_t untrimmed_bytes = 0;
   uint64_t parked_bytes = 0;
   uint64_t batches = 0;  // Ever committed.
-  Epoch last_new_column;
+  // Of a new column or an emptying. A node must know of it before its replicas pass it.
+  Epoch last_table_change;
 
-  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes, batches, last_new_column)
+  CW_FIELDS(epoch, trim, retention, untrimmed_bytes, parked_bytes, batches, last_table_change)
 };
 
 // All that happened after some epoch, through horizon.epoch, in order.

@@ -84,7 +84,8 @@ Heartbeats::Answer Heartbeats::on_heartbeat(NodeReport report) {
   if (failed_reports_ > kFailedReportsTolerated) {
     throw Error(ErrorCode::kUnavailable, "{} cannot reach the log's leader", env_.address());
   }
-  return {{view_.suspects(), leaders_epoch_, view_.failing_disks(), view_.slowest_cell()},
+  return {{view_.suspects(), leaders_epoch_, view_.failing_disks(), view_.slowest_cell(),
+           view_.reported_lost()},
           heard.known};
 }
 

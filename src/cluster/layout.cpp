@@ -1,6 +1,7 @@
 #include "cluster/layout.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/probe.h"
@@ -118,15 +119,33 @@ std::vector<const Range*> Layout::ranges_on(NodeId node) const {
   return found;
 }
 
+void Layout::require_not_emptied(TableId table, const KeyInterval& keys, Epoch snapshot) const {
+  for (const Emptying& emptying : emptyings_ | std::views::reverse) {
+    if (emptying.epoch <= snapshot) return;
+    if (emptying.table != table) continue;
+    for (const KeyInterval& lost : emptying.keys.intervals()) {
+      if (!lost.overlaps(keys)) continue;
+      throw Error(ErrorCode::kSnapshotExpired,
+                  "snapshot {} of {} cannot be read: its keys {} were lost, and have been given "
+                  "up. Use snapshot {} or a newer one",
+                  snapshot, tables_.at(table).name, describe(table, lost), emptying.epoch);
+    }
+  }
+}
+
 CellId Layout::cell_of(const Range& range) const {
   return nodes_.at(range.holders.front().node).cell;
 }
 
 std::string Layout::describe(const Range& range) const {
-  const TableInfo& owner = tables_.at(range.table);
-  const KeyInterval& keys = range.keys;
+  return fmt::format("range {} of {}, {}", range.id, tables_.at(range.table).name,
+                     describe(range.table, range.keys));
+}
+
+std::string Layout::describe(TableId table, const KeyInterval& keys) const {
+  const TableInfo& owner = tables_.at(table);
   return fmt::format(
-      "range {} of {}, from {} to {}", range.id, owner.name,
+      "from {} to {}",
       keys.begin.bytes.empty() ? "the start" : chunkwise::describe(owner.schema, keys.begin),
       keys.end ? chunkwise::describe(owner.schema, *keys.end) : "the end");
 }
@@ -155,7 +174,9 @@ void Layout::apply(const LayoutChange& change) {
   for (const Range& range : change.ranges) {
     add_range(range);
   }
+  emptyings_.insert(emptyings_.end(), change.emptyings.begin(), change.emptyings.end());
   for (TableId id : change.removed_tables) {
+    std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
     tables_.erase(id);
     starts_.erase(id);
     cut_bytes_.erase(id);
@@ -177,7 +198,8 @@ LayoutChange Layout::as_change() const {
           .nodes = values_of(nodes_),
           .tables = values_of(tables_),
           .ranges = values_of(ranges_),
-          .users = users_.as_change()};
+          .users = users_.as_change(),
+          .emptyings = emptyings_};
 }
 
 void Layout::put_node(const NodeInfo& node) {

@@ -104,6 +104,17 @@ struct TableInfo {
                   created, draft, retention_time, creator)
 };
 
+// Keys that had no copy left, and that an operator gave up. They have no records at `epoch`. No
+// replica of them may pass that epoch, and no earlier snapshot of them may be read. It is kept for
+// as long as the table, since an old disk may turn up at any time.
+struct Emptying {
+  Epoch epoch;
+  TableId table;
+  KeySet keys;
+
+  CW_FIELDS(epoch, table, keys)
+};
+
 // What one epoch did to the layout. Its parts apply in this order.
 struct LayoutChange {
   Epoch epoch;
@@ -114,16 +125,17 @@ struct LayoutChange {
   std::vector<TableId> removed_tables;
   std::vector<NodeId> removed_nodes;
   UsersChange users;
-  std::string creator;  // A user, who gets every right on `tables`.
+  std::string creator;              // A user, who gets every right on `tables`.
+  std::vector<Emptying> emptyings;  // New.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
            !users.version;
   }
 
-  CW_GROWN_FIELDS((epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes,
-                   users),
-                  creator)
+  CW_REGROWN_FIELDS((epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes,
+                     users),
+                    (creator), emptyings)
 };
 
 class Layout {
@@ -165,10 +177,16 @@ class Layout {
   const absl::btree_set<RangeId>& ids_on(NodeId node) const;
   size_t count_on(NodeId node) const { return ids_on(node).size(); }
   const std::set<RangeId>& parked() const { return parked_; }
+  // By rising epoch; nearly always none.
+  const std::vector<Emptying>& emptyings() const { return emptyings_; }
+  // Throws kSnapshotExpired if some of the keys have been emptied since the snapshot.
+  void require_not_emptied(TableId table, const KeyInterval& keys, Epoch snapshot) const;
   // That of its first holder. Its holders are normally all in one cell.
   CellId cell_of(const Range& range) const;
   // For people: "range 7 of txns, from (17) to (52)".
   std::string describe(const Range& range) const;
+  // Likewise: "from (17) to (52)".
+  std::string describe(TableId table, const KeyInterval& keys) const;
 
   const Users& users() const { return users_; }
 
@@ -187,6 +205,7 @@ class Layout {
   std::map<NodeId, NodeInfo> nodes_;
   std::map<TableId, TableInfo> tables_;
   std::map<RangeId, Range> ranges_;
+  std::vector<Emptying> emptyings_;
   Users users_;
   // Indexes of the above.
   std::map<Address, NodeId> addresses_;

@@ -345,4 +345,38 @@ LayoutChange LayoutRules::operator()(const MoveRange& move) const {
   return {.removed_ranges = {range.id}, .ranges = {range}};
 }
 
+LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
+  require_table(layout, give_up.table);
+  if (!still_vouch(layout, give_up.witnesses)) {
+    throw Error(ErrorCode::kStale, "a node has restarted since it was asked for a copy");
+  }
+  std::vector<NodeId> avoid = give_up.avoid;
+  avoid.insert(avoid.end(), give_up.gone.begin(), give_up.gone.end());
+  const auto spares = spread_ranges(layout, give_up.losses.size(), avoid, layout.ranges().size());
+  LayoutChange change;
+  std::vector<KeyInterval> emptied;
+  for (const GiveUpRanges::Loss& loss : give_up.losses) {
+    Range range = layout.require_range(loss.range, loss.version);
+    std::ranges::copy(loss.keys.intersect(range.keys).intervals(), std::back_inserter(emptied));
+    const size_t before = range.holders.size();
+    std::erase_if(range.holders,
+                  [&](const Holder& holder) { return give_up.gone.contains(holder.node); });
+    for (const NodeId node : spares[change.ranges.size()]) {
+      if (range.holders.size() < before && range.holder(node) == nullptr &&
+          !give_up.gone.contains(node)) {
+        range.holders.push_back({node, epoch, epoch.previous()});
+      }
+    }
+    if (range.holders.size() < std::min(before, fewest_holders(layout))) {
+      throw Error(ErrorCode::kInvalidInput, "too few nodes are left to hold {}; add some first",
+                  layout.describe(range));
+    }
+    range.version = epoch;
+    change.removed_ranges.push_back(range.id);
+    change.ranges.push_back(std::move(range));
+  }
+  change.emptyings.push_back({epoch, give_up.table, KeySet(std::move(emptied))});
+  return change;
+}
+
 }  // namespace chunkwise

@@ -39,6 +39,7 @@ struct LayoutRules {
   LayoutChange operator()(const SplitRange& split) const;
   LayoutChange operator()(const MergeRanges& merge) const;
   LayoutChange operator()(const MoveRange& move) const;
+  LayoutChange operator()(const GiveUpRanges& give_up) const;
 };
 
 // Throws kStale unless the layout has the node in this incarnation.

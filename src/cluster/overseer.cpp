@@ -105,7 +105,7 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
-  return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell()},
+  return {{suspects_, state_.horizon().epoch, failing_, credit_->slowest_cell(), lost_},
           std::move(versions)};
 }
 

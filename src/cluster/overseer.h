@@ -17,6 +17,9 @@ class Overseer {
            const ClusterSettings& settings);
 
   const Census& census() const { return census_; }
+  // What it tells the nodes as the leader.
+  const LostRanges& lost() const { return lost_; }
+  void set_lost(LostRanges lost) { lost_ = std::move(lost); }
 
  private:
   struct Sample {
@@ -48,6 +51,7 @@ class Overseer {
   Census census_;
   std::set<NodeId> suspects_;
   std::set<NodeId> failing_;
+  LostRanges lost_;
   std::optional<CreditBank> credit_;
   WaitList reported_;
   // It passes only while this node sees the log work, since no lease can be renewed otherwise.

@@ -1,4 +1,4 @@
-// What the balancer asks of a node's replica host.
+// What the log's leader asks of a node's replica host.
 #pragma once
 
 #include <string_view>
@@ -19,6 +19,40 @@ struct PrepareReplica {
   Epoch version;
 
   CW_FIELDS(range, version)
+};
+
+// What a node cannot serve of a range that it should hold.
+struct Shortfall {
+  // A replica that waits for a chunk of `epoch`, which no holder has supplied.
+  struct Stop {
+    KeyInterval keys;
+    Epoch epoch;
+    bool has_records = false;
+
+    CW_FIELDS(keys, epoch, has_records)
+  };
+
+  KeySet missing;
+  std::vector<Stop> stops;
+  bool has_remains = false;  // Damaged, unreadable or outdated files, that may be of those keys.
+
+  CW_FIELDS(missing, stops, has_remains)
+};
+
+// A range is left out of the reply unless the node is sure that it lacks something.
+struct AskShortfalls {
+  static constexpr std::string_view kMethod = "cluster.ask_shortfalls";
+  struct Reply {
+    Incarnation incarnation;
+    std::map<RangeId, Shortfall> ranges;
+
+    CW_FIELDS(incarnation, ranges)
+  };
+
+  std::vector<RangeId> ranges;
+  Epoch layout_version;
+
+  CW_FIELDS(ranges, layout_version)
 };
 
 // Keys that cut a holder's range into about equal parts; fewer, or none, if it has few records.

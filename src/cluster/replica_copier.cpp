@@ -72,6 +72,10 @@ ReplicaCopier::ReplicaCopier(Env& env, ClusterView& view, LogClient& log, Replic
       co_await seal(range->table, range->keys);
     co_return suggest_cuts(request);
   });
+  service_.serve<AskShortfalls>([this](AskShortfalls ask) -> Task<AskShortfalls::Reply> {
+    co_await with_timeout(kReadTimeout, view_.reach(ask.layout_version));
+    co_return AskShortfalls::Reply{view_.incarnation(), host_.shortfalls(ask.ranges)};
+  });
   service_.serve<OpenCopy>([this](OpenCopy request) -> Task<OpenCopy::Reply> {
     co_await seal(request.table, request.keys);
     co_return on_open(request);

@@ -1,6 +1,8 @@
 // Following the layout: which replicas to split, merge, create, drop and use.
 #include "cluster/replica_host.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -270,6 +272,7 @@ bool ReplicaHost::wants(const Range& range) const {
 // Picks the replicas that will serve the range, and adds the others to `spare`.
 void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates,
                          std::vector<ReplicaPtr>& spare) {
+  drop_emptied(range, candidates);
   std::ranges::sort(candidates, std::greater(), &Replica::complete);
   const Epoch oldest = range.oldest_replica(view_.trim());
   for (ReplicaPtr& replica : candidates) {
@@ -281,19 +284,10 @@ void ReplicaHost::settle(const Range& range, std::vector<ReplicaPtr> candidates,
     }
   }
 
-  const KeySet gaps = missing(range.table, range.keys);
-  const TableInfo& table = *view_.layout().table(range.table);
-  const bool is_holder = range.holder(view_.self()) != nullptr;
-  // An empty replica would do for a move too, but it would pin the trim epoch at the first write.
-  if (!gaps.empty() && table.first_write && (table.first_write <= oldest || !is_holder)) {
-    if (is_holder) incomplete_.insert(range.id);
+  if (!missing(range.table, range.keys).empty()) create_empty(range);
+  if (!missing(range.table, range.keys).empty()) {
+    if (range.holder(view_.self()) != nullptr) incomplete_.insert(range.id);
     return;
-  }
-  // Every write to the table is still in the intake chunks, so no peer is needed.
-  const Epoch empty_through =
-      table.first_write ? Epoch{table.first_write.value - 1} : view_.epoch();
-  for (const KeyInterval& gap : gaps.intervals()) {
-    use(store_.create({table.id, range.id, table.schema, gap}, empty_through), range);
   }
   merge_neighbours(range);
 }
@@ -316,6 +310,51 @@ void ReplicaHost::drop_if_replaced(const ReplicaPtr& spare) {
   CW_PROBE("cluster.replica_replaced");
   if (spare->damaged()) damage_found_.notify();
   store_.drop(spare);
+}
+
+// Cuts out what they have from before an emptying. The rest of a replica may be the last copy.
+void ReplicaHost::drop_emptied(const Range& range, std::vector<ReplicaPtr>& replicas) {
+  for (const Emptying& emptying : view_.layout().emptyings()) {
+    if (emptying.table != range.table) continue;
+    const KeySet emptied = emptying.keys.intersect(range.keys);
+    for (const KeyInterval& keys : emptied.intervals()) {
+      for (ReplicaPtr& replica : std::exchange(replicas, {})) {
+        if (replica->complete() >= emptying.epoch || replica->damaged() ||
+            !replica->keys().overlaps(keys)) {
+          replicas.push_back(std::move(replica));
+          continue;
+        }
+        CW_PROBE("cluster.emptied_replica_dropped");
+        if (replica->keys().begin < keys.begin) {
+          std::tie(replicas.emplace_back(), replica) =
+              store_.split(replica, keys.begin, range.id, range.id);
+        }
+        if (keys.end && replica->keys().contains(*keys.end)) {
+          std::tie(replica, replicas.emplace_back()) =
+              store_.split(replica, *keys.end, range.id, range.id);
+        }
+        store_.drop(replica);
+      }
+    }
+  }
+}
+
+// No peer is needed for missing keys if every write since they last had no records is still in the
+// intake chunks. That would do for a move too, but it would pin the trim epoch.
+void ReplicaHost::create_empty(const Range& range) {
+  const TableInfo& table = *view_.layout().table(range.table);
+  if (table.first_write && range.holder(view_.self()) == nullptr) return;
+  const auto create = [&](const KeySet& keys, Epoch empty_through) {
+    if (table.first_write && empty_through < range.oldest_replica(view_.trim())) return;
+    const KeySet gaps = keys.intersect(missing(range.table, range.keys));
+    for (const KeyInterval& gap : gaps.intervals()) {
+      use(store_.create({table.id, range.id, table.schema, gap}, empty_through), range);
+    }
+  };
+  for (const Emptying& emptying : view_.layout().emptyings() | std::views::reverse) {
+    if (emptying.table == table.id) create(emptying.keys, emptying.epoch);
+  }
+  create(KeySet::all(), table.first_write ? table.first_write.previous() : view_.epoch());
 }
 
 void ReplicaHost::merge_neighbours(const Range& range) {

@@ -4,8 +4,8 @@
 // take several turns of the event loop, and meanwhile their old replicas serve.
 //
 // Invariants: the replicas in use are sound, disjoint and able to catch up; a replica of keys that
-// the node should hold is dropped only once others have all that it had synced. For the node's
-// thread only.
+// the node should hold is dropped only once others have all that it had synced, or the keys have
+// been emptied since. For the node's thread only.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -13,6 +13,7 @@
 
 #include "cluster/census.h"
 #include "cluster/cluster_view.h"
+#include "cluster/replica_calls.h"
 #include "cluster/settings.h"
 #include "cluster/table_keys.h"
 #include "storage/replica_store.h"
@@ -27,7 +28,8 @@ class ReplicaHost {
     Epoch complete;
   };
 
-  // A write that a delivery only names. Replicas that overlap it stop just short of its epoch.
+  // An emptying, or a write that a delivery only names. Replicas that overlap it stop just short of
+  // its epoch.
   struct Gap {
     Epoch epoch;
     TableId table;
@@ -50,6 +52,8 @@ class ReplicaHost {
   KeySet missing(TableId table, const KeyInterval& keys) const;
   // Ranges of this node that need a copy from a peer.
   const std::set<RangeId>& incomplete() const { return incomplete_; }
+  // See AskShortfalls.
+  std::map<RangeId, Shortfall> shortfalls(std::span<const RangeId> ranges) const;
 
   // The replicas of this node's ranges that have reached the view's epoch, and those that have not
   // and that `include` accepts. One that is below the trim epoch comes alone.
@@ -123,6 +127,8 @@ class ReplicaHost {
   void settle(const Range& range, std::vector<ReplicaPtr> candidates,
               std::vector<ReplicaPtr>& spare);
   void drop_if_replaced(const ReplicaPtr& spare);
+  void drop_emptied(const Range& range, std::vector<ReplicaPtr>& replicas);
+  void create_empty(const Range& range);
   void merge_neighbours(const Range& range);
   void use(ReplicaPtr replica, const Range& range);
   void put_in_use(Held held);

@@ -204,6 +204,34 @@ std::vector<ReplicaPtr> ReplicaHost::blocked() const {
   return replicas;
 }
 
+std::map<RangeId, Shortfall> ReplicaHost::shortfalls(std::span<const RangeId> ranges) const {
+  std::map<RangeId, Shortfall> found;
+  TableKeys::Intervals stored;
+  for (const ReplicaPtr& replica : store_.replicas()) {
+    stored[replica->label().table].push_back(replica->keys());
+  }
+  const TableKeys on_disk(std::move(stored));
+  for (const RangeId id : ranges) {
+    const Range* range = view_.layout().range(id);
+    // Until a range is settled, the disk may have a copy that is not yet in use.
+    if (range == nullptr || unsettled_.contains(id)) continue;
+    Shortfall shortfall;
+    if (incomplete_.contains(id)) {
+      shortfall.missing = missing(range->table, range->keys);
+      shortfall.has_remains =
+          store_.has_remnants() || !on_disk.of(range->table).intersect(shortfall.missing).empty();
+    }
+    for (const ReplicaPtr& replica : replicas_in(range->table, range->keys)) {
+      const Epoch next = replica->complete().next();
+      if (unavailable_.contains(next)) {
+        shortfall.stops.push_back({replica->keys(), next, replica->records() > 0});
+      }
+    }
+    if (!shortfall.missing.empty() || !shortfall.stops.empty()) found[id] = std::move(shortfall);
+  }
+  return found;
+}
+
 Epoch ReplicaHost::synced(const Range& range, Epoch if_missing) const {
   if (!missing(range.table, range.keys).empty()) return if_missing;
   Epoch synced = kLastEpoch;

@@ -6,12 +6,6 @@
 #include "base/probe.h"
 
 namespace chunkwise {
-namespace {
-
-// Format 3 has the fields of format 2, and then the holds.
-constexpr uint32_t kStateFormat = 3;
-
-}  // namespace
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention) {
   return {ErrorCode::kSnapshotExpired,
@@ -53,7 +47,7 @@ Bytes ClusterState::query(std::string_view question) const {
 Bytes ClusterState::save() const {
   Bytes saved;
   Encoder encoder(saved);
-  encoder(kStateFormat, layout_.as_change(), writes_, holds_);
+  encoder(kFieldsFormat, layout_.as_change(), writes_, holds_);
   return saved;
 }
 
@@ -61,12 +55,12 @@ void ClusterState::restore(Stamp stamp, std::string_view saved) {
   Decoder decoder(saved);
   uint32_t format = 0;
   decoder(format);
-  if (format == 0 || format > kStateFormat) {
+  if (format == 0 || format > kFieldsFormat) {
     throw Error(ErrorCode::kInternal,
                 "the commit log's state has format {}, and this build reads up to {}; upgrade it",
-                format, kStateFormat);
+                format, kFieldsFormat);
   }
-  decoder.set_format(std::min(format, kFieldsFormat));
+  decoder.set_format(format);
   LayoutChange whole;
   writes_ = {};
   holds_ = {};
@@ -146,13 +140,21 @@ void ClusterState::run(const RemoveNode& remove, CommandResult& /*result*/) {
 
 void ClusterState::run(const AddColumn& add, CommandResult& /*result*/) {
   change_layout(rules()(add));
-  writes_.horizon.last_new_column = epoch();
+  writes_.horizon.last_table_change = epoch();
 }
 
 void ClusterState::run(const ExpireRecords& expire, CommandResult& /*result*/) {
   change_layout(rules()(expire));
   holds_.end_all_of(expire.table);
   writes_.last_write = epoch();
+}
+
+void ClusterState::run(const GiveUpRanges& give_up, CommandResult& /*result*/) {
+  change_layout(rules()(give_up));
+  CW_PROBE("cluster.ranges_given_up");
+  holds_.end_all_of(give_up.table);
+  note_write(give_up.table, /*is_load=*/false);
+  writes_.horizon.last_table_change = epoch();
 }
 
 void ClusterState::run(const DisownChunks& disown, CommandResult& /*result*/) {
@@ -390,7 +392,7 @@ std::optional<Epoch> ClusterState::answer(const AskBatch& ask) const {
 }
 
 Epoch ClusterState::answer(const AskNewestSchema& /*ask*/) const {
-  Epoch newest = horizon().last_new_column;
+  Epoch newest = horizon().last_table_change;
   for (const auto& [id, table] : layout_.tables()) {
     newest = std::max(newest, table.created);
   }
@@ -423,6 +425,12 @@ AskLoadParts::Answer ClusterState::answer(const AskLoadParts& ask) const {
   for (const CommittedChunk& part : load->second.pages | std::views::values | std::views::join) {
     staged.described_bytes += part.info.described_bytes();
     staged.parts[part.info.holders].push_back(part.info.id);
+    if (ask.lost.empty()) continue;
+    for (const auto& [table, bounds] : part.info.bounds) {
+      for (const Range* range : layout_.ranges_in(table, bounds)) {
+        if (ask.lost.contains(range->id)) staged.touched = range->id;
+      }
+    }
   }
   return staged;
 }

@@ -42,10 +42,12 @@ struct AskLoadParts {
   struct Answer {
     uint64_t described_bytes = 0;  // What they would add to the feed.
     PartsByHolders parts;
-    CW_FIELDS(described_bytes, parts)
+    RangeId touched;  // One of `lost` that has keys of a part, if any.
+    CW_FIELDS(described_bytes, parts, touched)
   };
   LoadId load;
-  CW_FIELDS(load)
+  std::set<RangeId> lost;
+  CW_FIELDS(load, lost)
 };
 
 // Whether a change has been made. The answer may be a refusal, as for MakeChange.
@@ -133,6 +135,7 @@ class ClusterState final : public StateMachine {
   void run(const RemoveNode& remove, CommandResult& result);
   void run(const AddColumn& add, CommandResult& result);
   void run(const ExpireRecords& expire, CommandResult& result);
+  void run(const GiveUpRanges& give_up, CommandResult& result);
   void run(const DisownChunks& disown, CommandResult& result);
   void run(const CommitChunk& commit, CommandResult& result, bool is_patient = false);
   void run(const StagePage& stage, CommandResult& result);

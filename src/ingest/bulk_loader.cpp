@@ -69,7 +69,7 @@ Task<std::vector<StoredChunk>> BulkLoader::store_page(TableInfo table, Page page
 Task<StoredChunk> BulkLoader::store_part(TableInfo table, Page page, Range range, Semaphore& slots,
                                          Time deadline) {
   const Semaphore::Permit slot = co_await slots.acquire();
-  co_await view_.require_majority(table.id, KeySet(range.keys), deadline);
+  co_await view_.require_available(table.id, range.keys, deadline);
   const SegmentOptions options{.block_records = settings_.block_records};
   StoreChunk part = co_await offload_if_large(
       env_, page->byte_size(),
@@ -131,10 +131,13 @@ Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, Clien
 
 // The leader's ChunkKeeper makes the copies that this waits for.
 Task<Witnesses> BulkLoader::secure(LoadId load, Time deadline) {
-  const Bytes question = encode(Question(AskLoadParts{load}));
   for (Backoff backoff(50ms, 1s); true;) {
+    AskLoadParts ask{load};
+    std::ranges::transform(view_.lost_ranges(), std::inserter(ask.lost, ask.lost.end()),
+                           &Range::id);
+    const Bytes question = encode(Question(std::move(ask)));
     const LogReply reply = co_await log_.query(question, deadline);
-    auto [described_bytes, parts] = decode<AskLoadParts::Answer>(reply.bytes);
+    auto [described_bytes, parts, lost] = decode<AskLoadParts::Answer>(reply.bytes);
     if (parts.empty()) co_return Witnesses{};
     if (described_bytes > kMaxDescribedBytes) {
       throw Error(ErrorCode::kLimitExceeded,
@@ -142,6 +145,10 @@ Task<Witnesses> BulkLoader::secure(LoadId load, Time deadline) {
                   "nothing; sort its records by key, or split it into several loads");
     }
     co_await client_.reach(reply.stamp.epoch, deadline);
+    if (const Range* range = view_.layout().range(lost)) {
+      co_await view_.require_available(range->table, range->keys, deadline);
+      continue;
+    }
     PartCheck check = co_await check_parts(env_, view_, parts, deadline);
     if (check.verdict == PartCheck::Verdict::kSafe) co_return std::move(check.witnesses);
     // Holders also drop parts that have committed, or may have passed them on.

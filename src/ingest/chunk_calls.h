@@ -136,7 +136,7 @@ struct KeepChunks {
   CW_FIELDS(chunks)
 };
 
-// The node fetches nothing.
+// For parts of loads, or any other chunks. The node fetches nothing.
 struct FindParts {
   static constexpr std::string_view kMethod = "ingest.find_parts";
   static constexpr bool kCancellable = true;

@@ -210,7 +210,9 @@ Task<HeldChunks> ChunkHolder::keep(KeepChunks request) {
 Task<HeldChunks> ChunkHolder::find_parts(FindParts request) {
   HeldChunks held{view_.incarnation(), losses()};
   for (const ChunkId id : request.parts) {
-    if (!sound_parts_.contains(id) && !co_await has_part(id)) held.missing.insert(id);
+    if (!sound_parts_.contains(id) && !co_await has_part(id) && !co_await files_.has(id)) {
+      held.missing.insert(id);
+    }
   }
   co_return held;
 }

@@ -152,11 +152,8 @@ Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
 }
 
 std::optional<Error> Intake::obstacle(const TableBatch& batch) const {
-  for (const Range* range : view_.ranges_without_majority()) {
-    if (range->table == batch.table && batch.batch->overlaps(range->keys)) {
-      return view_.no_majority_error(*range);
-    }
-  }
+  const auto is_written = [&](const KeyInterval& keys) { return batch.batch->overlaps(keys); };
+  if (std::optional<Error> error = view_.obstacle(batch.table, is_written)) return error;
   const uint64_t limit = cluster_settings_.untrimmed_limit(view_.layout().nodes().size());
   if (view_.horizon().parked_bytes > limit) {
     for (const RangeId id : view_.layout().parked()) {

@@ -10,6 +10,7 @@
 #include "ingest/copy_counter.h"
 #include "ingest/disk_share.h"
 #include "ingest/disk_watch.h"
+#include "ingest/loss_finder.h"
 #include "ingest/subscriber.h"
 #include "ingest/trimmer.h"
 
@@ -100,6 +101,7 @@ struct StoreNode::Parts {
   Admission admission;
   ChunkKeeper keeper{env, member, state, overseer.census(), client, settings.cluster};
   CopyCounter counter{env, member, state, overseer.census(), keeper};
+  LossFinder losses{env, member, state, view, overseer, settings.cluster};
   Fetcher fetcher{env, view, log, members, route, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
   Intake intake{env, {view, log, client, members, health}, settings.cluster, settings.ingest};

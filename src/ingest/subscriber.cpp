@@ -246,9 +246,9 @@ Task<Epoch> Subscriber::catch_up(Position position, Epoch through, bool fetch_pa
   Feed feed = co_await node_.fetcher.read_feed(position.complete, through, 0ms, position.keys);
   const Delivery delivery = co_await node_.fetcher.gather(std::move(feed), position.keys);
   if (fetch_parts) co_await obtain_parts(delivery);
-  // These epochs come without the layout's changes, and their records may have new columns.
-  const Epoch columns_known = std::min(delivery.horizon.last_new_column, delivery.horizon.epoch);
-  co_await node_.view.reach(columns_known);
+  // These epochs come without the layout's changes, such as a new column or an emptying.
+  const Epoch must_know = std::min(delivery.horizon.last_table_change, delivery.horizon.epoch);
+  co_await node_.view.reach(must_know);
   node_.host.follow_view();
   CW_PROBE("ingest.caught_up_from_intake");
   ++direct_deliveries_;
@@ -282,7 +282,18 @@ void Subscriber::apply(const Position& position, const Delivery& delivery) {
       }
     }
   }
+  const auto stop_at = [&](const std::vector<Emptying>& emptyings) {
+    for (const Emptying& emptying : emptyings) {
+      if (emptying.epoch <= position.complete || emptying.epoch > delivery.horizon.epoch) continue;
+      for (const KeyInterval& keys : emptying.keys.intervals()) {
+        gaps.push_back({emptying.epoch, emptying.table, keys});
+      }
+      std::ranges::sort(gaps, {}, &ReplicaHost::Gap::epoch);
+    }
+  };
+  stop_at(node_.view.layout().emptyings());
   for (const LayoutChange& change : delivery.changes) {
+    stop_at(change.emptyings);
     for (const TableInfo& table : change.tables) {
       node_.host.widen(table);
     }
@@ -353,6 +364,7 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
   if (snapshot < node_.view.retention()) {
     throw snapshot_expired_error(snapshot, node_.view.retention());
   }
+  node_.view.layout().require_not_emptied(table, keys, snapshot);
   const TableInfo* info = node_.view.layout().table(table);
   const std::vector<ReplicaPtr> replicas = node_.host.replicas_in(table, keys);
   const bool is_in_one = replicas.size() == 1 && replicas[0]->keys().contains(keys);

@@ -82,6 +82,8 @@ Task<> ConflictCheck::check_to_latest() {
   latest.snapshot = co_await store.snapshots().latest(latest.deadline);
   co_await store.client().reach(latest.snapshot.epoch, latest.deadline);
   latest.table = co_await store.client().find_table(latest.table.id, latest.deadline);
+  // An emptying leaves no trace of the changes before it.
+  store.view().layout().require_not_emptied(latest.table.id, keys_.value(), after);
   checked_.table = latest.table;
   latest.changed_after = after;
   // The first check may find many keys. Later ones find few, and should be quick.

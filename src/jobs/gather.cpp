@@ -275,8 +275,10 @@ class Gathering {
     if (refusal.code == ErrorCode::kUnreachable && ++lost_workers_ >= kMostLostWorkers) {
       throw Error(ErrorCode::kLimitExceeded, "{}", refusal.cause);
     }
-    if (refusal.code == ErrorCode::kSnapshotExpired && order_.round->snapshot < view_.retention()) {
-      throw snapshot_expired_error(order_.round->snapshot, view_.retention());
+    if (refusal.code == ErrorCode::kSnapshotExpired) {
+      const Epoch snapshot = order_.round->snapshot;
+      if (snapshot < view_.retention()) throw snapshot_expired_error(snapshot, view_.retention());
+      view_.layout().require_not_emptied(order_.round->table, refusal.keys, snapshot);
     }
     if (route_.obstacle != nullptr) note_obstacle(refusal, env_.now() - request.sent);
     last_refusal_ = std::move(refusal);

@@ -62,8 +62,10 @@ std::string describe_timeout(const ReadPoint& point) {
                      to_seconds(point.waited));
 }
 
-Error timeout_error(const ReadPoint& point, const jobs::Reader& reader, const Costs& costs) {
+Error timeout_error(const ReadPoint& point, const jobs::Reader& reader,
+                    const jobs::ResultTaker& result, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
+  if (std::optional<Error> obstacle = result.obstacle()) return *obstacle;
   if (const std::string& cause = reader.shortage(); !cause.empty()) {
     return {
         ErrorCode::kLimitExceeded,
@@ -286,8 +288,9 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
     report.outcome = std::move(**outcome);
   } else {
     report.sampled_costs = reader.costs_so_far();
-    report.outcome.failure = failure_of(
-        outcome.ok() ? timeout_error(point, reader, report.sampled_costs) : outcome.error());
+    report.outcome.failure =
+        failure_of(outcome.ok() ? timeout_error(point, reader, result, report.sampled_costs)
+                                : outcome.error());
   }
   co_await result.settle(report.outcome);
   if (auto& failure = report.outcome.failure; failure && is_over_a_limit(failure->code)) {

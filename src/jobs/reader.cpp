@@ -238,11 +238,8 @@ Task<Page> Reader::read_page(PageRequest request) {
 
 std::optional<Error> Reader::obstacle() const {
   const ClusterView& view = context_.view;
-  for (const Range* range : view.ranges_without_majority()) {
-    if (range->table == reading_table_ && reading_.overlaps(range->keys)) {
-      return view.no_majority_error(*range);
-    }
-  }
+  const auto is_read = [&](const KeyInterval& keys) { return reading_.overlaps(keys); };
+  if (std::optional<Error> error = view.obstacle(reading_table_, is_read)) return error;
   const bool recent = obstacle_ && context_.env.now() < obstacle_->gone;
   if (!recent || view.layout().table(reading_table_) == nullptr) return std::nullopt;
   const Duration lasting = std::min(kLastingObstacle, (point_.deadline - point_.started) / 4);

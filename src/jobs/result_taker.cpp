@@ -175,6 +175,11 @@ Task<> ResultTaker::stage_page(RecordBatch records, bool deletes) {
   co_await await_stages(kPagesInFlight - 1);
 }
 
+std::optional<Error> ResultTaker::obstacle() const {
+  if (!load_) return std::nullopt;
+  return context_.view.obstacle(table_, [](const KeyInterval&) { return true; });
+}
+
 Task<> ResultTaker::await_stages(size_t most_left) {
   while (stages_.pending() > most_left) {
     (co_await stages_.next()).result.take();

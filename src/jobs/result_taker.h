@@ -30,6 +30,8 @@ class ResultTaker {
   // Makes `outcome` true of all attempts so far: a failure then means that none will ever save
   // anything, unless it is kOutcomeUnknown.
   Task<> settle(JobOutcome& outcome);
+  // At a timeout: the range that a save which has begun to write may have been waiting for.
+  std::optional<Error> obstacle() const;
 
  private:
   void clean_up(Command command);

@@ -134,6 +134,7 @@ Task<Json> read_vitals(ApiContext& context) {
                  {"disk_failing", view.failing_disks().count(view.self())},
                  {"ranges", view.layout().count_on(view.self())},
                  {"ranges_without_majority", view.ranges_without_majority(down).size()},
+                 {"ranges_lost", view.lost_ranges().size()},
                  {"jobs_running", context.book.count(JobState::kRunning)},
                  {"jobs_queued", context.book.count(JobState::kQueued)},
                  {"disk_free_bytes", space.ok() ? space->free_bytes : 0},

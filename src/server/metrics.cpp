@@ -90,7 +90,7 @@ void Metrics::count_written(uint64_t records) {
 std::string Metrics::render_alerts(const Json& vitals) {
   std::vector<prometheus::MetricFamily> families;
   for (const char* name : {"joined", "log_leader", "nodes", "nodes_down", "ranges_without_majority",
-                           "disk_failing", "disks_failing"}) {
+                           "ranges_lost", "disk_failing", "disks_failing"}) {
     families.push_back(family_of(name, vitals.at(name).get<double>()));
   }
   return prometheus::TextSerializer().Serialize(families);

@@ -88,16 +88,27 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
            HoldKeys{LoadId{8}, kTable, {Key{"a"}, Key{"m"}}},
            FinishCheckedLoad{{{LoadId{8}, 1}, kTable}, {Epoch{5}, Epoch{6}}},
            UnlessHeld{FinishLoad{{LoadId{8}, 1}, kTable}},
+           GiveUpRanges{kTable,
+                        {{RangeId{5}, Epoch{6}, KeySet(KeyInterval{Key{"a"}})}},
+                        {{NodeId{1}, Incarnation{11}}},
+                        {NodeId{2}},
+                        {NodeId{3}}},
            MakeChange{{attempt, "ann", kTable, Right::kWrite, 9}, "DropTable"}}) {
     names.insert(name_of(decode_command(stored(name_of(newer), encode_command(newer)))));
   }
   EXPECT_EQ(names.size(), std::variant_size_v<Command>);
   ClusterState restored;
-  restored.restore({state.horizon().epoch}, stored("state, format 3", state.save()));
-  EXPECT_EQ(restored.save(), state.save());
   restored.restore({state.horizon().epoch},
                    absl::HexStringToBytes(std::string(kStored.at("state, format 2"))));
   EXPECT_EQ(restored.save(), state.save());
+
+  const Range& range = state.layout().ranges().begin()->second;
+  const Bytes give_up =
+      encode_command(GiveUpRanges{kTable, {{range.id, range.version, KeySet(range.keys)}}});
+  state.apply({state.horizon().epoch.next()}, {&give_up, 1});
+  restored.restore({state.horizon().epoch}, stored("state, format 3", state.save()));
+  EXPECT_EQ(restored.save(), state.save());
+  EXPECT_EQ(restored.layout().emptyings().size(), 1U);
 }
 
 TEST(Formats, RetentionOfFormat1KeepsItsMeaning) {

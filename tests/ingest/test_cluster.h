@@ -13,6 +13,8 @@ using Pairs = std::map<int64_t, int64_t>;
 
 class TestCluster : public testing::Test {
  protected:
+  explicit TestCluster(uint64_t seed = 1) : simulator(seed) {}
+
   static Address address(size_t index) { return fmt::format("n{}", index); }
 
   // The log's one member is node 0, which the tests leave alone.
@@ -124,7 +126,7 @@ class TestCluster : public testing::Test {
   const Schema schema = Schema::make({{"key"}, {"value"}}, {"key"});
   TableId table;
   uint64_t sequence = 0;
-  Simulator simulator{1};
+  Simulator simulator;
 };
 
 }  // namespace chunkwise

@@ -8,7 +8,7 @@ ROOT = Path(__file__).parents[2]
 # Each release adds its line. None is ever changed.
 RELEASED = {2: "29be8d39cf23f4d1", 3: "e89db2cbfc564da9"}
 
-FIELDS = re.compile(r"\bCW_(?:GROWN_)?FIELDS\(((?:[^()]|\([^()]*\))*)\)")
+FIELDS = re.compile(r"\bCW_(?:(?:RE)?GROWN_)?FIELDS\(((?:[^()]|\([^()]*\))*)\)")
 NAMES = re.compile(r"\bk(?:Method|Name) =[^;]*;|\busing (?:Reply|Answer) =[^;]*;")
 TYPES = re.compile(r"\benum class (\w+)[^{;]*\{[^}]*\}|\busing (\w+) =[^;]*;")
 

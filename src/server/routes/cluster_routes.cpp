@@ -46,13 +46,13 @@ Json describe_log(const std::vector<LogStatus>& members) {
   return log;
 }
 
-Task<> add_ranges_without_majority(const ApiCall& call, const std::set<NodeId>& down,
-                                   Listing& listing) {
+Task<> add_ranges(const ApiCall& call, const char* name, const std::vector<const Range*>& ranges,
+                  Listing& listing) {
   const ClusterView& view = call.context.store.view();
   std::vector<RangeId> ids;
-  std::ranges::transform(view.ranges_without_majority(down), std::back_inserter(ids), &Range::id);
+  std::ranges::transform(ranges, std::back_inserter(ids), &Range::id);
   std::ranges::sort(ids);
-  co_await listing.add("ranges_without_majority", std::move(ids), [&](RangeId id) {
+  co_await listing.add(name, std::move(ids), [&](RangeId id) {
     const Range* range = view.layout().range(id);
     const bool named = range != nullptr && call.may_read(range->table);
     return Json(named ? view.layout().describe(*range) : fmt::format("range {}", id));
@@ -87,7 +87,8 @@ Task<Json> count_short_ranges(const ApiCall& call) {
 
 Task<HttpResponse> health(ApiCall& call) {
   call.require_joined();
-  co_return json_response(Json::object());
+  // Restarting this node would not bring a range back, so it is healthy all the same.
+  co_return json_response({{"ranges_lost", call.context.store.view().lost_ranges().size()}});
 }
 
 Task<HttpResponse> live_nodes(ApiCall& call) {
@@ -125,7 +126,8 @@ Task<HttpResponse> status(ApiCall& call) {
                          {"wanted_voters", wanted_voters(view.layout(), can_store)},
                          {"copies", view.layout().copies()},
                          {"ranges_short_of_copies", short_ranges}});
-  co_await add_ranges_without_majority(call, down, listing);
+  co_await add_ranges(call, "ranges_without_majority", view.ranges_without_majority(down), listing);
+  co_await add_ranges(call, "ranges_lost", view.lost_ranges(), listing);
   co_await add_tables(call, listing);
   co_return listing.finish();
 }

@@ -46,6 +46,8 @@ constexpr ApiRoute kRoutes[] = {
     {"GET", "/v1/tables/*/retention", routes::show_retention, kRead},
     {"POST", "/v1/tables/*/retention", routes::set_retention, kTableAdmin, kAudited},
     {"DELETE", "/v1/tables/*/retention", routes::clear_retention, kTableAdmin, kAudited},
+    {"GET", "/v1/tables/*/lost-ranges", routes::list_lost_ranges, kTableAdmin},
+    {"POST", "/v1/tables/*/give-up-ranges", routes::give_up_ranges, kTableAdmin, kAudited},
     {"POST", "/v1/tables/*/write", routes::write, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/delete", routes::delete_keys, kWrite, kQuiet, kWriterParameters},
     {"POST", "/v1/tables/*/presplit", routes::presplit, kWrite, kQuiet, "bytes ranges"},

@@ -25,6 +25,10 @@ Task<HttpResponse> drop_table(ApiCall& call);
 Task<HttpResponse> publish_draft(ApiCall& call);
 Task<HttpResponse> discard_draft(ApiCall& call);
 
+// loss_routes.cpp
+Task<HttpResponse> list_lost_ranges(ApiCall& call);
+Task<HttpResponse> give_up_ranges(ApiCall& call);
+
 // schema_routes.cpp
 Json describe_retention(const TableInfo& table);
 Task<HttpResponse> add_column(ApiCall& call);

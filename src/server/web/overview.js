@@ -19,11 +19,13 @@ function summary(status, nodes) {
   const sum = (name) => nodes.reduce((total, node) => total + (node.vitals?.[name] ?? 0), 0);
   const short = status.ranges_short_of_copies;
   const stranded = status.ranges_without_majority.length;
+  const lost = status.ranges_lost.length;
   return tiles([
     [`at epoch ${count(status.epoch)}`, status.serving ? "serving" : "not serving", !status.serving],
     ["nodes up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length],
     [`ranges short of ${status.copies} copies`, count(short) ?? "unknown", short !== 0],
     ["ranges without a majority", count(stranded), stranded > 0],
+    ["ranges lost", count(lost), lost > 0],
     [`jobs running, ${count(sum("jobs_queued"))} queued`, count(sum("jobs_running"))],
   ]);
 }
@@ -62,7 +64,11 @@ function health(status, nodes, chosenCell) {
   const chosen = cells.size === 1 ? nodes[0].cell : Number(chosenCell);
   const troubled = nodes.filter((node) => stateOf(node) !== "up");
   const listed = cells.get(chosen) ?? troubled.slice(0, TROUBLES_SHOWN);
-  const warnings = [status.log.waiting, ...status.ranges_without_majority.map((r) => `No majority: ${r}`)];
+  const warnings = [
+    status.log.waiting,
+    ...status.ranges_lost.map((r) => `Lost: ${r}`),
+    ...status.ranges_without_majority.map((r) => `No majority: ${r}`),
+  ];
   return section(
     "Health",
     warnings.filter(Boolean).slice(0, TROUBLES_SHOWN).map((text) => html("p", { class: "bad" }, text)),

@@ -1,0 +1,133 @@
+// Listing a table's ranges that have no copy left, and giving them up.
+
+#include <fmt/ranges.h>
+
+#include "ingest/loss_finder.h"
+#include "server/routes/routes.h"
+
+namespace chunkwise::routes {
+namespace {
+
+// The view then has all that they name, unless that has changed again.
+Task<std::vector<RangeLoss>> find_losses(const ApiCall& call, TableId table) {
+  StoreNode& store = call.context.store;
+  co_await store.client().refresh(call.deadline());
+  auto losses = co_await call.context.env.rpc().call(store.log().leader(), FindLosses{table},
+                                                     FindLosses::kLongest);
+  co_await store.client().refresh(call.deadline());
+  co_return losses;
+}
+
+std::vector<Address> addresses_of(const Layout& layout, const std::set<NodeId>& nodes) {
+  std::vector<Address> addresses;
+  for (const NodeId id : nodes) {
+    if (const NodeInfo* node = layout.node(id)) addresses.push_back(node->address);
+  }
+  return addresses;
+}
+
+Json describe_keys(const Layout& layout, TableId table, const KeySet& keys) {
+  Json json = Json::array();
+  for (const KeyInterval& interval : keys.intervals()) {
+    json.push_back(layout.describe(table, interval));
+  }
+  return json;
+}
+
+Json describe_losses(const Layout& layout, TableId table, std::span<const RangeLoss> losses) {
+  Json json = Json::array();
+  if (layout.table(table) == nullptr) return json;
+  for (const RangeLoss& loss : losses) {
+    const std::vector<Address> silent = addresses_of(layout, loss.silent);
+    std::vector<std::string> notes;
+    if (!silent.empty()) {
+      notes.push_back(fmt::format(
+          "A copy may be on a node that does not answer. Bring it back or, if its disk is gone for "
+          "good, add --gone {}",
+          fmt::join(silent, ",")));
+    }
+    if (loss.older) {
+      notes.push_back(
+          fmt::format("Its records as of snapshot {} are whole, and only later writes are lost. To "
+                      "empty it all the same, add --discard-older",
+                      loss.older));
+    }
+    if (!loss.remains_on.empty()) {
+      notes.push_back(fmt::format(
+          "Damaged, unreadable or outdated files of it may be on {}. Giving it up deletes them",
+          fmt::join(addresses_of(layout, loss.remains_on), " and ")));
+    }
+    json.push_back({{"range", loss.range.value},
+                    {"keys", describe_keys(layout, table, loss.keys)},
+                    {"silent", silent},
+                    {"notes", notes}});
+  }
+  return json;
+}
+
+std::set<NodeId> nodes_at(const Layout& layout, const std::vector<std::string>& addresses) {
+  std::set<NodeId> nodes;
+  for (const Address& address : addresses) {
+    const NodeInfo* node = layout.node_at(address);
+    if (node == nullptr) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "the cluster has no node at {}; `chunkwise status` lists them", address);
+    }
+    nodes.insert(node->id);
+  }
+  return nodes;
+}
+
+}  // namespace
+
+Task<HttpResponse> list_lost_ranges(ApiCall& call) {
+  const TableId table = (co_await call.find_table()).id;
+  const std::vector<RangeLoss> losses = co_await find_losses(call, table);
+  co_return json_response(
+      {{"lost", describe_losses(call.context.store.view().layout(), table, losses)}});
+}
+
+Task<HttpResponse> give_up_ranges(ApiCall& call) {
+  const JsonObject body = call.json_body({"accept_loss", "gone", "discard_older"});
+  if (!body.flag("accept_loss", false)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "giving up ranges loses their records for good, so 'accept_loss' must be true");
+  }
+  const bool discard_older = body.flag("discard_older", false);
+  const std::vector<Address> addresses = body.texts("gone").value_or(std::vector<Address>());
+  ClusterView& view = call.context.store.view();
+  std::vector<RangeLoss> left;
+  const ChangeOutcome outcome =
+      co_await call.change_once([&](ClientChange change) -> Task<ChangeOutcome> {
+        const TableId table = (co_await call.table_for(change)).id;
+        change.note = table.value;
+        const std::set<NodeId> gone = nodes_at(view.layout(), addresses);
+        std::vector<RangeLoss> losses;
+        left.clear();
+        for (RangeLoss& loss : co_await find_losses(call, table)) {
+          const bool is_accepted =
+              std::ranges::includes(gone, loss.silent) && (discard_older || !loss.older);
+          (is_accepted ? losses : left).push_back(std::move(loss));
+        }
+        std::optional<Command> command;
+        if (!losses.empty()) command = plan_giving_up(view, table, losses, gone);
+        co_return co_await call.make_change(change, std::move(command));
+      });
+  if (view.epoch() < outcome.epoch) {
+    throw Error(ErrorCode::kOutcomeUnknown, "{} has not yet heard which keys were emptied",
+                call.context.env.address());
+  }
+  // From the layout, so that a retry gets the first answer.
+  const TableId table{outcome.note};
+  std::vector<KeyInterval> emptied;
+  for (const Emptying& emptying : view.layout().emptyings()) {
+    if (emptying.epoch != outcome.epoch || emptying.table != table) continue;
+    std::ranges::copy(emptying.keys.intervals(), std::back_inserter(emptied));
+  }
+  co_return json_response(
+      {{"snapshot", outcome.epoch.value},
+       {"emptied", describe_keys(view.layout(), table, KeySet(std::move(emptied)))},
+       {"lost", describe_losses(view.layout(), table, left)}});
+}
+
+}  // namespace chunkwise::routes
