@@ -429,6 +429,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
 - [A loop over many columns got `Internal`](hang-70-a-field-by-name-in-a-picking-loop.md)
 - [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
+- [Giving up a range hid a delete from a back-fill](loss-71-giving-up-a-range-hid-a-delete.md)
 
 ## Bugs: methods and decisions
 

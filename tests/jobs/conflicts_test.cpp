@@ -147,6 +147,24 @@ TEST(Conflicts, AnExpiryRefusesOnlyASaveOfARecordThatItTook) {
   EXPECT_EQ(cluster.refusal(expire(502)), "");
 }
 
+TEST(Conflicts, GivingUpKeysRefusesOnlyASaveThatReachesThem) {
+  Backfill cluster;
+  const auto give_up = [&](int64_t account) -> Task<> {
+    co_await cluster.change({account}, 0, /*deletes=*/true);
+    Key key;
+    const RecordBatch record = cluster.records({account}, 0, 0);
+    append_key(key.bytes, cluster.schema, record.view(cluster.schema), 0);
+    const Range& range = cluster.layout().range_at(cluster.table, key);
+    const GiveUpRanges command{
+        cluster.table, {{range.id, range.version, KeySet(KeyInterval{key, key.successor()})}}};
+    co_await cluster.node(0).store.client().submit(command, cluster.soon(0));
+  };
+  EXPECT_EQ(cluster.refusal([&] { return give_up(151); }), "");
+  // The delete goes with the range, so no replica can tell of it.
+  EXPECT_THAT(cluster.refusal([&] { return give_up(70); }), HasSubstr("have been given up"));
+  EXPECT_EQ(cluster.refusal({}), "");
+}
+
 TEST(Conflicts, TheyCountFromASnapshotThatWasAskedFor) {
   Backfill cluster;
   const Epoch old = cluster.run(cluster.change({9}, 0));
