@@ -430,6 +430,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A loop over many columns got `Internal`](hang-70-a-field-by-name-in-a-picking-loop.md)
 - [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
 - [Giving up a range hid a delete from a back-fill](loss-71-giving-up-a-range-hid-a-delete.md)
+- [A second reading of the fixes for NumPy values and second tables](wrong-13-and-17-a-second-reading.md)
 
 ## Bugs: methods and decisions
 

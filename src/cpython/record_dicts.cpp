@@ -80,16 +80,29 @@ py::object as_dict(py::handle object) {
   return is_table_record(object) ? py::dict() | object : py::reinterpret_borrow<py::object>(object);
 }
 
+// The second argument of an encoder's maker converts what the encoder does not know.
+py::list taking_records(const py::args& given) {
+  const py::list options = given;
+  options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
+    if (!is_table_record(value)) return otherwise(value);
+    return checked(guarded([&] { return as_dict(value); }));
+  });
+  return options;
+}
+
 void let_json_take_records() {
   const py::module_ encoder = py::module_::import("json.encoder");
   encoder.attr("c_make_encoder") =
       py::cpp_function([real = py::object(encoder.attr("c_make_encoder"))](const py::args& given) {
-        const py::list options = given;
-        options[1] = py::cpp_function([otherwise = py::object(given[1])](py::handle value) {
-          if (!is_table_record(value)) return otherwise(value);
-          return checked(guarded([&] { return as_dict(value); }));
+        return real(*taking_records(given));
+      });
+  // With an indent it would call `items`, which may be a column.
+  encoder.attr("_make_iterencode") = py::cpp_function(
+      [real = py::object(encoder.attr("_make_iterencode"))](const py::args& given) {
+        const py::cpp_function is_instance([](py::handle value, py::handle type) {
+          return !is_table_record(value) && py::isinstance(value, type);
         });
-        return real(*options);
+        return real(*taking_records(given), py::arg("isinstance") = is_instance);
       });
 }
 

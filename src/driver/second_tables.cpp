@@ -2,9 +2,12 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
 #include "cpython/convert.h"
+#include "driver/guard/guards.h"
 #include "frontend/hooks/table_object.h"
 
 namespace chunkwise {
@@ -16,6 +19,40 @@ std::string generator_name(const SecondTable& table) {
 
 std::string maker_name(const SecondTable& table) {
   return fmt::format("_record_{}", table.id);
+}
+
+// Whether it is `type(x)`, where x may be a record.
+bool asks_class(const Node* node) {
+  if (node->kind != Syntax::kCall || !node->at("func").is_name("type")) return false;
+  const Nodes given = node->list("args");
+  return given.size() == 1 && !given[0]->is_name("self") && given[0]->kind != Syntax::kConstant;
+}
+
+// Each table's records have a class of their own, where `scan`'s share one.
+bool may_compare_classes(const Node& node) {
+  if (node.is_name("type") && node.role == "args") return node.parent->at("func").is_name("map");
+  if (!asks_class(&node)) return false;
+  const Node& user = *node.parent;
+  if (user.kind == Syntax::kCompare) {
+    return std::ranges::count_if(user.list("comparators"), asks_class) +
+               (asks_class(&user.at("left")) ? 1 : 0) >
+           1;
+  }
+  if (user.kind == Syntax::kCall) {
+    return node.role != "func" && !among(user.at("func").word("id"), {"print", "repr", "str"});
+  }
+  return user.kind != Syntax::kAttribute && user.kind != Syntax::kFormattedValue;
+}
+
+void refuse_comparing_classes() {
+  for (const auto& unit : current_run().source.units()) {
+    for (const Node& node : unit->tree->nodes) {
+      if (!may_compare_classes(node)) continue;
+      refuse_at(fmt::format("{}, line {}", node.filename(), node.line),
+                "keep or compare what type() gives if it has a second table, as each table's "
+                "records have a class of their own; use its __name__, or isinstance");
+    }
+  }
 }
 
 class SecondLink final : public TableLink {
@@ -83,6 +120,7 @@ JobRequest with_second_tables(JobRequest request) {
 
 py::object SecondTables::open(const SecondTable& table, const std::string& module,
                               const StreamContext& home) {
+  if (opened_.empty()) refuse_comparing_classes();
   const std::shared_ptr<Opened> opened =
       opened_.emplace_back(std::make_shared<Opened>(table, home));
   const py::module_ names = py::module_::import(module.c_str());

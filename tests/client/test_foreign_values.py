@@ -642,3 +642,36 @@ def test_a_numpy_number_in_a_partial_leaves_its_loop_parallel(notebook):
     above = "above = functools.partial(operator.lt, LIMIT)"
     define(notebook, f"{above}\nreturn sum(1 for t in rows if above(t.x))")
     assert notebook.compare() == {"parallel"}
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return [sum([t.n > LIMIT, t.x < LIMIT], False) for t in rows]",
+        "return sum((t.n > LIMIT for t in rows), rows[0].n == 0)",
+        "return f'{WINTER:%F}', WINTER.strftime('%F %z'), str(WEEK)",
+        "try: return pow(COUNT, 2, 5)\nexcept TypeError: return None",
+    ],
+)
+def test_rarer_forms_of_listed_calls(notebook, body):
+    define(notebook, body)
+    modes_of_right_answer(notebook)
+
+
+@pytest.mark.parametrize(
+    "value",
+    ["list(itertools.islice(itertools.count(SMALL, SMALL), 3))", "EXACT.replace(year=2500)"],
+)
+def test_a_call_that_leaves_the_librarys_range_is_refused(notebook, value):
+    define(notebook, f"return {value}")
+    with pytest.raises(chunkwise.Refused, match="while it holds"):
+        notebook.compare()
+
+
+@pytest.mark.parametrize("dtype", [float, object])
+def test_an_array_takes_only_an_integer_as_an_index(txns, dtype):
+    given = {"rates": numpy.array([0.5, 2.0], dtype)}
+    job = txns.submit(lambda rows, rates: max(t.id * rates[t.n % 2] for t in rows), given)
+    assert job.result() > 0 and {each["engine"] for each in job.receipt["passes"]} == {"native"}
+    with pytest.raises(chunkwise.Refused, match="index a NumPy array"):
+        txns.run(lambda rows, rates: [rates[t.n > 5] for t in rows], **given)

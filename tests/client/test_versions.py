@@ -197,13 +197,15 @@ def test_the_members_of_an_enums_member(notebook):
         ("array.array('w')", "array.array"),
         ("array.array[int]", "array.array"),
         ("uuid.uuid5(uuid.NAMESPACE_DNS, b'a')", "uuid.uuid5"),
-        ("field(doc='a')", "doc="),
+        ("field(doc=(doc := 'a'))", "keyword of dataclasses"),
+        ("collections.ChainMap.fromkeys('a', value=(value := 1))", "value="),
+        ("logging.getLogger('a').getChildren()", "set of methods"),
         ("typing.TypeVar('T', infer_variance=True)", "infer_variance="),
         ("Pair(1, 2)", "several values"),
     ],
 )
 def test_catching_the_error_of_a_call_that_only_this_python_allows(notebook, call, refusal):
-    notebook.run("import array, uuid\nclass Pair(enum.Enum):\n    A = 1, 2")
+    notebook.run("import array, logging, uuid\nclass Pair(enum.Enum):\n    A = 1, 2")
     notebook.run(f"def job(rows):\n try: return repr({call})[:2]\n except Exception: pass")
     is_refused_or_right(notebook, refusal)
 

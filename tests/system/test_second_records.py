@@ -173,6 +173,25 @@ def test_changing_one_is_refused(accounts):
 
 
 @pytest.mark.parametrize("accounts", [100], indirect=True)
+def test_comparing_their_class_with_another_tables_is_refused(accounts):
+    def job(use):
+        return f"def job(rows, accounts):\n a, t = accounts[0], rows[0]\n return {use}"
+
+    for use in "type(a) is type(t)", "isinstance(a, type(t))", "len({*map(type, [a, t])})":
+        with pytest.raises(chunkwise.Refused, match="line 3.*class of their own"):
+            accounts.run(chunkwise.Source(job(use), "job"), accounts=accounts)
+    harmless = "type(a).__name__, type(a.id) is int, type(a.id)(2.5), f'{type(a.id)}'"
+    assert agree(accounts, job(harmless), list(accounts.scan()))
+
+
+def test_json_indents_a_record_with_a_column_named_items(start_cluster):
+    table = start_cluster(1).connect().create_table("orders", {"id": "int", "items": "int"}, "id")
+    table.write([{"id": 1, "items": 2}])
+    text = HEAD + "def job(rows, accounts): return json.dumps([rows[0], accounts[0]], indent=1)"
+    assert agree(table, text, list(table.scan()))
+
+
+@pytest.mark.parametrize("accounts", [100], indirect=True)
 def test_they_find_scanned_records_in_a_set(accounts):
     def job(rows, accounts, known):
         return [a.id for a in accounts if a not in known]

@@ -130,7 +130,7 @@ def _pack(
     if totals is not packer.totals or not packer.values.repeated <= shared:
         return _pack(function, params, shared | packer.values.repeated, totals, checks)
     text = function.text if isinstance(function, Source) else None
-    if packer.values.foreign and not checks:
+    if (packer.values.foreign or isinstance(params, foreign.WithArrays)) and not checks:
         return _pack(function, params, shared, totals, _plan_checks(packer, params, text))
     lookups.mark_unsent(packer)
     library.send_settings(packer, lookups.words_of(packer))

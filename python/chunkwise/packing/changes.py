@@ -44,7 +44,7 @@ _ENUM = "Enum|IntEnum|StrEnum|Flag|IntFlag"
 _ARITHMETIC = "sum|prod|operator|pow|<BinOp>|<AugAssign>"
 _KINDS = "is_reserved|is_multicast|is_link_local|is_global|is_loopback|is_unspecified"
 _MAPPED = "an IPv4 address written as IPv6 (IPv4Address is fine)"
-_NEW_ATTRIBUTES = "is_integer|binomialvariate|ipv6_mapped|from_number|resize"
+_NEW_ATTRIBUTES = "is_integer|binomialvariate|ipv6_mapped|from_number|resize|getChildren"
 _OF_PATHS = """with_name|with_stem|with_suffix|with_segments|relative_to|is_relative_to|match
     |full_match|parser|stem|suffix|suffixes""".replace(
     "\n    ", ""
@@ -94,8 +94,8 @@ CHANGES = [
         "<splitlines of 1>|<any value as a flag>",
         _TYPE,
     ),
-    Change(12, "the set of methods of numbers", f"hasattr|<getattr of 3> {_NEW_ATTRIBUTES}"),
-    Change(12, "the set of methods of numbers", _NEW_ATTRIBUTES, _ATTRIBUTE),
+    Change(12, "the set of methods of that class", f"hasattr|<getattr of 3> {_NEW_ATTRIBUTES}"),
+    Change(12, "the set of methods of that class", _NEW_ATTRIBUTES, _ATTRIBUTE),
     Change(13, "exec, or a change to locals()", "<changes locals>|<exec of 1>"),
     Change(13, "classmethod on another decorator", "<class property>"),
     Change(12, "the list of a class's members", "<lists a class>", unless="startswith"),
@@ -170,6 +170,10 @@ CHANGES = [
         "suppress ExceptionGroup|BaseExceptionGroup",
     ),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
+    Change(12, "that keyword of dataclasses", "dataclasses <module=>|<decorator=>|<doc=>", _TYPE),
+    Change(12, "ChainMap.fromkeys with value=", "ChainMap fromkeys <value=>", _TYPE),
+    Change(14, "get_type_hints with format=", "get_type_hints <format=>", _TYPE),
+    Change(13, "hashlib with string=", "hashlib blake2b|blake2s|new <string=>", _TYPE),
     Change(14, "reduce with initial=", "reduce <initial=>", _TYPE),
     Change(12, "statistics.fmean with weights", "fmean <fmean of 2>|<weights=>"),
     Change(12, "NormalDist.samples", "NormalDist samples"),

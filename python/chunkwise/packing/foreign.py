@@ -116,7 +116,8 @@ def libraries(
 def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: int) -> bool:
     parent = parents[use]
     if isinstance(parent, ast.Subscript) and parent.value is use:
-        is_item = isinstance(parent.ctx, ast.Load) and not isinstance(parent.slice, ast.Slice)
+        is_item = isinstance(parent.ctx, ast.Load)
+        is_item &= not isinstance(parent.slice, ast.Slice | ast.Tuple)
         return is_item and (dimensions == 1 or _acts_as_list(parent, parents, dimensions - 1))
     if isinstance(parent, ast.Call) and use in parent.args:
         name = ast.unparse(parent.func)
@@ -129,6 +130,12 @@ def _acts_as_list(use: ast.AST, parents: Mapping[ast.AST, ast.AST], dimensions: 
 
 def _as_list(array: Any) -> list[Any]:
     return list(array if array.ndim == 1 else map(_as_list, array))
+
+
+class WithArrays(dict[str, Any]):
+    """A job's parameters, of which some were arrays and are now lists."""
+
+    arrays: frozenset[str]
 
 
 def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, Any]:
@@ -148,4 +155,6 @@ def with_plain_arrays(function: Any, params: Mapping[str, Any]) -> Mapping[str, 
                 f"parameter '{name}' is a NumPy array of {array.dtype}, which might not act as a "
                 f"list does here, and the cluster has no NumPy; pass {name}.tolist()"
             )
-    return {**params, **{name: _as_list(array) for name, array in arrays.items()}}
+    plain = WithArrays({**params, **{name: _as_list(array) for name, array in arrays.items()}})
+    plain.arrays = frozenset(arrays)
+    return plain

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from . import foreign_list as listed
 from .agreed import IS_NEWER
-from .foreign import Kind, libraries, short_range, times_equal_dates
+from .foreign import Kind, WithArrays, libraries, short_range, times_equal_dates
 from .foreign_certain import Certain, converted_uses
 from .foreign_routes import name_of
 from .snippets import Edit, span
@@ -133,6 +133,7 @@ class Checks:
         """`nodes` are all of the job's. `samples` are of the values that are sent."""
         self._flow, self._needs_stand_ins = flow, needs_stand_ins
         self._libraries, self._short_range = libraries(samples), short_range(samples)
+        self._arrays = params.arrays if isinstance(params, WithArrays) else frozenset()
         self._sure = Certain(params, variables, nodes)
         self._seeks_integers = any(map(flow.integer, filter(None, map(_sought, nodes))))
         self._needs_stand_ins |= self._seeks_integers and flow.has_decimal_keys
@@ -240,6 +241,11 @@ class Checks:
         flow = self._flow
         return any(flow.number(each) or flow.time(each) or flow.text(each) for each in nodes)
 
+    def _is_array(self, node: ast.AST) -> bool:
+        if isinstance(node, ast.Subscript):
+            return self._is_array(node.value)
+        return isinstance(node, ast.Name) and node.id in self._arrays
+
     def _plan(self, node: ast.AST) -> Plan:
         flow = self._flow
         match node:
@@ -253,6 +259,8 @@ class Checks:
                 return self._plan_sign(operand)
             case ast.Compare(left, ops, others) if self._is_foreign(left, *others):
                 return self._plan_comparison(left, ops, others)
+            case ast.Subscript(container, index) if self._is_array(container):
+                return "", {index: [self._function("index", "x", listed.INDEX) + "(", "("]}, []
             case ast.Subscript(container, index) if flow.truth(index):
                 if not (flow.hashed(container) or isinstance(index, ast.Tuple)):
                     is_slice = isinstance(index, ast.Slice)
@@ -424,6 +432,8 @@ class Checks:
                 return self._plan_text([*given, *named])
             case "total_seconds", [value], [] if flow.time(value):
                 return self._on_parts("seconds", [value])
+            case "replace", [value], _ if flow.time(value):
+                return self._check("in_range"), {}, []
             case "astimezone", [value], _ if flow.time(value):
                 is_given = len(given) == 1 and not isinstance(given[0], ast.Constant)
                 return self._on_parts("aware", [value]) if is_given else self._unchecked()

@@ -104,6 +104,7 @@ VALUE_CHECKS = {
     # A Decimal that is compared with a NumPy integer raises TypeError, also as a key.
     "key": "not (isinstance(x, Decimal) or isinstance(x, tuple) and has_decimal(x))",
     "aware": "not isinstance(x, datetime) or x.tzinfo is not None",
+    "in_range": "type(x) is not datetime or is_time(x)",
     "no_dict": "not isinstance(x, dict)",
     "no_scalar": "not isinstance(x, (int, float, str, date, timedelta))",
     "no_span": "not isinstance(x, timedelta)",
@@ -126,6 +127,12 @@ if isinstance(x, (list, tuple, set, dict)) or isinstance(x, (frozenset, deque, M
     for each in x: CHECK(each)
     return x
 return map(CHECK, x) if hasattr(x, "__next__") else x"""
+# For an array, which takes a bool as a mask. No stand-in would help, so this one refuses.
+INDEX = """\
+if type(x) is bool or not isinstance(x, int if IS_PLAIN else __import__('numbers').Integral):
+    __import__('sys').audit('chunkwise.refuse', 'index a NumPy array with anything but an '
+                            'integer, as the cluster has no NumPy; pass its tolist()')
+return x"""
 ROUND = """\
 if not (ndigits is None or isinstance(ndigits, int)) or isinstance(ndigits, bool): doubt()
 if not (IS_PLAIN and isinstance(ndigits, int)): return round(number, ndigits)

@@ -327,6 +327,10 @@ class _Uses:
             return True
         if name in _TAKE_ONLY_ONE and any(map(self.holds, given[1:])):
             return True
+        if name == "sum" and given[1:] and self.is_truth(given[0]):  # Two bools add up to True.
+            return type(getattr(given[1], "value", None)) not in (int, float)
+        if name == "count" and isinstance(owner := getattr(function, "value", None), ast.Name):
+            return owner.id not in self._routes.variables  # It may be itertools.
         if name in ("nlargest", "nsmallest") and self._kind is Kind.SHORT_INT:  # It is negated.
             return self.holds(given[0])
         if name == "isinstance":

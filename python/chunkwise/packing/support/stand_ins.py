@@ -83,9 +83,9 @@ class _Foreign(StandIn):
 
 def _give_operators(kind: type, operate: Callable[[Any, str, Any, Any], Any], names: Any) -> None:
     for name in names:
-        setattr(kind, f"__{name}__", lambda x, y, name=name: operate(x, name, x, y))
+        setattr(kind, f"__{name}__", lambda x, y, *, name=name: operate(x, name, x, y))
         if name in _SIGNS:
-            setattr(kind, f"__r{name}__", lambda x, y, name=name: operate(x, name, y, x))
+            setattr(kind, f"__r{name}__", lambda x, y, *, name=name: operate(x, name, y, x))
 
 
 class _Number(_Foreign):
@@ -328,7 +328,11 @@ class _Timestamp(_Time, datetime.datetime):
         return self._refuse("`.timetuple`") if self.tzinfo else self._plain().timetuple()
 
     def replace(self, *parts: Any, **named: Any) -> Any:
-        return _as_time(self._plain().replace(*parts, **named))
+        made = self._plain().replace(*parts, **named)
+        return _as_time(made) if _is_in_range(made) else self._refuse(f"the year {made.year}")
+
+    def strftime(self, format: str) -> str:
+        return self._plain().strftime(format)
 
     def astimezone(self, tz: Any = None) -> Any:
         if not (tz and self.tzinfo):
