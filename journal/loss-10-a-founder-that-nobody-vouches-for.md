@@ -96,7 +96,7 @@ Replacing a machine by its provisioning script is ordinary; writing to a new clu
 | create no log until a seed has answered | the best outcome, as the machine would simply join the real cluster later. But the founder is never healthy alone, so a script that starts nodes one after another would hang, and so would the documented `timeout 5 chunkwise node --found` |
 | wait for any second node | a new machine with the same seeds joins the second history at once, and opens it |
 | wait until a seed's address has joined | never ends if seeds are other names for the nodes, or the founder is its only seed |
-| **a cluster with seeds and no table takes no change until a seed other than the founder has joined, or as many nodes as it has seeds (2 to 3)** | chosen. It stores nothing new, so it survives restarts, and clusters with data never meet it |
+| **a cluster with seeds and no table takes no change until a seed other than the founder has joined, or as many other nodes as it has other seeds (1 or 2)** | chosen. At first I counted the founder among its seeds, and a tester (a model) saw that one which leaves itself out was then opened by any new node. It stores nothing new, so it survives restarts, and clusters with data never meet it |
 
 Every change passes `ApiCall::commit_once`, and a write needs a table, so that one place is enough. The empty second history stops when the real cluster meets it, as before.
 

@@ -32,18 +32,20 @@ void Admission::require_seeds(const Layout& layout) const {
 std::optional<std::string> Admission::awaited_seeds(const Layout& layout) const {
   if (!layout.tables().empty()) return std::nullopt;
   const std::vector<Address> seeds = seeds_();
-  // A seed may be another name for a node, so enough nodes will do too.
-  if (seeds.empty() || layout.nodes().size() >= std::clamp<size_t>(seeds.size(), 2, kCopies)) {
-    return std::nullopt;
-  }
-  const NodeId founder = layout.nodes().begin()->first;
+  if (seeds.empty()) return std::nullopt;
+  const Address& founder = layout.nodes().begin()->second.address;
+  size_t others = 0;
   for (const Address& seed : seeds) {
-    const NodeInfo* node = layout.node_at(seed);
-    if (node != nullptr && node->id != founder) return std::nullopt;
+    if (seed == founder) continue;
+    if (layout.node_at(seed) != nullptr) return std::nullopt;
+    ++others;
   }
+  // A seed may be another name for a node, so enough nodes will do too.
+  if (layout.nodes().size() > std::clamp<size_t>(others, 1, kCopies - 1)) return std::nullopt;
   return fmt::format(
       "this cluster is new, and takes no change until a second node of the seeds {} has joined, as "
-      "they may belong to an older one. Start them, or start a cluster of one without seeds",
+      "they may belong to an older one. Start them, and name each seed as its --address does. A "
+      "cluster of one has no seeds",
       fmt::join(seeds, ", "));
 }
 

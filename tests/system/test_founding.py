@@ -207,7 +207,8 @@ def test_a_first_machine_that_is_set_up_again_acknowledges_nothing(nodes, tmp_pa
     for folder in ("data0", "keys0"):
         shutil.rmtree(tmp_path / folder)
     shutil.copytree(tmp_path / "keys", tmp_path / "keys0")
-    nodes.start(0, [0] if form == "its_own_seed" else range(3), "--found")
+    seeds = {"its_own_seed": [0], "with_a_new_node": [1, 2]}.get(form, range(3))
+    nodes.start(0, seeds, "--found")
     nodes.wait_for_voters(1)
     asked = [0]
     if form == "restarted":
