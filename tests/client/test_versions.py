@@ -198,7 +198,7 @@ def test_the_members_of_an_enums_member(notebook):
         ("array.array[int]", "array.array"),
         ("uuid.uuid5(uuid.NAMESPACE_DNS, b'a')", "uuid.uuid5"),
         ("field(doc=(doc := 'a'))", "keyword of dataclasses"),
-        ("collections.ChainMap.fromkeys('a', value=(value := 1))", "value="),
+        ("collections.ChainMap.fromkeys(iterable=(iterable := 'a'))", "iterable="),
         ("logging.getLogger('a').getChildren()", "set of methods"),
         ("typing.TypeVar('T', infer_variance=True)", "infer_variance="),
         ("Pair(1, 2)", "several values"),

@@ -171,7 +171,7 @@ CHANGES = [
     ),
     Change(13, "json's indent with skipkeys", "<skipkeys=> <indent=>"),
     Change(12, "that keyword of dataclasses", "dataclasses <module=>|<decorator=>|<doc=>", _TYPE),
-    Change(12, "ChainMap.fromkeys with value=", "ChainMap fromkeys <value=>", _TYPE),
+    Change(13, "ChainMap.fromkeys with iterable=", "ChainMap fromkeys <iterable=>"),
     Change(14, "get_type_hints with format=", "get_type_hints <format=>", _TYPE),
     Change(13, "hashlib with string=", "hashlib blake2b|blake2s|new <string=>", _TYPE),
     Change(14, "reduce with initial=", "reduce <initial=>", _TYPE),
