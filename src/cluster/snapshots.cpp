@@ -15,6 +15,8 @@ Task<Snapshot> Snapshots::latest(Time deadline) {
   const Stamp stamp = co_await log_.read_index(deadline);
   Snapshot snapshot = pin(stamp, stamp.epoch);
   co_await require_second_log(stamp.epoch, deadline);
+  snapshot.for_client = stamp;
+  if (stamp.epoch > copied_.epoch) copied_ = stamp;
   co_return snapshot;
 }
 
@@ -31,7 +33,20 @@ Task<Snapshot> Snapshots::at(Epoch epoch, Time deadline) {
   if (epoch < stamp.epoch) co_await renew(deadline);
   if (epoch < expired_below_) throw snapshot_expired_error(epoch, expired_below_);
   co_await require_second_log(epoch, deadline);
+  snapshot.for_client = co_await stamp_for_client(epoch, deadline);
   co_return snapshot;
+}
+
+Task<Stamp> Snapshots::stamp_for_client(Epoch epoch, Time deadline) {
+  constexpr Duration kPatience = 500ms;
+  const Stamp newest = log_.seen();
+  bool is_copied = newest.epoch <= epoch || log_.members().size() > 1;
+  if (!is_copied && copied_.epoch < epoch) {
+    deadline = std::min(deadline, env_.now() + kPatience);
+    is_copied = (co_await until(deadline, member_.wait_for_copy(newest.epoch))).has_value();
+  }
+  if (is_copied && newest.epoch > copied_.epoch) copied_ = newest;
+  co_return copied_;
 }
 
 // In a cluster of two, what was read would otherwise go back with the voter's disk.

@@ -11,9 +11,10 @@ namespace chunkwise {
 
 // Keeps a snapshot readable for as long as any copy of it lives.
 struct Snapshot {
-  Stamp stamp;  // The log's state when it was taken, for the client to show next time.
+  Stamp stamp;  // The log's state when it was taken.
   Epoch epoch;
   std::shared_ptr<void> pin;
+  Stamp for_client;  // To show next time.
 };
 
 class Snapshots {
@@ -24,6 +25,9 @@ class Snapshots {
   // Holds every write acknowledged before the call. The view may not have reached it yet. Throws
   // kUnavailable at the deadline.
   Task<Snapshot> latest(Time deadline);
+  // What a client that has been told of `epoch`, which two logs have, should show next time. It is
+  // never one that a lone voter's learner lacks, so it is before `epoch` if that has just stalled.
+  Task<Stamp> stamp_for_client(Epoch epoch, Time deadline);
   // Throws kSnapshotExpired, or kInvalidInput for an epoch that the log has not reached.
   Task<Snapshot> at(Epoch epoch, Time deadline);
   // For a page that has more after it. Keeps the snapshot for as long as the result lives, and for
@@ -51,6 +55,7 @@ class Snapshots {
   const ClusterSettings& settings_;
   std::map<Epoch, std::weak_ptr<Pin>> pins_;
   std::map<Epoch, std::pair<std::shared_ptr<void>, Time>> lingering_;  // And until when.
+  Stamp copied_;  // The newest that is known to be in two logs.
   Epoch expired_below_;
   uint64_t renewals_ = 0;
   Signal pinned_;

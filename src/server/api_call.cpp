@@ -338,14 +338,14 @@ Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {
     if (!verified && verified.error().code() == ErrorCode::kUnavailable) co_return response;
     verified.take();
   }
-  response.headers["chunkwise-seen"] = show_seen(log.seen());
+  response.headers["chunkwise-seen"] = show_seen(co_await context.store.snapshots().stamp_for_client(epoch, deadline()));
   co_return response;
 }
 
 HttpResponse response_for(const ReadPoint& point, std::string_view content_type) {
   return {{{{"content-type", std::string(content_type)},
             {"chunkwise-snapshot", fmt::to_string(point.snapshot.epoch.value)},
-            {"chunkwise-seen", show_seen(point.snapshot.stamp)}}}};
+            {"chunkwise-seen", show_seen(point.snapshot.for_client)}}}};
 }
 
 }  // namespace chunkwise

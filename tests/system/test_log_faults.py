@@ -2,6 +2,8 @@
 
 import contextlib
 import fcntl
+import http.client
+import json
 import os
 import shutil
 import subprocess
@@ -194,3 +196,37 @@ def test_a_write_whose_every_copy_goes_back_in_a_reboot_is_gone(start_cluster, t
         shutil.copytree(tmp_path / str(node), cluster.nodes[node]["dir"])
     cluster.up()
     assert ids(cluster.connect().table("t")) == []
+
+
+def test_a_client_of_two_nodes_is_shown_no_epoch_that_only_the_voter_has(start_cluster):
+    cluster = start_cluster(2)
+    old = cluster.connect().create_table("t", COLUMNS, ["id"]).write(rows(0, 1)).snapshot
+    wait_until(lambda: all_sound(cluster))
+    voter = leader_of(cluster)
+    learner = 1 - voter
+
+    def post(node, target, body, **headers):
+        link = http.client.HTTPConnection(cluster.nodes[node]["address"], timeout=60)
+        with contextlib.closing(link):
+            headers["Authorization"] = f"Bearer {cluster.token}"
+            link.request("POST", target, json.dumps(body), headers)
+            reply = link.getresponse()
+            return reply.status, reply.getheader("Chunkwise-Seen"), reply.read()
+
+    read = f"/v1/tables/t/get?snapshot={old}", {"key": [0]}
+    assert post(voter, *read)[0] == 200
+    cluster.kill(learner)
+    change = {"name": "u", "columns": {"id": "int"}, "key": ["id"]}
+    assert post(voter, "/v1/tables?timeout=0.1", change)[0] != 200
+    status, seen, _ = post(voter, *read)
+    assert status == 200 and int(seen.partition(".")[0]) >= old
+
+    cluster.kill(voter)
+    erase_marks(cluster, voter)
+    shutil.rmtree(cluster.nodes[voter]["dir"])
+    with started(cluster, voter), started(cluster, learner):
+        wait_until(lambda: "trust-disks" in cluster.command("status", check=False).stdout)
+        cluster.command("trust-disks", "--accept-loss")
+        assert ids(cluster.connect().table("t")) == [0]
+        status, _, text = post(learner, "/v1/tables/t/get", {"key": [0]}, **{"Chunkwise-Seen": seen})
+        assert status == 200, text
