@@ -390,3 +390,15 @@ def test_skipping_one_files_units_drops_no_record_of_another(load):
         assert "1.csv, line 2: " in refusal and "differs from line 2 of" in refusal
     alike, plain = "B,Shop,A\n(m),,(kg)\n4,Bar,3\n", "shop,a,b\nInn,5,6\n"
     assert load([units, plain, alike], options) == [("Bar", 3, 4), ("Inn", 5, 6), ("Pub", 1, 2)]
+
+
+def test_a_first_row_of_words_above_dates_and_numbers_is_taken_for_the_header(load, db):
+    """A limit that docs/loading.md states: nothing in the file says that this row is a record."""
+    text = "Pending,Zoe,Withheld\n2026-01-02,Ann,5\n2026-01-03,Bob,6\n"
+    assert load(text, KEYLESS) == [("2026-01-02", "Ann", 5), ("2026-01-03", "Bob", 6)]
+    assert "withheld" in [name.lower() for name, _ in list(db.table(load.table).scan())[0].items()]
+    assert load(text, KEYLESS + " --columns day,name,sum --second-header load") == [
+        ("Pending", "Zoe", "Withheld"),
+        ("2026-01-02", "Ann", "5"),
+        ("2026-01-03", "Bob", "6"),
+    ]

@@ -63,7 +63,7 @@ Column Inference::infer_column(const std::string& name) {
     rows += file.survey.rows;
     const ColumnSurvey* column = file.survey.find(name);
     if (column == nullptr) continue;
-    refuse_nested(file, *column);
+    if (!is_chosen_as_text(name)) refuse_nested(file, *column);
     all.merge(*column);
     if (column->values > 0 && chosen == chosen_.end()) types.insert(infer_type(file, *column));
   }
@@ -84,13 +84,15 @@ Column Inference::infer_column(const std::string& name) {
   if (all.currencies.size() > 1 && types.size() == 1 && is_number(*types.begin())) {
     types.insert(ColumnType::kStr);
   }
+  if (has_long_ids(all) && types.contains(ColumnType::kStr)) types = {ColumnType::kStr};
   if (types.size() > 1) {
     notes_.push_back(fmt::format(
         "the files differ in the type or currency of column '{}', so it stays text", name));
   }
   if (types.size() > 1 && !all.fits(kText)) {
     throw Error(ErrorCode::kInvalidInput,
-                "the files disagree on the type of column '{0}'; choose one with --type {0}=TYPE",
+                "the files disagree on the type of column '{0}'; choose one with --type {0}=TYPE, "
+                "such as str",
                 name);
   }
   Column column{name, types.size() == 1 ? *types.begin() : ColumnType::kStr};
@@ -98,24 +100,37 @@ Column Inference::infer_column(const std::string& name) {
   // A file that marks its empty text means None by an empty field.
   const bool blanks_are_text = column.type == ColumnType::kStr && !all.has_empty_string;
   column.nullable |= all.values + (blanks_are_text ? all.blanks : 0) < rows;
+  column.nullable |= all.marker && takes_markers(column.type);
   return column;
 }
 
+bool Inference::is_chosen_as_text(const std::string& name) const {
+  const auto chosen = chosen_.find(name);
+  return chosen != chosen_.end() && chosen->second.starts_with("str");
+}
+
 ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& column) {
-  if (const auto type = number_type(file, column)) return *type;
+  if (const auto type = column.marker ? std::nullopt : number_type(file, column)) return *type;
   if (column.fits(kBool)) return ColumnType::kBool;
   if (holds_dates(column)) return column.has_time ? ColumnType::kTimestamp : ColumnType::kStr;
-  if (!column.fits(kText)) {
-    const bool numbers = column.misfits(kText).count > column.misfits(kPoint).count;
-    const Example& odd =
-        column.fits(kPoint) ? column.misfits(kText) : column.misfits(numbers ? kPoint : kText);
-    throw fault(file, column, odd,
-                fmt::format(", so no one type fits it; choose one with --type "
-                            "{0}=TYPE, or say --ignore {0}",
-                            column.name));
-  }
+  if (!column.fits(kText) && (!column.fits(kPoint) || column.marker)) throw mixed_json(file, column);
   note_near_miss(file, column);
   return ColumnType::kStr;
+}
+
+// It names a value of the rarer kind, and only the options that work.
+Error Inference::mixed_json(const SurveyedFile& file, const ColumnSurvey& column) {
+  std::optional<ColumnType> others = column.fits(kPoint) ? number_type(file, column) : std::nullopt;
+  if (column.misfits(kBool).count == column.marker.count) others = ColumnType::kBool;
+  const bool has_numbers = column.misfits(kText).count > column.misfits(kPoint).count;
+  const Example& odd = others || column.fits(kPoint) ? column.marker
+                                                     : column.misfits(has_numbers ? kPoint : kText);
+  const std::string as_none =
+      others ? fmt::format("--type {}={} to take it for None, ", column.name, name_of(*others)) : "";
+  return fault(file, column, odd,
+               fmt::format(", so no one type fits it; say {1}--type {0}=str to keep all as text, "
+                           "or --ignore {0}",
+                           column.name, as_none));
 }
 
 std::optional<ColumnType> Inference::number_type(const SurveyedFile& file,

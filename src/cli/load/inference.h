@@ -20,6 +20,8 @@ struct Spelling {
   // The user lets values be cut to microseconds or rounded, which RecordBuilder would refuse.
   bool may_round = false;
   bool is_json = false;  // Then a string may be a date or a time.
+  bool keeps_json = false;   // What is no string becomes its JSON text.
+  bool has_markers = false;  // The user takes strings such as "n/a" for None.
 
   // Rewrites a cell as RecordBuilder reads it, or leaves it for that to refuse.
   void apply(Cell& cell, Bytes& scratch) const;
@@ -49,6 +51,8 @@ class Inference {
   Column infer_column(const std::string& name);
   ColumnType infer_type(const SurveyedFile& file, const ColumnSurvey& column);
   std::optional<ColumnType> number_type(const SurveyedFile& file, const ColumnSurvey& column);
+  Error mixed_json(const SurveyedFile& file, const ColumnSurvey& column);
+  bool is_chosen_as_text(const std::string& name) const;
   void note_near_miss(const SurveyedFile& file, const ColumnSurvey& column);
   bool holds_dates(const ColumnSurvey& column) const;
   bool is_grouped_code(const SurveyedFile& file, const ColumnSurvey& column) const;
@@ -60,6 +64,7 @@ class Inference {
   void check_numbers(const SurveyedFile& file, const ColumnSurvey& column, ColumnType type);
   void check_lists(const SurveyedFile& file, const ColumnSurvey& column, const Spelling& spelling);
   void check_escapes(const SurveyedFile& file, const ColumnSurvey& column) const;
+  void check_json_text(const SurveyedFile& file, const ColumnSurvey& column) const;
   void check_times(const SurveyedFile& file, const ColumnSurvey& column);
   void check_short_years(const SurveyedFile& file, const ColumnSurvey& column) const;
   bool rewrites_dates(const std::string& name);

@@ -81,6 +81,11 @@ std::string_view as_bool(std::string_view text) {
 }  // namespace
 
 void Spelling::apply(Cell& cell, Bytes& scratch) const {
+  if (keeps_json && cell.kind != Cell::Kind::kNull) cell.kind = Cell::Kind::kString;
+  if (has_markers && cell.kind == Cell::Kind::kString &&
+      (cell.text.empty() || is_missing_marker(cell.text))) {
+    cell.kind = Cell::Kind::kNull;
+  }
   if (may_round && cell.kind == Cell::Kind::kNumber && type == ColumnType::kFloat)
     cell.kind = Cell::Kind::kBare;
   if (cell.kind == Cell::Kind::kString && (is_date || type == ColumnType::kTimestamp) &&
@@ -185,7 +190,7 @@ std::vector<Spelling> Inference::spellings(const SurveyedFile& file, const Schem
   check_folders(file, schema);
   std::vector<Spelling> spellings;
   for (const ColumnSurvey& column : file.survey.columns) {
-    refuse_nested(file, column);
+    if (!is_chosen_as_text(column.name)) refuse_nested(file, column);
     if (column.not_utf8) {
       throw fault(file, column, column.not_utf8,
                   " that is not UTF-8; name the file's encoding, as in --encoding windows-1252");
@@ -292,6 +297,17 @@ void Inference::check_escapes(const SurveyedFile& file, const ColumnSurvey& colu
       "\\N as None and \\\\ as one backslash, or --escapes none to keep the text as written");
 }
 
+// Numbers and bools enter a column of text if the user says so, or if no other type holds them.
+void Inference::check_json_text(const SurveyedFile& file, const ColumnSurvey& column) const {
+  const bool is_inferred = !stored_ && !chosen_.contains(column.name);
+  if (is_inferred || is_chosen_as_text(column.name)) return;
+  if (!chosen_.contains(column.name) && has_long_ids(merged(parts_of(files_, column.name)))) return;
+  throw fault(file, column, column.misfits(kText),
+              fmt::format(", which is no JSON string, and the column takes values of type str; say "
+                          "--type {}=str to keep it as text",
+                          column.name));
+}
+
 void Inference::check_times(const SurveyedFile& file, const ColumnSurvey& column) {
   ask_for_type(file, column, column.fine_time, ColumnType::kTimestamp,
                "and a timestamp keeps no digits below a microsecond", "drop them");
@@ -377,6 +393,11 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
     notes_.push_back(
         fmt::format("{}: column '{}' {}", file.rows.path().string(), column.name, remark));
   };
+  if (column.marker && takes_markers(type)) {
+    ask_for_type(file, column, column.marker, type, "which may mark a missing value",
+                 "take it for None");
+    spelling.has_markers = true;
+  }
   if (is_number(type)) {
     spelling.decimal_mark = decimal_mark(file, column);
     check_numbers(file, column, type);
@@ -387,6 +408,8 @@ Spelling Inference::spell(const SurveyedFile& file, const ColumnSurvey& column, 
   }
   if (type == ColumnType::kStr) {
     check_escapes(file, column);
+    spelling.keeps_json = !column.fits(kText);
+    if (spelling.keeps_json) check_json_text(file, column);
     if (!rewrites_dates_.contains(column.name)) {
       rewrites_dates_[column.name] = rewrites_dates(column.name);
     }

@@ -101,6 +101,8 @@ void ColumnSurvey::add(const Cell& cell, uint64_t line, bool is_json) {
   ++values;
   if (bare || cell.kind == Kind::kNumber) {
     if (is_tried(Reading::kPoint) || is_tried(Reading::kComma)) add_number(text, line);
+  } else if (is_json && cell.kind == Kind::kString && (text.empty() || is_missing_marker(text))) {
+    marker.add(text, line);
   } else {
     judge(Reading::kPoint, false, text, line);
   }
@@ -244,7 +246,7 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
        {&ColumnSurvey::identifier,    &ColumnSurvey::long_whole,   &ColumnSurvey::two_numbers,
         &ColumnSurvey::two_dates,     &ColumnSurvey::short_year,   &ColumnSurvey::fine_time,
         &ColumnSurvey::not_utf8,      &ColumnSurvey::long_number,  &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups,   &ColumnSurvey::address,      &ColumnSurvey::nested,
+        &ColumnSurvey::many_groups,   &ColumnSurvey::address,      &ColumnSurvey::nested, &ColumnSurvey::marker,
         &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
         &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
         &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::date_code,

@@ -56,6 +56,7 @@ struct ColumnSurvey {
   Example null_escape;    // A field \N.
   Example backslash;      // Any with one.
   Example nested;         // A JSON array or object.
+  Example marker;         // A JSON string that is empty or such as N/A. It is no misfit of kPoint.
   Example two_numbers;    // It is another number under each decimal mark.
   Example two_dates;
   Example day_first;  // A date in that order alone.

@@ -64,11 +64,19 @@ bool may_hold_versions(const Parts& parts) {
   return std::ranges::all_of(parts, is_as_typed) && merged(parts).has_versions();
 }
 
+bool has_long_ids(const ColumnSurvey& column) {
+  return column.fits(kPoint) && column.beyond_int;
+}
+
+bool takes_markers(ColumnType type) {
+  return type != ColumnType::kStr && type != ColumnType::kBytes;
+}
+
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column) {
   if (!column.nested) return;
   throw fault(file, column, column.nested,
-              fmt::format(" that is a JSON array or object, which no column can hold; give its "
-                          "parts columns of their own, or say --ignore {}",
+              fmt::format(" that is a JSON array or object; say --type {0}=str to keep its JSON "
+                          "text, or --ignore {0}",
                           column.name));
 }
 

@@ -29,6 +29,10 @@ Reading likelier(const ColumnSurvey& column, Reading one, Reading other);
 const Example* code_in(const ColumnSurvey& column);
 // Whether it counts from 3.9 to 3.10 in these files together. JSON and exports have numbers.
 bool may_hold_versions(const Parts& parts);
+// Whether all are numbers, and some are too large for an int.
+bool has_long_ids(const ColumnSurvey& column);
+// Whether a string such as "n/a" can be no value of the type.
+bool takes_markers(ColumnType type);
 void refuse_nested(const SurveyedFile& file, const ColumnSurvey& column);
 // The column in these files together.
 ColumnSurvey merged(const Parts& parts);

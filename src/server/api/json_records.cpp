@@ -13,9 +13,12 @@ using ondemand::json_type;
 
 constexpr std::string_view kSpaces = " \t\r\n";
 
+std::string_view without_last_spaces(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(kSpaces) + 1);
+}
+
 Cell cell_of(std::optional<std::string_view> column, ondemand::value value) {
-  std::string_view token = value.raw_json_token();
-  token = token.substr(0, token.find_last_not_of(kSpaces) + 1);
+  const std::string_view token = without_last_spaces(value.raw_json_token());
   // Python's json module writes these bare.
   if (token == "NaN" || token == "Infinity") return {column, Cell::Kind::kNumber, token};
   switch (value.type()) {
@@ -29,7 +32,7 @@ Cell cell_of(std::optional<std::string_view> column, ondemand::value value) {
       if (token != "null") throw simdjson::simdjson_error(simdjson::N_ATOM_ERROR);
       return {column, Cell::Kind::kNull};
     default:
-      return {column, Cell::Kind::kNested};
+      return {column, Cell::Kind::kNested, without_last_spaces(simdjson::to_json_string(value))};
   }
 }
 
