@@ -12,4 +12,4 @@ Found by CI, where `test_clients_check_the_name_in_a_certificate` failed once. N
 **What failed.** The first fix took over the signals only once the node ran, a few milliseconds after the record, and the test failed with it too. For a while the test waited for the handler
 instead. That hid the gap, so the test is back as it was.
 
-**Left (promise-60).** A kill or a power cut in that moment still spends `--found`. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history.
+**Left (promise-60).** A kill or a power cut in that moment still spends `--found`. Nothing has been stored by then, and new credentials mend it. The other order would let an emptied folder found a second history. It was [ended later](promise-60-a-founding-can-be-resumed.md).

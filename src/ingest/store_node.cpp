@@ -86,6 +86,7 @@ struct StoreNode::Parts {
 
   Env& env;
   const StoreSettings settings;
+  std::function<void()> founded;
   ClusterState state;
   LogClient log;
   LogMember member;
@@ -121,6 +122,7 @@ Task<> StoreNode::Parts::start(bool found) {
     if (created && !*created) {
       spdlog::warn("--found is ignored: this node, its marks or a seed knows of the cluster");
     }
+    if (created && founded) founded();
     if (created) break;
     co_await env.sleep(1s);
   }
@@ -211,6 +213,10 @@ StoreNode::StoreNode(Env& env, std::vector<Address> seeds, StoreSettings setting
 }
 
 StoreNode::~StoreNode() = default;
+
+void StoreNode::once_founded(std::function<void()> action) {
+  parts_->founded = std::move(action);
+}
 
 void StoreNode::expect_seeds(std::function<std::vector<Address>()> seeds) {
   parts_->admission.take_seeds_from(std::move(seeds));

@@ -39,6 +39,8 @@ class StoreNode {
   StoreNode(Env& env, std::vector<Address> seeds, StoreSettings settings, bool found = false);
   ~StoreNode();
 
+  // With `found`, `action` is called as soon as the log exists, or is found to exist already.
+  void once_founded(std::function<void()> action);
   // For a node whose later starts will have other seeds than this one.
   void expect_seeds(std::function<std::vector<Address>()> seeds);
 

@@ -36,4 +36,36 @@ void FoundingRecord::remove() const {
   if (unlink(path_.c_str()) == 0) posix::sync_folder(path_.parent_path());
 }
 
+FoundingRecord FoundingRecord::begun_by(const Address& founder) const {
+  FoundingRecord record = *this;
+  record.path_ += "-begun-" + founder;
+  return record;
+}
+
+// One link says at once that the record is claimed, and by whom.
+bool FoundingRecord::begin_founding(const Address& founder) const {
+  const FoundingRecord begun = begun_by(founder);
+  if (!exists()) {
+    begun.claim();
+    if (link(begun.path_.c_str(), path_.c_str()) != 0 && errno != EEXIST) {
+      posix::fail("create", path_);
+    }
+  }
+  std::error_code missing;
+  // A founding that could not be ended must not begin.
+  if (!equivalent(begun.path_, path_, missing) || access(path_.parent_path().c_str(), W_OK) != 0) {
+    begun.remove();
+    return false;
+  }
+  posix::sync_folder(path_.parent_path());
+  return true;
+}
+
+void FoundingRecord::end_founding(const Address& founder) const {
+  const FoundingRecord begun = begun_by(founder);
+  if (!begun.exists()) return;
+  if (unlink(begun.path_.c_str()) != 0) posix::fail("remove", begun.path_);
+  posix::sync_folder(path_.parent_path());
+}
+
 }  // namespace chunkwise

@@ -24,7 +24,16 @@ class FoundingRecord {
   // Throws kDiskFailure.
   void remove() const;
 
+  // Claims the record for `founder`, who may do so again until it ends its founding. False if the
+  // record is another's, or that has ended. Throws kDiskFailure.
+  bool begin_founding(const Address& founder) const;
+  // Call it before the cluster can take a change. Throws kDiskFailure.
+  void end_founding(const Address& founder) const;
+
  private:
+  // A second name of the record's file, for as long as that founding lasts.
+  FoundingRecord begun_by(const Address& founder) const;
+
   std::filesystem::path path_;
 };
 

@@ -88,6 +88,11 @@ class Node {
         executor_(make_process_executor(env, settings.worker, options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {
+    // On the event loop, so that the new log answers nobody meanwhile.
+    store_.once_founded([&env, record = FoundingRecord(options.credentials)] {
+      const Result<> ended = capture([&] { record.end_founding(env.address()); });
+      if (!ended) env.halt(ended.error().what());
+    });
     if (options.later_seeds) store_.expect_seeds(options.later_seeds);
     const auto seeded = FoundingRecord::of_seeds(options.credentials, options.address);
     if (seeded.exists()) store_.member().note_earlier_seeds();
@@ -97,7 +102,7 @@ class Node {
   Task<> run_until_stopped(Task<> stop_signal, bool found) {
     co_await std::move(stop_signal);
     spdlog::info("stopping on a signal");
-    // --found is spent, so no later start could create the cluster.
+    // The next start may lack --found.
     if (found) co_await within(kFoundingTimeout, store_.ready());
     co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over()));
     co_await within(kHandOverTimeout, api_.flush_audit());
@@ -164,9 +169,11 @@ void run_node(const NodeOptions& options) {
     throw Error(ErrorCode::kDiskFailure, "cannot create a cluster, as {} cannot be written to",
                 options.folder.string());
   }
-  // Before --found is spent, so that a stop cannot come between that and the founding.
+  // Its log may have been created, and is about to serve.
+  if (!options.found) std::ignore = capture([&] { record.end_founding(env.address()); });
+  // Before the founding begins, so that a stop lets it end.
   std::optional stop_signal = env.reactor().wait_for_stop_signal();
-  Result<bool> found = capture([&] { return options.found && record.claim(); });
+  Result<bool> found = capture([&] { return options.found && record.begin_founding(env.address()); });
   if (!found) {
     stop_signal.reset();  // Nothing is spent, so a signal may end the process.
     spdlog::info("this node will create the cluster and stop: {}", found.error().what());

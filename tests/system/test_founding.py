@@ -352,11 +352,42 @@ def test_a_folder_that_cannot_be_written_does_not_spend_found(nodes, tmp_path):
     nodes.write()
 
 
-@pytest.mark.known_issue("promise-60", race=True)
 def test_a_founder_that_is_killed_at_once_can_still_create_its_cluster(nodes):
     nodes.start(0, [], "--found")
-    while not any(nodes.folder.glob("keys0/founded-*")):
+    while not any(nodes.folder.glob("keys0/founded-" + "?" * 16)):
         assert nodes.processes[0].poll() is None
     nodes.kill(0)
     nodes.start(0, [], "--found")
     chunkwise.connect(nodes.addresses[0], timeout=4, **nodes.login).close()
+
+
+@pytest.mark.parametrize("options", [["--found"], []])
+def test_a_founding_that_was_cut_short_ends_before_the_cluster_serves(nodes, tmp_path, options):
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.kill(0)
+    # As a kill leaves it just after the log was created.
+    [record] = tmp_path.glob("keys0/founded-*")
+    os.link(record, f"{record}-begun-{nodes.addresses[0]}")
+    nodes.start(0, [], *options)
+    nodes.write()
+    nodes.power_off(0)
+    shutil.rmtree(tmp_path / "data0")
+    nodes.start(0, [], "--found")
+    nodes.assert_does_not_serve(0)
+
+
+def test_a_founding_that_made_no_log_is_resumed_by_its_founder_alone(nodes, tmp_path):
+    nodes.start(0, [], "--found")
+    nodes.wait_for_voters(1)
+    nodes.power_off(0)
+    shutil.rmtree(tmp_path / "data0")
+    # As a kill leaves it just before the log was created.
+    [record] = tmp_path.glob("keys0/founded-*")
+    os.link(record, f"{record}-begun-{nodes.addresses[0]}")
+    shutil.rmtree(tmp_path / "keys1")
+    (tmp_path / "keys1").symlink_to("keys0")
+    nodes.start(1, [], "--found")
+    wait_until(lambda: "--found is ignored" in nodes.log(1))
+    nodes.start(0, [], "--found")
+    nodes.write()
