@@ -1,11 +1,23 @@
 #include "server/access.h"
 
+#include <absl/strings/match.h>
+
 #include "base/probe.h"
 
 namespace chunkwise {
 namespace {
 
-constexpr std::string_view kScheme = "Bearer ";
+// HTTP leaves the scheme's case free, and the number of spaces after it.
+std::string_view token_in(std::string_view authorization) {
+  const size_t space = authorization.find(' ');
+  const size_t token = authorization.find_first_not_of(' ', space);
+  if (token == authorization.npos ||
+      !absl::EqualsIgnoreCase(std::string(authorization.substr(0, space)), "Bearer")) {
+    throw Error(ErrorCode::kDenied,
+                "the token is missing; send \"Authorization: Bearer \" and your token");
+  }
+  return authorization.substr(token);
+}
 
 }  // namespace
 
@@ -22,11 +34,7 @@ Task<std::string> Access::authenticate(std::string_view authorization, Time dead
 }
 
 Task<std::string> Access::identify(std::string_view authorization, Time deadline) {
-  if (!authorization.starts_with(kScheme)) {
-    throw Error(ErrorCode::kDenied,
-                "the token is missing; send \"Authorization: Bearer \" and your token");
-  }
-  const std::string_view token = authorization.substr(kScheme.size());
+  const std::string_view token = token_in(authorization);
   if (secrets_match(token, root_token_)) co_return std::string(kRootUser);
 
   const std::string digest = digest_of(token);
@@ -44,7 +52,7 @@ Task<bool> Access::is_in_doubt(std::string_view authorization) {
   const Result<std::string> user =
       co_await attempt(identify(authorization, env_.now() + kAccessLease));
   co_return !user.ok() && user.error().code() == ErrorCode::kUnavailable &&
-      users().with_token(digest_of(authorization.substr(kScheme.size()))) != nullptr;
+      users().with_token(digest_of(token_in(authorization))) != nullptr;
 }
 
 Task<> Access::keep_current(std::string user, Time deadline) {
@@ -83,7 +91,7 @@ std::string Access::digest_of(std::string_view token) const {
 }
 
 std::string Access::digest_in(std::string_view authorization) const {
-  const std::string_view token = authorization.substr(kScheme.size());
+  const std::string_view token = token_in(authorization);
   return secrets_match(token, root_token_) ? "" : digest_of(token);
 }
 

@@ -103,6 +103,7 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   const Time started = context_.env.now();
   const auto label = context_.attempts.emplace(request.header("chunkwise-attempt"));
   const absl::Cleanup answered = [&] { context_.attempts.erase(label); };
+  if (request.method == "HEAD") request.method = "GET";  // The connection leaves out the body.
   auto [route, subject, status] = find_route(request);
   if (route == nullptr) {
     const Error unknown(ErrorCode::kInvalidInput, "the API has no {} {}", request.method,

@@ -101,7 +101,10 @@ std::vector<Finding> find_progress(ApiContext& context, const Inquiry& inquiry) 
 Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
   switch (inquiry.topic) {
     case Topic::kVitals: {
-      Json vitals = co_await read_vitals(context);
+      Json vitals = Json::object();
+      for (const Vital& vital : co_await read_vitals(context)) {
+        vitals[vital.name] = vital.value;
+      }
       vitals["id"] = context.store.view().self().value;
       co_return std::vector<Finding>{{0, to_text(vitals)}};
     }
@@ -119,34 +122,34 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
   throw Error(ErrorCode::kInvalidInput, "this version does not know the question");
 }
 
-Task<Json> read_vitals(ApiContext& context) {
+Task<std::vector<Vital>> read_vitals(ApiContext& context) {
   auto space = co_await attempt(with_timeout(kDiskPatience, context.env.disk().space()));
   const ClusterView& view = context.store.view();
   const RpcStatistics& rpc = context.env.rpc().statistics();
   const std::set<NodeId>& down = context.inquirer.down_nodes();
-  co_return Json{{"joined", context.joined && view.self() ? 1 : 0},
-                 {"log_leader", context.store.member().is_leader() ? 1 : 0},
-                 {"epoch", view.epoch().value},
-                 {"untrimmed_bytes", view.horizon().untrimmed_bytes},
-                 {"nodes", view.layout().nodes().size()},
-                 {"nodes_down", down.size()},
-                 {"disks_failing", view.failing_disks().size()},
-                 {"disk_failing", view.failing_disks().count(view.self())},
-                 {"ranges", view.layout().count_on(view.self())},
-                 {"ranges_without_majority", view.ranges_without_majority(down).size()},
-                 {"ranges_lost", view.lost_ranges().size()},
-                 {"jobs_running", context.book.count(JobState::kRunning)},
-                 {"jobs_queued", context.book.count(JobState::kQueued)},
-                 {"disk_free_bytes", space.ok() ? space->free_bytes : 0},
-                 {"disk_size_bytes", space.ok() ? space->total_bytes : 0},
-                 {"resident_bytes", resident_bytes()},
-                 {"cpu_seconds_total", cpu_seconds()},
-                 {"longest_stall_seconds", to_seconds(context.env.reactor().longest_stall())},
-                 {"client_connections", context.clients.connections()},
-                 {"client_memory_bytes", context.clients.held_bytes()},
-                 {"peer_connections", context.env.peer_connections()},
-                 {"peer_sent_bytes_total", rpc.bytes_sent},
-                 {"peer_received_bytes_total", rpc.bytes_received}};
+  co_return std::vector<Vital>{{"joined", context.joined && view.self() ? 1 : 0, "1 if this node has joined its cluster."},
+                 {"log_leader", context.store.member().is_leader() ? 1 : 0, "1 if this node leads the commit log."},
+                 {"epoch", view.epoch().value, "How far this node has followed the log."},
+                 {"untrimmed_bytes", view.horizon().untrimmed_bytes, "Writes that replicas have yet to sync."},
+                 {"nodes", view.layout().nodes().size(), "Nodes in the cluster."},
+                 {"nodes_down", down.size(), "Nodes that are down."},
+                 {"disks_failing", view.failing_disks().size(), "Nodes with a full, hung or broken disk."},
+                 {"disk_failing", view.failing_disks().count(view.self()), "1 if this node's disk is full, hung or broken."},
+                 {"ranges", view.layout().count_on(view.self()), "Ranges with a replica on this node."},
+                 {"ranges_without_majority", view.ranges_without_majority(down).size(), "Ranges that lack a majority of their replicas."},
+                 {"ranges_lost", view.lost_ranges().size(), "Ranges that have lost every copy."},
+                 {"jobs_running", context.book.count(JobState::kRunning), "Jobs that this node is driving."},
+                 {"jobs_queued", context.book.count(JobState::kQueued), "Jobs that wait for their turn on this node."},
+                 {"disk_free_bytes", space.ok() ? space->free_bytes : 0, "Free room on this node's disk."},
+                 {"disk_size_bytes", space.ok() ? space->total_bytes : 0, "The size of this node's disk."},
+                 {"resident_bytes", resident_bytes(), "Memory of the node's process, without its jobs'."},
+                 {"cpu_seconds_total", cpu_seconds(), "Processor time of the node's process, without its jobs'."},
+                 {"longest_stall_seconds", to_seconds(context.env.reactor().longest_stall()), "The most processor time that one turn of the event loop has taken."},
+                 {"client_connections", context.clients.connections(), "Open connections from clients."},
+                 {"client_memory_bytes", context.clients.held_bytes(), "Memory that clients' bodies and responses hold."},
+                 {"peer_connections", context.env.peer_connections(), "Open connections to other nodes."},
+                 {"peer_sent_bytes_total", rpc.bytes_sent, "Bytes sent to other nodes."},
+                 {"peer_received_bytes_total", rpc.bytes_received, "Bytes received from other nodes."}};
 }
 
 Task<Json> measure_progress(ApiContext& context, JobProgress progress) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/inquiry.h"
+#include "server/metrics.h"
 
 namespace chunkwise {
 
@@ -9,8 +10,8 @@ struct ApiContext;
 
 Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry);
 
-// Numbers by name, for /metrics and the web page.
-Task<Json> read_vitals(ApiContext& context);
+// For /metrics and the web page.
+Task<std::vector<Vital>> read_vitals(ApiContext& context);
 
 // It asks the holders.
 Task<Json> measure_progress(ApiContext& context, JobProgress progress);

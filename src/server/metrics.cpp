@@ -18,9 +18,11 @@ const prometheus::Histogram::BucketBoundaries& seconds_buckets() {
   return buckets;
 }
 
-prometheus::MetricFamily family_of(const std::string& name, double value) {
-  const bool counts = name.ends_with("_total");
-  return {.name = "chunkwise_" + name,
+prometheus::MetricFamily family_of(const Vital& vital) {
+  const bool counts = vital.name.ends_with("_total");
+  const auto value = vital.value.get<double>();
+  return {.name = "chunkwise_" + vital.name,
+          .help = vital.help,
           .type = counts ? MetricType::Counter : MetricType::Gauge,
           .metric = {{.counter = {value}, .gauge = {value}}}};
 }
@@ -51,12 +53,12 @@ struct Metrics::Families {
   Counters& requests = counters("requests_total", "Answered requests.");
   Histograms& request_seconds = histograms("request_seconds", "Time to answer a request.");
   Counters& jobs = counters("jobs_total", "Jobs that this node drove to their end.");
-  Counters& passes = counters("passes_total", "Their passes.");
+  Counters& passes = counters("passes_total", "Passes of the jobs that this node drove.");
   prometheus::Histogram& job_seconds =
-      histograms("job_seconds", "Their times.").Add({}, seconds_buckets());
-  prometheus::Counter& records_read = counters("records_read_total", "By those passes.").Add({});
+      histograms("job_seconds", "Times of the jobs that this node drove.").Add({}, seconds_buckets());
+  prometheus::Counter& records_read = counters("records_read_total", "Records that this node's jobs read.").Add({});
   prometheus::Counter& records_written =
-      counters("records_written_total", "Acknowledged or staged by this node.").Add({});
+      counters("records_written_total", "Records acknowledged or staged by this node.").Add({});
 };
 
 Metrics::Metrics() : families_(std::make_unique<Families>()) {}
@@ -87,19 +89,21 @@ void Metrics::count_written(uint64_t records) {
   families_->records_written.Increment(static_cast<double>(records));
 }
 
-std::string Metrics::render_alerts(const Json& vitals) {
+std::string Metrics::render_alerts(const std::vector<Vital>& vitals) {
   std::vector<prometheus::MetricFamily> families;
   for (const char* name : {"joined", "log_leader", "nodes", "nodes_down", "ranges_without_majority",
                            "ranges_lost", "disk_failing", "disks_failing"}) {
-    families.push_back(family_of(name, vitals.at(name).get<double>()));
+    const auto vital = std::ranges::find(vitals, name, &Vital::name);
+    CW_CHECK(vital != vitals.end());
+    families.push_back(family_of(*vital));
   }
   return prometheus::TextSerializer().Serialize(families);
 }
 
-std::string Metrics::render(const Json& vitals) const {
+std::string Metrics::render(const std::vector<Vital>& vitals) const {
   std::vector<prometheus::MetricFamily> families = families_->registry.Collect();
-  for (const auto& [name, value] : vitals.items()) {
-    families.push_back(family_of(name, value.get<double>()));
+  for (const Vital& vital : vitals) {
+    families.push_back(family_of(vital));
   }
   families.push_back(probe_family());
   return prometheus::TextSerializer().Serialize(families);

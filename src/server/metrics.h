@@ -6,6 +6,17 @@
 
 namespace chunkwise {
 
+// A number that is read when it is asked for. One whose name ends in _total is a counter.
+struct Vital {
+  // So that none can be made without its help.
+  Vital(std::string name, Json value, std::string help)
+      : name(std::move(name)), value(std::move(value)), help(std::move(help)) {}
+
+  std::string name;
+  Json value;
+  std::string help;
+};
+
 class Metrics {
  public:
   Metrics();
@@ -15,10 +26,9 @@ class Metrics {
   void count_job(const JobSummary& job, const JobReport& report);
   void count_written(uint64_t records);
 
-  // `vitals` are numbers by name. Those whose names end in _total are counters.
-  std::string render(const Json& vitals) const;
+  std::string render(const std::vector<Vital>& vitals) const;
   // Only the few vitals that say whether the cluster serves.
-  static std::string render_alerts(const Json& vitals);
+  static std::string render_alerts(const std::vector<Vital>& vitals);
 
  private:
   struct Families;

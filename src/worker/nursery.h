@@ -68,7 +68,7 @@ class Nursery {
   Nursery(Env& env, const WorkerSettings& settings) : env_(env), settings_(settings) {}
   ~Nursery();
 
-  // The child can be written to at once, before it exists. Throws kUnreachable.
+  // The child can be written to at once, before it exists. Throws as check_call does.
   std::unique_ptr<Child> fork(Role role, bool is_paged = false);
   void set_background_user(std::string user);
 

@@ -33,8 +33,14 @@ bool would_block(ssize_t result) {
 
 int check_call(long result, std::string_view what) {
   if (result >= 0) return static_cast<int>(result);
-  throw Error(ErrorCode::kUnreachable, "cannot {}: {}", what,
-              std::generic_category().message(errno));
+  const int cause = errno;
+  const std::string reason = std::generic_category().message(cause);
+  // Otherwise the job would take its process for killed.
+  if (cause == EMFILE || cause == ENFILE) {
+    throw Error(ErrorCode::kOverloaded,
+                "the node cannot {}: {}; raise its limit on file descriptors", what, reason);
+  }
+  throw Error(ErrorCode::kUnreachable, "cannot {}: {}", what, reason);
 }
 
 // What is left to write of one message.

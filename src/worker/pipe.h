@@ -15,7 +15,8 @@ namespace chunkwise::worker {
 inline constexpr size_t kMaxFrameBytes = size_t{1} << 30;
 inline constexpr size_t kMaxDescriptorsPerMessage = 128;
 
-// Throws kUnreachable, naming `what` and errno, if `result` is negative.
+// Throws kUnreachable, naming `what` and errno, if `result` is negative; or kOverloaded for want
+// of descriptors.
 int check_call(long result, std::string_view what);
 
 // Every call throws kUnreachable once the other end has gone.

@@ -1,5 +1,10 @@
-"""A shortage of file descriptors that has passed leaves no job waiting."""
+"""A shortage of file descriptors is named, and leaves no job waiting."""
 
+import http.client
+import json
+import os
+import resource
+import signal
 import subprocess
 
 import pytest
@@ -37,3 +42,29 @@ def test_a_sort_that_lacked_a_descriptor_starts_again(start_cluster, tmp_path, m
     flag.touch()
     assert table.submit(weighted, timeout=30).result() == expected
     assert not flag.exists()
+
+
+def test_a_job_on_a_node_without_descriptors_says_so(start_cluster):
+    cluster = start_cluster(1)
+    cluster.connect().create_table("t", COLUMNS, ["id"])
+    node = cluster.nodes[0]
+    link = http.client.HTTPConnection(node["address"], timeout=60)
+
+    def run(source):
+        body = json.dumps({"source": source, "function": "f"})
+        link.request("POST", "/v1/tables/t/jobs", body, {"Authorization": f"Bearer {cluster.token}"})
+        return link.getresponse().read().decode()
+
+    assert '"value":42' in run("def f(t): return 42")
+    limits = resource.prlimit(node["pid"], resource.RLIMIT_NOFILE)
+    resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        answer = '"value":43'
+        while '"value":43' in answer:  # A spare driver may still have been starting.
+            for pid in cluster.processes(0, "cw-driver"):
+                os.kill(pid, signal.SIGKILL)
+            answer = run("def f(t): return 43")
+    finally:
+        resource.prlimit(node["pid"], resource.RLIMIT_NOFILE, limits)
+    assert "limit on file descriptors" in answer and "memory" not in answer
+    assert '"value":44' in run("def f(t): return 44")

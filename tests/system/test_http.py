@@ -256,3 +256,21 @@ def test_a_job_that_is_too_large_is_told_which_json_parameter(api, path):
 def test_a_job_that_is_too_large_is_told_which_python_parameter(numbers):
     with pytest.raises(chunkwise.InvalidInput, match="the parameter 'rates' takes"):
         numbers.run(lambda t, small, rates: 0, small=[1], rates="x" * (17 << 20))
+
+
+@pytest.mark.parametrize("target", ["/ready", "/v1/tables", "/v1/none", "/v1/tables/t/write"])
+def test_head_gets_the_head_of_get_and_no_body(api, target):
+    got, body = api.send("GET", target)
+    with api.open_socket() as link:
+        head = f"HEAD {target} HTTP/1.1\r\nAuthorization: Bearer {api.token}\r\n"
+        link.sendall(f"{head}\r\n{head}Connection: close\r\n\r\n".encode())
+        first, second, rest = link.makefile("rb").read().split(b"\r\n\r\n")
+    assert first.split()[:2] == second.split()[:2] == [b"HTTP/1.1", b"%d" % got.status]
+    assert b"content-length: %d" % len(body) in first and rest == b""
+
+
+@pytest.mark.parametrize(
+    "scheme, status", [("bearer ", 200), ("BEARER  ", 200), ("Basic ", 401), ("Bearer", 401)]
+)
+def test_the_scheme_of_a_token_may_have_any_case(api, scheme, status):
+    assert api.send("GET", "/v1/tables", authorization=scheme + api.token)[0].status == status

@@ -38,6 +38,7 @@ def test_metrics_count_what_happened_and_logs_are_json(start_cluster):
 
     assert fetch(address, "/metrics")[0] == 401
     text = fetch(address, "/metrics", db.users.add("prometheus"))[1]
+    assert [f.name for f in text_string_to_metric_families(text) if not f.documentation] == []
     values = {
         (sample.name.removeprefix("chunkwise_"), *sample.labels.values()): sample.value
         for family in text_string_to_metric_families(text)

@@ -8,8 +8,10 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <charconv>
+#include <span>
 #include <sstream>
 
+#include "io/combine.h"
 #include "io/future.h"
 #include "io/real/reactor_impl.h"
 
@@ -25,6 +27,8 @@ constexpr int kSilenceBeforeProbeSeconds = 20;
 constexpr int kProbeIntervalSeconds = 5;
 // Without it, TCP would go on backing off for minutes after a long cut has healed.
 constexpr int kUnacknowledgedLimitMs = 8000;
+// How long one of a name's addresses is tried alone, as in RFC 8305.
+constexpr Duration kHeadStart = 250ms;
 
 Error broken(const Code& code) {
   const bool closed = code == asio::error::eof || code == asio::ssl::error::stream_truncated;
@@ -62,19 +66,38 @@ tcp::endpoint local_endpoint(const Descriptor& socket) {
   return endpoint;
 }
 
-Task<tcp::endpoint> resolve(Reactor& reactor, HostAndPort where) {
+Task<std::vector<tcp::endpoint>> resolve(Reactor& reactor, HostAndPort where) {
   Code not_numeric;
   const auto number = asio::ip::make_address(where.host, not_numeric);
-  if (!not_numeric) co_return tcp::endpoint(number, where.port);
+  if (!not_numeric) co_return std::vector{tcp::endpoint(number, where.port)};
 
   tcp::resolver resolver(reactor.impl().context);
-  Promise<tcp::endpoint> promise;
-  const Future<tcp::endpoint> future = promise.future();
+  Promise<std::vector<tcp::endpoint>> promise;
+  const auto future = promise.future();
   resolver.async_resolve(where.host, std::to_string(where.port),
                          [promise = std::move(promise)](Code code, const auto& found) mutable {
-                           code ? promise.fail(broken(code)) : promise.set(*found.begin());
+                           code ? promise.fail(broken(code)) : promise.set(std::vector<tcp::endpoint>(found.begin(), found.end()));
                          });
   co_return co_await future;
+}
+
+// Each address is dialled once the one before it has failed, or had its head start. If all fail,
+// the error is the last.
+Task<Stream> first_to_connect(std::span<const tcp::endpoint> endpoints,
+                              std::function<Task<Stream>(tcp::endpoint)> dial) {
+  Completions<Stream> attempts;
+  size_t failures = 0;
+  for (const tcp::endpoint& endpoint : endpoints.first(endpoints.size() - 1)) {
+    attempts.add(dial(endpoint));
+    auto done = co_await attempts.next_within(kHeadStart);
+    if (done && done->result) co_return done->result.take();
+    if (done) ++failures;
+  }
+  attempts.add(dial(endpoints.back()));
+  while (true) {
+    auto done = co_await attempts.next();
+    if (done.result || ++failures == endpoints.size()) co_return done.result.take();
+  }
 }
 
 // As opposed to one interface, or to whichever machine reads the name.
@@ -207,17 +230,22 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
 
 Task<Stream> Stream::connect(Reactor& reactor, Address address, std::optional<Tls> tls) {
   const HostAndPort where = HostAndPort::parse(address);
-  const tcp::endpoint endpoint = co_await resolve(reactor, where);
-  if (!tls && !endpoint.address().is_loopback()) {
+  std::vector<tcp::endpoint> endpoints = co_await resolve(reactor, where);
+  std::erase_if(endpoints, [&](const auto& each) { return !tls && !each.address().is_loopback(); });
+  if (endpoints.empty()) {
     throw Error(ErrorCode::kUnreachable,
                 "{} is not on loopback, so it needs TLS: give the cluster's ca.pem", address);
   }
-  const auto impl = std::make_shared<Impl>(reactor.impl().context, endpoint.protocol(),
-                                           open_socket(endpoint.protocol()));
-  Stream stream(impl);
-  co_await complete(
-      impl, [&](auto handler) { impl->socket.async_connect(endpoint, std::move(handler)); });
-  if (tls) co_await impl->connect_tls(*tls, where.host);
+  const auto dial = [&](tcp::endpoint endpoint) -> Task<Stream> {
+    const auto impl = std::make_shared<Impl>(reactor.impl().context, endpoint.protocol(),
+                                             open_socket(endpoint.protocol()));
+    Stream stream(impl);
+    co_await complete(
+        impl, [&](auto handler) { impl->socket.async_connect(endpoint, std::move(handler)); });
+    co_return stream;
+  };
+  Stream stream = co_await first_to_connect(endpoints, dial);
+  if (tls) co_await stream.impl_->connect_tls(*tls, where.host);
   co_return stream;
 }
 
@@ -291,8 +319,7 @@ Descriptor listen_on(const Address& address, Reach reach) {
   Code code;
   const auto found = tcp::resolver(context).resolve(where.host, std::to_string(where.port),
                                                     tcp::resolver::passive, code);
-  if (!code) {
-    tcp::endpoint endpoint = *found.begin();
+  for (tcp::endpoint endpoint : found) {
     // Debian maps a machine's own name to 127.0.1.1, which is not what it means to the others.
     if (endpoint.address().is_loopback() && names_a_machine(where.host)) {
       endpoint = {endpoint.protocol(), where.port};
@@ -310,6 +337,8 @@ Descriptor listen_on(const Address& address, Reach reach) {
       return socket;
     }
     code.assign(errno, boost::system::system_category());
+    // If the port is taken, another address would give two nodes one name.
+    if (errno != EADDRNOTAVAIL) break;
   }
   throw Error(ErrorCode::kUnavailable, "cannot listen on {}: {}", address, code.message());
 }

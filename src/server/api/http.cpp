@@ -98,6 +98,7 @@ struct HttpConnection::Incoming {
   bool response_begun = false;
 
   bool takes_chunks() const { return parser.get().version() >= 11; }
+  bool takes_body() const { return parser.get().method() != http::verb::head; }
 };
 
 HttpConnection::HttpConnection(Stream stream)
@@ -217,13 +218,13 @@ bool HttpConnection::reusable() const {
 }
 
 Task<> HttpConnection::begin_response(const HttpResponse& head) {
-  if (!incoming_->takes_chunks()) co_return;
+  if (!takes_parts()) co_return;
   incoming_->response_begun = true;
   co_await send(Rope(format_head(status_line(head.status), head, "transfer-encoding: chunked")));
 }
 
 bool HttpConnection::takes_parts() const {
-  return incoming_->takes_chunks();
+  return incoming_->takes_chunks() && incoming_->takes_body();
 }
 
 Task<> HttpConnection::send_part(Rope part) {
@@ -244,7 +245,7 @@ Task<> HttpConnection::respond(HttpResponse response) {
   }
   if (!reusable()) response.headers["connection"] = "close";
   Rope whole(format_head(status_line(response.status), response, length_header(body.size())));
-  whole.append(body);
+  if (incoming_->takes_body()) whole.append(body);
   return send(whole);
 }
 

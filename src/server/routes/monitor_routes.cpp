@@ -54,7 +54,7 @@ Task<HttpResponse> ready(ApiCall& call) {
 
 Task<HttpResponse> metrics(ApiCall& call) {
   co_await call.context.inquirer.find_down_nodes();
-  const Json vitals = co_await read_vitals(call.context);
+  const std::vector<Vital> vitals = co_await read_vitals(call.context);
   co_return HttpResponse{
       {{{"content-type", "text/plain; version=0.0.4"}},
        call.user.empty() ? Metrics::render_alerts(vitals) : call.context.metrics.render(vitals)}};
