@@ -13,7 +13,8 @@ TWO_ADDRESSES = r"""
 #include <cstring>
 #include <dlfcn.h>
 #include <netdb.h>
-extern "C" int getaddrinfo(const char* name, const char* port, const addrinfo* hints, addrinfo** out) {
+extern "C" int getaddrinfo(const char* name, const char* port, const addrinfo* hints,
+                           addrinfo** out) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   if (name == nullptr || strcmp(name, "localhost") != 0) return real(name, port, hints, out);
   return real("127.0.0.2", port, hints, out) ?: real("127.0.0.1", port, hints, &(*out)->ai_next);
