@@ -431,6 +431,10 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
 - [Giving up a range hid a delete from a back-fill](loss-71-giving-up-a-range-hid-a-delete.md)
 - [A second reading of the fixes for NumPy values and second tables](wrong-13-and-17-a-second-reading.md)
+- [JSON whose values fit no one type](file-75-json-of-no-one-type.md)
+- [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
+- [A client was told of a loss that never was](promise-70-a-stamp-that-only-the-voter-had.md)
+- [Five small faults at the node's edges](promise-71-five-small-faults.md)
 
 ## Bugs: methods and decisions
 

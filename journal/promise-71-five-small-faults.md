@@ -13,3 +13,8 @@ Found by an independent tester (a model).
 A listener also goes on to a name's next address if the first is not this machine's, which has no test. It does not if the port is taken, since two nodes would then have one name.
 
 **Tests.** `test_http.py`, `test_descriptors.py`, `test_addresses.py`, `test_monitoring.py`. Nothing was timed.
+
+## A sixth, seen on the way
+
+A test of founding failed once on a busy machine: the client said that the log's leader "has not answered", where the cluster was waiting for a seed. A node gives that reason 50 ms before the deadline, so the Python client tries once more.
+That attempt can fail for lack of time alone, and its error replaced the real one. This cause was read from the code, and shown with a stopped clock. An attempt with under 0.1 s left now leaves an earlier node's reason standing.

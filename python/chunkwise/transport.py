@@ -38,6 +38,7 @@ REPLY_GRACE = 0.25  # For a node's own "time is up", which names the cause, to a
 LAST_REPLY_GRACE = 2.0
 SUSPICION = 5.0  # How long a node that failed is tried last.
 MAX_PAUSE = 0.25
+MOMENT = 0.1  # An attempt with less time left may fail for that alone.
 MAX_IDLE_CONNECTIONS = 64  # For each node.
 FEW_NODES = 8
 LEARN_INTERVAL = 5.0  # Seconds between a busy client's questions for new nodes.
@@ -213,7 +214,8 @@ class Transport:
                 cause = cause if isinstance(cause, Error) else failure  # A node's word says more.
             except (Unavailable, OutcomeUnknown) as error:
                 unanswered |= isinstance(error, OutcomeUnknown)
-                cause = error
+                if remaining > MOMENT or not isinstance(cause, Error):
+                    cause = error
                 if isinstance(error, _Overtaken):
                     unanswered, began = False, self._epoch_within(0, remaining)
             except Error as error:

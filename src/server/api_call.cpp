@@ -338,7 +338,8 @@ Task<HttpResponse> ApiCall::acknowledge(Task<Epoch> write, Json body) const {
     if (!verified && verified.error().code() == ErrorCode::kUnavailable) co_return response;
     verified.take();
   }
-  response.headers["chunkwise-seen"] = show_seen(co_await context.store.snapshots().stamp_for_client(epoch, deadline()));
+  response.headers["chunkwise-seen"] =
+      show_seen(co_await context.store.snapshots().stamp_for_client(epoch, deadline()));
   co_return response;
 }
 

@@ -55,8 +55,10 @@ struct Metrics::Families {
   Counters& jobs = counters("jobs_total", "Jobs that this node drove to their end.");
   Counters& passes = counters("passes_total", "Passes of the jobs that this node drove.");
   prometheus::Histogram& job_seconds =
-      histograms("job_seconds", "Times of the jobs that this node drove.").Add({}, seconds_buckets());
-  prometheus::Counter& records_read = counters("records_read_total", "Records that this node's jobs read.").Add({});
+      histograms("job_seconds", "Times of the jobs that this node drove.")
+          .Add({}, seconds_buckets());
+  prometheus::Counter& records_read =
+      counters("records_read_total", "Records that this node's jobs read.").Add({});
   prometheus::Counter& records_written =
       counters("records_written_total", "Records acknowledged or staged by this node.").Add({});
 };

@@ -173,7 +173,8 @@ void run_node(const NodeOptions& options) {
   if (!options.found) std::ignore = capture([&] { record.end_founding(env.address()); });
   // Before the founding begins, so that a stop lets it end.
   std::optional stop_signal = env.reactor().wait_for_stop_signal();
-  Result<bool> found = capture([&] { return options.found && record.begin_founding(env.address()); });
+  Result<bool> found =
+      capture([&] { return options.found && record.begin_founding(env.address()); });
   if (!found) {
     stop_signal.reset();  // Nothing is spent, so a signal may end the process.
     spdlog::info("this node will create the cluster and stop: {}", found.error().what());

@@ -52,7 +52,9 @@ def test_a_job_on_a_node_without_descriptors_says_so(start_cluster):
 
     def run(source):
         body = json.dumps({"source": source, "function": "f"})
-        link.request("POST", "/v1/tables/t/jobs", body, {"Authorization": f"Bearer {cluster.token}"})
+        link.request(
+            "POST", "/v1/tables/t/jobs", body, {"Authorization": f"Bearer {cluster.token}"}
+        )
         return link.getresponse().read().decode()
 
     assert '"value":42' in run("def f(t): return 42")

@@ -228,5 +228,7 @@ def test_a_client_of_two_nodes_is_shown_no_epoch_that_only_the_voter_has(start_c
         wait_until(lambda: "trust-disks" in cluster.command("status", check=False).stdout)
         cluster.command("trust-disks", "--accept-loss")
         assert ids(cluster.connect().table("t")) == [0]
-        status, _, text = post(learner, "/v1/tables/t/get", {"key": [0]}, **{"Chunkwise-Seen": seen})
+        status, _, text = post(
+            learner, "/v1/tables/t/get", {"key": [0]}, **{"Chunkwise-Seen": seen}
+        )
         assert status == 200, text

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -241,3 +242,17 @@ def test_a_timeout_that_is_no_positive_number_is_named(numbers, timeout):
     for call, argument in (numbers.get, 1), (numbers.write, [{"n": 3}]):
         with pytest.raises(chunkwise.InvalidInput, match="timeout must be"):
             call(argument, timeout=timeout)
+
+
+def test_a_last_attempt_with_no_time_does_not_hide_the_cause(db, monkeypatch):
+    clock = [0.0]
+    causes = iter(["it waits for a seed", "the log did not answer in a moment"])
+
+    def send(attempt):
+        clock[0] += 3.95
+        raise chunkwise.Unavailable(next(causes))
+
+    stopped = types.SimpleNamespace(monotonic=lambda: clock[0], sleep=lambda seconds: None)
+    monkeypatch.setattr(transport, "time", stopped)
+    with pytest.raises(chunkwise.Unavailable, match="it waits for a seed"):
+        db._transport.fail_over(send, 4)

@@ -113,7 +113,8 @@ ColumnType Inference::infer_type(const SurveyedFile& file, const ColumnSurvey& c
   if (const auto type = column.marker ? std::nullopt : number_type(file, column)) return *type;
   if (column.fits(kBool)) return ColumnType::kBool;
   if (holds_dates(column)) return column.has_time ? ColumnType::kTimestamp : ColumnType::kStr;
-  if (!column.fits(kText) && (!column.fits(kPoint) || column.marker)) throw mixed_json(file, column);
+  if (!column.fits(kText) && (!column.fits(kPoint) || column.marker))
+    throw mixed_json(file, column);
   note_near_miss(file, column);
   return ColumnType::kStr;
 }
@@ -123,10 +124,11 @@ Error Inference::mixed_json(const SurveyedFile& file, const ColumnSurvey& column
   std::optional<ColumnType> others = column.fits(kPoint) ? number_type(file, column) : std::nullopt;
   if (column.misfits(kBool).count == column.marker.count) others = ColumnType::kBool;
   const bool has_numbers = column.misfits(kText).count > column.misfits(kPoint).count;
-  const Example& odd = others || column.fits(kPoint) ? column.marker
-                                                     : column.misfits(has_numbers ? kPoint : kText);
+  const Example& odd =
+      others || column.fits(kPoint) ? column.marker : column.misfits(has_numbers ? kPoint : kText);
   const std::string as_none =
-      others ? fmt::format("--type {}={} to take it for None, ", column.name, name_of(*others)) : "";
+      others ? fmt::format("--type {}={} to take it for None, ", column.name, name_of(*others))
+             : "";
   return fault(file, column, odd,
                fmt::format(", so no one type fits it; say {1}--type {0}=str to keep all as text, "
                            "or --ignore {0}",

@@ -19,7 +19,7 @@ struct Spelling {
   bool is_date = false;  // A str that is to be written as 2026-01-31.
   // The user lets values be cut to microseconds or rounded, which RecordBuilder would refuse.
   bool may_round = false;
-  bool is_json = false;  // Then a string may be a date or a time.
+  bool is_json = false;      // Then a string may be a date or a time.
   bool keeps_json = false;   // What is no string becomes its JSON text.
   bool has_markers = false;  // The user takes strings such as "n/a" for None.
 

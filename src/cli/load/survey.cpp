@@ -243,15 +243,16 @@ void ColumnSurvey::merge(const ColumnSurvey& later) {
   has_empty_string |= later.has_empty_string;
   if (later.short_year) short_year_mark = later.short_year_mark;
   for (const auto example :
-       {&ColumnSurvey::identifier,    &ColumnSurvey::long_whole,   &ColumnSurvey::two_numbers,
-        &ColumnSurvey::two_dates,     &ColumnSurvey::short_year,   &ColumnSurvey::fine_time,
-        &ColumnSurvey::not_utf8,      &ColumnSurvey::long_number,  &ColumnSurvey::phone,
-        &ColumnSurvey::many_groups,   &ColumnSurvey::address,      &ColumnSurvey::nested, &ColumnSurvey::marker,
-        &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone, &ColumnSurvey::given,
-        &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,    &ColumnSurvey::month_first,
-        &ColumnSurvey::spelled_date,  &ColumnSurvey::span,         &ColumnSurvey::date_code,
-        &ColumnSurvey::tenth_version, &ColumnSurvey::list,         &ColumnSurvey::late_minus,
-        &ColumnSurvey::tagged,        &ColumnSurvey::null_escape,  &ColumnSurvey::backslash}) {
+       {&ColumnSurvey::identifier,  &ColumnSurvey::long_whole,    &ColumnSurvey::two_numbers,
+        &ColumnSurvey::two_dates,   &ColumnSurvey::short_year,    &ColumnSurvey::fine_time,
+        &ColumnSurvey::not_utf8,    &ColumnSurvey::long_number,   &ColumnSurvey::phone,
+        &ColumnSurvey::many_groups, &ColumnSurvey::address,       &ColumnSurvey::nested,
+        &ColumnSurvey::marker,      &ColumnSurvey::off_utc,       &ColumnSurvey::without_zone,
+        &ColumnSurvey::given,       &ColumnSurvey::beyond_int,    &ColumnSurvey::day_first,
+        &ColumnSurvey::month_first, &ColumnSurvey::spelled_date,  &ColumnSurvey::span,
+        &ColumnSurvey::date_code,   &ColumnSurvey::tenth_version, &ColumnSurvey::list,
+        &ColumnSurvey::late_minus,  &ColumnSurvey::tagged,        &ColumnSurvey::null_escape,
+        &ColumnSurvey::backslash}) {
     (this->*example).merge(later.*example);
   }
   for (size_t i = 0; i < misfits_.size(); ++i) {

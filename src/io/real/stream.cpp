@@ -74,10 +74,12 @@ Task<std::vector<tcp::endpoint>> resolve(Reactor& reactor, HostAndPort where) {
   tcp::resolver resolver(reactor.impl().context);
   Promise<std::vector<tcp::endpoint>> promise;
   const auto future = promise.future();
-  resolver.async_resolve(where.host, std::to_string(where.port),
-                         [promise = std::move(promise)](Code code, const auto& found) mutable {
-                           code ? promise.fail(broken(code)) : promise.set(std::vector<tcp::endpoint>(found.begin(), found.end()));
-                         });
+  resolver.async_resolve(
+      where.host, std::to_string(where.port),
+      [promise = std::move(promise)](Code code, const auto& found) mutable {
+        code ? promise.fail(broken(code))
+             : promise.set(std::vector<tcp::endpoint>(found.begin(), found.end()));
+      });
   co_return co_await future;
 }
 
