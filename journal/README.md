@@ -108,6 +108,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)
 - [300 users in every benchmark](benchmark-users.md)
 - [Counting what grows with the cluster](growth-benchmark.md)
+- [One table of operations](table-of-operations.md)
 
 ## Bugs: lost data
 

@@ -299,7 +299,7 @@ Plan plan_without_groups(Loop loop, const LoweredLoop& lowered) {
 
 Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   if (const Instruction* stop = find_certain_stop(loop))
-    return sequential(at(stop->line, stop->name));
+    return sequential(at(stop->line, stop->name.text()));
   const Inference inference(loop);
   if (const IndexSet whole = held_as_wholes(loop, inference); !whole.empty()) {
     return needs_filled(loop, whole);

@@ -116,14 +116,15 @@ class SafetyProof {
   bool is_safe_call(const Instruction& call, std::span<const Abstract> arguments) const {
     if (arguments.empty() || !call.keywords.empty()) return false;
     const Abstract& first = arguments.front();
-    if (call.name == "builtins.round" && arguments.size() == 2) {
+    if (call.name == Operation::kRound && arguments.size() == 2) {
       const Instruction* digits = definitions_[call.arguments[1]];
       return first.only(kNumbers) && digits != nullptr && digits->constant.kind() == Kind::kInt &&
              digits->constant.number() >= 0;
     }
     if (arguments.size() != 1) return false;
-    if (call.name == "collections.defaultdict") return is_safe_factory(first);
-    return is_among(call.name, "builtins.float builtins.str") && first.only(kInt | kFloat | kBool);
+    if (call.name == Operation::kDefaultDict) return is_safe_factory(first);
+    return among(call.name, {Operation::kFloat, Operation::kStr}) &&
+           first.only(kInt | kFloat | kBool);
   }
 
   bool is_safe(const Instruction& instruction, const Behaviour& behaviour, const Facts& facts) {
@@ -134,9 +135,10 @@ class SafetyProof {
                               facts.present.contains(slot_of(instruction, 0, facts)));
       case Op::kBinary:
       case Op::kInPlace: {
-        const Kind kind = instruction.name == "+" ? Kind::kList : Kind::kSet;
-        return is_among(instruction.name, "+ |") && is_only(arguments[0], kind) &&
-               is_only(arguments[1], kind) && !behaviour.runs_job_code;
+        const Kind kind = instruction.name == Operation::kPlus ? Kind::kList : Kind::kSet;
+        return among(instruction.name, {Operation::kPlus, Operation::kBitOr}) &&
+               is_only(arguments[0], kind) && is_only(arguments[1], kind) &&
+               !behaviour.runs_job_code;
       }
       case Op::kSetItem:
         return is_within_list(instruction, arguments[0]);
@@ -203,12 +205,12 @@ class SafetyProof {
     } else if (instruction.op == Op::kLoad && !inference_.rebound.contains(instruction.index)) {
       state->paths[instruction.result] = {instruction.index};
     } else if (instruction.op == Op::kGetItem || instruction.op == Op::kSetItem ||
-               (instruction.op == Op::kCallMethod && instruction.name == "setdefault")) {
+               (instruction.op == Op::kCallMethod && instruction.name == Operation::kSetDefault)) {
       note_entry(instruction, *state);
-    } else if (instruction.op == Op::kCompare && instruction.name.ends_with("in") &&
+    } else if (instruction.op == Op::kCompare && instruction.name.has(kSearches) &&
                instruction.result != kNoRegister) {
       const Path slot = slot_of(instruction, 1, *state);
-      if (!slot.empty()) tests_[instruction.result] = {slot, instruction.name == "in"};
+      if (!slot.empty()) tests_[instruction.result] = {slot, instruction.name == Operation::kIn};
     }
     return true;
   }
@@ -245,7 +247,7 @@ bool may_double(const Loop& loop, const Inference& inference) {
                (in_loop || taint.registers().contains(step.arguments[i]));
       };
       const bool adds =
-          (step.op == Op::kBinary || step.op == Op::kInPlace) && is_among(step.name, "+ -");
+          (step.op == Op::kBinary || step.op == Op::kInPlace) && step.name.has(kAdditive);
       return (adds && may_grow(0) && may_grow(1)) ||
              std::ranges::any_of(step.blocks, [&](const Block& inner) {
                return self(self, inner, in_loop || is_loop(step));

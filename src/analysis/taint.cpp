@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/edit.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -99,14 +100,15 @@ void Taint::mark(const Instruction& instruction) {
     // To see that a list is kept because it is longer, the analysis must see both lengths taken.
     const auto length = [&](size_t i) {
       const Instruction* source = definitions_[instruction.arguments[i]];
-      return source != nullptr && source->name == "builtins.len" ? source : nullptr;
+      return source != nullptr && source->name == Operation::kLen ? source : nullptr;
     };
     for (size_t i = 0; i < 2 && length(0) != nullptr && length(1) != nullptr; ++i) {
       if (has(*length(i)) && !has(*length(1 - i))) mark(*length(1 - i));
     }
   }
-  const bool has_default = instruction.op == Op::kCallMethod && instruction.arguments.size() == 3 &&
-                           (instruction.name == "get" || instruction.name == "setdefault");
+  const bool has_default =
+      instruction.op == Op::kCallMethod && instruction.arguments.size() == 3 &&
+      (instruction.name == Operation::kGet || instruction.name == Operation::kSetDefault);
   for (size_t i = 0; i < instruction.arguments.size(); ++i) {
     const Abstract& argument = behaviour.arguments[i];
     if (argument.objects.empty()) continue;

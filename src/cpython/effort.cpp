@@ -5,6 +5,7 @@
 #include <set>
 #include <string_view>
 
+#include "program/operations.h"
 #include "program/program.h"
 
 namespace chunkwise {
@@ -53,22 +54,20 @@ bool shows_nan(std::span<PyObject* const> arguments) {
 }
 
 Growth growth_of(const Instruction& instruction) {
-  static const std::set<std::string_view> kSized = {
-      "math.factorial", "math.comb", "math.perm", "builtins.bytes", "builtins.bytearray",
-      "zfill",          "ljust",     "rjust",     "center",         "expandtabs"};
-  const std::string& name = instruction.name;
+  const std::optional<Instruction> plain = operator_for(instruction.name, 2);
+  const Name& name = plain ? plain->name : instruction.name;
   const bool call = instruction.op == Op::kCallLibrary || instruction.op == Op::kCallMethod;
   if (!call && instruction.op != Op::kBinary && instruction.op != Op::kInPlace) {
     const bool iterates = instruction.op == Op::kUnpack || instruction.op == Op::kCall;
     return iterates ? Growth::kByRange : Growth::kNone;
   }
-  if (name == "**") return Growth::kPowerOperator;
-  if (name == "builtins.pow" || name == "operator.pow") return Growth::kPower;
-  if (name == "<<" || name == "operator.lshift") return Growth::kShift;
-  if (name == "*" || name == "operator.mul") return Growth::kProduct;
+  if (instruction.name == Operation::kPower) return Growth::kPowerOperator;
+  if (name == Operation::kPow || name == Operation::kPower) return Growth::kPower;
+  if (name == Operation::kShiftLeft) return Growth::kShift;
+  if (name == Operation::kTimes) return Growth::kProduct;
   if (name == kCopySign || name == kPack) return Growth::kNanSign;
-  if (kSized.contains(name)) return Growth::kByNumber;
-  const bool iterates = call ? name != "builtins.len" : instruction.op == Op::kInPlace;
+  if (name.has(kSizedByNumber)) return Growth::kByNumber;
+  const bool iterates = call ? name != Operation::kLen : instruction.op == Op::kInPlace;
   return iterates ? Growth::kByRange : Growth::kNone;
 }
 

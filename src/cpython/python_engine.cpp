@@ -11,6 +11,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "cpython/step.h"
+#include "program/operations.h"
 #include "program/value_head.h"
 
 namespace chunkwise {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "program/operations.h"
+
 namespace chunkwise {
 namespace {
 
@@ -283,7 +285,7 @@ bool tests_identity(const Program& program) {
   for (const Function& function : program.functions) {
     std::vector<Usage> usages;
     for_each_instruction(function.body, [&](const Instruction& instruction) {
-      if (instruction.op != Op::kCompare || !instruction.name.starts_with("is")) return;
+      if (instruction.op != Op::kCompare || !instruction.name.has(kIdentifies)) return;
       if (usages.empty()) usages = usages_of(function);
       tests |= std::ranges::none_of(instruction.arguments, [&](Register side) {
         return is_constant(usages[side]) && usages[side].writer->constant.kind() <= Kind::kBool;

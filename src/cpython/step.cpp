@@ -231,7 +231,7 @@ Step resolve(const Instruction& instruction, Definitions& definitions) {
       step.object = plain_counter_type();
       break;
     case Op::kCallLibrary:
-      step.object = library_object(instruction.name);
+      step.object = library_object(instruction.name.text());
       break;
     default:
       break;

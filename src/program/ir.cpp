@@ -5,12 +5,14 @@
 namespace chunkwise {
 
 void Instruction::save(Encoder& encoder) const {
-  encoder(op, result, arguments, index, name, keywords, constant, blocks, line);
+  encoder(op, result, arguments, index, name.text(), keywords, constant, blocks, line);
 }
 
 void Instruction::load(Decoder& decoder) {
   const Decoder::Nesting nesting(decoder);
-  decoder(op, result, arguments, index, name, keywords, constant, blocks, line);
+  std::string text;
+  decoder(op, result, arguments, index, text, keywords, constant, blocks, line);
+  name = text;
 }
 
 }  // namespace chunkwise

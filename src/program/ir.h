@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "program/name.h"
 #include "program/value.h"
 
 namespace chunkwise {
@@ -103,7 +104,7 @@ struct Instruction {
   Register result = kNoRegister;  // May be left out where the value is not wanted.
   std::vector<Register> arguments;
   uint32_t index = 0;
-  std::string name;
+  Name name;
   std::vector<std::string> keywords;
   Value constant;
   std::vector<Block> blocks;

@@ -1,9 +1,10 @@
 #include "program/operations.h"
 
-#include <map>
+#include <algorithm>
 #include <span>
 #include <sstream>
 #include <string>
+#include <unordered_map>
 
 #include "base/error.h"
 
@@ -16,20 +17,87 @@ struct Group {
   Yield yields;
   const char* prefix;
   const char* names;
-  uint8_t flags = 0;
+  uint32_t flags = 0;
+  Kind makes = Kind::kUnbound;
 };
 
+// A tilde stands for a space.
+constexpr Group kOperators[] = {
+    {kBool, "", "< <= > >=", kOrders},    {kBool, "", "== !=", kEquates},
+    {kBool, "", "in not~in", kSearches},  {kBool, "", "is is~not", kIdentifies},
+    {kBool, "", "not bool", kTestsTruth}, {kUnknown, "", "+ -", kAdditive},
+    {kUnknown, "", "/ // %", kDivides},   {kUnknown, "", "& | ^", kBitwise},
+};
+
+struct Alias {
+  const char* name;
+  Op op;
+  Operation symbol = Operation::kOther;
+};
+
+// Of the module `operator`.
+constexpr Alias kAliases[] = {
+    {"add", Op::kBinary, Operation::kPlus},
+    {"sub", Op::kBinary, Operation::kMinus},
+    {"mul", Op::kBinary, Operation::kTimes},
+    {"truediv", Op::kBinary, Operation::kDivide},
+    {"floordiv", Op::kBinary, Operation::kFloorDivide},
+    {"mod", Op::kBinary, Operation::kModulo},
+    {"pow", Op::kBinary, Operation::kPower},
+    {"lshift", Op::kBinary, Operation::kShiftLeft},
+    {"rshift", Op::kBinary, Operation::kShiftRight},
+    {"or_", Op::kBinary, Operation::kBitOr},
+    {"and_", Op::kBinary, Operation::kBitAnd},
+    {"xor", Op::kBinary, Operation::kBitXor},
+    {"lt", Op::kCompare, Operation::kLess},
+    {"le", Op::kCompare, Operation::kLessOrEqual},
+    {"gt", Op::kCompare, Operation::kGreater},
+    {"ge", Op::kCompare, Operation::kGreaterOrEqual},
+    {"eq", Op::kCompare, Operation::kEqual},
+    {"ne", Op::kCompare, Operation::kNotEqual},
+    {"iadd", Op::kInPlace, Operation::kPlus},
+    {"isub", Op::kInPlace, Operation::kMinus},
+    {"imul", Op::kInPlace, Operation::kTimes},
+    {"ior", Op::kInPlace, Operation::kBitOr},
+    {"neg", Op::kUnary, Operation::kMinus},
+    {"pos", Op::kUnary, Operation::kPlus},
+    {"invert", Op::kUnary, Operation::kInvert},
+    {"not_", Op::kUnary, Operation::kNot},
+    {"truth", Op::kUnary, Operation::kTruth},
+    {"getitem", Op::kGetItem},
+};
+
+// Functions on a list that is a heap, or in order.
+constexpr uint32_t kSorted = kFollowed | kRanks | kOfSequences;
+
 constexpr Group kFunctions[] = {
-    {kUnknown, "builtins.", "sum min max type hasattr dict.fromkeys", kFollowed | kOnlyReads},
+    {kNew, "builtins.", "list", kFollowed, Kind::kList},
+    {kNew, "builtins.", "tuple", kFollowed, Kind::kTuple},
+    {kNew, "builtins.", "set", kFollowed, Kind::kSet},
+    {kNew, "builtins.", "frozenset", kFollowed, Kind::kFrozenSet},
+    {kNew, "builtins.", "dict", kFollowed, Kind::kDict},
+    {kNew, "collections.", "deque", kFollowed, Kind::kDeque},
+    {kNew, "collections.", "Counter", kFollowed, Kind::kCounter},
+    {kNew, "collections.", "OrderedDict", kFollowed, Kind::kOrderedDict},
+    {kNew, "collections.", "defaultdict", kFollowed, Kind::kDefaultDict},
+
+    {kUnknown, "builtins.", "sum type hasattr dict.fromkeys", kFollowed | kOnlyReads},
+    {kUnknown, "builtins.", "min max", kFollowed | kOnlyReads | kRanks},
     {kInt, "builtins.", "len", kFollowed | kOnlyReads | kQuick},
     {kInt, "builtins.", "hash", kFollowed},
     {kBool, "builtins.", "bool isinstance", kFollowed | kOnlyReads},
     {kBool, "builtins.", "any all", kFollowed},
-    {kInt, "bisect.", "bisect bisect_left bisect_right", kFollowed | kOnlyReads},
     {kUnknown, "statistics.", "mode median_low median_high", kFollowed | kOnlyReads},
-    {kUnknown, "",
-     "builtins.sorted heapq.nlargest heapq.nsmallest statistics.quantiles statistics.multimode",
-     kFollowed | kOnlyReads | kReturnsFresh},
+    {kUnknown, "statistics.", "quantiles multimode", kFollowed | kOnlyReads | kReturnsFresh},
+    {kUnknown, "", "builtins.sorted heapq.nlargest heapq.nsmallest",
+     kFollowed | kOnlyReads | kReturnsFresh | kRanks},
+
+    {kInt, "bisect.", "bisect bisect_left bisect_right", kSorted | kOnlyReads},
+    {kNothing, "", "bisect.insort bisect.insort_left bisect.insort_right heapq.heappush",
+     kSorted | kStoresOne | kBlind},
+    {kItem, "heapq.", "heappushpop heapreplace", kSorted | kStoresOne | kRemoves},
+    {kItem, "heapq.", "heappop", kSorted | kRemoves},
+    {kNothing, "heapq.", "heapify", kSorted | kReorders},
 
     {kAnyInt, "builtins.", "int"},
     {kWideInt, "builtins.", "int.from_bytes"},
@@ -39,7 +107,8 @@ constexpr Group kFunctions[] = {
     {kBool, "builtins.", "callable float.is_integer"},
     {kStr, "builtins.", "str repr ascii format", kOnlyReads},
     {kStr, "builtins.", "chr bin hex oct"},
-    {kBytes, "builtins.", "bytes bytes.fromhex", kOnlyReads},
+    {kBytes, "builtins.", "bytes", kOnlyReads | kSizedByNumber},
+    {kBytes, "builtins.", "bytes.fromhex", kOnlyReads},
     {kNumber, "builtins.", "abs round"},
     {kScalar, "builtins.", "pow"},
     {kScalars, "builtins.", "divmod"},
@@ -53,7 +122,8 @@ constexpr Group kFunctions[] = {
      "exp2 expm1 fabs fmod fsum gamma hypot ldexp lgamma log log10 log1p log2 nextafter pow "
      "radians remainder sin sinh sqrt tan tanh ulp",
      kOnlyReads},
-    {kAnyInt, "math.", "ceil floor trunc comb factorial gcd isqrt lcm perm"},
+    {kAnyInt, "math.", "ceil floor trunc gcd isqrt lcm"},
+    {kAnyInt, "math.", "comb factorial perm", kSizedByNumber},
     {kBool, "math.", "isclose isfinite isinf isnan"},
     {kScalars, "math.", "frexp modf"},
     {kNumber, "math.", "prod", kOnlyReads},
@@ -130,10 +200,42 @@ constexpr Group kFunctions[] = {
      kQuick},
 };
 
+constexpr uint32_t kOfAll = kOfSequences | kOfSets | kOfDicts;
+
+constexpr Group kContainerMethods[] = {
+    {kCopy, "", "copy", kOfAll},
+    {kNothing, "", "clear", kOfAll | kRemoves},
+    {kItem, "", "pop", kOfAll | kRemoves | kFinds},
+    {kNothing, "", "remove", kOfSequences | kOfSets | kRemoves | kFinds},
+    {kNothing, "", "update", kOfSets | kOfDicts | kStoresAll | kBlind},
+
+    {kNothing, "", "append appendleft insert", kOfSequences | kStoresOne | kBlind},
+    {kNothing, "", "extend extendleft", kOfSequences | kStoresAll | kBlind},
+    {kItem, "", "popleft", kOfSequences | kRemoves},
+    {kNothing, "", "reverse rotate", kOfSequences | kReorders},
+    {kNothing, "", "sort", kOfSequences | kReorders | kRanks},
+
+    {kNothing, "", "add", kOfSets | kStoresOne | kFinds},
+    {kNothing, "", "discard", kOfSets | kRemoves | kFinds},
+    {kBool, "", "issubset issuperset isdisjoint", kOfSets},
+    {kCombined, "", "union intersection difference symmetric_difference", kOfSets},
+    {kNothing, "", "intersection_update difference_update symmetric_difference_update",
+     kOfSets | kStoresAll | kRemoves},
+
+    {kValue, "", "get", kOfDicts | kFinds},
+    {kValue, "", "setdefault", kOfDicts | kStoresOne | kFinds},
+    {kKeys, "", "keys elements", kOfDicts},
+    {kValues, "", "values", kOfDicts},
+    {kPairs, "", "items", kOfDicts},
+    {kPair, "", "popitem", kOfDicts | kRemoves},
+    {kPairList, "", "most_common", kOfDicts | kOnlyReads | kReturnsFresh},
+    {kTotal, "", "total", kOfDicts | kOnlyReads},
+    {kNothing, "", "subtract", kOfDicts | kStoresAll | kBlind},
+    {kNothing, "", "move_to_end", kOfDicts | kReorders},
+};
+
 constexpr Group kMethods[] = {
-    {kUnknown, "", "total", kFollowed | kOnlyReads},
-    {kUnknown, "", "most_common", kFollowed | kOnlyReads | kReturnsFresh},
-    {kInt, "", "count index", kOnlyReads},
+    {kInt, "", "count index", kOnlyReads | kOfSequences | kFinds},
     {kBool, "",
      "startswith endswith isalnum isalpha isascii isdecimal isdigit isidentifier islower "
      "isnumeric isprintable isspace istitle isupper is_integer is_finite is_infinite is_nan "
@@ -148,10 +250,11 @@ constexpr Group kMethods[] = {
     {kText, "", "sub expand geturl"},
     {kOwnKind, "",
      "lower upper casefold title capitalize swapcase strip lstrip rstrip replace removeprefix "
-     "removesuffix zfill center ljust rjust expandtabs translate join quantize normalize sqrt "
+     "removesuffix translate join quantize normalize sqrt "
      "ln log10 exp copy_abs copy_negate copy_sign to_integral to_integral_value scaleb "
      "limit_denominator conjugate to_integral_exact compare max min fma remainder_near shift "
      "next_plus next_minus next_toward logb max_mag min_mag compare_total supernet"},
+    {kOwnKind, "", "zfill center ljust rjust expandtabs", kSizedByNumber},
     {kBytes, "", "encode digest to_bytes"},
     {kStr, "", "substitute safe_substitute"},
     {kScalars, "", "unpack unpack_from"},
@@ -185,28 +288,104 @@ constexpr Group kAttributes[] = {
     {kScalars, "", "digits"},
 };
 
-using Table = std::map<std::string, OperationTraits, std::less<>>;
+constexpr std::string_view kSpellings[] = {
+#define CW_SPELLING(id, text) text,
+    "", CW_OPERATIONS(CW_SPELLING)
+#undef CW_SPELLING
+};
 
-Table table_of(std::span<const Group> groups) {
-  Table table;
-  for (const Group& group : groups) {
-    std::istringstream names(group.names);
-    for (std::string name; names >> name;)
-      CW_CHECK(table.try_emplace(group.prefix + name, group.yields, group.flags).second);
+struct TextHash : std::hash<std::string_view> {
+  using is_transparent = void;
+};
+
+class Table {
+ public:
+  Table() {
+    add(kOperators, &OperationRow::call, kFollowed);
+    add(kContainerMethods, &OperationRow::call, kFollowed);
+    add(kFunctions, &OperationRow::call);
+    add(kMethods, &OperationRow::call);
+    add(kAttributes, &OperationRow::attribute);
+    for (const Alias& alias : kAliases) {
+      row(std::string("operator.") + alias.name).stands_for = {alias.op, alias.symbol};
+    }
+    for (const std::string_view text : kSpellings) {
+      OperationRow& numbered = row(std::string(text));
+      numbered.id = static_cast<Operation>(by_id.size());
+      by_id.push_back(&numbered);
+    }
   }
-  return table;
+
+  std::unordered_map<std::string, OperationRow, TextHash, std::equal_to<>> rows;
+  std::vector<const OperationRow*> by_id;
+
+ private:
+  OperationRow& row(const std::string& text) {
+    return rows.try_emplace(text, OperationRow{.text = text}).first->second;
+  }
+
+  void add(std::span<const Group> groups, std::optional<OperationTraits> OperationRow::* meaning,
+           uint32_t flags = 0) {
+    for (const Group& group : groups) {
+      std::istringstream names(group.names);
+      for (std::string name; names >> name;) {
+        std::ranges::replace(name, '~', ' ');
+        std::optional<OperationTraits>& traits = row(group.prefix + name).*meaning;
+        CW_CHECK(!traits);
+        traits = {group.yields, group.flags | flags, group.makes};
+      }
+    }
+  }
+};
+
+const Table& table() {
+  static const Table& built = *new Table;
+  return built;
 }
 
 }  // namespace
 
-const OperationTraits* find_operation(Op op, std::string_view name) {
-  static const std::map<Op, Table> kTables = {{Op::kCallLibrary, table_of(kFunctions)},
-                                              {Op::kCallMethod, table_of(kMethods)},
-                                              {Op::kGetAttribute, table_of(kAttributes)}};
-  const auto table = kTables.find(op);
-  if (table == kTables.end()) return nullptr;
-  const auto found = table->second.find(name);
-  return found == table->second.end() ? nullptr : &found->second;
+const OperationRow* find_row(std::string_view text) {
+  const auto found = table().rows.find(text);
+  return found == table().rows.end() ? nullptr : &found->second;
+}
+
+const OperationRow& row_of(Operation operation) {
+  return *table().by_id[static_cast<size_t>(operation)];
+}
+
+const OperationTraits* find_operation(Op op, const Name& name) {
+  if (name.row() == nullptr) return nullptr;
+  const auto& traits = op == Op::kGetAttribute ? name.row()->attribute : name.row()->call;
+  const bool fits = op == Op::kGetAttribute || op == Op::kCallLibrary || op == Op::kCallMethod;
+  return fits && traits ? &*traits : nullptr;
+}
+
+std::optional<Instruction> operator_for(const Name& function, size_t arguments) {
+  if (function.row() == nullptr || !function.row()->stands_for) return std::nullopt;
+  const auto [op, symbol] = *function.row()->stands_for;
+  if (arguments != (op == Op::kUnary ? 1 : 2)) return std::nullopt;
+  return Instruction{.op = op, .name = symbol == Operation::kOther ? Name() : symbol};
+}
+
+Name mirrored(const Name& relation) {
+  switch (relation.id()) {
+    case Operation::kLess:
+      return Operation::kGreater;
+    case Operation::kLessOrEqual:
+      return Operation::kGreaterOrEqual;
+    case Operation::kGreater:
+      return Operation::kLess;
+    case Operation::kGreaterOrEqual:
+      return Operation::kLessOrEqual;
+    default:
+      return relation;
+  }
+}
+
+std::optional<Kind> container_made_by(const Name& type) {
+  const OperationTraits* const traits = find_operation(Op::kCallLibrary, type);
+  return traits != nullptr && traits->yields == kNew ? std::optional(traits->makes) : std::nullopt;
 }
 
 bool has_flag(const Instruction& operation, OperationFlag flag) {

@@ -38,7 +38,8 @@ std::string subject_of(const Program& program, const Instruction& instruction) {
     case IndexUse::kNone:
       break;
   }
-  return instruction.op == Op::kConstant ? to_string(instruction.constant) : instruction.name;
+  return instruction.op == Op::kConstant ? to_string(instruction.constant)
+                                         : instruction.name.text();
 }
 
 void print(const Program& program, const Block& block, size_t indent, std::string& out) {

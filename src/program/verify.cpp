@@ -48,8 +48,8 @@ class FunctionVerifier {
     expect(instruction.result == kNoRegister || in_frame(instruction.result), "result");
     expect(instruction.blocks.size() == traits.blocks, "blocks");
     expect(traits.names.empty() ||
-               (instruction.name.find(',') == std::string::npos &&
-                traits.names.find("," + instruction.name + ",") != std::string_view::npos),
+               (instruction.name.text().find(',') == std::string::npos &&
+                traits.names.find("," + instruction.name.text() + ",") != std::string_view::npos),
            "name");
     expect(index_is_valid(instruction, traits.index), "index");
     expect(

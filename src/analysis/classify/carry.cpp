@@ -59,7 +59,8 @@ bool stays_small(const Loop& loop, const Inference& inference, VariableIndex var
                              (instruction.op == Op::kSetItem &&
                               (inference.heap.object_kinds(behaviour.mutated) & kDicts) == 0);
     if (!at_constant) grown.merge(behaviour.mutated | behaviour.filled);
-    if (is_among(instruction.name, "clear popitem")) emptied.merge(behaviour.mutated);
+    if (among(instruction.name, {Operation::kClear, Operation::kPopItem}))
+      emptied.merge(behaviour.mutated);
   });
   return std::ranges::all_of(inference.reach[variable] & grown, [&](uint32_t id) {
     const Object& object = inference.heap[id];
@@ -96,7 +97,7 @@ bool never_forgets(const Loop& loop, const Inference& inference, VariableIndex v
   for_each_instruction(loop.body().body, [&](const Instruction& store) {
     if (store.op != Op::kStore || store.index != variable) return;
     const Instruction* sum = store.arguments.empty() ? nullptr : definitions[store.arguments[0]];
-    const bool adds = sum != nullptr && sum->op == Op::kBinary && is_among(sum->name, "+ -");
+    const bool adds = sum != nullptr && sum->op == Op::kBinary && sum->name.has(kAdditive);
     const Instruction* old = adds ? definitions[sum->arguments[0]] : nullptr;
     only_adds &= old != nullptr && old->op == Op::kLoad && old->index == variable &&
                  !(counts_feedback && derived.contains(sum->arguments[1]));

@@ -7,6 +7,7 @@
 
 #include "analysis/classify/keyed.h"
 #include "program/compare.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -125,17 +126,17 @@ void CellWriter::replace(const Use& use, Builder& out) const {
   };
   if (use.tests_membership()) {
     out.move(old.result,
-             old.name == "in"
+             old.name == Operation::kIn
                  ? present
                  : out.value({.op = Op::kUnary, .arguments = {present}, .name = "not"}));
   } else if (use.is(Op::kSetItem)) {
     out.store(cell_.value, old.arguments[2]);
-  } else if (use.calls("add")) {
+  } else if (use.calls({Operation::kAdd})) {
     out.store(cell_.value, out.constant(Value::boolean(true)));
     out.move(old.result, fallback());
-  } else if (use.calls("get")) {
+  } else if (use.calls({Operation::kGet})) {
     out.branch(present, take, [&] { out.move(old.result, fallback()); });
-  } else if (use.calls("setdefault")) {
+  } else if (use.calls({Operation::kSetDefault})) {
     out.branch(present, {}, [&] { out.store(cell_.value, fallback()); });
     take();
   } else if (use.is(Op::kGetItem) && entry_.kind() == Kind::kCounter) {
@@ -147,10 +148,10 @@ void CellWriter::replace(const Use& use, Builder& out) const {
     });
     take();
   } else {
-    const bool tolerant = use.calls("discard") || old.arguments.size() > 2 ||
+    const bool tolerant = use.calls({Operation::kDiscard}) || old.arguments.size() > 2 ||
                           (use.is(Op::kDeleteItem) && entry_.kind() == Kind::kCounter);
     const auto remove = [&] {
-      use.calls("pop") ? take() : out.move(old.result, fallback());
+      use.calls({Operation::kPop}) ? take() : out.move(old.result, fallback());
       out.unbind(cell_.value);
       out.store(*cell_.deleted, out.constant(Value::boolean(true)));
     };

@@ -5,6 +5,7 @@
 
 #include "analysis/classify/cell_writer.h"
 #include "analysis/classify/nested_cells.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -37,11 +38,13 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
   const auto is_leading = [&](Register r) { return keys.contains(r); };
   Cell cell{.container = variable};
   for (const Use& use : *uses) {
-    const bool deletes = is_set(facts.value) ? use.calls("discard remove")
-                                             : use.is(Op::kDeleteItem) || use.calls("pop");
-    const bool looks_up = is_set(facts.value) ? use.calls("add")
-                                              : use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
-                                                    use.calls("get setdefault");
+    const bool deletes = is_set(facts.value)
+                             ? use.calls({Operation::kDiscard, Operation::kRemove})
+                             : use.is(Op::kDeleteItem) || use.calls({Operation::kPop});
+    const bool looks_up = is_set(facts.value)
+                              ? use.calls({Operation::kAdd})
+                              : use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
+                                    use.calls({Operation::kGet, Operation::kSetDefault});
     if (!deletes && !looks_up && !use.tests_membership()) return std::nullopt;
     cell.deletes |= deletes;
     std::optional<size_t> position;

@@ -18,10 +18,10 @@ bool makes_empty(const Instruction* maker, const Definitions& definitions) {
   if (maker->op == Op::kMakeDict || maker->op == Op::kMakeSet) return maker->arguments.empty();
   if (maker->op != Op::kCallLibrary) return false;
   if (maker->arguments.empty()) {
-    return is_among(maker->name, "builtins.dict builtins.set collections.Counter");
+    return among(maker->name, {Operation::kDict, Operation::kSet, Operation::kCounter});
   }
   const Instruction* factory = definitions[maker->arguments[0]];
-  return maker->name == "collections.defaultdict" && maker->arguments.size() == 1 &&
+  return maker->name == Operation::kDefaultDict && maker->arguments.size() == 1 &&
          factory != nullptr && factory->op == Op::kConstant;
 }
 
@@ -50,7 +50,8 @@ bool are_used_at(const Loop& loop, const Inference& inference, const IndexSet& i
       if (!behaviour.arguments[i].objects.intersects(inner) || (is_outer && i == 2)) continue;
       const Use use{instruction, i};
       const bool is_keyed = use.tests_membership() || use.is(Op::kGetItem) ||
-                            use.is(Op::kSetItem) || use.calls("get setdefault add");
+                            use.is(Op::kSetItem) ||
+                            use.calls({Operation::kGet, Operation::kSetDefault, Operation::kAdd});
       bool is_in_body = false;
       for_each_instruction(loop.body().body, [&](auto& own) { is_in_body |= &own == instruction; });
       holds &= is_in_body ? is_keyed && keys.contains(use.key()) : instruction->op == Op::kReturn;
@@ -63,8 +64,9 @@ bool are_used_at(const Loop& loop, const Inference& inference, const IndexSet& i
 const Instruction* creation_in(const Instruction& branch, const Definitions& definitions) {
   const Instruction* test = branch.op == Op::kIf ? definitions[branch.arguments[0]] : nullptr;
   if (test == nullptr || !Use{test, 1}.tests_membership()) return nullptr;
-  const Block& missing = branch.blocks[test->name == "in" ? 1 : 0];
-  if (missing.empty() || !branch.blocks[test->name == "in" ? 0 : 1].empty()) return nullptr;
+  const Block& missing = branch.blocks[test->name == Operation::kIn ? 1 : 0];
+  if (missing.empty() || !branch.blocks[test->name == Operation::kIn ? 0 : 1].empty())
+    return nullptr;
   const Instruction& put = missing.back();
   if (put.op != Op::kSetItem || put.arguments[0] != test->arguments[1] ||
       put.arguments[1] != test->arguments[0] ||
@@ -144,7 +146,8 @@ std::optional<Cell> find_nested_cell(const Loop& loop, const Inference& inferenc
   if (!uses || uses->empty() || is_set(outer) || !entries_of(outer).empty()) return std::nullopt;
   const Definitions definitions = sole_definitions(loop.body());
   const auto maker_of = [&](const Use& use) {
-    const bool sets_default = use.calls("setdefault") && use.instruction->arguments.size() == 3;
+    const bool sets_default =
+        use.calls({Operation::kSetDefault}) && use.instruction->arguments.size() == 3;
     return sets_default ? definitions[use.instruction->arguments[2]] : nullptr;
   };
   const auto makes_missing = [&](const Use& use) {

@@ -4,6 +4,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/route/logs.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -45,11 +46,12 @@ class NewKey {
 
   bool follow(const Instruction& step, IndexSet& written, bool may_repeat) {
     if (std::ranges::any_of(step.arguments, [&](Register r) { return earlier_.contains(r); })) {
-      if (step.op != Op::kCompare || (step.name != "==" && step.name != "!=") || !is_sole(step) ||
+      if (step.op != Op::kCompare ||
+          (step.name != Operation::kEqual && step.name != Operation::kNotEqual) || !is_sole(step) ||
           std::ranges::none_of(step.arguments, [&](Register r) { return is_key(r); })) {
         return false;
       }
-      truths_[step.result] = step.name == "!=";
+      truths_[step.result] = step.name == Operation::kNotEqual;
       return true;
     }
     switch (step.op) {

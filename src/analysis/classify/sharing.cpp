@@ -4,6 +4,7 @@
 #include <map>
 
 #include "analysis/edit.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -72,8 +73,9 @@ class Placements {
                  // A variable holds one object, so shared_among sees it if it is also somewhere
                  // else.
                  if (source.op == Op::kLoad) return claim(source, placement);
-                 const bool looks_up = source.op == Op::kGetItem ||
-                                       (source.op == Op::kCallMethod && source.name == "get");
+                 const bool looks_up =
+                     source.op == Op::kGetItem ||
+                     (source.op == Op::kCallMethod && source.name == Operation::kGet);
                  if (looks_up && placement.op == Op::kSetItem &&
                      source.arguments[1] == placement.arguments[1] &&
                      definitions_.count(source.arguments[1]) == 1 &&

@@ -5,6 +5,7 @@
 #include "analysis/classify/keyed.h"
 #include "analysis/groups/copier.h"
 #include "analysis/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -39,8 +40,8 @@ class ModelCode {
       const Instruction* receiver =
           block[i].op == Op::kCallMethod ? definitions[block[i].arguments[0]] : nullptr;
       if (receiver == nullptr || !accesses(*receiver, Op::kLoad, grouper_.items)) continue;
-      if (block[i].name == "append") note_append(block, i);
-      if (block[i].name == "clear") note_clear(block, i);
+      if (block[i].name == Operation::kAppend) note_append(block, i);
+      if (block[i].name == Operation::kClear) note_clear(block, i);
     }
   }
 

@@ -7,6 +7,7 @@
 #include "analysis/groups/closing.h"
 #include "analysis/groups/copier.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -20,7 +21,7 @@ std::optional<size_t> place_in_pairs(const Loop& loop, std::span<const Use> uses
   for_each_instruction(loop.body().body, [&](auto& step) { catches |= step.op == Op::kTry; });
   for (const size_t place : {0, 1}) {
     const auto fits = [&](const Use& use) {
-      if (use.instruction->arguments.size() < 2) return use.instruction->name == "items";
+      if (use.instruction->arguments.size() < 2) return use.instruction->name == Operation::kItems;
       const Instruction* const key = definitions[use.key()];
       return key != nullptr && key->op == Op::kMakeTuple && key->arguments.size() == 2 &&
              leading.contains(key->arguments[place]);
@@ -88,7 +89,7 @@ bool takes_items_apart(const Loop& loop, const Instruction& entries) {
   const auto definitions = sole_definitions(loop.body());
   const Instruction* const view =
       entries.op == Op::kForEach ? definitions[entries.arguments[0]] : nullptr;
-  bool takes = view != nullptr && view->op == Op::kCallMethod && view->name == "items";
+  bool takes = view != nullptr && view->op == Op::kCallMethod && view->name == Operation::kItems;
   for_each_within(entries, [&](const Instruction& step) {
     const bool has_constant_index = step.op == Op::kGetItem &&
                                     definitions[step.arguments[1]] != nullptr &&

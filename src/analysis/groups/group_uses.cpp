@@ -3,11 +3,12 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
 
-bool calls(const Instruction& step, std::string_view name, size_t arguments) {
+bool calls(const Instruction& step, Operation name, size_t arguments) {
   return step.op == Op::kCallLibrary && step.name == name && step.keywords.empty() &&
          step.arguments.size() == arguments;
 }
@@ -62,13 +63,13 @@ bool GroupUses::follow(Register list) {
 
 bool GroupUses::follow_use(const Instruction& use, Register list) {
   if (use.arguments[0] != list) return false;
-  const bool tests = use.op == Op::kIf || (use.op == Op::kUnary && use.name == "bool") ||
-                     (use.op == Op::kUnary && use.name == "not");
+  const bool tests = use.op == Op::kIf || (use.op == Op::kUnary && use.name == Operation::kTruth) ||
+                     (use.op == Op::kUnary && use.name == Operation::kNot);
   if (tests || Use{&use}.takes_length()) {
     queries[&use] = {tests ? Fact::kTruth : Fact::kLength};
     return true;
   }
-  if (calls(use, "builtins.list", 1) || calls(use, "builtins.tuple", 1)) {
+  if (calls(use, Operation::kList, 1) || calls(use, Operation::kTuple, 1)) {
     plumbing.insert(&use);
     return follow(use.result);
   }
@@ -79,8 +80,9 @@ bool GroupUses::follow_use(const Instruction& use, Register list) {
 // The loop in the model of list().
 bool GroupUses::follow_copy(const Instruction& use) {
   const Block& turn = use.blocks[0];
-  if (turn.size() != 1 || !Use{turn.data()}.calls("append") || turn[0].result != kNoRegister ||
-      turn[0].arguments[1] != use.result || readers_of(use.result).size() != 1) {
+  if (turn.size() != 1 || !Use{turn.data()}.calls({Operation::kAppend}) ||
+      turn[0].result != kNoRegister || turn[0].arguments[1] != use.result ||
+      readers_of(use.result).size() != 1) {
     return false;
   }
   const auto [block, position] = steps_to(use).back();

@@ -7,6 +7,7 @@
 #include "analysis/classify/keyed.h"
 #include "analysis/groups/closing.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -21,7 +22,7 @@ struct Addition {
 bool makes_empty_set(const Instruction* step) {
   return step != nullptr && step->arguments.empty() &&
          (step->op == Op::kMakeSet ||
-          (step->op == Op::kCallLibrary && step->name == "builtins.set"));
+          (step->op == Op::kCallLibrary && step->name == Operation::kSet));
 }
 
 // The `add` of a leading key that follows the lookup, with only fields and constants between.
@@ -34,7 +35,7 @@ const Instruction* add_after(const Block& block, const Instruction& lookup, cons
     const auto next = std::find_if(step + 1, block.end(), [](const Instruction& later) {
       return later.op != Op::kField && later.op != Op::kConstant;
     });
-    const bool adds = next != block.end() && Use{&*next}.calls("add") &&
+    const bool adds = next != block.end() && Use{&*next}.calls({Operation::kAdd}) &&
                       next->arguments[0] == lookup.result && keys.contains(next->arguments[1]);
     return adds ? &*next : nullptr;
   }
@@ -64,7 +65,8 @@ std::vector<Addition> additions_to(const Loop& loop, const Inference& inference,
     const Instruction& lookup = *use.instruction;
     const bool gives_set = use.is(Op::kGetItem)
                                ? makes_sets
-                               : use.calls("setdefault") && lookup.arguments.size() == 3 &&
+                               : use.calls({Operation::kSetDefault}) &&
+                                     lookup.arguments.size() == 3 &&
                                      makes_empty_set(definitions[lookup.arguments[2]]) &&
                                      reads[lookup.arguments[2]] == 1;
     const Instruction* const add = add_after(loop.body().body, lookup, leading_key_registers(loop));

@@ -8,6 +8,7 @@
 #include "analysis/groups/copier.h"
 #include "analysis/groups/group_uses.h"
 #include "analysis/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -27,7 +28,7 @@ struct Sites {
       const Instruction* const list =
           step.op == Op::kCallMethod ? definitions[step.arguments[0]] : nullptr;
       if (list != nullptr && list->op == Op::kLoad && list->index == items &&
-          step.name == "append") {
+          step.name == Operation::kAppend) {
         appends.push_back(&step);
       }
     });
@@ -289,7 +290,7 @@ class Streamer {
     } else if (step.op == Op::kIf) {
       copier.copy(step.blocks[0]);
     } else {
-      copier.assign(step.result, out.constant(Value::boolean(step.name == "bool")));
+      copier.assign(step.result, out.constant(Value::boolean(step.name == Operation::kTruth)));
     }
     return true;
   }

@@ -10,7 +10,7 @@ namespace {
 bool is_blind_to_identity(const Instruction& instruction) {
   const Op op = instruction.op;
   return op == Op::kIf || op == Op::kUnary || op == Op::kBinary || op == Op::kInPlace ||
-         op == Op::kFormat || instruction.name == "builtins.bool";
+         op == Op::kFormat || instruction.name == Operation::kBool;
 }
 
 // A closure, getter or bound method that the loop makes. Nothing tells one from the next.
@@ -23,7 +23,7 @@ bool is_nameless_callable(const Object& object, const Program& program) {
 // Whether the instruction could tell a copy of an instance from the original. `is_operand` is false
 // for one inside a container.
 bool may_go_by_identity(const Instruction& instruction, const Class& type, bool is_operand) {
-  const std::string& name = instruction.name;
+  const Name& name = instruction.name;
   const bool orders = orders_operands(instruction);
   if (is_blind_to_identity(instruction) || (orders && type.methods.contains("__lt__")))
     return false;
@@ -34,7 +34,8 @@ bool may_go_by_identity(const Instruction& instruction, const Class& type, bool 
   // A container tries identity before `__eq__`, and its copy hashes and compares the keys anew.
   return type.kind != ClassKind::kEnum &&
          (type.methods.contains("__eq__") || type.methods.contains("__hash__")) &&
-         !(is_operand && is_among(name, "== != builtins.len builtins.str builtins.repr"));
+         !(is_operand && among(name, {Operation::kEqual, Operation::kNotEqual, Operation::kLen,
+                                      Operation::kStr, Operation::kRepr}));
 }
 
 bool is_question(std::string_view method) {
@@ -55,9 +56,7 @@ bool is_among(std::string_view word, std::string_view words) {
 }
 
 bool orders_operands(const Instruction& instruction) {
-  const std::string& name = instruction.name;
-  return name.starts_with("heapq.") || name.starts_with("bisect.") ||
-         is_among(name, "< <= > >= sort builtins.sorted builtins.min builtins.max");
+  return instruction.name.has(kOrders | kRanks) || instruction.name == Operation::kHeapqMerge;
 }
 
 Abstract Inferrer::Call::at(size_t position, const std::string& keyword) const {
@@ -216,10 +215,10 @@ Abstract Inferrer::run_special_methods(const Abstract& operands) {
     for (const auto& [name, method] : type.methods) {
       if (!name.starts_with("__") || is_among(name, "__init__ __post_init__ __call__")) continue;
       // The front end inlines these, but for where `in` or the library goes through the object.
-      const bool may_walk =
-          op == Op::kCallMethod || instruction_->name.ends_with("in") ||
-          instruction_->name == "%" ||
-          (op == Op::kCallLibrary && !is_among(instruction_->name, "builtins.bool builtins.len"));
+      const bool may_walk = op == Op::kCallMethod || instruction_->name.has(kSearches) ||
+                            instruction_->name == Operation::kModulo ||
+                            (op == Op::kCallLibrary &&
+                             !among(instruction_->name, {Operation::kBool, Operation::kLen}));
       if (!may_walk && is_among(name, "__getitem__ __setitem__ __contains__ __iter__")) continue;
       const Function& function = loop_.program.functions[method];
       std::vector<Abstract> arguments(function.captures + function.parameters, operands);

@@ -5,21 +5,8 @@
 
 namespace chunkwise::analysis {
 
-std::optional<Abstract> Inferrer::construct(const std::string& name, const Call& call) {
-  static const std::map<std::string, Kind> kKinds = {
-      {"builtins.list", Kind::kList},
-      {"builtins.tuple", Kind::kTuple},
-      {"builtins.set", Kind::kSet},
-      {"builtins.frozenset", Kind::kFrozenSet},
-      {"builtins.dict", Kind::kDict},
-      {"builtins.dict.fromkeys", Kind::kDict},
-      {"builtins.slice", Kind::kBuilt},
-      {"collections.deque", Kind::kDeque},
-      {"collections.OrderedDict.fromkeys", Kind::kOrderedDict},
-      {"collections.Counter", Kind::kCounter},
-      {"collections.OrderedDict", Kind::kOrderedDict},
-      {"collections.defaultdict", Kind::kDefaultDict}};
-  if (name == "copy.copy" || name == "copy.deepcopy") {
+std::optional<Abstract> Inferrer::construct(const Name& name, const Call& call) {
+  if (name == Operation::kCopyCopy || name == Operation::kCopyDeepcopy) {
     // A deep copy shares nothing, but holds the same kinds of things along the same paths.
     Abstract result{call.at(0).kinds};
     const auto clone = [&](const Abstract& value) {
@@ -32,7 +19,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
       }
       return copy;
     };
-    if (name == "copy.copy") {
+    if (name == Operation::kCopyCopy) {
       for (const uint32_t id : call.at(0).objects) {
         result.merge(copy_of(id));
       }
@@ -54,16 +41,21 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
     }
     return clone(call.at(0));
   }
-  const auto found = kKinds.find(name);
-  if (found == kKinds.end()) return std::nullopt;
-  const Kind kind = found->second;
+  const bool from_keys =
+      among(name, {Operation::kDictFromkeys, Operation::kCollectionsOrderedDictFromkeys});
+  const std::optional<Kind> made =
+      name == Operation::kSlice ? Kind::kBuilt
+      : from_keys               ? container_made_by(name.text().substr(0, name.text().rfind('.')))
+                                : container_made_by(name);
+  if (!made) return std::nullopt;
+  const Kind kind = *made;
   const Abstract result = holding(kind, {});
   const uint32_t id = *result.objects.begin();
   cannot_raise(call.positional.empty() && call.keywords.empty());
   if (!now_->may_raise) heap_[id].length = 0;
   heap_[id].born_in_order = kind == Kind::kSet && !now_->may_raise;
 
-  if (name.ends_with(".fromkeys")) {
+  if (from_keys) {
     run_special_methods(in_order(call.at(0)));
     heap_.add_key(id, in_order(call.at(0)));
     heap_.put(id, nullptr, call.positional.size() > 1 ? call.at(1) : Abstract{kNone});
@@ -89,7 +81,7 @@ std::optional<Abstract> Inferrer::construct(const std::string& name, const Call&
 }
 
 // Functions whose result is one value, or one sorted list.
-std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& call) {
+std::optional<Abstract> Inferrer::reduce(const Name& name, const Call& call) {
   const Abstract first = call.at(0);
   const Abstract key = call.at(SIZE_MAX, "key");
   // The items of an iterable whose order cannot show if they are totally ordered.
@@ -102,7 +94,7 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     return items;
   };
 
-  if (name == "builtins.len") {
+  if (name == Operation::kLen) {
     for (const uint32_t id : first.objects) {
       if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
     }
@@ -110,21 +102,21 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
                  (heap_.object_kinds(first.objects) & ~(kSequences | kSets | kDicts)) == 0);
     return Abstract{kInt};
   }
-  if (name == "builtins.bool") return unary("bool", first);
-  if (name == "builtins.type" && call.positional.size() == 1) {
+  if (name == Operation::kBool) return unary("bool", first);
+  if (name == Operation::kType && call.positional.size() == 1) {
     const Abstract type = holding(Kind::kBuilt, {});
     heap_[*type.objects.begin()].name = "class";
 
     return type;
   }
-  if (name == "builtins.hash") {
+  if (name == Operation::kHash) {
     // Other hashes depend on an address.
     const Abstract hashed = heap_.everything_in(first);
     const bool is_stable = (hashed.kinds & ~(kWhole | kStr | kBytes)) == 0 &&
                            (heap_.object_kinds(hashed.objects) & ~kinds_of(Kind::kTuple)) == 0;
     return is_stable ? std::optional(Abstract{kInt}) : std::nullopt;
   }
-  if (name == "builtins.isinstance") {
+  if (name == Operation::kIsInstance) {
     for (const uint32_t id : heap_.reach(call.at(1))) {
       if (is_among(heap_[id].name, "abc.ABC typing.Generic"))
         refuse(
@@ -132,10 +124,10 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     }
     return Abstract{kBool};
   }
-  if (name == "builtins.any" || name == "builtins.all") {
+  if (name == Operation::kAny || name == Operation::kAll) {
     return unary("bool", unordered(first, true)), cannot_raise(false), Abstract{kBool};
   }
-  if (name == "builtins.min" || name == "builtins.max") {
+  if (name == Operation::kMin || name == Operation::kMax) {
     Abstract items;
     if (call.positional.size() == 1) items = unordered(first, key.empty());
     for (size_t i = 0; call.positional.size() > 1 && i < call.positional.size(); ++i) {
@@ -146,14 +138,15 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     items.merge(call.at(SIZE_MAX, "default"));
     return items;
   }
-  if (name == "builtins.sum") {
+  if (name == Operation::kSum) {
     Abstract items = unordered(first, heap_.iterated(first).only(kWhole));
     items.merge(call.at(1, "start"));
     if (!items.objects.empty()) refuse("it adds up lists or objects with sum()");
     return Abstract{numeric_result(items.kinds) | call.at(1, "start").kinds};
   }
-  if (name == "builtins.sorted" || name == "heapq.nlargest" || name == "heapq.nsmallest") {
-    const bool sorts = name == "builtins.sorted";
+  if (name == Operation::kSorted || name == Operation::kHeapqNlargest ||
+      name == Operation::kHeapqNsmallest) {
+    const bool sorts = name == Operation::kSorted;
     const Abstract function = sorts ? key : call.at(2, "key");
     const Abstract items = unordered(sorts ? first : call.at(1, "iterable"), function.empty());
     apply_key(function, items);
@@ -164,20 +157,22 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
     }
     return holding(Kind::kList, items);
   }
-  if (is_among(name, "statistics.mode statistics.multimode")) run_special_methods(in_order(first));
-  if (is_among(name, "statistics.median_low statistics.median_high statistics.mode")) {
+  if (among(name, {Operation::kStatisticsMode, Operation::kStatisticsMultimode}))
+    run_special_methods(in_order(first));
+  if (among(name, {Operation::kStatisticsMedianLow, Operation::kStatisticsMedianHigh,
+                   Operation::kStatisticsMode})) {
     return in_order(first);
   }
-  if (name == "statistics.multimode") return holding(Kind::kList, in_order(first));
-  if (name == "statistics.quantiles") {
+  if (name == Operation::kStatisticsMultimode) return holding(Kind::kList, in_order(first));
+  if (name == Operation::kStatisticsQuantiles) {
     return holding(Kind::kList, {numeric_result(in_order(first).kinds) | kFloat});
   }
-  if (name == "builtins.next") {
+  if (name == Operation::kNext) {
     Abstract item = in_order(first);
     item.merge(call.at(1));
     return item;
   }
-  if (name == "builtins.getattr" && first.only(kRecord) &&
+  if (name == Operation::kGetattr && first.only(kRecord) &&
       loop_.program.record_columns.size() == loop_.program.record_schema().columns.size()) {
     result_.reads_whole_records = true;
     Abstract value = call.at(2);
@@ -190,18 +185,14 @@ std::optional<Abstract> Inferrer::reduce(const std::string& name, const Call& ca
 }
 
 // Functions that make iterators, and the operators as functions.
-std::optional<Abstract> Inferrer::transform(const std::string& name, const Call& call) {
-  static const std::map<std::string, std::string> kOperators = {
-      {"add", "+"}, {"sub", "-"}, {"mul", "*"}, {"truediv", "/"}, {"floordiv", "//"}, {"mod", "%"},
-      {"lt", "<"},  {"le", "<="}, {"gt", ">"},  {"ge", ">="},     {"eq", "=="},       {"ne", "!="}};
-  if (name.starts_with("operator.") && call.positional.size() == 2) {
-    if (const auto found = kOperators.find(name.substr(9)); found != kOperators.end()) {
-      const std::string& symbol = found->second;
-      return is_among(symbol, "+ - * / // %") ? binary(symbol, call, false)
-                                              : compare(symbol, call.at(0), call.at(1));
-    }
+std::optional<Abstract> Inferrer::transform(const Name& name, const Call& call) {
+  if (const auto plain = operator_for(name, call.positional.size())) {
+    if (plain->op == Op::kCompare) return compare(plain->name, call.at(0), call.at(1));
+    if (plain->op == Op::kBinary &&
+        (plain->name.has(kAdditive | kDivides) || plain->name == Operation::kTimes))
+      return binary(plain->name, call, false);
   }
-  if (name == "operator.itemgetter") {
+  if (name == Operation::kOperatorItemgetter) {
     const Abstract getter = holding(Kind::kBuilt, {});
     heap_[*getter.objects.begin()].name = name;
     return getter;
@@ -214,51 +205,51 @@ std::optional<Abstract> Inferrer::transform(const std::string& name, const Call&
     }
     return items;
   };
-  if (name == "builtins.range") {
+  if (name == Operation::kRange) {
     const Abstract range = holding(kRange, {kInt | (call.all().kinds & kHuge)});
     cannot_raise(call.keywords.empty() && !call.positional.empty() && call.positional.size() < 3 &&
                  call.all().only(kWhole));
     return range;
   }
-  if (is_among(name, "builtins.iter builtins.reversed itertools.islice") &&
-      (name != "builtins.iter" || call.positional.size() == 1)) {
+  if (among(name, {Operation::kIter, Operation::kReversed, Operation::kItertoolsIslice}) &&
+      (name != Operation::kIter || call.positional.size() == 1)) {
     return iterator(in_order(call.at(0)));
   }
-  if (name == "builtins.enumerate") return iterator(tuple_of({{{kInt}, in_order(call.at(0))}}));
-  if (name == "builtins.zip") return iterator(tuple_of(columns(0)));
-  if (name == "builtins.map") return iterator(call_value(call.at(0), {.positional = columns(1)}));
-  if (is_among(name, "builtins.filter itertools.takewhile itertools.dropwhile")) {
+  if (name == Operation::kEnumerate) return iterator(tuple_of({{{kInt}, in_order(call.at(0))}}));
+  if (name == Operation::kZip) return iterator(tuple_of(columns(0)));
+  if (name == Operation::kMap) return iterator(call_value(call.at(0), {.positional = columns(1)}));
+  if (among(name,
+            {Operation::kFilter, Operation::kItertoolsTakewhile, Operation::kItertoolsDropwhile})) {
     return apply_key(call.at(0), in_order(call.at(1))), iterator(in_order(call.at(1)));
   }
-  if (name == "re.finditer" && call.all().objects.empty()) return iterator({kForeign});
-  if (name == "heapq.merge") {
+  if (name == Operation::kReFinditer && call.all().objects.empty()) return iterator({kForeign});
+  if (name == Operation::kHeapqMerge) {
     const Abstract items = in_order(Call{.positional = call.positional}.all());
     return apply_key(call.at(SIZE_MAX, "key"), items), iterator(items);
   }
-  if (name == "itertools.zip_longest") {
+  if (name == Operation::kItertoolsZipLongest) {
     std::vector<Abstract> items = columns(0);
     for (Abstract& item : items) {
       item.merge(call.keywords.empty() ? Abstract{kNone} : call.at(SIZE_MAX, "fillvalue"));
     }
     return iterator(tuple_of(items));
   }
-  if (name == "itertools.chain") return iterator(in_order(call.all()));
-  if (is_among(name,
-               "itertools.pairwise itertools.combinations itertools.permutations "
-               "itertools.combinations_with_replacement")) {
+  if (name == Operation::kItertoolsChain) return iterator(in_order(call.all()));
+  if (among(name, {Operation::kItertoolsPairwise, Operation::kItertoolsCombinations,
+                   Operation::kItertoolsPermutations,
+                   Operation::kItertoolsCombinationsWithReplacement})) {
     return iterator(holding(Kind::kTuple, in_order(call.at(0))));
   }
-  if (name == "itertools.product") return iterator(holding(Kind::kTuple, in_order(call.all())));
+  if (name == Operation::kItertoolsProduct)
+    return iterator(holding(Kind::kTuple, in_order(call.all())));
   return std::nullopt;
 }
 
-std::optional<Abstract> Inferrer::use_sorted_list(const std::string& name, const Call& call) {
-  const bool adds = is_among(name,
-                             "heapq.heappush heapq.heappushpop heapq.heapreplace bisect.insort "
-                             "bisect.insort_left bisect.insort_right");
-  const bool takes = is_among(name, "heapq.heappop heapq.heappushpop heapq.heapreplace");
-  const bool searches = is_among(name, "bisect.bisect bisect.bisect_left bisect.bisect_right");
-  if (!adds && !takes && !searches && name != "heapq.heapify") return std::nullopt;
+std::optional<Abstract> Inferrer::use_sorted_list(const Name& name, const Call& call) {
+  if (!name.has(kOfSequences)) return std::nullopt;
+  const bool adds = name.has(kStoresOne);
+  const bool takes = name.has(kRemoves);
+  const bool searches = !name.has(kChanges);
   for (const uint32_t id : call.at(0).objects) {
     if (!searches) mutate(id, true, takes);
     if (adds) heap_.put(id, nullptr, call.at(1));
@@ -266,7 +257,7 @@ std::optional<Abstract> Inferrer::use_sorted_list(const std::string& name, const
   const Abstract items = heap_.item(call.at(0), nullptr);
   apply_key(call.at(SIZE_MAX, "key"), items);
   if (call.positional.empty() || (adds && call.positional.size() < 2)) {
-    refuse(fmt::format("it passes a list to `{}` by keyword", name));
+    refuse(fmt::format("it passes a list to `{}` by keyword", name.text()));
   }
   return takes ? items : Abstract{searches ? kInt : kNone};
 }

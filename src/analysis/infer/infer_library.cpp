@@ -23,7 +23,7 @@ bool is_followed(std::string_view function, std::string_view keyword) {
 
 }  // namespace
 
-std::optional<Yield> yield_of(Op op, std::string_view name) {
+std::optional<Yield> yield_of(Op op, const Name& name) {
   const OperationTraits* const traits = find_operation(op, name);
   if (traits == nullptr || traits->has(kFollowed)) return std::nullopt;
   return traits->yields;
@@ -128,27 +128,28 @@ Abstract Inferrer::passed_through(const Call& call, bool picks) {
   return members;
 }
 
-Abstract Inferrer::call_library(const std::string& name, const Call& call) {
+Abstract Inferrer::call_library(const Name& name, const Call& call) {
   for (const auto model : {&Inferrer::construct, &Inferrer::reduce, &Inferrer::transform,
                            &Inferrer::use_sorted_list}) {
     const std::optional<Abstract> result = (this->*model)(name, call);
     if (!result) continue;
     for (const auto& [keyword, value] : call.keywords) {
       if (!is_followed(name, keyword))
-        refuse(fmt::format("it passes `{}` to `{}` by keyword", keyword, name));
+        refuse(fmt::format("it passes `{}` to `{}` by keyword", keyword, name.text()));
     }
     return *result;
   }
   if (const auto yields = yield_of(Op::kCallLibrary, name)) {
     // These go by identity in Python, and by what they are made of in a piece.
     if (is_among(name, "string.Template struct.Struct") && (result_.compared & kBuilt) != 0)
-      refuse(fmt::format("it may compare a `{}` that it makes; make it before the loop", name));
+      refuse(
+          fmt::format("it may compare a `{}` that it makes; make it before the loop", name.text()));
     const Abstract arguments = call.all();
-    if (is_among(name, "builtins.abs builtins.round") && arguments.only(kNumbers | kNone) &&
+    if (among(name, {Operation::kAbs, Operation::kRound}) && arguments.only(kNumbers | kNone) &&
         !call.positional.empty()) {
-      cannot_raise(name == "builtins.abs" && call.positional.size() == 1 &&
+      cannot_raise(name == Operation::kAbs && call.positional.size() == 1 &&
                    arguments.only(kNumbers));
-      if (name == "builtins.round" && call.positional.size() + call.keywords.size() == 1) {
+      if (name == Operation::kRound && call.positional.size() + call.keywords.size() == 1) {
         return {kInts};
       }
       const Kinds operand = call.at(0).kinds;
@@ -157,8 +158,10 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
     }
     Abstract result;
     for (const uint32_t id : arguments.objects) {
-      if (name == "json.dumps" && heap_[id].name == "builtins.str") continue;
-      if (name.starts_with("hmac.") && heap_[id].name.starts_with("hashlib.")) continue;
+      if (name == Operation::kJsonDumps && heap_[id].name == "builtins.str") continue;
+      if (among(name, {Operation::kHmacNew, Operation::kHmacDigest}) &&
+          heap_[id].name.starts_with("hashlib."))
+        continue;
       const bool is_zone =
           heap_[id].name.starts_with("datetime.") || heap_[id].name == "datetime.UTC";
       if (heap_[id].is(kinds_of(kIterator, kRange))) {
@@ -173,18 +176,19 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
     if (is_among(name,
                  "unicodedata.name unicodedata.digit unicodedata.decimal unicodedata.numeric"))
       result.merge(call.at(1));
-    if (name == "math.prod") result.kinds |= call.at(SIZE_MAX, "start").kinds;
-    if (name == "statistics.median") result.kinds |= heap_.iterated(call.at(0, "data")).kinds;
+    if (name == Operation::kMathProd) result.kinds |= call.at(SIZE_MAX, "start").kinds;
+    if (name == Operation::kStatisticsMedian)
+      result.kinds |= heap_.iterated(call.at(0, "data")).kinds;
     if (name == "html.unescape") result.merge(call.at(0, "s"));
     // These take whatever is false for empty bytes, and may return it as it is.
-    if (name.starts_with("urllib.parse.url") && name != "urllib.parse.urlencode") {
+    if (name.text().starts_with("urllib.parse.url") && name != "urllib.parse.urlencode") {
       const Abstract given = name == "urllib.parse.urljoin" || *yields != Yield::kText
                                  ? arguments
                                  : heap_.iterated(arguments);
       if (!given.only(kStr)) result.kinds |= kBytes;
       if (!given.only(kStr) && *yields == Yield::kText) result.merge(given);
     }
-    if (name.starts_with("calendar.") && *yields == Yield::kInt)
+    if (name.text().starts_with("calendar.") && *yields == Yield::kInt)
       result.kinds |= heap_.everything_in(arguments).kinds & (kFloat | kDecimal | kBuilt | kHuge);
     if (std::ranges::count(kOfNumbers, *yields) > 0) {
       result.merge(passed_through(call, *yields == Yield::kNumber));
@@ -193,9 +197,10 @@ Abstract Inferrer::call_library(const std::string& name, const Call& call) {
   }
   for (const std::string_view type :
        {"builtins.str.", "builtins.bytes.", "builtins.list.", "builtins.dict.", "builtins.set."}) {
-    if (name.starts_with(type)) return call_method(name.substr(type.size()), call);
+    if (name.text().starts_with(type)) return call_method(name.text().substr(type.size()), call);
   }
-  const std::string_view shown = name.starts_with("builtins.") ? name.c_str() + 9 : name.c_str();
+  const std::string_view shown =
+      name.text().starts_with("builtins.") ? name.text().c_str() + 9 : name.text().c_str();
   return refuse(fmt::format("it calls `{}`, which is not known to be pure", shown)), Abstract{};
 }
 

@@ -34,18 +34,21 @@ bool may_read_attributes(const Value* text) {
 
 }  // namespace
 
-Abstract Inferrer::call_method(const std::string& name, const Call& call) {
+Abstract Inferrer::call_method(const Name& name, const Call& call) {
   const Abstract receiver = call.at(0);
   const Call rest = call.without_first();
   const auto unknown = [&] {
-    refuse(fmt::format("it calls `.{}()`, which is not known to be pure", name));
+    refuse(fmt::format("it calls `.{}()`, which is not known to be pure", name.text()));
   };
-  if (name == "finditer" && receiver.only(kBuilt)) return call_library("re.finditer", call);
+  if (name == Operation::kFinditer && receiver.only(kBuilt))
+    return call_library("re.finditer", call);
   Abstract result;
   // On a scalar, a container's method can only raise.
   const bool is_of_container =
       (receiver.kinds & kForeign) == 0 &&
-      is_among(name, "get append add update items keys values pop setdefault extend copy");
+      among(name, {Operation::kGet, Operation::kAppend, Operation::kAdd, Operation::kUpdate,
+                   Operation::kItems, Operation::kKeys, Operation::kValues, Operation::kPop,
+                   Operation::kSetDefault, Operation::kExtend, Operation::kCopy});
   if ((receiver.kinds & ~kNone) != 0 && !is_of_container) {
     const auto yields = yield_of(Op::kCallMethod, name);
     if (!yields || (receiver.kinds & kRecord) != 0) unknown();
@@ -56,7 +59,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
         render({0, {id}});
       }
     }
-    if (name.starts_with("format")) {
+    if (among(name, {Operation::kFormat, Operation::kFormatMap})) {
       render({rest.all().kinds});
       if (may_read_attributes(call.constant(0)) &&
           (heap_.object_kinds(heap_.reach(rest.all())) & kinds_of(Kind::kObject)) != 0) {
@@ -66,22 +69,26 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     result = library_result(yields.value_or(Yield::kScalar), call);
     if (yields == Yield::kStrings && receiver.only(kStr | kNone))
       result = holding(Kind::kList, {kStr}, 1);
-    if (is_among(name, "encode decode")) result.kinds |= receiver.kinds & kForeign;  // Of a URL.
-    if (name == "zscore") result.kinds |= rest.all().kinds & kBuilt;
-    if (name == "replace" && (receiver.kinds & kMoments) != 0) result.kinds |= kMoments | kBuilt;
+    if (among(name, {Operation::kEncode, Operation::kDecode}))
+      result.kinds |= receiver.kinds & kForeign;  // Of a URL.
+    if (name == Operation::kZscore) result.kinds |= rest.all().kinds & kBuilt;
+    if (name == Operation::kReplace && (receiver.kinds & kMoments) != 0)
+      result.kinds |= kMoments | kBuilt;
   }
   bool safe = receiver.kinds == 0 ||
               (receiver.only(kStr) && rest.all().only(kStr) && call.keywords.empty() &&
                (rest.positional.empty()
-                    ? is_among(name, "lower upper strip title casefold")
-                    : rest.positional.size() == 1 && is_among(name, "startswith endswith")));
+                    ? among(name, {Operation::kLower, Operation::kUpper, Operation::kStrip,
+                                   Operation::kTitle, Operation::kCasefold})
+                    : rest.positional.size() == 1 &&
+                          among(name, {Operation::kStartsWith, Operation::kEndsWith})));
   for (const uint32_t id : receiver.objects) {
     const Object& object = heap_[id];
     std::optional<Abstract> value;
     now_->may_raise = true;
-    if (object.is(kSequences)) value = sequence_method(id, name, rest);
-    if (object.is(kDicts)) value = dict_method(id, name, rest);
-    if (object.is(kSets)) value = set_method(id, name, rest);
+    if (object.is(kSequences) && name.has(kOfSequences)) value = sequence_method(id, name, rest);
+    if (object.is(kDicts) && name.has(kOfDicts)) value = dict_method(id, name, rest);
+    if (object.is(kSets) && name.has(kOfSets)) value = set_method(id, name, rest);
     if (object.kind == Kind::kObject && call.keywords.empty()) {
       const Class& type = loop_.program.classes[object.index];
       std::vector<Abstract> arguments = call.positional;
@@ -98,7 +105,7 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
     if (!value && !raises) unknown();
     // Native code takes all of an iterator's items before it adds the first.
     if (now_->mutated.contains(id) && draws_on(heap_, rest.all(), id)) {
-      refuse(fmt::format("it calls `.{}()` with an iterator over the same container", name));
+      refuse(fmt::format("it calls `.{}()` with an iterator over the same container", name.text()));
     }
     if (value) result.merge(*value);
     safe &= !now_->may_raise;
@@ -107,43 +114,34 @@ Abstract Inferrer::call_method(const std::string& name, const Call& call) {
   return result;
 }
 
-std::optional<Abstract> Inferrer::sequence_method(uint32_t id, const std::string& name,
-                                                  const Call& call) {
+std::optional<Abstract> Inferrer::sequence_method(uint32_t id, const Name& name, const Call& call) {
+  const Yield yields = name.row()->call->yields;
   const Abstract items = heap_.item(heap_[id], nullptr);
-  if (name == "count" || name == "index") {
-    return compare("in", call.at(0), {0, {id}}), cannot_raise(false), Abstract{kInt};
-  }
+  if (name.has(kFinds) && yields != Yield::kItem) compare("in", call.at(0), {0, {id}});
+  if (yields == Yield::kInt) return cannot_raise(false), Abstract{kInt};
   if (!heap_[id].is_mutable) return std::nullopt;
-  if (name == "copy") return copy_of(id);
-  if (is_among(name, "append appendleft insert extend extendleft")) {
-    mutate(id, true, false);
-    const Abstract added = call.at(name == "insert" ? 1 : 0);
-    heap_.put(id, nullptr, name.starts_with("extend") ? in_order(added) : added);
-    cannot_raise(name == "append" && call.positional.size() == 1);
-    return Abstract{kNone};
-  }
-  if (name == "pop" || name == "popleft") return mutate(id, true, true), items;
-  if (name == "remove") compare("in", call.at(0), {0, {id}});
-  if (name == "sort") {
+  if (yields == Yield::kCopy) return copy_of(id);
+  if (name.has(kRanks)) {
     apply_key(call.at(SIZE_MAX, "key"), items);
     if (can_see(call.at(SIZE_MAX, "key"), id))
       refuse("its sort key may look at the list, which seems empty while it is sorted");
   }
-  if (!is_among(name, "remove clear sort reverse rotate")) return std::nullopt;
-  mutate(id, true, name == "remove" || name == "clear");
-  return cannot_raise(false), Abstract{kNone};
+  mutate(id, true, name.has(kRemoves));
+  if (name.has(kStoresOne)) heap_.put(id, nullptr, call.at(name == Operation::kInsert ? 1 : 0));
+  if (name.has(kStoresAll)) heap_.put(id, nullptr, in_order(call.at(0)));
+  cannot_raise(name == Operation::kAppend && call.positional.size() == 1);
+  return yields == Yield::kItem ? items : Abstract{kNone};
 }
 
-std::optional<Abstract> Inferrer::dict_method(uint32_t id, const std::string& name,
-                                              const Call& call) {
+std::optional<Abstract> Inferrer::dict_method(uint32_t id, const Name& name, const Call& call) {
   const Object& object = heap_[id];
-  if (is_among(name, "get setdefault pop")) {
+  if (name.has(kChanges)) mutate(id, false, name.has(kRemoves));
+  if (name.has(kFinds)) {
     run_special_methods(call.at(0));
     const Abstract fallback = call.positional.size() > 1 ? call.at(1)
-                              : name == "pop"            ? call.at(1, "default")
+                              : name.has(kRemoves)       ? call.at(1, "default")
                                                          : Abstract{kNone};
-    if (name != "get") mutate(id, false, name == "pop");
-    if (name == "setdefault") {
+    if (name.has(kStoresOne)) {
       heap_.add_key(id, call.at(0));
       heap_.put(id, call.constant(0), fallback);
     }
@@ -151,49 +149,57 @@ std::optional<Abstract> Inferrer::dict_method(uint32_t id, const std::string& na
     Abstract value = heap_.item(object, call.constant(0));
     value.merge(fallback);
     const size_t count = call.positional.size();
-    cannot_raise(is_hashable(call.at(0)) && (count == 2 || (count == 1 && name != "pop")));
+    cannot_raise(is_hashable(call.at(0)) && (count == 2 || (count == 1 && !name.has(kRemoves))));
     return value;
   }
+  if (name.has(kStoresAll)) update_dict(id, call);
   const Abstract values = heap_.item(object, nullptr);
   const auto pairs = [&] { return tuple_of({{object.keys, values}}); };
-  if (name == "keys" || name == "elements") return holding(kIterator, object.keys);
-  if (name == "values") return holding(kIterator, values);
-  if (name == "items") return holding(kIterator, pairs());
-  if (name == "most_common") return holding(Kind::kList, pairs());
-  if (name == "total") return Abstract{values.kinds | kInt};
-  if (name == "copy") return copy_of(id);
-  if (name == "popitem") return mutate(id, false, true), pairs();
-  if (name == "update" || name == "subtract") update_dict(id, call);
-  if (!is_among(name, "update subtract clear move_to_end")) return std::nullopt;
-  mutate(id, false, name == "clear");
-  return Abstract{kNone};
+  switch (name.row()->call->yields) {
+    case Yield::kKeys:
+      return holding(kIterator, object.keys);
+    case Yield::kValues:
+      return holding(kIterator, values);
+    case Yield::kPairs:
+      return holding(kIterator, pairs());
+    case Yield::kPairList:
+      return holding(Kind::kList, pairs());
+    case Yield::kPair:
+      return pairs();
+    case Yield::kTotal:
+      return Abstract{values.kinds | kInt};
+    case Yield::kCopy:
+      return copy_of(id);
+    default:
+      return Abstract{kNone};
+  }
 }
 
-std::optional<Abstract> Inferrer::set_method(uint32_t id, const std::string& name,
-                                             const Call& call) {
-  if (is_among(name, "add discard remove")) {
+std::optional<Abstract> Inferrer::set_method(uint32_t id, const Name& name, const Call& call) {
+  const Yield yields = name.row()->call->yields;
+  if (yields == Yield::kItem) return std::nullopt;
+  if (name.has(kFinds)) {
     run_special_methods(call.at(0));
-    mutate(id, false, name != "add");
-    if (name == "add") heap_.add_key(id, call.at(0));
-    cannot_raise(name != "remove" && call.positional.size() == 1 && is_hashable(call.at(0)));
+    mutate(id, false, name.has(kRemoves));
+    if (name.has(kStoresOne)) heap_.add_key(id, call.at(0));
+    cannot_raise(name != Operation::kRemove && call.positional.size() == 1 &&
+                 is_hashable(call.at(0)));
     return Abstract{kNone};
   }
-  const bool tests = is_among(name, "issubset issuperset isdisjoint");
-  const bool makes = is_among(name, "copy union intersection difference symmetric_difference");
-  const bool changes = name == "clear" || name.ends_with("update");
-  if (!tests && !makes && !changes) return std::nullopt;
   Abstract items = heap_.iterated(call.all());
   for (const uint32_t source : call.all().objects) {
     if (!heap_[source].is(kSets)) in_order({0, {source}});
   }
   items.merge(heap_[id].rest);
   run_special_methods(items);
-  if (tests) return Abstract{kBool};
+  if (yields == Yield::kBool) return Abstract{kBool};
+  const bool makes = !name.has(kChanges);
   const uint32_t target = makes ? *holding(heap_[id].kind, items).objects.begin() : id;
   take_layout(target, {0, {id}});
-  if (!name.starts_with("difference")) take_layout(target, call.all());
+  if (!among(name, {Operation::kDifference, Operation::kDifferenceUpdate}))
+    take_layout(target, call.all());
   if (makes) return heap_[target].derived = true, Abstract{0, {target}};
-  mutate(id, false, name != "update");
+  mutate(id, false, name.has(kRemoves));
   heap_.put(id, nullptr, items);
   return Abstract{kNone};
 }

@@ -8,15 +8,16 @@
 namespace chunkwise::analysis {
 namespace {
 
-Kinds arithmetic_result(const std::string& symbol, Kinds left, Kinds right) {
+Kinds arithmetic_result(const Name& symbol, Kinds left, Kinds right) {
   Kinds result = 0;
   if ((left & kWhole) != 0 && (right & kWhole) != 0) {
-    result |= symbol == "/" ? kFloat : kInt;
-    if (symbol == "**") result |= kFloat;
-    if (is_among(symbol, "* ** <<") || (symbol != "/" && ((left | right) & kHuge) != 0)) {
+    result |= symbol == Operation::kDivide ? kFloat : kInt;
+    if (symbol == Operation::kPower) result |= kFloat;
+    if (among(symbol, {Operation::kTimes, Operation::kPower, Operation::kShiftLeft}) ||
+        (symbol != Operation::kDivide && ((left | right) & kHuge) != 0)) {
       result |= kHuge;
     }
-    if (is_among(symbol, "& | ^") && (left & right & kBool) != 0) {
+    if (symbol.has(kBitwise) && (left & right & kBool) != 0) {
       result = ((left | right) & kInts) != 0 ? result | kBool : kBool;
     }
   }
@@ -24,14 +25,16 @@ Kinds arithmetic_result(const std::string& symbol, Kinds left, Kinds right) {
   return result;
 }
 
-Kinds scalar_result(const std::string& symbol, Kinds left, Kinds right) {
+Kinds scalar_result(const Name& symbol, Kinds left, Kinds right) {
   const Kinds either = left | right;
   if (left == 0 || right == 0) return 0;
   if ((either & (kBuilt | kForeign)) != 0) return kScalars & ~kNone;
   Kinds result = arithmetic_result(symbol, left, right) | (either & (kStr | kBytes | kDecimal));
   if ((either & kTimedelta) != 0) {
     result |= kTimedelta | (either & kMoments);
-    if ((left & right & kTimedelta) != 0 && is_among(symbol, "/ //")) result |= kInt | kFloat;
+    if ((left & right & kTimedelta) != 0 &&
+        among(symbol, {Operation::kDivide, Operation::kFloorDivide}))
+      result |= kInt | kFloat;
   }
   if ((left & kMoments) != 0 && (right & kMoments) != 0) result |= kTimedelta;
   return result;
@@ -61,7 +64,7 @@ bool may_inherit_from_library(const Class& type, const std::string& name) {
   switch (type.kind) {
     case ClassKind::kNamedTuple:
       return std::ranges::count(type.fields, name) == 0 &&
-             (name.starts_with('_') || is_among(name, "count index"));
+             (name.starts_with('_') || among(name, {Operation::kCount, Operation::kIndex}));
     case ClassKind::kSecondRecord:
       return std::ranges::count(type.fields, name) == 0;
     case ClassKind::kEnum:
@@ -76,7 +79,10 @@ bool may_inherit_from_library(const Class& type, const std::string& name) {
 // Whether the right operand has a say in the class of what `left | right` and the like give, in a
 // way that `reflected` does not follow.
 bool is_reflected_otherwise(const std::string& symbol, Kinds left, Kinds right, bool in_place) {
-  if (!is_among(symbol, "- & | ^") || (in_place && (left & ~kDicts) == 0)) return false;
+  if (!among(symbol,
+             {Operation::kMinus, Operation::kBitAnd, Operation::kBitOr, Operation::kBitXor}) ||
+      (in_place && (left & ~kDicts) == 0))
+    return false;
   return ((right & kinds_of(kIterator)) != 0 &&
           (left & ~(kNone | kSets | kinds_of(kIterator))) != 0) ||
          ((left & kinds_of(Kind::kCounter)) != 0 &&
@@ -94,15 +100,15 @@ bool Inferrer::is_slice(const Abstract& key) const {
   return (key.kinds & kBuilt) != 0 || (heap_.object_kinds(key.objects) & kBuilt) != 0;
 }
 
-Abstract Inferrer::unary(const std::string& symbol, const Abstract& operand) {
-  if (symbol == "not" || symbol == "bool") {
+Abstract Inferrer::unary(const Name& symbol, const Abstract& operand) {
+  if (symbol.has(kTestsTruth)) {
     for (const uint32_t id : operand.objects) {
       if (heap_[id].kind == Kind::kObject) run_special_methods({0, {id}});
     }
     return cannot_raise(!now_->runs_job_code), Abstract{kBool};
   }
   Abstract result = run_special_methods(operand);
-  cannot_raise(operand.only(symbol == "~" ? kWhole : kNumbers));
+  cannot_raise(operand.only(symbol == Operation::kInvert ? kWhole : kNumbers));
   const Kinds kinds = heap_.operand_kinds(operand);
   result.kinds |= kinds & ~(kBool | kNone);
   if ((kinds & kBool) != 0) result.kinds |= kInt;
@@ -112,18 +118,18 @@ Abstract Inferrer::unary(const std::string& symbol, const Abstract& operand) {
   return result;
 }
 
-Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_place) {
+Abstract Inferrer::binary(const Name& symbol, const Call& call, bool in_place) {
   const Abstract& left = call.positional[0];
   const Abstract& right = call.positional[1];
   Abstract result = run_special_methods(call.all());
   const Kinds left_kinds = heap_.operand_kinds(left);
   result.kinds |= scalar_result(symbol, left_kinds, heap_.operand_kinds(right));
-  if (const Value* power = call.constant(1); symbol == "**" && left.only(kWhole | kNone) &&
-                                             power != nullptr && power->kind() == Kind::kInt &&
-                                             power->number() >= 0) {
+  if (const Value* power = call.constant(1); symbol == Operation::kPower &&
+                                             left.only(kWhole | kNone) && power != nullptr &&
+                                             power->kind() == Kind::kInt && power->number() >= 0) {
     result.kinds &= ~kFloat;
   }
-  if (symbol == "%" && (left_kinds & (kStr | kBytes)) != 0) {
+  if (symbol == Operation::kModulo && (left_kinds & (kStr | kBytes)) != 0) {
     render(right);
     result.kinds |= left_kinds & (kStr | kBytes);
   }
@@ -135,16 +141,19 @@ Abstract Inferrer::binary(const std::string& symbol, const Call& call, bool in_p
     result.merge(combine(symbol, call, id, in_place));
   }
   for (const uint32_t id : right.objects) {
-    if (symbol == "*") result.merge(combine(symbol, call, id, false));
-    if (is_among(symbol, "- & | ^")) result.merge(reflected(left, id, in_place));
+    if (symbol == Operation::kTimes) result.merge(combine(symbol, call, id, false));
+    if (among(symbol,
+              {Operation::kMinus, Operation::kBitAnd, Operation::kBitOr, Operation::kBitXor}))
+      result.merge(reflected(left, id, in_place));
   }
-  const Kinds exact = is_among(symbol, "+ - *") && left.only(kWhole) && right.only(kWhole)
+  const Kinds exact = among(symbol, {Operation::kPlus, Operation::kMinus, Operation::kTimes}) &&
+                              left.only(kWhole) && right.only(kWhole)
                           ? kWhole
                           : kNumbers & ~kHuge;
-  const bool total =
-      is_among(symbol, "+ - *") || (is_among(symbol, "/ // %") && is_nonzero(call.constant(1)));
+  const bool total = among(symbol, {Operation::kPlus, Operation::kMinus, Operation::kTimes}) ||
+                     (symbol.has(kDivides) && is_nonzero(call.constant(1)));
   cannot_raise((total && left.only(exact) && right.only(exact)) ||
-               (is_among(symbol, "& | ^") && left.only(kWhole) && right.only(kWhole)));
+               (symbol.has(kBitwise) && left.only(kWhole) && right.only(kWhole)));
   return result;
 }
 
@@ -175,14 +184,13 @@ Abstract Inferrer::reflected(const Abstract& left, uint32_t id, bool in_place) {
 }
 
 // An operator whose operand is the container `id`.
-Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t id,
-                           bool in_place) {
+Abstract Inferrer::combine(const Name& symbol, const Call& call, uint32_t id, bool in_place) {
   const Object& object = heap_[id];
   const bool named_tuple = object.kind == Kind::kObject &&
                            loop_.program.classes[object.index].kind == ClassKind::kNamedTuple;
   if (object.kind == Kind::kObject && !named_tuple) return {};
   if (!object.is(kSequences | kSets | kDicts | kinds_of(kIterator)) && !named_tuple) {
-    return refuse(fmt::format("it applies `{}` to a class or function", symbol)), Abstract{};
+    return refuse(fmt::format("it applies `{}` to a class or function", symbol.text())), Abstract{};
   }
   const Kind kind = named_tuple                ? Kind::kTuple
                     : object.kind == kIterator ? Kind::kSet
@@ -190,7 +198,9 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
   const bool changes = in_place && object.is_mutable;
   const uint32_t target = changes ? id : *holding(kind, {}).objects.begin();
   // A Counter drops the counts that are not positive.
-  if (changes) mutate(id, true, !is_among(symbol, "+ |") || object.kind == Kind::kCounter);
+  if (changes)
+    mutate(id, true,
+           !among(symbol, {Operation::kPlus, Operation::kBitOr}) || object.kind == Kind::kCounter);
   if (!changes) heap_.put(target, nullptr, heap_.item(object, nullptr));
 
   const Abstract& other = call.positional[1];
@@ -198,7 +208,7 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
     heap_.add_key(target, object.keys);
     heap_.grow(heap_[target].factory, object.factory);
     update_dict(target, {.positional = {other}});
-  } else if (symbol == "*") {
+  } else if (symbol == Operation::kTimes) {
     if (!heap_.mutable_reach(heap_[target].rest).empty()) {
       refuse("it repeats a list or dict with `*`, so that several places share one object");
     }
@@ -215,7 +225,7 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
   if (heap_[target].is(kSets)) {
     heap_[target].derived |= !changes;
     take_layout(target, {0, {id}});
-    if (symbol != "-") take_layout(target, other);
+    if (symbol != Operation::kMinus) take_layout(target, other);
     // A view of a dict has operators of its own.
     if (!object.is(kSets) || (heap_.object_kinds(other.objects) & ~kSets) != 0) {
       heap_.mark(heap_[target].layout_lost);
@@ -224,11 +234,10 @@ Abstract Inferrer::combine(const std::string& symbol, const Call& call, uint32_t
   return {0, {target}};
 }
 
-Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
-                           const Abstract& right) {
+Abstract Inferrer::compare(const Name& relation, const Abstract& left, const Abstract& right) {
   Abstract both = left;
   both.merge(right);
-  if (relation == "is" || relation == "is not") {
+  if (relation.has(kIdentifies)) {
     const auto is_singleton = [&](const Abstract& value) {
       bool holds = (value.kinds & ~(kNone | kBool)) == 0;
       for (const uint32_t id : value.objects) {
@@ -252,20 +261,20 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
 
   // A running best is ordered against each record's, and holds what an earlier record made.
   const bool is_running_best =
-      is_among(relation, "< <= > >=") && std::ranges::any_of(both.objects, [&](uint32_t id) {
+      relation.has(kOrders) && std::ranges::any_of(both.objects, [&](uint32_t id) {
         return std::ranges::any_of(result_.variables, [&](const Abstract& variable) {
           return heap_.reach(variable).contains(id);
         });
       });
   if (!is_running_best && heap_.may_hold_nan({0, right.objects}) &&
-      heap_.may_hold_nan({relation.ends_with("in") ? left.kinds : 0, left.objects})) {
+      heap_.may_hold_nan({relation.has(kSearches) ? left.kinds : 0, left.objects})) {
     meetings_.insert(instruction_);
   } else {
     meetings_.erase(instruction_);
   }
 
   Abstract result{kBool};
-  if (relation == "in" || relation == "not in") {
+  if (relation.has(kSearches)) {
     const Kinds containers = heap_.object_kinds(right.objects);
     Abstract compared = heap_.iterated(right);
     compared.merge(left);
@@ -279,8 +288,7 @@ Abstract Inferrer::compare(const std::string& relation, const Abstract& left,
                   is_hashable(left) && !now_->runs_job_code));
   } else {
     result.merge(run_special_methods(both));
-    cannot_raise(relation == "==" || relation == "!=" ? !now_->runs_job_code
-                                                      : are_ordered(left, right));
+    cannot_raise(relation.has(kEquates) ? !now_->runs_job_code : are_ordered(left, right));
   }
   return result;
 }
@@ -362,14 +370,16 @@ Abstract Inferrer::get_attribute(const Abstract& owner, const std::string& name)
   }
   for (const uint32_t id : owner.objects) {
     const Object& object = heap_[id];
-    if (object.kind == Kind::kDeque && name == "maxlen") {
+    if (object.kind == Kind::kDeque && name == Operation::kMaxlen) {
       result.kinds |= kInt | kNone;
-    } else if (object.is(kDicts | kSequences) && is_among(name, "get count index")) {
+    } else if (object.is(kDicts | kSequences) &&
+               among(name, {Operation::kGet, Operation::kCount, Operation::kIndex})) {
       const uint32_t method = fresh(Kind::kBuilt, 3);
       heap_[method].name = "." + name;
       heap_.grow(heap_[method].factory, {0, {id}});
       result.objects.insert(method);
-    } else if (object.kind == Kind::kTuple && is_among(name, "year week weekday")) {
+    } else if (object.kind == Kind::kTuple &&
+               among(name, {Operation::kYear, Operation::kWeek, Operation::kWeekday})) {
       result.kinds |= kInt;  // Of what isocalendar() returns.
     } else if (name == "__name__" && object.is(kinds_of(Kind::kBuilt, Kind::kLibrary))) {
       result.kinds |= kStr;

@@ -242,8 +242,8 @@ void Inferrer::run_if(const Instruction& branch, const Instruction* previous, St
   if (previous != nullptr && previous->op == Op::kCompare &&
       previous->result == branch.arguments[0] && previous->result != previous->arguments[0] &&
       result_.of(*previous).arguments[1].only(kNone)) {
-    const bool is_none = previous->name == "is" || previous->name == "==";
-    if (is_none || previous->name == "is not" || previous->name == "!=") {
+    const bool is_none = previous->name == Operation::kIs || previous->name == Operation::kEqual;
+    if (is_none || previous->name == Operation::kIsNot || previous->name == Operation::kNotEqual) {
       const Register tested = previous->arguments[0];
       (*(is_none ? otherwise : state))[tested].kinds &= ~kNone;
       Abstract& none = (*(is_none ? state : otherwise))[tested];
@@ -355,7 +355,8 @@ Abstract Inferrer::evaluate(const Instruction& instruction, const Call& call) {
       return cannot_raise(), Abstract{};
     case Op::kStop:
       if (function_ != loop_.program.body) {
-        refuse(instruction.name.empty() ? "a function that it calls stops" : instruction.name);
+        refuse(instruction.name.empty() ? "a function that it calls stops"
+                                        : instruction.name.text());
       }
       [[fallthrough]];
     case Op::kBlock:
@@ -541,7 +542,7 @@ void Inferrer::lose_layouts_of_kept_sets() {
 void Inferrer::mutate(uint32_t id, bool shifts, bool loses_items) {
   now_->mutated.insert(id);
   heap_.mark(heap_[id].changes);
-  if (instruction_->name != "add") heap_.mark(heap_[id].scrambled);
+  if (instruction_->name != Operation::kAdd) heap_.mark(heap_[id].scrambled);
   if (shifts) heap_.mark(heap_[id].shifts);
   if (loses_items) heap_.mark(heap_[id].loses_items);
 }

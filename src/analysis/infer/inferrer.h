@@ -17,7 +17,7 @@ inline constexpr const char* kUnknownSetOrder =
     "it goes through a set, whose order only one process knows; use sorted() on the set";
 
 // What a pure operation on scalars gives. None for any other.
-std::optional<Yield> yield_of(Op op, std::string_view name);
+std::optional<Yield> yield_of(Op op, const Name& name);
 // The kinds that adding up or averaging these numbers may give.
 Kinds numeric_result(Kinds operands);
 
@@ -70,11 +70,11 @@ class Inferrer {
   void summarise();
 
   // infer_operators.cpp
-  Abstract unary(const std::string& symbol, const Abstract& operand);
-  Abstract binary(const std::string& symbol, const Call& call, bool in_place);
-  Abstract combine(const std::string& symbol, const Call& call, uint32_t id, bool in_place);
+  Abstract unary(const Name& symbol, const Abstract& operand);
+  Abstract binary(const Name& symbol, const Call& call, bool in_place);
+  Abstract combine(const Name& symbol, const Call& call, uint32_t id, bool in_place);
   Abstract reflected(const Abstract& left, uint32_t id, bool in_place);
-  Abstract compare(const std::string& relation, const Abstract& left, const Abstract& right);
+  Abstract compare(const Name& relation, const Abstract& left, const Abstract& right);
   Abstract get_item(const Call& call);
   void set_item(const Call& call);
   Abstract get_attribute(const Abstract& owner, const std::string& name);
@@ -95,21 +95,21 @@ class Inferrer {
   void render(const Abstract& value);
 
   // infer_library.cpp
-  Abstract call_library(const std::string& name, const Call& call);
+  Abstract call_library(const Name& name, const Call& call);
   Abstract library_result(Yield yields, const Call& call);
   Abstract passed_through(const Call& call, bool picks);
 
   // infer_containers.cpp
-  std::optional<Abstract> construct(const std::string& name, const Call& call);
-  std::optional<Abstract> reduce(const std::string& name, const Call& call);
-  std::optional<Abstract> transform(const std::string& name, const Call& call);
-  std::optional<Abstract> use_sorted_list(const std::string& name, const Call& call);
+  std::optional<Abstract> construct(const Name& name, const Call& call);
+  std::optional<Abstract> reduce(const Name& name, const Call& call);
+  std::optional<Abstract> transform(const Name& name, const Call& call);
+  std::optional<Abstract> use_sorted_list(const Name& name, const Call& call);
 
   // infer_methods.cpp
-  Abstract call_method(const std::string& name, const Call& call);
-  std::optional<Abstract> sequence_method(uint32_t id, const std::string& name, const Call& call);
-  std::optional<Abstract> dict_method(uint32_t id, const std::string& name, const Call& call);
-  std::optional<Abstract> set_method(uint32_t id, const std::string& name, const Call& call);
+  Abstract call_method(const Name& name, const Call& call);
+  std::optional<Abstract> sequence_method(uint32_t id, const Name& name, const Call& call);
+  std::optional<Abstract> dict_method(uint32_t id, const Name& name, const Call& call);
+  std::optional<Abstract> set_method(uint32_t id, const Name& name, const Call& call);
   void update_dict(uint32_t id, const Call& call);
 
   // The object that the current instruction makes; `tag` tells several of one kind apart.

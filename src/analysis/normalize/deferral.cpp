@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -34,12 +35,12 @@ bool defer_last_item(Loop& loop, VariableIndex list, const std::vector<Use>& use
     return index != nullptr && index->constant == Value::integer(-1);
   };
   const auto is_truth = [](const Use& use) {
-    return use.is(Op::kIf) || (use.is(Op::kUnary) &&
-                               (use.instruction->name == "not" || use.instruction->name == "bool"));
+    return use.is(Op::kIf) || (use.is(Op::kUnary) && (use.instruction->name.has(kTestsTruth)));
   };
   if (!loop.facts[list].value.items().empty() || std::ranges::none_of(uses, is_last) ||
       !std::ranges::all_of(uses, [&](const Use& use) {
-        return use.calls("append") || is_last(use) || is_truth(use) || use.takes_length();
+        return use.calls({Operation::kAppend}) || is_last(use) || is_truth(use) ||
+               use.takes_length();
       })) {
     return false;
   }
@@ -55,7 +56,7 @@ bool defer_last_item(Loop& loop, VariableIndex list, const std::vector<Use>& use
       return out.keep(std::move(old));
     }
     if (use.takes_length()) return out.move(old.result, out.load(length));
-    if (use.calls("append")) {
+    if (use.calls({Operation::kAppend})) {
       flush(deferral, out);
       out.store(deferral.pending, out.constant(Value::boolean(true)));
       out.move(old.result, out.constant(Value::none()));
@@ -115,7 +116,7 @@ void find_takeovers(const Block& block, VariableIndex variable,
 // The list's only use is to be given the object that a variable goes on changing.
 bool defer_shared_item(Loop& loop, const Inference& inference, VariableIndex list,
                        const std::vector<Use>& uses) {
-  if (uses.size() != 1 || !uses[0].calls("append")) return false;
+  if (uses.size() != 1 || !uses[0].calls({Operation::kAppend})) return false;
   const Instruction* append = uses[0].instruction;
   const Instruction* beside = store_beside(loop.body().body, *append);
   if (beside == nullptr || inference.captured.contains(beside->index) ||

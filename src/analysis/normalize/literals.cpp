@@ -4,6 +4,7 @@
 
 #include "analysis/normalize/normalize.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -53,8 +54,8 @@ bool spell_out_literals(Loop& loop, const Inference& inference) {
   const auto definitions = sole_definitions(loop.body());
   std::map<const Instruction*, Instruction> literals;
   for_each_instruction(loop.body().body, [&](const Instruction& merge) {
-    const bool updates = Use{&merge}.calls("update");
-    if (!updates && (merge.op != Op::kInPlace || merge.name != "|")) return;
+    const bool updates = Use{&merge}.calls({Operation::kUpdate});
+    if (!updates && (merge.op != Op::kInPlace || merge.name != Operation::kBitOr)) return;
     const Instruction* const literal = definitions[merge.arguments[1]];
     const std::vector<Abstract>& types = inference.of(merge).arguments;
     if (literal == nullptr || (literal->op != Op::kMakeSet && literal->op != Op::kMakeDict) ||

@@ -87,8 +87,8 @@ class KeyTracker {
     const Instruction& instruction = *use.instruction;
     proofs_.erase(instruction.result);
     if (use.tests_membership()) {
-      proofs_[instruction.result] = {use.key(), instruction.name == "in"};
-    } else if (use.calls("get")) {
+      proofs_[instruction.result] = {use.key(), instruction.name == Operation::kIn};
+    } else if (use.calls({Operation::kGet})) {
       if (instruction.arguments.size() == 2) proofs_[instruction.result] = {use.key(), true, true};
     } else if (use.is(Op::kGetItem)) {
       if (kind_ == Kind::kDefaultDict && !present.contains(use.key())) return true;
@@ -107,13 +107,13 @@ class KeyTracker {
       return;
     }
     nones_.erase(instruction.result);
-    if (instruction.op != Op::kCompare || !instruction.name.starts_with("is") ||
+    if (instruction.op != Op::kCompare || !instruction.name.has(kIdentifies) ||
         !nones_.contains(instruction.arguments[1])) {
       return;
     }
     const auto value = proofs_.find(instruction.arguments[0]);
     if (value != proofs_.end() && value->second.is_value) {
-      proofs_[instruction.result] = {value->second.key, instruction.name == "is not"};
+      proofs_[instruction.result] = {value->second.key, instruction.name == Operation::kIsNot};
     }
   }
 
@@ -154,7 +154,8 @@ std::optional<Loop> with_views_as_keys(const Loop& original, VariableIndex varia
                                        const std::vector<Use>& uses) {
   std::map<Register, Instruction> views;
   for (const Use& use : uses) {
-    if (use.is(Op::kCallMethod) && is_among(use.instruction->name, "keys values items") &&
+    if (use.is(Op::kCallMethod) &&
+        among(use.instruction->name, {Operation::kKeys, Operation::kValues, Operation::kItems}) &&
         use.instruction->arguments.size() == 1) {
       views[use.instruction->result] = *use.instruction;
     }
@@ -175,8 +176,8 @@ std::optional<Loop> with_views_as_keys(const Loop& original, VariableIndex varia
     const Register dict = view.arguments[0];
     const Register key = out.new_register();
     out.nest({.op = Op::kForEach, .result = key, .arguments = {dict}, .index = step.index}, {[&] {
-               Register item = view.name == "keys" ? key : out.get_item(dict, key);
-               if (view.name == "items")
+               Register item = view.name == Operation::kKeys ? key : out.get_item(dict, key);
+               if (view.name == Operation::kItems)
                  item = out.value({.op = Op::kMakeTuple, .arguments = {key, item}});
                out.move(step.result, item);
                out.keep(std::move(step.blocks[0]));
@@ -214,7 +215,9 @@ bool freeze_keys_of(Loop& loop, VariableIndex variable, std::vector<Use> uses) {
       loop = std::move(unrolled->loop);
     return true;
   }
-  std::erase_if(uses, [](const Use& use) { return !use.tests_membership() && !use.calls("get"); });
+  std::erase_if(uses, [](const Use& use) {
+    return !use.tests_membership() && !use.calls({Operation::kGet});
+  });
   if (uses.empty()) return false;
 
   const VariableIndex frozen = add_keys(Kind::kFrozenSet);
@@ -325,7 +328,7 @@ bool freeze_keys(Loop& loop, const Inference& inference) {
     const Abstract keys = inference.heap.iterated(inference.variables[variable]);
     // A frozenset can be asked for a set, where a dict raises.
     const auto asks_for_set = [&](const Use& use) {
-      return (use.tests_membership() || use.calls("get")) &&
+      return (use.tests_membership() || use.calls({Operation::kGet})) &&
              (inference.heap.object_kinds(inference.registers[use.key()].objects) &
               kinds_of(Kind::kSet)) != 0;
     };

@@ -5,6 +5,7 @@
 #include "analysis/liveness.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/prove/term.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -56,13 +57,13 @@ class Memo {
       return false;
     if (is_use(*condition, Op::kCompare)) {
       test = condition;
-      return condition->arguments[0] == key && (condition->name == "in") == (miss == 1);
+      return condition->arguments[0] == key && (condition->name == Operation::kIn) == (miss == 1);
     }
     // `held = memo.get(key)`, then only copies and constants, then `held is None`.
     test = definitions_[condition->arguments[0]];
     if (test == nullptr || !is_use(*test, Op::kCallMethod) || test->arguments.size() != 2 ||
-        test->arguments[1] != key || !condition->name.starts_with("is") ||
-        (condition->name == "is") != (miss == 0) ||
+        test->arguments[1] != key || !condition->name.has(kIdentifies) ||
+        (condition->name == Operation::kIs) != (miss == 0) ||
         !inference_.of(*condition).arguments[1].only(kNone)) {
       return false;
     }

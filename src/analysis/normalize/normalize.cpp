@@ -27,7 +27,7 @@ std::optional<size_t> part_used(const Loop& loop, const Value& value, const Use&
     }
     key = Value::str(use.instruction->name);
   } else {
-    const bool gets = use.calls("get") && value.kind() != Kind::kList;
+    const bool gets = use.calls({Operation::kGet}) && value.kind() != Kind::kList;
     if (!use.is(Op::kGetItem) && !use.is(Op::kSetItem) && !gets) return std::nullopt;
     const Instruction* definition = definitions[use.key()];
     if (definition == nullptr || definition->op != Op::kConstant) return std::nullopt;
@@ -89,19 +89,21 @@ bool split_record(Loop& loop, const Inference& inference, VariableIndex variable
 
 }  // namespace
 
-bool Use::calls(std::string_view methods) const {
-  return is(Op::kCallMethod) && is_among(instruction->name, methods) &&
+bool Use::calls(std::initializer_list<Operation> methods) const {
+  return is(Op::kCallMethod) && among(instruction->name, methods) &&
          instruction->keywords.empty() && instruction->arguments.size() >= 2 &&
          instruction->arguments.size() <=
-             (is_among(instruction->name, "get setdefault pop") ? 3 : 2);
+             (among(instruction->name, {Operation::kGet, Operation::kSetDefault, Operation::kPop})
+                  ? 3
+                  : 2);
 }
 
 bool Use::tests_membership() const {
-  return instruction->op == Op::kCompare && instruction->name.ends_with("in") && position == 1;
+  return instruction->op == Op::kCompare && instruction->name.has(kSearches) && position == 1;
 }
 
 bool Use::takes_length() const {
-  return is(Op::kCallLibrary) && instruction->name == "builtins.len" &&
+  return is(Op::kCallLibrary) && instruction->name == Operation::kLen &&
          instruction->arguments.size() == 1;
 }
 
@@ -178,8 +180,8 @@ bool count_appends(Loop& loop, const Inference& inference, VariableIndex list) {
   const Value value = loop.facts[list].value;
   const auto uses = uses_of(loop, inference, list);
   if (value.kind() != Kind::kList || !uses ||
-      !std::ranges::all_of(*uses,
-                           [](auto& use) { return use.calls("append") || use.takes_length(); }) ||
+      !std::ranges::all_of(
+          *uses, [](auto& use) { return use.calls({Operation::kAppend}) || use.takes_length(); }) ||
       std::ranges::none_of(*uses, &Use::takes_length)) {
     return false;
   }

@@ -75,7 +75,7 @@ struct Use {
   size_t position = 0;
 
   bool is(Op op) const { return instruction->op == op && position == 0; }
-  bool calls(std::string_view methods) const;
+  bool calls(std::initializer_list<Operation> methods) const;
   bool tests_membership() const;
   bool takes_length() const;
   // The key of a subscript, a membership test or a method.

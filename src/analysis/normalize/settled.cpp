@@ -4,6 +4,7 @@
 #include <map>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -33,7 +34,7 @@ bool only_inserts(const Block& block, const std::vector<Use>& uses, IndexSet mis
       return assigned.contains(test.first) || assigned.contains(test.second.first);
     });
     if (use != uses.end() && use->tests_membership() && instruction.result != use->key()) {
-      tests[instruction.result] = {use->key(), instruction.name == "not in"};
+      tests[instruction.result] = {use->key(), instruction.name == Operation::kNotIn};
     }
   }
   return true;

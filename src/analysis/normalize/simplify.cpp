@@ -5,6 +5,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/taint.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -41,16 +42,15 @@ bool reads_errors(const Program& program) {
       if (std::ranges::none_of(step.arguments, [&](Register r) { return errors.contains(r); }))
         return;
       if (step.op == Op::kMove) return void(errors.insert(step.result));
-      reads |= step.op != Op::kRaise && step.name != "builtins.isinstance" &&
-               step.name != "builtins.type";
+      reads |= step.op != Op::kRaise && step.name != Operation::kIsInstance &&
+               step.name != Operation::kType;
     });
   }
   return reads;
 }
 
 // None unless both are constant ints, and the result is one that fits.
-std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left,
-                                  const Value* right) {
+std::optional<int64_t> arithmetic(const Name& symbol, const Value* left, const Value* right) {
   if (left == nullptr || right == nullptr || left->kind() != Kind::kInt ||
       right->kind() != Kind::kInt)
     return std::nullopt;
@@ -58,10 +58,10 @@ std::optional<int64_t> arithmetic(const std::string& symbol, const Value* left,
   const int64_t b = right->number();
   int64_t result = 1;
   bool overflows = true;
-  if (symbol == "+") overflows = __builtin_add_overflow(a, b, &result);
-  if (symbol == "-") overflows = __builtin_sub_overflow(a, b, &result);
-  if (symbol == "*") overflows = __builtin_mul_overflow(a, b, &result);
-  if (symbol == "**" && b >= 0 && b < 64) {
+  if (symbol == Operation::kPlus) overflows = __builtin_add_overflow(a, b, &result);
+  if (symbol == Operation::kMinus) overflows = __builtin_sub_overflow(a, b, &result);
+  if (symbol == Operation::kTimes) overflows = __builtin_mul_overflow(a, b, &result);
+  if (symbol == Operation::kPower && b >= 0 && b < 64) {
     overflows = false;
     for (int64_t i = 0; i < b; ++i) {
       overflows |= __builtin_mul_overflow(result, a, &result);
@@ -151,7 +151,7 @@ class Propagator {
           become(instruction, {.op = Op::kField,
                                .index = loop_.program.record_schema().index_of(instruction.name)});
         } else if (maker != nullptr && maker->op == Op::kMakeRecord) {
-          const auto field = std::ranges::find(maker->keywords, instruction.name);
+          const auto field = std::ranges::find(maker->keywords, instruction.name.text());
           if (field == maker->keywords.end()) break;
           become(instruction, {.op = Op::kMove,
                                .arguments = {first->arguments[field - maker->keywords.begin()]}});
@@ -177,11 +177,11 @@ class Propagator {
         }
         break;
       case Op::kUnary:
-        if (const Value zero = Value::integer(0); instruction.name == "-") {
+        if (const Value zero = Value::integer(0); instruction.name == Operation::kMinus) {
           const auto value = arithmetic("-", &zero, constant_in(instruction.arguments[0]));
           if (value) become(instruction, {.op = Op::kConstant, .constant = Value::integer(*value)});
         }
-        if (maker != nullptr && maker->op == Op::kConstant && instruction.name == "not") {
+        if (maker != nullptr && maker->op == Op::kConstant && instruction.name == Operation::kNot) {
           if (const auto truth = truth_of(maker->constant)) become_constant(instruction, !*truth);
         }
         break;
@@ -189,7 +189,7 @@ class Propagator {
         fold_none_test(instruction, behaviour);
         break;
       case Op::kCallLibrary:
-        if (instruction.name == "builtins.isinstance") fold_isinstance(instruction, behaviour);
+        if (instruction.name == Operation::kIsInstance) fold_isinstance(instruction, behaviour);
         break;
       case Op::kInPlace:
         // The message of a TypeError, which a handler may read, names the operator.
@@ -241,10 +241,11 @@ class Propagator {
     const Abstract& tested = behaviour.arguments[0];
     const Abstract& other = behaviour.arguments[1];
     if (tested.empty() || other.empty() || !other.only(kNone) || behaviour.runs_job_code) return;
-    if (test.name == "==" || test.name == "!=") test.name = test.name == "==" ? "is" : "is not";
-    if (test.name != "is" && test.name != "is not") return;
+    if (test.name == Operation::kEqual || test.name == Operation::kNotEqual)
+      test.name = test.name == Operation::kEqual ? "is" : "is not";
+    if (test.name != Operation::kIs && test.name != Operation::kIsNot) return;
     if ((tested.kinds & kNone) == 0 || tested.only(kNone)) {
-      become_constant(test, tested.only(kNone) == (test.name == "is"));
+      become_constant(test, tested.only(kNone) == (test.name == Operation::kIs));
     }
   }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -11,7 +12,7 @@ bool skip_key_views(Loop& loop, const Inference& inference) {
   const auto definitions = sole_definitions(loop.body());
   std::set<const Instruction*> views;
   for (const Instruction* call : definitions) {
-    if (call == nullptr || call->op != Op::kCallMethod || call->name != "keys" ||
+    if (call == nullptr || call->op != Op::kCallMethod || call->name != Operation::kKeys ||
         call->arguments.size() != 1 || !inference.of(*call).reached) {
       continue;
     }
@@ -42,8 +43,8 @@ bool spell_out_updates(Loop& loop, const Inference& inference) {
   std::map<const Instruction*, std::vector<Register>> literals;
   const auto definitions = sole_definitions(loop.body());
   for_each_instruction(loop.body().body, [&](const Instruction& call) {
-    if (call.op != Op::kCallMethod || call.name != "update" || call.arguments.size() != 2 ||
-        !call.keywords.empty())
+    if (call.op != Op::kCallMethod || call.name != Operation::kUpdate ||
+        call.arguments.size() != 2 || !call.keywords.empty())
       return;
     const std::vector<Abstract>& types = inference.of(call).arguments;
     const Kinds receiver = heap.object_kinds(types[0].objects);

@@ -4,6 +4,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/normalize/simplify.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -156,11 +157,11 @@ class Straightener {
     Instruction& branch = block[i];
     if (previous.op != Op::kUnary || previous.result != branch.arguments[0] ||
         previous.result == previous.arguments[0] ||
-        (previous.name != "not" && previous.name != "bool")) {
+        (previous.name != Operation::kNot && previous.name != Operation::kTruth)) {
       return false;
     }
     branch.arguments = previous.arguments;
-    if (previous.name == "not") std::swap(branch.blocks[0], branch.blocks[1]);
+    if (previous.name == Operation::kNot) std::swap(branch.blocks[0], branch.blocks[1]);
     return true;
   }
 

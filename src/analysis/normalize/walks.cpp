@@ -6,6 +6,7 @@
 
 #include "analysis/normalize/normalize.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -38,7 +39,7 @@ class WalkFinder {
   std::multimap<Register, const Instruction*> questions;
 
  private:
-  static bool calls(const Instruction& step, std::string_view name, size_t arguments) {
+  static bool calls(const Instruction& step, Operation name, size_t arguments) {
     return step.op == Op::kCallLibrary && step.name == name && step.arguments.size() == arguments;
   }
 
@@ -48,7 +49,7 @@ class WalkFinder {
   }
 
   bool asks_if_dict(const Instruction& step) const {
-    return calls(step, "builtins.isinstance", 2) &&
+    return calls(step, Operation::kIsInstance, 2) &&
            is(step.arguments[1], Value::library("builtins.dict"));
   }
 
@@ -69,7 +70,7 @@ class WalkFinder {
     if (maker.arguments.empty()) return std::nullopt;
     const Register list = maker.arguments[0];
     if (is_rest(&maker)) return Walk{kRest, list, 0, {&maker}};
-    if (calls(maker, "builtins.enumerate", 2) &&
+    if (calls(maker, Operation::kEnumerate, 2) &&
         (maker.keywords.empty() || maker.keywords == std::vector<std::string>{"start"})) {
       for (const int64_t start : {0, 1}) {
         if (is(maker.arguments[1], Value::integer(start)))
@@ -77,13 +78,14 @@ class WalkFinder {
       }
     }
     if (!maker.keywords.empty()) return std::nullopt;
-    if (calls(maker, "builtins.enumerate", 1)) return Walk{kNumbered, list, 0, {&maker}};
-    if (calls(maker, "itertools.pairwise", 1)) return Walk{kNeighbours, list, 0, {&maker}};
-    if (calls(maker, "itertools.combinations", 2) && is(maker.arguments[1], Value::integer(2))) {
+    if (calls(maker, Operation::kEnumerate, 1)) return Walk{kNumbered, list, 0, {&maker}};
+    if (calls(maker, Operation::kItertoolsPairwise, 1)) return Walk{kNeighbours, list, 0, {&maker}};
+    if (calls(maker, Operation::kItertoolsCombinations, 2) &&
+        is(maker.arguments[1], Value::integer(2))) {
       return Walk{kPairs, list, 0, {&maker}};
     }
     const Instruction* const rest =
-        calls(maker, "builtins.zip", 2) ? private_maker(maker.arguments[1]) : nullptr;
+        calls(maker, Operation::kZip, 2) ? private_maker(maker.arguments[1]) : nullptr;
     if (!is_rest(rest) || rest->arguments[0] != list) return std::nullopt;
     return Walk{kNeighbours, list, 0, {rest, &maker}};
   }

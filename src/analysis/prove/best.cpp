@@ -8,11 +8,6 @@
 namespace chunkwise::analysis {
 namespace {
 
-std::string mirrored(const std::string& relation) {
-  if (relation[0] != '<' && relation[0] != '>') return relation;
-  return (relation[0] == '<' ? ">" : "<") + relation.substr(1);
-}
-
 bool reads_only(const Term* term, const TermList& slots) {
   if (term->is_slot()) {
     return std::ranges::any_of(slots, [&](const Term* slot) { return term->is_within(slot); });
@@ -31,24 +26,25 @@ bool is_valid_heap(const Value& list, std::span<const Class> classes) {
 
 }  // namespace
 
-const Term* pushed(const Term* value, const Term* list, std::string_view calls) {
+const Term* pushed(const Term* value, const Term* list, std::initializer_list<Operation> calls) {
   const bool matches = value->changes(calls) && value->parts.size() == 2 &&
                        value->parts[0] == list && !value->parts[1]->stateful;
   return matches ? value->parts[1] : nullptr;
 }
 
 std::optional<Recogniser::Room> Recogniser::room_in(const Term* condition, const Term* slot) const {
-  if (!condition->is(Op::kCompare) || !is_among(condition->code.name, "< <= > >= == !=")) {
+  if (!condition->is(Op::kCompare) || !condition->code.name.has(kOrders | kEquates)) {
     return std::nullopt;
   }
   const bool swapped = !condition->parts[0]->stateful;
-  const std::string relation = swapped ? mirrored(condition->code.name) : condition->code.name;
+  const Name relation = swapped ? mirrored(condition->code.name) : condition->code.name;
   const Term* size = condition->parts[swapped ? 1 : 0];
   Room room{.limit = {.bound = condition->parts[swapped ? 0 : 1]},
-            .room_when = relation[0] == '<' || relation == "!="};
-  room.limit.by_equality = relation == "==" || relation == "!=";
-  if (relation == "<=" || relation == ">") room.limit.offset = 1;
-  if (size->is(Op::kBinary, "+") && size->parts[1] == terms_.integer(1)) {
+            .room_when =
+                among(relation, {Operation::kLess, Operation::kLessOrEqual, Operation::kNotEqual})};
+  room.limit.by_equality = relation.has(kEquates);
+  if (relation == Operation::kLessOrEqual || relation == Operation::kGreater) room.limit.offset = 1;
+  if (size->is(Op::kBinary, Operation::kPlus) && size->parts[1] == terms_.integer(1)) {
     size = size->parts[0];
     --room.limit.offset;
   }
@@ -58,7 +54,7 @@ std::optional<Recogniser::Room> Recogniser::room_in(const Term* condition, const
     room.limit.counter = slot;
     return room;
   }
-  if (!size->is(Op::kCallLibrary, "builtins.len") || size->parts[0] != slot ||
+  if (!size->is(Op::kCallLibrary, Operation::kLen) || size->parts[0] != slot ||
       terms_.object_kinds(slot) != kinds_of(Kind::kList)) {
     return std::nullopt;
   }
@@ -73,18 +69,20 @@ std::optional<Recogniser::Contest> Recogniser::contest_in(const Term* tree,
     return std::nullopt;
   }
   const Term* condition = tree->parts[0];
-  if (!condition->is(Op::kCompare) || !is_among(condition->code.name, "< <= > >=") ||
+  if (!condition->is(Op::kCompare) || !condition->code.name.has(kOrders) ||
       tree->parts[1]->form == Form::kChoice || tree->parts[2]->form == Form::kChoice) {
     return std::nullopt;
   }
   const Term* left = condition->parts[0];
   const bool swapped = left->stateful || (left->invariant && !condition->parts[1]->stateful);
-  const std::string relation = swapped ? mirrored(condition->code.name) : condition->code.name;
+  const Name relation = swapped ? mirrored(condition->code.name) : condition->code.name;
   const bool wins_if_true = tree->parts[2] == kept;
   Contest contest{.score = condition->parts[swapped ? 1 : 0],
                   .held = condition->parts[swapped ? 0 : 1],
-                  .greatest = (relation[0] == '>') == wins_if_true,
-                  .later_wins = (relation.size() == 2) == wins_if_true};
+                  .greatest = among(relation, {Operation::kGreater, Operation::kGreaterOrEqual}) ==
+                              wins_if_true,
+                  .later_wins = among(relation, {Operation::kLessOrEqual,
+                                                 Operation::kGreaterOrEqual}) == wins_if_true};
   return contest.score->stateful ? std::nullopt : std::optional(contest);
 }
 
@@ -203,13 +201,13 @@ bool Recogniser::is_heap_turnover(Update& update, const Term* tree, const Term* 
   const bool layout_seen = terms_.loop().facts[slot->variable()].layout_seen;
   const auto contest = contest_in(tree, slot);
   const Term* change = contest ? tree->parts[tree->parts[1] == slot ? 2 : 1] : tree;
-  const Term* added = pushed(change, slot, "heapq.heappushpop");
+  const Term* added = pushed(change, slot, {Operation::kHeapPushpop});
   const bool guards_itself = added != nullptr;
-  const bool pushes_then_pops = change->changes("heapq.heappop");
+  const bool pushes_then_pops = change->changes({Operation::kHeapPop});
   if (pushes_then_pops) added = pushed(change->parts[0], slot);
-  if (contest && added == nullptr) added = pushed(change, slot, "heapq.heapreplace");
-  if (contest && added == nullptr && change->changes("heapq.heappush") &&
-      change->parts[0]->changes("heapq.heappop") && change->parts[0]->parts[0] == slot) {
+  if (contest && added == nullptr) added = pushed(change, slot, {Operation::kHeapReplace});
+  if (contest && added == nullptr && change->changes({Operation::kHeapPush}) &&
+      change->parts[0]->changes({Operation::kHeapPop}) && change->parts[0]->parts[0] == slot) {
     added = pushed(change, change->parts[0]);
   }
   if (added == nullptr || (entry != nullptr && entry != added)) return false;
@@ -222,7 +220,7 @@ bool Recogniser::is_heap_turnover(Update& update, const Term* tree, const Term* 
   }
 
   const Term* top = terms_.item(slot, terms_.integer(0));
-  const bool negated = contest->held->is(Op::kUnary, "-");
+  const bool negated = contest->held->is(Op::kUnary, Operation::kMinus);
   const Term* held = negated ? contest->held->parts[0] : contest->held;
   const bool by_head = held == terms_.item(top, terms_.integer(0));
   if ((held != top && !by_head) || contest->greatest == negated ||

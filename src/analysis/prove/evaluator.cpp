@@ -376,7 +376,7 @@ const Term* Walker::compute(const Instruction& instruction, const TermList& argu
 const Term* Walker::extreme(const Instruction& call, const TermList& arguments) {
   const size_t count = arguments.size() - call.keywords.size();
   const bool keyed = call.keywords == std::vector<std::string>{"key"};
-  if (!is_among(call.name, "builtins.min builtins.max") || count < 2 ||
+  if (!among(call.name, {Operation::kMin, Operation::kMax}) || count < 2 ||
       (!keyed && !call.keywords.empty()) || std::ranges::none_of(arguments, &Term::stateful)) {
     return nullptr;
   }
@@ -391,7 +391,7 @@ const Term* Walker::extreme(const Instruction& call, const TermList& arguments) 
   for (size_t i = 1; i < count; ++i) {
     const Term* worse = rank(best);
     const Term* better = terms_.operation(
-        {.op = Op::kCompare, .name = call.name == "builtins.max" ? ">" : "<", .line = call.line},
+        {.op = Op::kCompare, .name = call.name == Operation::kMax ? ">" : "<", .line = call.line},
         {rank(arguments[i]), worse});
     if (now_->may_raise && better->form != Form::kConstant) add_once(path_.risks, better);
     if (decide(better)) best = arguments[i];
@@ -400,23 +400,23 @@ const Term* Walker::extreme(const Instruction& call, const TermList& arguments) 
 }
 
 const Term* Walker::compare(const Instruction& comparison, const TermList& arguments) {
-  const std::string& relation = comparison.name;
+  const Name& relation = comparison.name;
   const Term* left = arguments[0];
   const Term* right = arguments[1];
-  if (relation.starts_with("is") && right == terms_.constant(Value::none())) {
+  if (relation.has(kIdentifies) && right == terms_.constant(Value::none())) {
     if (left->form == Form::kConstant || left->form == Form::kFresh || left->is(Op::kMakeTuple) ||
         (!left->type.empty() && (left->type.kinds & kNone) == 0)) {
-      return terms_.boolean((left == right) == (relation == "is"));
+      return terms_.boolean((left == right) == (relation == Operation::kIs));
     }
-    return terms_.boolean(decide(terms_.is_none(left)) == (relation == "is"));
+    return terms_.boolean(decide(terms_.is_none(left)) == (relation == Operation::kIs));
   }
-  if (relation.ends_with("in") && (right->is_slot() || right->form == Form::kFresh)) {
+  if (relation.has(kSearches) && (right->is_slot() || right->form == Form::kFresh)) {
     const auto kind = kind_of(right);
     if (kind && (kinds_of(*kind) & (kDicts | kSets)) != 0) {
-      return terms_.boolean(has(right, left) == (relation == "in"));
+      return terms_.boolean(has(right, left) == (relation == Operation::kIn));
     }
     Instruction test{.op = Op::kCompare, .name = "in", .line = comparison.line};
-    return terms_.boolean(decide(compute(test, arguments)) == (relation == "in"));
+    return terms_.boolean(decide(compute(test, arguments)) == (relation == Operation::kIn));
   }
   return compute(comparison, arguments);
 }
@@ -431,8 +431,8 @@ std::optional<bool> Walker::decided(const Term* condition) const {
 }
 
 std::optional<bool> Walker::evident_truth(const Term* value) {
-  if (value->is(Op::kUnary, "not")) return !decide(value->parts[0]);
-  if (value->is(Op::kUnary, "bool")) return decide(value->parts[0]);
+  if (value->is(Op::kUnary, Operation::kNot)) return !decide(value->parts[0]);
+  if (value->is(Op::kUnary, Operation::kTruth)) return decide(value->parts[0]);
   if (value->is(Op::kMakeTuple)) return !value->parts.empty();
   if (const Fresh* object = fresh(value); object != nullptr && !object->is_opaque) {
     if (object->kind != Kind::kObject) return !object->entries.empty();

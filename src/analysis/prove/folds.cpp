@@ -20,14 +20,15 @@ bool is_single_kind(const Term* term) {
 std::optional<Vacancy> Vacancy::of(const Term* condition) {
   if (condition->form == Form::kHas) return Vacancy{condition, condition->parts[0], false};
   if (condition->is_slot()) return Vacancy{condition, condition, false};
-  if (condition->is(Op::kCompare, "is") && condition->parts[0]->is_slot() &&
+  if (condition->is(Op::kCompare, Operation::kIs) && condition->parts[0]->is_slot() &&
       condition->parts[1]->type.only(kNone)) {
     return Vacancy{condition, condition->parts[0], true};
   }
-  if ((condition->is(Op::kCompare, "==") || condition->is(Op::kCompare, "!=")) &&
+  if ((condition->is(Op::kCompare, Operation::kEqual) ||
+       condition->is(Op::kCompare, Operation::kNotEqual)) &&
       condition->parts[0]->is_slot() && condition->parts[0]->type.only(kInts) &&
       condition->parts[1]->is_integer() && condition->parts[1]->code.constant.number() == 0) {
-    return Vacancy{condition, condition->parts[0], condition->code.name == "=="};
+    return Vacancy{condition, condition->parts[0], condition->code.name == Operation::kEqual};
   }
   return std::nullopt;
 }
@@ -44,13 +45,15 @@ bool Vacancy::is_ended_by(const Terms& terms, const Term* tree) const {
     const Value& value = tree->code.constant;
     return (kinds_of(value.kind()) & (kBool | kInt)) != 0 && value.number() != 0;
   }
-  return (is_literal && !tree->parts.empty()) || tree->is(Op::kRecord) || tree->changes("append");
+  return (is_literal && !tree->parts.empty()) || tree->is(Op::kRecord) ||
+         tree->changes({Operation::kAppend});
 }
 
 std::optional<std::vector<Addend>> addends_of(const Term* value, const Term* slot) {
   if (value == slot) return std::vector<Addend>{};
-  if (!value->is(Op::kBinary, "+") && !value->is(Op::kBinary, "-")) return std::nullopt;
-  const bool negated = value->code.name == "-";
+  if (!value->is(Op::kBinary, Operation::kPlus) && !value->is(Op::kBinary, Operation::kMinus))
+    return std::nullopt;
+  const bool negated = value->code.name == Operation::kMinus;
   const bool swapped = !value->parts[0]->stateful;
   const Term* addend = value->parts[swapped ? 0 : 1];
   const bool commutes = addend->type.only(kNumbers | kDecimal | kTimedelta | kNone);
@@ -190,7 +193,8 @@ bool Recogniser::is_sum(Update& update) {
 bool Recogniser::split_parity(Update update, std::vector<Update>& updates) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
-  if (!value->is(Op::kBinary, "^") || !includes(value->parts, slot) || !slot->type.only(kInts))
+  if (!value->is(Op::kBinary, Operation::kBitXor) || !includes(value->parts, slot) ||
+      !slot->type.only(kInts))
     return false;
   const Term* operand = value->parts[value->parts[0] == slot ? 1 : 0];
   if (operand->stateful || !operand->type.only(kWhole | kNone)) return false;
@@ -209,14 +213,13 @@ bool Recogniser::split_parity(Update update, std::vector<Update>& updates) {
 bool Recogniser::is_append(Update& update) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
-  const bool is_joined = (value->is(Op::kBinary, "+") || value->is(Op::kBinary, "|")) &&
-                         value->parts[0] == slot && !value->parts[1]->stateful &&
-                         slot->type.kinds == 0 &&
-                         (terms_.object_kinds(slot) & ~(kSequences | kSets)) == 0;
+  const bool is_joined =
+      (value->is(Op::kBinary, Operation::kPlus) || value->is(Op::kBinary, Operation::kBitOr)) &&
+      value->parts[0] == slot && !value->parts[1]->stateful && slot->type.kinds == 0 &&
+      (terms_.object_kinds(slot) & ~(kSequences | kSets)) == 0;
   if (is_joined) value = slot;
   for (; value->form == Form::kChanged; value = value->parts[0]) {
-    if (!value->changes("append appendleft extend extendleft insert update subtract + | "
-                        "heapq.heappush bisect.insort bisect.insort_left bisect.insort_right") ||
+    if (!(value->code.name.has(kBlind) || value->changes({Operation::kPlus, Operation::kBitOr})) ||
         std::any_of(value->parts.begin() + 1, value->parts.end(), std::mem_fn(&Term::stateful))) {
       return false;
     }
@@ -233,7 +236,7 @@ bool Recogniser::is_flag(Update& update) {
   const Term* slot = update.slots[0];
   const Term* value = update.values[0];
   const Term* operand = nullptr;
-  if (value->is(Op::kBinary, "|") || value->is(Op::kBinary, "&")) {
+  if (value->is(Op::kBinary, Operation::kBitOr) || value->is(Op::kBinary, Operation::kBitAnd)) {
     if (!includes(value->parts, slot) || !slot->type.only(kWhole)) return false;
     operand = value->parts[value->parts[0] == slot ? 1 : 0];
   } else if (value->form == Form::kChoice && value->parts[0] == slot &&
@@ -267,7 +270,7 @@ bool Recogniser::is_first_few(Update& update) {
         addends->front().term != terms_.integer(1)) {
       return false;
     }
-  } else if (!value->changes("append") || value->parts[0] != slot ||
+  } else if (!value->changes({Operation::kAppend}) || value->parts[0] != slot ||
              value->parts.back()->stateful) {
     return false;
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "analysis/prove/update.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -14,7 +15,7 @@ struct Vacancy {
 
   static std::optional<Vacancy> of(const Term* condition);
   bool is_absence() const { return condition->form == Form::kHas; }
-  bool is_none() const { return condition->is(Op::kCompare, "is"); }
+  bool is_none() const { return condition->is(Op::kCompare, Operation::kIs); }
   // Whether no case of the tree leaves the slot vacant.
   bool is_ended_by(const Terms& terms, const Term* tree) const;
 };
@@ -27,7 +28,8 @@ struct Addend {
 std::optional<std::vector<Addend>> addends_of(const Term* value, const Term* slot);
 
 // The entry that `value` adds to `list` by one of the `calls`, or null.
-const Term* pushed(const Term* value, const Term* list, std::string_view calls = "heapq.heappush");
+const Term* pushed(const Term* value, const Term* list,
+                   std::initializer_list<Operation> calls = {Operation::kHeapPush});
 
 class Recogniser {
  public:

@@ -36,12 +36,13 @@ class GateFinder {
     const Term* capped = test;
     for_each_case(test, [&](const Guard& guard, const Term*) {
       for (const auto& [condition, truth] : guard) {
-        const bool is_cap =
-            condition->is(Op::kCompare) && is_among(condition->code.name, "< <= > >=") &&
-            condition->parts[0]->is(Op::kCallLibrary, "builtins.len") &&
-            condition->parts[1]->invariant && condition->parts[0]->parts[0]->is_slot() &&
-            slot_->is_within(condition->parts[0]->parts[0]);
-        const bool room_when = is_cap && condition->code.name[0] == '<';
+        const bool is_cap = condition->is(Op::kCompare) && condition->code.name.has(kOrders) &&
+                            condition->parts[0]->is(Op::kCallLibrary, Operation::kLen) &&
+                            condition->parts[1]->invariant &&
+                            condition->parts[0]->parts[0]->is_slot() &&
+                            slot_->is_within(condition->parts[0]->parts[0]);
+        const bool room_when =
+            is_cap && among(condition->code.name, {Operation::kLess, Operation::kLessOrEqual});
         if (!is_cap || terms_.assume(test, condition, !room_when) != terms_.boolean(false))
           continue;
         const Term* rest = terms_.assume(test, condition, room_when);
@@ -74,10 +75,11 @@ class GateFinder {
     }
     if (values.size() != 1) return false;
     const Term* value = values[0];
-    if (condition->is(Op::kCompare, "in") && condition->parts[1] == slot_ &&
+    if (condition->is(Op::kCompare, Operation::kIn) && condition->parts[1] == slot_ &&
         test == terms_.tree_of({{condition, false}})) {
       update.more_keys = {condition->parts[0]};
-      return value->changes("append") && value->parts == TermList{slot_, condition->parts[0]} &&
+      return value->changes({Operation::kAppend}) &&
+             value->parts == TermList{slot_, condition->parts[0]} &&
              !condition->parts[0]->stateful &&
              terms_.object_kinds(slot_) == kinds_of(Kind::kList) &&
              terms_.heap().mutable_reach(condition->parts[0]->type).empty();
@@ -178,12 +180,14 @@ class TieFinder {
     const bool mirrored = condition->parts == TermList{held_, score_};
     if (!condition->is(Op::kCompare) ||
         (!mirrored && condition->parts != TermList{score_, held_}) ||
-        !is_among(condition->code.name, "< <= > >= == !=")) {
+        !condition->code.name.has(kOrders | kEquates)) {
       return terms_.choice(condition, then, otherwise);
     }
-    const char relation = condition->code.name[0];
-    const bool holds =
-        relation == '!' || (relation != '=' && (relation == '>') == (is_above != mirrored));
+    const Name& relation = condition->code.name;
+    const bool holds = relation.has(kEquates)
+                           ? relation == Operation::kNotEqual
+                           : among(relation, {Operation::kGreater, Operation::kGreaterOrEqual}) ==
+                                 (is_above != mirrored);
     return holds ? then : otherwise;
   }
 

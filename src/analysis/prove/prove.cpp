@@ -251,8 +251,7 @@ class Prover {
       const Term* otherwise = side(false);
       // The comparison of a score with its default is no condition on what the default is.
       const bool is_contest = prefers_default && condition->is(Op::kCompare) &&
-                              is_among(condition->code.name, "< <= > >=") &&
-                              !ever_decides(later, condition);
+                              condition->code.name.has(kOrders) && !ever_decides(later, condition);
       if (is_contest && weight(then) != weight(otherwise)) {
         return weight(then) < weight(otherwise) ? then : otherwise;
       }
@@ -260,13 +259,13 @@ class Prover {
     }
     if (value == slot) return value;
     if (step->is(Op::kBinary) && value->is(Op::kBinary) &&
-        (!slot->type.objects.empty() || is_among(step->code.name, "^ | &")))
+        (!slot->type.objects.empty() || step->code.name.has(kBitwise)))
       return value->parts[0];
     if (const auto addends = addends_of(step, slot)) {
       if (!addends->empty()) return unwind_sum(value, *addends);
     }
     if (prefers_default && step->form == Form::kChoice && value->is(Op::kCallLibrary) &&
-        is_among(value->code.name, "builtins.min builtins.max")) {
+        among(value->code.name, {Operation::kMin, Operation::kMax})) {
       const auto fixed = std::ranges::find_if(value->parts, &Term::invariant);
       if (fixed != value->parts.end()) return *fixed;
     }

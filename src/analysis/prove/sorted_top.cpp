@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "analysis/prove/folds.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -25,7 +26,8 @@ const Term* bound_of(const Term* slice, size_t position) {
 }
 
 const Term* entry_added(Terms& terms, const Term* value, const Term* list) {
-  if (!value->is(Op::kBinary, "+") || value->parts[0] != list) return pushed(value, list, "append");
+  if (!value->is(Op::kBinary, Operation::kPlus) || value->parts[0] != list)
+    return pushed(value, list, {Operation::kAppend});
   const Term* more = value->parts[1];
   if (more->stateful) return nullptr;
   if (more->is(Op::kMakeList)) return more->parts.size() == 1 ? more->parts[0] : nullptr;
@@ -46,7 +48,7 @@ std::optional<Ranking> sorted_by(Terms& terms, const Term* call, size_t position
   const std::vector<std::string>& keywords = call->code.keywords;
   if (call->parts.size() != position + 1 + keywords.size()) return std::nullopt;
   Ranking ranking{.score = entry_added(terms, call->parts[position], list),
-                  .greatest = call->code.name == "heapq.nlargest"};
+                  .greatest = call->code.name == Operation::kHeapqNlargest};
   for (size_t i = 0; ranking.score != nullptr && i < keywords.size(); ++i) {
     const Term* option = call->parts[position + 1 + i];
     if (keywords[i] == "key" && option->invariant && option->type.kinds == 0) {
@@ -62,9 +64,11 @@ std::optional<Ranking> sorted_by(Terms& terms, const Term* call, size_t position
 }
 
 std::optional<Ranking> ranking_of(Terms& terms, const Term* value, const Term* list) {
-  if (const Term* entry = pushed(value, list, "bisect.insort bisect.insort_right"))
+  if (const Term* entry =
+          pushed(value, list, {Operation::kBisectInsort, Operation::kBisectInsortRight}))
     return Ranking{entry};
-  const bool sorts = value->changes("sort") || value->is(Op::kCallLibrary, "builtins.sorted");
+  const bool sorts =
+      value->changes({Operation::kSort}) || value->is(Op::kCallLibrary, Operation::kSorted);
   return sorts ? sorted_by(terms, value, 0, list) : std::nullopt;
 }
 
@@ -74,17 +78,18 @@ std::optional<Ranking> loses_one(Terms& terms, const Term* cut, const Term* grow
   if (cut->form != Form::kChanged || cut->parts[0] != grown || cut->parts.size() > 2)
     return std::nullopt;
   const Term* which = cut->parts.size() == 2 ? cut->parts[1] : terms.integer(-1);
-  if (cut->changes("remove")) {
-    const bool of_least = which->is(Op::kCallLibrary, "builtins.min");
-    const Term* entry = pushed(grown, list, "append");
-    if ((!of_least && !which->is(Op::kCallLibrary, "builtins.max")) ||
+  if (cut->changes({Operation::kRemove})) {
+    const bool of_least = which->is(Op::kCallLibrary, Operation::kMin);
+    const Term* entry = pushed(grown, list, {Operation::kAppend});
+    if ((!of_least && !which->is(Op::kCallLibrary, Operation::kMax)) ||
         which->parts != TermList{grown} || entry == nullptr) {
       return std::nullopt;
     }
     return Ranking{entry, of_least, true};
   }
   const auto ranking = ranking_of(terms, grown, list);
-  if (!ranking || (!cut->changes("pop") && cut->code.op != Op::kDeleteItem)) return std::nullopt;
+  if (!ranking || (!cut->changes({Operation::kPop}) && cut->code.op != Op::kDeleteItem))
+    return std::nullopt;
   if (which == terms.integer(0)) return ranking->reversed();
   return which == terms.integer(-1) ? ranking : std::nullopt;
 }
@@ -92,7 +97,8 @@ std::optional<Ranking> loses_one(Terms& terms, const Term* cut, const Term* grow
 // `cut` keeps the first `*length` entries of a sorted list.
 std::optional<Ranking> keeps_front(Terms& terms, const Term* cut, const Term* list,
                                    const Term** length) {
-  if (cut->is(Op::kCallLibrary, "heapq.nlargest") || cut->is(Op::kCallLibrary, "heapq.nsmallest")) {
+  if (cut->is(Op::kCallLibrary, Operation::kHeapqNlargest) ||
+      cut->is(Op::kCallLibrary, Operation::kHeapqNsmallest)) {
     *length = cut->parts.empty() ? nullptr : cut->parts[0];
     return sorted_by(terms, cut, 1, list);
   }

@@ -29,7 +29,8 @@ bool is_copy(const Term* term) {
     return term->parts[1]->is(Op::kMakeSlice) &&
            std::ranges::all_of(term->parts[1]->parts, is_none);
   return term->parts.size() == 1 && term->form == Form::kOperation &&
-         is_among(term->code.name, "copy builtins.list builtins.tuple builtins.sorted");
+         among(term->code.name,
+               {Operation::kCopy, Operation::kList, Operation::kTuple, Operation::kSorted});
 }
 
 void visit_cases(const Term* tree, Guard& guard,
@@ -44,8 +45,8 @@ void visit_cases(const Term* tree, Guard& guard,
 
 }  // namespace
 
-bool Term::changes(std::string_view names) const {
-  return form == Form::kChanged && is_among(code.name, names);
+bool Term::changes(std::initializer_list<Operation> calls) const {
+  return form == Form::kChanged && among(code.name, calls);
 }
 
 bool Term::contains(const Term* other) const {
@@ -79,7 +80,7 @@ Terms::Terms(const Loop& loop, const Inference& inference)
 const Term* Terms::make(Form form, const Instruction& code, TermList parts) {
   size_t hash = boost::hash_value(parts);
   boost::hash_combine(hash, std::tuple(form, code.op, code.index, code.constant.number()));
-  boost::hash_combine(hash, std::pair(code.name, code.constant.text()));
+  boost::hash_combine(hash, std::pair(code.name.text(), code.constant.text()));
   ++work_;
   for (auto [at, end] = index_.equal_range(hash); at != end; ++at) {
     const Term* known = at->second;
@@ -156,7 +157,7 @@ const Term* Terms::see_through(Register source, std::map<Register, const Term*>&
   const bool is_new_object = std::ranges::any_of(heap().mutable_reach(behaviour.result),
                                                  [&](uint32_t id) { return !heap()[id].at_entry; });
   const bool is_plain = term->is(Op::kField) || term->is(Op::kRecord) || term->is(Op::kMakeTuple) ||
-                        (term->is(Op::kUnary, "-") && !behaviour.may_raise);
+                        (term->is(Op::kUnary, Operation::kMinus) && !behaviour.may_raise);
   if (is_new_object || term->is_huge() || (!term->invariant && !is_plain)) return opaque();
   for (size_t i = 0; i < parts.size(); ++i) {
     parts[i]->type.merge(behaviour.arguments[i]);
@@ -213,47 +214,50 @@ const Term* Terms::operation(const Instruction& code, TermList parts) {
   if (code.op == Op::kGetItem || code.op == Op::kGetAttribute) {
     if (const Term* part = project(code, parts)) return part;
   }
-  if (code.op == Op::kBinary && code.name == "+") {
+  if (code.op == Op::kBinary && code.name == Operation::kPlus) {
     if (const Term* sum = add(parts[0], parts[1])) return sum;
   }
-  if (code.op == Op::kBinary && code.name == "-" && parts[0]->is_integer() &&
+  if (code.op == Op::kBinary && code.name == Operation::kMinus && parts[0]->is_integer() &&
       parts[1]->is_integer()) {
     return constant(Value::wide_integer(__int128{parts[0]->code.constant.number()} -
                                         parts[1]->code.constant.number()));
   }
-  if (code.op == Op::kUnary && code.name == "-" && parts[0]->is_integer()) {
+  if (code.op == Op::kUnary && code.name == Operation::kMinus && parts[0]->is_integer()) {
     return constant(Value::wide_integer(-__int128{parts[0]->code.constant.number()}));
   }
-  if (code.op == Op::kUnary && code.name == "-" && parts[0]->is(Op::kUnary, "-") &&
+  if (code.op == Op::kUnary && code.name == Operation::kMinus &&
+      parts[0]->is(Op::kUnary, Operation::kMinus) &&
       parts[0]->parts[0]->type.only(kInts | kFloat | kNone)) {
     return parts[0]->parts[0];
   }
-  if (code.op == Op::kCompare && is_among(code.name, "== !=") && parts[0]->is(Op::kBinary, "+") &&
-      parts[1] == integer(1) && parts[0]->parts[1] == parts[1] && parts[0]->parts[0]->is_slot() &&
+  if (code.op == Op::kCompare && code.name.has(kEquates) &&
+      parts[0]->is(Op::kBinary, Operation::kPlus) && parts[1] == integer(1) &&
+      parts[0]->parts[1] == parts[1] && parts[0]->parts[0]->is_slot() &&
       parts[0]->parts[0]->type.only(kInts)) {
     return operation(code, {parts[0]->parts[0], integer(0)});
   }
-  if (code.op == Op::kCallLibrary && code.name == "builtins.len" && parts.size() == 1 &&
+  if (code.op == Op::kCallLibrary && code.name == Operation::kLen && parts.size() == 1 &&
       is_copy(parts[0])) {
     return operation(code, {parts[0]->parts[0]});
   }
-  if (code.op == Op::kCompare && is_among(code.name, "< >") && parts[0] == parts[1] &&
-      parts[0]->type.only(kScalars & ~kNone)) {
+  if (code.op == Op::kCompare && among(code.name, {Operation::kLess, Operation::kGreater}) &&
+      parts[0] == parts[1] && parts[0]->type.only(kScalars & ~kNone)) {
     return boolean(false);
   }
-  if (code.op == Op::kCallLibrary && is_among(code.name, "builtins.min builtins.max") &&
+  if (code.op == Op::kCallLibrary && among(code.name, {Operation::kMin, Operation::kMax}) &&
       parts.size() == 2 && parts[0] == parts[1] && code.keywords.empty() &&
       parts[0]->type.only(kScalars & ~kNone)) {
     return parts[0];
   }
-  if (code.op == Op::kCallLibrary && code.name == "builtins.len" && parts.size() == 1 &&
+  if (code.op == Op::kCallLibrary && code.name == Operation::kLen && parts.size() == 1 &&
       object_kinds(parts[0]) == kinds_of(Kind::kList)) {
-    if (parts[0]->changes("append heapq.heappush bisect.insort bisect.insort_right")) {
+    if (parts[0]->changes({Operation::kAppend, Operation::kHeapPush, Operation::kBisectInsort,
+                           Operation::kBisectInsortRight})) {
       const Term* length = operation(code, {parts[0]->parts[0]});
       length->type.kinds |= kInt;
       return operation({.op = Op::kBinary, .name = "+"}, {length, integer(1)});
     }
-    if (parts[0]->changes("sort")) return operation(code, {parts[0]->parts[0]});
+    if (parts[0]->changes({Operation::kSort})) return operation(code, {parts[0]->parts[0]});
   }
   return make(Form::kOperation, code, std::move(parts));
 }

@@ -33,9 +33,10 @@ using TermList = std::vector<const Term*>;
 struct Term {
   bool is_slot() const { return form >= Form::kRoot && form <= Form::kAttribute; }
   bool is(Op op) const { return form == Form::kOperation && code.op == op; }
-  bool is(Op op, std::string_view name) const { return is(op) && code.name == name; }
+  bool is(Op op, Operation name) const { return is(op) && code.name == name; }
   bool is_integer() const { return form == Form::kConstant && code.constant.kind() == Kind::kInt; }
-  bool changes(std::string_view names) const;  // Whether it is a kChanged by one of these calls.
+  // Whether it is a kChanged by one of these calls.
+  bool changes(std::initializer_list<Operation> calls) const;
   bool contains(const Term* other) const;
   // Walks through a term take as long as its size, which each step of a loop's body may double.
   bool is_huge() const { return size > 2000; }

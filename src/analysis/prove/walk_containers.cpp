@@ -13,18 +13,14 @@ bool holds_fresh(const Term* term) {
 }
 
 std::optional<Kind> kind_made_by(const Term* maker) {
-  static const std::map<std::string, Kind> kEmpty = {{"builtins.list", Kind::kList},
-                                                     {"builtins.set", Kind::kSet},
-                                                     {"builtins.dict", Kind::kDict},
-                                                     {"collections.Counter", Kind::kCounter}};
   if (maker->is(Op::kMakeList)) return Kind::kList;
   if (maker->is(Op::kMakeSet)) return Kind::kSet;
   if (maker->is(Op::kMakeDict)) return Kind::kDict;
   if (maker->is(Op::kMakeObject)) return Kind::kObject;
-  const auto found = kEmpty.find(maker->code.name);
-  if (!maker->is(Op::kCallLibrary) || !maker->parts.empty() || found == kEmpty.end())
-    return std::nullopt;
-  return found->second;
+  const bool is_followed = maker->is(Op::kCallLibrary) && maker->parts.empty() &&
+                           among(maker->code.name, {Operation::kList, Operation::kSet,
+                                                    Operation::kDict, Operation::kCounter});
+  return is_followed ? container_made_by(maker->code.name) : std::nullopt;
 }
 
 }  // namespace
@@ -34,7 +30,7 @@ bool is_allocation(const Terms& terms, const Term* term) {
   if (kind_made_by(term))
     return !term->is(Op::kMakeObject) || !terms.heap().mutable_reach(term->type).empty();
   const bool looks_up = term->is(Op::kLoad) || term->is(Op::kGetAttribute) ||
-                        term->is(Op::kCallMethod, "get") ||
+                        term->is(Op::kCallMethod, Operation::kGet) ||
                         (term->is(Op::kGetItem) && !term->parts[1]->is(Op::kMakeSlice));
   return !looks_up && std::ranges::any_of(term->type.objects, [&](uint32_t id) {
     return terms.heap()[id].is_mutable && !terms.heap()[id].at_entry;
@@ -326,14 +322,16 @@ const Term* Walker::call_method(const Instruction& call, const TermList& argumen
   if (!kind || !call.keywords.empty() || arguments.size() < 2 || arguments.size() > 3)
     return nullptr;
   const Term* none = terms_.constant(Value::none());
-  if (kind == Kind::kSet && call.name == "add" && arguments.size() == 2) {
+  if (kind == Kind::kSet && call.name == Operation::kAdd && arguments.size() == 2) {
     if (!has(arguments[0], arguments[1])) set(arguments[0], arguments[1], terms_.boolean(true));
     return none;
   }
-  if ((kinds_of(*kind) & kDicts) == 0 || !is_among(call.name, "get setdefault")) return nullptr;
+  if ((kinds_of(*kind) & kDicts) == 0 ||
+      !among(call.name, {Operation::kGet, Operation::kSetDefault}))
+    return nullptr;
   if (has(arguments[0], arguments[1])) return get(arguments[0], arguments[1]);
   const Term* fallback = arguments.size() == 3 ? arguments[2] : none;
-  if (call.name == "setdefault") set(arguments[0], arguments[1], fallback);
+  if (call.name == Operation::kSetDefault) set(arguments[0], arguments[1], fallback);
   return fallback;
 }
 
@@ -347,8 +345,8 @@ const Term* Walker::change(const Instruction& call, const TermList& arguments) {
   }
   if (Fresh* object = fresh(container)) {
     if (object->is_sealed) return give_up();
-    const bool appends =
-        call.name == "append" || (call.name == "heapq.heappush" && object->entries.empty());
+    const bool appends = call.name == Operation::kAppend ||
+                         (call.name == Operation::kHeapPush && object->entries.empty());
     if (kind_of(container) != Kind::kList || !appends || arguments.size() != 2) return give_up();
     object->entries.emplace_back(nullptr, arguments[1]);
     return none;
@@ -356,7 +354,7 @@ const Term* Walker::change(const Instruction& call, const TermList& arguments) {
   const Term* replacement = path_.written(container);
   if (replacement != nullptr && replacement->form != Form::kChanged) return give_up();
   // The arguments are frozen at the region's end, but `extend` and the like look at them now.
-  for (size_t i = 1; call.name != "append" && i < arguments.size(); ++i) {
+  for (size_t i = 1; call.name != Operation::kAppend && i < arguments.size(); ++i) {
     TermList met;
     seal(arguments[i], met);
   }

@@ -6,6 +6,7 @@
 #include "analysis/classify/cell_writer.h"
 #include "analysis/edit.h"
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -25,7 +26,7 @@ Value empty_of_class(std::string_view name) {
 Value empty_made_by(const Instruction* maker, const Definitions& definitions) {
   if (maker == nullptr) return {};
   const bool calls = maker->op == Op::kCallLibrary && maker->keywords.empty();
-  if (calls && maker->name == "collections.defaultdict" && maker->arguments.size() == 1) {
+  if (calls && maker->name == Operation::kDefaultDict && maker->arguments.size() == 1) {
     const Instruction* factory = definitions[maker->arguments[0]];
     const bool is_known = factory != nullptr && factory->op == Op::kConstant;
     return is_known ? Value::of_items(Kind::kDefaultDict, {factory->constant}) : Value();
@@ -162,7 +163,7 @@ class Opening {
   bool opens(const Instruction& step) {
     const Use use{&step};
     const std::vector<Register>& given = step.arguments;
-    if (use.calls("setdefault")) {
+    if (use.calls({Operation::kSetDefault})) {
       return given.size() == 3 && makes(given[0], given[1], given[2]) &&
              reach(step, level_of(given[0]) + 1);
     }
@@ -172,7 +173,7 @@ class Opening {
     if (step.op != Op::kIf) return is_idle(step);
     const Instruction* test = definitions_[given[0]];
     if (test == nullptr || test->op != Op::kCompare || !dropped_.contains(test)) return false;
-    const size_t absent = test->name == "in" ? 1 : 0;
+    const size_t absent = test->name == Operation::kIn ? 1 : 0;
     dropped_.insert(&step);
     return step.blocks[1 - absent].empty() &&
            std::ranges::all_of(step.blocks[absent], [&](const Instruction& inner) {

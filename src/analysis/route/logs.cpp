@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -223,9 +224,10 @@ Access access_of(const Function& handler, VariableIndex variable) {
       const Use use{&instruction, i};
       const bool has_key = use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
                            use.is(Op::kDeleteItem) ||
-                           use.calls("get setdefault pop add discard remove");
+                           use.calls({Operation::kGet, Operation::kSetDefault, Operation::kPop,
+                                      Operation::kAdd, Operation::kDiscard, Operation::kRemove});
       const auto parameter =
-          has_key || use.calls("append") ? origins.parameter(use.key()) : std::nullopt;
+          has_key || use.calls({Operation::kAppend}) ? origins.parameter(use.key()) : std::nullopt;
       if (!parameter) {
         access.has_others = true;
       } else if (!has_key) {

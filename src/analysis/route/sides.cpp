@@ -7,17 +7,18 @@
 #include "analysis/classify/cell_writer.h"
 #include "analysis/classify/keyed.h"
 #include "base/scratch.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise::analysis {
 namespace {
 
 bool looks_up(const Use& use) {
-  return use.tests_membership() || use.is(Op::kGetItem) || use.calls("get");
+  return use.tests_membership() || use.is(Op::kGetItem) || use.calls({Operation::kGet});
 }
 
 bool tests_truth(const Use& use) {
-  return use.is(Op::kIf) || (use.is(Op::kUnary) && use.instruction->name.size() > 1);
+  return use.is(Op::kIf) || (use.is(Op::kUnary) && use.instruction->name.has(kTestsTruth));
 }
 
 // Whether nothing but a defaultdict's lookups changes the variable, and no copy of a mutable part
@@ -32,7 +33,7 @@ bool is_only_looked_into(const Loop& loop, const Inference& inference, VariableI
   });
   // Two reads of one entry give two objects, and so do a read and the source's copy.
   for (const auto& [instruction, behaviour] : inference.behaviours) {
-    if (instruction->op != Op::kCompare || !instruction->name.starts_with("is")) continue;
+    if (instruction->op != Op::kCompare || !instruction->name.has(kIdentifies)) continue;
     const IndexSet& left = behaviour.arguments[0].objects;
     const IndexSet& right = behaviour.arguments[1].objects;
     holds &= left.empty() || right.empty() || !(left | right).intersects(inside);
@@ -244,12 +245,12 @@ bool use_side(Loop& loop, const Inference& inference, VariableIndex variable, co
       });
     }
     if (use.tests_membership()) {
-      const std::string sense = old.name == "in" ? "bool" : "not";
+      const std::string sense = old.name == Operation::kIn ? "bool" : "not";
       return out.move(old.result,
                       out.value({.op = Op::kUnary, .arguments = {present}, .name = sense}));
     }
     const auto miss = [&] {
-      if (use.calls("get")) {
+      if (use.calls({Operation::kGet})) {
         out.move(old.result,
                  old.arguments.size() > 2 ? old.arguments[2] : out.constant(Value::none()));
       } else if (held.empty.kind() == Kind::kCounter) {
@@ -343,9 +344,10 @@ IndexSet held_as_wholes(const Loop& loop, const Inference& inference) {
     const auto uses = uses_of(loop, inference, variable);
     const bool is_list = loop.facts[variable].held->empty.kind() == Kind::kList;
     const auto is_of_entry = [&](const Use& use) {
-      return is_list ? use.calls("append")
+      return is_list ? use.calls({Operation::kAppend})
                      : looks_up(use) || use.is(Op::kSetItem) || use.is(Op::kDeleteItem) ||
-                           use.calls("setdefault pop add discard remove");
+                           use.calls({Operation::kSetDefault, Operation::kPop, Operation::kAdd,
+                                      Operation::kDiscard, Operation::kRemove});
     };
     if (!uses || !std::ranges::all_of(*uses, is_of_entry)) wholes.insert(variable);
   }

@@ -4,6 +4,7 @@
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -13,18 +14,6 @@ using Origin = Known::Origin;
 // Of the instructions that unrolling and inlining may write, not counting constants and loads. More
 // would take longer to plan and compile than most passes take to run.
 constexpr size_t kMostWritten = 1000;
-
-std::optional<Instruction> operator_named(std::string_view name, size_t arguments) {
-  static const std::map<std::string_view, std::pair<Op, const char*>> kOperators = {
-      {"operator.add", {Op::kBinary, "+"}},  {"operator.sub", {Op::kBinary, "-"}},
-      {"operator.mul", {Op::kBinary, "*"}},  {"operator.truediv", {Op::kBinary, "/"}},
-      {"operator.lt", {Op::kCompare, "<"}},  {"operator.le", {Op::kCompare, "<="}},
-      {"operator.gt", {Op::kCompare, ">"}},  {"operator.ge", {Op::kCompare, ">="}},
-      {"operator.eq", {Op::kCompare, "=="}}, {"operator.ne", {Op::kCompare, "!="}}};
-  const auto found = kOperators.find(name);
-  if (found == kOperators.end() || arguments != 2) return std::nullopt;
-  return Instruction{.op = found->second.first, .name = found->second.second};
-}
 
 }  // namespace
 
@@ -101,7 +90,7 @@ Register Specialiser::reg(Fact value) {
 
 Fact Specialiser::emit(Instruction instruction, const Facts& arguments) {
   if (expanding_ != nullptr && ++size_ > kMostWritten) keep_as_it_is(expanding_);
-  const bool searches = instruction.op == Op::kCompare && instruction.name.ends_with("in");
+  const bool searches = instruction.op == Op::kCompare && instruction.name.has(kSearches);
   instruction.arguments.clear();
   for (const Fact argument : arguments) {
     const bool is_searched = searches && !instruction.arguments.empty();
@@ -137,7 +126,7 @@ Fact Specialiser::evaluate(const Instruction& instruction, std::span<const Fact>
     return folder_.fixed(value, Origin::kVariable, instruction.index);
   }
   if (const Fact value = folder_.fold(instruction, arguments)) {
-    if (instruction.op == Op::kFieldByName || instruction.name == "builtins.getattr") note_gain();
+    if (instruction.op == Op::kFieldByName || instruction.name == Operation::kGetattr) note_gain();
     if (instruction.op != Op::kMove && !arguments.empty() && arguments[0]->is_structure()) {
       ++insights_;
     }
@@ -154,7 +143,7 @@ Fact Specialiser::apply(Op op, std::string name, const Facts& arguments) {
 Fact Specialiser::apply(const Instruction& instruction, const Facts& arguments) {
   const Op op = instruction.op;
   if (!state_) return folder_.literal(Value::none());
-  if ((op == Op::kBinary || op == Op::kInPlace) && instruction.name == "+") {
+  if ((op == Op::kBinary || op == Op::kInPlace) && instruction.name == Operation::kPlus) {
     if (const Fact sum = add_tree(arguments[0], arguments[1])) return sum;
   }
   if (const Fact value = evaluate(instruction, arguments)) {
@@ -204,8 +193,11 @@ Fact Specialiser::call_known(const Instruction& call, const Facts& arguments) {
     return call_function(callee->value.number(), rest);
   }
   if (!callee->is_fixed(kinds_of(Kind::kLibrary))) return nullptr;
-  const std::optional<Instruction> operation = operator_named(callee->value.text(), rest.size());
-  if (!operation || !CW_OPTIMISE("known_calls")) return nullptr;
+  const std::optional<Instruction> operation = operator_for(callee->value.text(), rest.size());
+  if (!operation || (operation->op != Op::kBinary && operation->op != Op::kCompare) ||
+      !CW_OPTIMISE("known_calls")) {
+    return nullptr;
+  }
   note_gain();
   return apply(*operation, rest);
 }

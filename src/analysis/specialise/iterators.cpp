@@ -4,6 +4,7 @@
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -39,16 +40,16 @@ std::optional<Specialiser::Local> Specialiser::walk_of(Fact iterable, std::strin
   walk.sources = local->sources;
   if (local->kind != kIterator) walk.sources.push_back(iterable->index);
   for (const auto& [key, value, present] : local->entries) {
-    const Fact item = local->kind != Kind::kDict || view == "values" ? value
-                      : view == "keys"                               ? key
-                                                                     : folder_.tuple({key, value});
+    const Fact item = local->kind != Kind::kDict || view == Operation::kValues ? value
+                      : view == Operation::kKeys                               ? key
+                                                 : folder_.tuple({key, value});
     walk.entries.push_back({.value = item, .present = present});
   }
   return walk;
 }
 
 Fact Specialiser::make_iterator(const Instruction& call, const Facts& arguments) {
-  const std::string& name = call.name;
+  const Name& name = call.name;
   if (&call != frames_.back().current || subject_.kept.contains(&call) || arguments.empty() ||
       !call.keywords.empty()) {
     return nullptr;
@@ -61,7 +62,8 @@ Fact Specialiser::make_iterator(const Instruction& call, const Facts& arguments)
     const Local* const local = local_of(arguments[0]);
     const bool is_dict =
         arguments[0]->is_fixed(kDicts) || (local != nullptr && local->kind == Kind::kDict);
-    if (!is_dict || arguments.size() != 1 || !among(name, {"keys", "values", "items"})) {
+    if (!is_dict || arguments.size() != 1 ||
+        !among(name, {Operation::kKeys, Operation::kValues, Operation::kItems})) {
       return nullptr;
     }
     std::optional<Local> walk = walk_of(arguments[0], name);
@@ -69,7 +71,7 @@ Fact Specialiser::make_iterator(const Instruction& call, const Facts& arguments)
     return add_local({&call, kRange, std::move(walk->entries), kNoRegister, walk->sources});
   }
   if (call.op != Op::kCallLibrary) return nullptr;
-  if (name == "builtins.range" && arguments.size() <= 2) {
+  if (name == Operation::kRange && arguments.size() <= 2) {
     const auto is_known = [](Fact end) {
       return end->is_fixed(kInt) && end->origin <= Known::Origin::kShape &&
              end->value.number() >= 0 && end->value.number() <= kMostCounted;
@@ -81,17 +83,17 @@ Fact Specialiser::make_iterator(const Instruction& call, const Facts& arguments)
     }
     return add_local(std::move(made));
   }
-  if (name == "builtins.iter" && arguments.size() == 1 && is_iterator(arguments[0])) {
+  if (name == Operation::kIter && arguments.size() == 1 && is_iterator(arguments[0])) {
     return arguments[0];
   }
-  const bool counts = name == "builtins.enumerate";
-  const bool zips = name == "builtins.zip";
+  const bool counts = name == Operation::kEnumerate;
+  const bool zips = name == Operation::kZip;
   const std::optional<int64_t> start =
       counts && arguments.size() == 2 && arguments[1]->origin == Known::Origin::kLiteral
           ? folder_.as_int(arguments[1])
           : std::nullopt;
   const bool has_start = start && *start >= 0 && *start <= kMostCounted;
-  if (!zips && !((counts || name == "builtins.iter") && (arguments.size() == 1 || has_start))) {
+  if (!zips && !((counts || name == Operation::kIter) && (arguments.size() == 1 || has_start))) {
     return nullptr;
   }
   made.kind = kIterator;
@@ -132,7 +134,7 @@ Register Specialiser::items_to_loop_over(Fact iterable) {
   const Local* const local = local_of(iterable);
   const Instruction& loop = *frames_.back().current;
   if (local == nullptr || (local->kind != kIterator && local->kind != kRange) ||
-      !local->sources.empty() || local->maker->name == "builtins.range") {
+      !local->sources.empty() || local->maker->name == Operation::kRange) {
     return reg(iterable);
   }
   std::vector<Value> items;
@@ -157,7 +159,7 @@ Fact Specialiser::copy_into_local(const Instruction& call, const Facts& argument
            (local_of(value) != nullptr && local_of(value)->kind == Kind::kList);
   };
   const bool is_library = call.op == Op::kCallLibrary;
-  const bool makes_dict = is_library && call.name == "builtins.dict";
+  const bool makes_dict = is_library && call.name == Operation::kDict;
   Local made{.maker = &call, .kind = makes_dict ? Kind::kDict : Kind::kList};
   const auto take = [&](Fact iterable, std::string_view view = "keys") {
     const std::optional<Local> walk = walk_of(iterable, view);
@@ -171,14 +173,14 @@ Fact Specialiser::copy_into_local(const Instruction& call, const Facts& argument
       made.entries.push_back(
           {.value = folder_.tuple({folder_.literal(Value::str(call.keywords[i])), arguments[i]})});
     }
-  } else if (is_library && (makes_dict || call.name == "builtins.list")) {
+  } else if (is_library && (makes_dict || call.name == Operation::kList)) {
     if (arguments.size() != 1 || !call.keywords.empty() ||
         !take(first, makes_dict ? "items" : "keys"))
       return nullptr;
-  } else if (call.op == Op::kBinary && call.name == "+") {
+  } else if (call.op == Op::kBinary && call.name == Operation::kPlus) {
     if (!is_list(first) || !is_list(arguments[1]) || !take(first) || !take(arguments[1]))
       return nullptr;
-  } else if (call.op == Op::kBinary && call.name == "*") {
+  } else if (call.op == Op::kBinary && call.name == Operation::kTimes) {
     if (!is_list(first) || !arguments[1]->is_fixed(kInt) ||
         arguments[1]->origin > Known::Origin::kShape || !take(first) || made.entries.size() != 1 ||
         !made.is_certain() || !made.entries[0].value->is_fixed(kNumbers | kNone | kStr) ||

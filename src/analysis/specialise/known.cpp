@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "program/compare.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -51,13 +52,14 @@ std::optional<std::pair<size_t, size_t>> span_of(const Folder& folder, size_t si
   return std::pair<size_t, size_t>(ends[0], std::max<int64_t>(0, ends[1] - ends[0]));
 }
 
-std::optional<int64_t> of_ints(const std::string& symbol, int64_t a, int64_t b) {
+std::optional<int64_t> of_ints(const Name& symbol, int64_t a, int64_t b) {
   int64_t result = 0;
   bool fails = true;
-  if (symbol == "+") fails = __builtin_add_overflow(a, b, &result);
-  if (symbol == "-") fails = __builtin_sub_overflow(a, b, &result);
-  if (symbol == "*") fails = __builtin_mul_overflow(a, b, &result);
-  if (among(symbol, {"//", "%"}) && a >= 0 && b > 0) return symbol == "%" ? a % b : a / b;
+  if (symbol == Operation::kPlus) fails = __builtin_add_overflow(a, b, &result);
+  if (symbol == Operation::kMinus) fails = __builtin_sub_overflow(a, b, &result);
+  if (symbol == Operation::kTimes) fails = __builtin_mul_overflow(a, b, &result);
+  if (among(symbol, {Operation::kFloorDivide, Operation::kModulo}) && a >= 0 && b > 0)
+    return symbol == Operation::kModulo ? a % b : a / b;
   return fails ? std::nullopt : std::optional(result);
 }
 
@@ -159,7 +161,9 @@ std::optional<Facts> Folder::items_of(Fact container, std::string_view view) {
     if (!hash_key(items[2 * i])) return std::nullopt;
     const Fact key = part(container, items[2 * i], {});
     const Fact entry = part(container, items[2 * i + 1], items[2 * i]);
-    found.push_back(view == "keys" ? key : view == "values" ? entry : tuple({key, entry}));
+    found.push_back(view == Operation::kKeys     ? key
+                    : view == Operation::kValues ? entry
+                                                 : tuple({key, entry}));
   }
   return found;
 }
@@ -245,26 +249,28 @@ std::optional<bool> Folder::contains(Fact container, Fact key) const {
   return false;
 }
 
-Fact Folder::compare(const std::string& relation, Fact left, Fact right) {
+Fact Folder::compare(const Name& relation, Fact left, Fact right) {
   std::optional<bool> holds;
-  if (relation.starts_with("is")) {
+  if (relation.has(kIdentifies)) {
     holds = identical(left, right);
-  } else if (relation.ends_with("in")) {
+  } else if (relation.has(kSearches)) {
     holds = contains(right, left);
   } else if (is_structural(left) && is_structural(right)) {
     const int64_t a = left->value.number();
     const int64_t b = right->value.number();
     const char order = a < b ? '<' : a > b ? '>' : '=';
-    holds = relation == "!=" ? a == b : std::ranges::count(relation, order) > 0;
-  } else if (among(relation, {"==", "!="}) && left->is(Form::kFixed) && right->is(Form::kFixed) &&
+    holds =
+        relation == Operation::kNotEqual ? a == b : std::ranges::count(relation.text(), order) > 0;
+  } else if (relation.has(kEquates) && left->is(Form::kFixed) && right->is(Form::kFixed) &&
              ((left->kinds | right->kinds) & (kStr | kNone)) != 0) {
     holds = equal_keys(left->value, right->value);
   }
   if (!holds) return nullptr;
-  return literal(Value::boolean(*holds != among(relation, {"is not", "not in", "!="})));
+  return literal(Value::boolean(
+      *holds != among(relation, {Operation::kIsNot, Operation::kNotIn, Operation::kNotEqual})));
 }
 
-Fact Folder::arithmetic(const std::string& symbol, Fact left, Fact right) {
+Fact Folder::arithmetic(const Name& symbol, Fact left, Fact right) {
   if (left->is_fixed(kInt) && right->is_fixed(kInt)) {
     if (!is_structural(left) || !is_structural(right)) return nullptr;
     const auto result = of_ints(symbol, left->value.number(), right->value.number());
@@ -278,10 +284,10 @@ Fact Folder::arithmetic(const std::string& symbol, Fact left, Fact right) {
   const double a = as_double(left);
   const double b = as_double(right);
   double result = NAN;
-  if (symbol == "+") result = a + b;
-  if (symbol == "-") result = a - b;
-  if (symbol == "*") result = a * b;
-  if (symbol == "/" && b != 0) result = a / b;
+  if (symbol == Operation::kPlus) result = a + b;
+  if (symbol == Operation::kMinus) result = a - b;
+  if (symbol == Operation::kTimes) result = a * b;
+  if (symbol == Operation::kDivide && b != 0) result = a / b;
   return std::isnan(result) ? nullptr : derived(Value::real(result), {{left, right}});
 }
 
@@ -316,20 +322,20 @@ std::optional<bool> Folder::is_instance(Fact value, Fact type) const {
 }
 
 Fact Folder::call(const std::string& name, std::span<const Fact> arguments) {
-  if (name == "builtins.isinstance" && arguments.size() == 2) {
+  if (name == Operation::kIsInstance && arguments.size() == 2) {
     const std::optional<bool> holds = is_instance(arguments[0], arguments[1]);
     return holds ? literal(Value::boolean(*holds)) : nullptr;
   }
   if (arguments.size() != 1) return nullptr;
   const Fact only = arguments[0];
-  if (name == "builtins.len" && only->is(Form::kTuple)) return count(only->items.size());
-  if (name == "builtins.len" && only->is_fixed(kSequences | kSets | kDicts)) {
+  if (name == Operation::kLen && only->is(Form::kTuple)) return count(only->items.size());
+  if (name == Operation::kLen && only->is_fixed(kSequences | kSets | kDicts)) {
     return count(length_of(only->value));
   }
-  if (name == "builtins.type" && only->is_fixed(kinds_of(Kind::kObject))) {
+  if (name == Operation::kType && only->is_fixed(kinds_of(Kind::kObject))) {
     return literal(Value::of_text(Kind::kBuilt, "class", {Value::integer(only->value.number())}));
   }
-  if (name != "builtins.int" || !only->is_fixed(kStr)) return nullptr;
+  if (name != Operation::kInt || !only->is_fixed(kStr)) return nullptr;
   const std::string_view digits = only->value.text();
   int64_t number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
@@ -340,7 +346,7 @@ Fact Folder::call(const std::string& name, std::span<const Fact> arguments) {
 }
 
 Fact Folder::fold(const Instruction& instruction, std::span<const Fact> arguments) {
-  const std::string& name = instruction.name;
+  const Name& name = instruction.name;
   if (!instruction.keywords.empty()) return nullptr;
   switch (instruction.op) {
     case Op::kConstant:
@@ -358,8 +364,8 @@ Fact Folder::fold(const Instruction& instruction, std::span<const Fact> argument
       return column ? field(*column) : nullptr;
     }
     case Op::kUnary: {
-      const auto holds = among(name, {"not", "bool"}) ? truth(arguments[0]) : std::nullopt;
-      return holds ? literal(Value::boolean(*holds == (name == "bool"))) : nullptr;
+      const auto holds = name.has(kTestsTruth) ? truth(arguments[0]) : std::nullopt;
+      return holds ? literal(Value::boolean(*holds == (name == Operation::kTruth))) : nullptr;
     }
     case Op::kBinary:
     case Op::kInPlace:
@@ -383,14 +389,14 @@ Fact Folder::fold(const Instruction& instruction, std::span<const Fact> argument
                    .index = instruction.index,
                    .items = {arguments.begin(), arguments.end()}});
     case Op::kCallMethod: {
-      const bool gets = name == "get" && (arguments.size() == 2 || arguments.size() == 3);
+      const bool gets = name == Operation::kGet && (arguments.size() == 2 || arguments.size() == 3);
       const auto place = gets ? find(arguments[0], arguments[1]) : std::nullopt;
       if (!place) return nullptr;
       if (*place < arguments[0]->value.items().size()) return get_item(arguments[0], arguments[1]);
       return arguments.size() == 3 ? arguments[2] : literal(Value::none());
     }
     case Op::kCallLibrary:
-      if (name == "builtins.getattr" && arguments.size() == 2 && arguments[1]->is_fixed(kStr)) {
+      if (name == Operation::kGetattr && arguments.size() == 2 && arguments[1]->is_fixed(kStr)) {
         return get_attribute(arguments[0], std::string(arguments[1]->value.text()));
       }
       return call(name, arguments);

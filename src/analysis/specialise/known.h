@@ -108,10 +108,10 @@ class Folder {
 
   Fact get_item(Fact container, Fact key);
   Fact get_attribute(Fact owner, const std::string& name);
-  Fact compare(const std::string& relation, Fact left, Fact right);
+  Fact compare(const Name& relation, Fact left, Fact right);
   std::optional<bool> identical(Fact left, Fact right) const;
   std::optional<bool> contains(Fact container, Fact key) const;
-  Fact arithmetic(const std::string& symbol, Fact left, Fact right);
+  Fact arithmetic(const Name& symbol, Fact left, Fact right);
   Fact call(const std::string& name, std::span<const Fact> arguments);
   std::optional<bool> is_instance(Fact value, Fact type) const;
 

@@ -4,6 +4,7 @@
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -137,8 +138,8 @@ Fact Specialiser::make_local(const Instruction& maker, const Facts& arguments) {
 
 Fact Specialiser::look_into_local(const Instruction& instruction, std::span<const Fact> arguments) {
   const Op op = instruction.op;
-  const std::string& name = instruction.name;
-  const bool searches = op == Op::kCompare && name.ends_with("in");
+  const Name& name = instruction.name;
+  const bool searches = op == Op::kCompare && name.has(kSearches);
   if (arguments.empty() || !instruction.keywords.empty()) return nullptr;
   const Fact container = arguments[searches ? 1 : 0];
   const Local* const local = local_of(container);
@@ -151,13 +152,13 @@ Fact Specialiser::look_into_local(const Instruction& instruction, std::span<cons
   Fact value = nullptr;
   if (local->kind == Kind::kObject) {
     if (op == Op::kGetAttribute) value = entry_at(folder_.literal(Value::str(name)), nullptr);
-    if (op == Op::kCallLibrary && name == "builtins.type" && arguments.size() == 1) {
+    if (op == Op::kCallLibrary && name == Operation::kType && arguments.size() == 1) {
       value = folder_.literal(
           Value::of_text(Kind::kBuilt, "class", {Value::integer(local->maker->index)}));
     }
-  } else if (op == Op::kUnary && among(name, {"bool", "not"})) {
-    value = truth_value(entries.empty() == (name == "not"));
-  } else if (op == Op::kCallLibrary && name == "builtins.len" && arguments.size() == 1) {
+  } else if (op == Op::kUnary && name.has(kTestsTruth)) {
+    value = truth_value(entries.empty() == (name == Operation::kNot));
+  } else if (op == Op::kCallLibrary && name == Operation::kLen && arguments.size() == 1) {
     value = folder_.count(entries.size());
   } else if (local->kind == Kind::kList && op == Op::kGetItem && !arguments[1]->is(Form::kSlice)) {
     Facts items;
@@ -165,13 +166,13 @@ Fact Specialiser::look_into_local(const Instruction& instruction, std::span<cons
     value = folder_.subscript(items, arguments[1]);
   } else if (local->kind == Kind::kDict && op == Op::kGetItem) {
     value = entry_at(arguments[1], nullptr);
-  } else if (local->kind == Kind::kDict && op == Op::kCallMethod && name == "get" &&
+  } else if (local->kind == Kind::kDict && op == Op::kCallMethod && name == Operation::kGet &&
              (arguments.size() == 2 || arguments.size() == 3)) {
     value = entry_at(arguments[1],
                      arguments.size() == 3 ? arguments[2] : folder_.literal(Value::none()));
   } else if (local->kind == Kind::kDict && searches) {
     const std::optional<size_t> place = find_entry(*local, arguments[0]);
-    if (place) value = truth_value((*place < entries.size()) == (name == "in"));
+    if (place) value = truth_value((*place < entries.size()) == (name == Operation::kIn));
   }
   if (value != nullptr) note_read(container);
   return value;
@@ -185,8 +186,8 @@ Fact Specialiser::update_local(const Instruction& instruction, const Facts& argu
   const Op op = instruction.op;
   Fact key = nullptr;
   std::optional<size_t> place;
-  if (local->kind == Kind::kList && op == Op::kCallMethod && instruction.name == "append" &&
-      arguments.size() == 2) {
+  if (local->kind == Kind::kList && op == Op::kCallMethod &&
+      instruction.name == Operation::kAppend && arguments.size() == 2) {
     place = local->entries.size();
   } else if (local->kind == Kind::kList && op == Op::kSetItem && local->is_certain()) {
     const int64_t index = folder_.as_int(arguments[1]).value_or(-1);

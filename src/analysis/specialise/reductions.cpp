@@ -7,6 +7,7 @@
 #include "base/optimisation.h"
 #include "base/text.h"
 #include "program/compare.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -30,7 +31,7 @@ Fact Specialiser::best_of(const Instruction& call, const Facts& items, Fact key)
   Fact rank = apply(Op::kCall, "", {key, best});
   for (const Fact item : std::span(items).subspan(1)) {
     const Fact other = apply(Op::kCall, "", {key, item});
-    Fact wins = apply(Op::kCompare, call.name == "builtins.max" ? ">" : "<", {other, rank});
+    Fact wins = apply(Op::kCompare, call.name == Operation::kMax ? ">" : "<", {other, rank});
     wins = apply(Op::kUnary, "bool", {wins});
     if (!state_) break;
     best = choose(wins, [&] { return item; }, [&] { return best; });
@@ -40,7 +41,7 @@ Fact Specialiser::best_of(const Instruction& call, const Facts& items, Fact key)
 }
 
 Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const Local& walk) {
-  const std::string& name = call.name;
+  const Name& name = call.name;
   const std::vector<Local::Entry>& entries = walk.entries;
   const auto constantly = [&](bool truth) {
     return [=, this](auto...) { return truth_value(truth); };
@@ -58,18 +59,20 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
   const bool may_search = std::ranges::none_of(program_.classes, has_own_equality);
   const bool is_list = local_of(arguments[call.op == Op::kCompare ? 1 : 0])->kind == Kind::kList;
 
-  if (call.op == Op::kUnary && is_list && among(name, {"bool", "not"})) {
-    return first_that(entries, constantly(true), constantly(name == "bool"),
-                      constantly(name != "bool"));
+  if (call.op == Op::kUnary && is_list && name.has(kTestsTruth)) {
+    return first_that(entries, constantly(true), constantly(name == Operation::kTruth),
+                      constantly(name != Operation::kTruth));
   }
   if (call.op == Op::kCompare && is_list) {
     if (walk.is_certain()) return emit(call, {arguments[0], folder_.tuple(items)});
     if (!may_search || !arguments[0]->is_fixed(kStr)) return nullptr;
     const auto equals = [&](Fact item) { return apply(Op::kCompare, "==", {item, arguments[0]}); };
-    return first_that(entries, equals, constantly(name == "in"), constantly(name != "in"));
+    return first_that(entries, equals, constantly(name == Operation::kIn),
+                      constantly(name != Operation::kIn));
   }
   if (call.op == Op::kCallMethod) {
-    if (!is_list || name != "index" || arguments.size() != 2 || !walk.is_certain() || !may_search) {
+    if (!is_list || name != Operation::kIndex || arguments.size() != 2 || !walk.is_certain() ||
+        !may_search) {
       return nullptr;
     }
     // A NaN is found by its identity, which only the driver knows.
@@ -82,28 +85,28 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
     return walk.is_certain() && items.size() == call.index ? folder_.tuple(items) : nullptr;
   }
   if (call.op != Op::kCallLibrary) return nullptr;
-  if (among(name, {"builtins.min", "builtins.max"}) && walk.is_certain() && items.size() >= 2) {
+  if (among(name, {Operation::kMin, Operation::kMax}) && walk.is_certain() && items.size() >= 2) {
     if (arguments.size() == 1) return emit(call, items);
     const bool has_key = arguments.size() == 2 && call.keywords == std::vector<std::string>{"key"};
     return has_key && arguments[1]->is(Form::kFunction) ? best_of(call, items, arguments[1])
                                                         : nullptr;
   }
   if (arguments.size() != 1 || !call.keywords.empty()) return nullptr;
-  if (name == "builtins.tuple" && walk.is_certain()) return folder_.tuple(items);
-  if (name == "builtins.len" && is_list) {
+  if (name == Operation::kTuple && walk.is_certain()) return folder_.tuple(items);
+  if (name == Operation::kLen && is_list) {
     return add_up([&](const Local::Entry& entry, Fact total) {
       const Fact one = entry.present != nullptr ? entry.present : folder_.count(1);
       return apply(Op::kBinary, "+", {total, one});
     });
   }
-  if (name == "builtins.sum") {
+  if (name == Operation::kSum) {
     return add_up([&](const Local::Entry& entry, Fact total) {
       const Path more = [&] { return apply(Op::kBinary, "+", {total, entry.value}); };
       return entry.present == nullptr ? more() : choose(entry.present, more, [&] { return total; });
     });
   }
-  if (!among(name, {"builtins.any", "builtins.all"})) return nullptr;
-  const bool wanted = name == "builtins.any";
+  if (!among(name, {Operation::kAny, Operation::kAll})) return nullptr;
+  const bool wanted = name == Operation::kAny;
   return first_that(
       entries, [&](Fact item) { return apply(Op::kUnary, wanted ? "bool" : "not", {item}); },
       constantly(wanted), constantly(!wanted));
@@ -112,7 +115,7 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
 // An operation that reads all of a list or a view.
 Fact Specialiser::consume(const Instruction& call, const Facts& arguments) {
   constexpr size_t kMostItems = 64;
-  const bool searches = call.op == Op::kCompare && call.name.ends_with("in");
+  const bool searches = call.op == Op::kCompare && call.name.has(kSearches);
   if (arguments.empty() || (call.op == Op::kCompare && !searches)) return nullptr;
   const Fact container = arguments[searches ? 1 : 0];
   const Local* const local = local_of(container);
@@ -120,7 +123,7 @@ Fact Specialiser::consume(const Instruction& call, const Facts& arguments) {
   // These use up all of an iterator.
   const bool is_iterator = local->kind == kIterator;
   if (is_iterator &&
-      !among(call.name, {"builtins.min", "builtins.max", "builtins.sum", "builtins.tuple"})) {
+      !among(call.name, {Operation::kMin, Operation::kMax, Operation::kSum, Operation::kTuple})) {
     return nullptr;
   }
   const std::optional<Local> walk = walk_of(container);
@@ -141,7 +144,7 @@ Fact Specialiser::consume(const Instruction& call, const Facts& arguments) {
 // Of a list whose items are fixed, but which may lack any of them: a lookup among all the results.
 Fact Specialiser::join_texts(const Instruction& call, const Facts& arguments) {
   constexpr size_t kMostOptional = 8;
-  if (call.op != Op::kCallMethod || call.name != "join" || arguments.size() != 2 ||
+  if (call.op != Op::kCallMethod || call.name != Operation::kJoin || arguments.size() != 2 ||
       !call.keywords.empty() || !arguments[0]->is_fixed(kStr)) {
     return nullptr;
   }
@@ -179,7 +182,8 @@ Fact Specialiser::join_texts(const Instruction& call, const Facts& arguments) {
 Fact Specialiser::bisect(const Instruction& call, const Facts& arguments) {
   constexpr size_t kMostCompared = 32;
   if (call.op != Op::kCallLibrary || arguments.size() != 2 || !call.keywords.empty() ||
-      !among(call.name, {"bisect.bisect", "bisect.bisect_right", "bisect.bisect_left"}) ||
+      !among(call.name, {Operation::kBisectBisect, Operation::kBisectBisectRight,
+                         Operation::kBisectBisectLeft}) ||
       !arguments[0]->is_fixed(kinds_of(Kind::kList, Kind::kTuple)) || try_depth_ > 0) {
     return nullptr;
   }
@@ -194,7 +198,7 @@ Fact Specialiser::bisect(const Instruction& call, const Facts& arguments) {
       subject_.kept.contains(&call)) {
     return nullptr;
   }
-  const bool after_equals = call.name != "bisect.bisect_left";
+  const bool after_equals = call.name != Operation::kBisectBisectLeft;
   if (edges->size() > kMostCompared) return search_as_tree(item, *edges, after_equals);
   if (std::ranges::adjacent_find(*edges, is_out_of_order) != edges->end() ||
       !CW_OPTIMISE("bisect")) {
@@ -216,7 +220,7 @@ Fact Specialiser::bisect(const Instruction& call, const Facts& arguments) {
 
 // CPython takes the norm of the differences as math.hypot does.
 Fact Specialiser::distance(const Instruction& call, const Facts& arguments) {
-  if (call.op != Op::kCallLibrary || call.name != "math.dist" || arguments.size() != 2 ||
+  if (call.op != Op::kCallLibrary || call.name != Operation::kMathDist || arguments.size() != 2 ||
       !call.keywords.empty()) {
     return nullptr;
   }

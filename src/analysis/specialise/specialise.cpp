@@ -7,6 +7,7 @@
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -16,9 +17,10 @@ constexpr int kMostAttempts = 40;
 bool may_be_specialised(const Instruction& step) {
   constexpr std::array kOps = {Op::kForEach,    Op::kLoop, Op::kMakeList,     Op::kMakeDict,
                                Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName};
-  return std::ranges::count(kOps, step.op) > 0 || step.name.starts_with("bisect.bisect") ||
-         among(step.name, {"builtins.dict", "builtins.zip", "builtins.range", "builtins.enumerate",
-                           "math.dist"});
+  return std::ranges::count(kOps, step.op) > 0 ||
+         (step.name.has(kOfSequences) && step.name.has(kRanks) && !step.name.has(kChanges)) ||
+         among(step.name, {Operation::kDict, Operation::kZip, Operation::kRange,
+                           Operation::kEnumerate, Operation::kMathDist});
 }
 
 bool has_instruction(const Loop& loop, bool (*is_wanted)(const Instruction&)) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "analysis/edit.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -27,11 +28,6 @@ void sign(Fact value, Signature& signature) {
   } else {
     signature.emplace_back(value != nullptr ? static_cast<const void*>(value) : &kMostDepth, 0);
   }
-}
-
-std::string mirrored(std::string relation) {
-  if (relation[0] == '<' || relation[0] == '>') relation[0] = relation[0] == '<' ? '>' : '<';
-  return relation;
 }
 
 class TreeReader {
@@ -133,10 +129,10 @@ class TreeReader {
     const bool is_mirrored = test->items[0]->is(Form::kFixed);
     const Fact feature = test->items[is_mirrored ? 1 : 0];
     const Fact operand = test->items[is_mirrored ? 0 : 1];
-    const std::string& relation = test->test->name;
-    if (relation.starts_with("is") && operand->is_fixed(kNone)) return {feature, "is"};
-    if (is_mirrored && relation.ends_with("in")) throw NotATree();
-    return {feature, is_mirrored ? mirrored(relation) : relation, operand};
+    const Name& relation = test->test->name;
+    if (relation.has(kIdentifies) && operand->is_fixed(kNone)) return {feature, "is"};
+    if (is_mirrored && relation.has(kSearches)) throw NotATree();
+    return {feature, (is_mirrored ? mirrored(relation) : relation).text(), operand};
   }
 
   Node fork(Path path, const Instruction& branch) {
@@ -156,7 +152,7 @@ class TreeReader {
     split.no = side(std::move(path), false);
     std::vector<Tree::Split>& splits = result.tree.splits;
     if (split.relation == "is" && split.operand == nullptr) {
-      if (test->test->name == "is not") std::swap(split.yes, split.no);
+      if (test->test->name == Operation::kIsNot) std::swap(split.yes, split.no);
       // `x is None or x < limit` is one split.
       const Tree::Split* next = split.no >= 0 ? &splits[split.no] : nullptr;
       if (next != nullptr && next->feature == split.feature && next->operand != nullptr &&

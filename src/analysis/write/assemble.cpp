@@ -9,6 +9,7 @@
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "analysis/write/lengths.h"
+#include "program/operations.h"
 #include "program/set_order.h"
 
 namespace chunkwise::analysis {
@@ -93,7 +94,7 @@ bool is_read_by_key(const Loop& loop, const Inference& inference, VariableIndex 
   const HeldShape& shape = loop.facts[variable].sent->shape;
   return shape.format.key && shape.format.value && uses &&
          std::ranges::all_of(*uses, [](const Use& use) {
-           return use.tests_membership() || use.is(Op::kGetItem) || use.calls("get") ||
+           return use.tests_membership() || use.is(Op::kGetItem) || use.calls({Operation::kGet}) ||
                   use.takes_length() || use.is(Op::kForEach);
          });
 }
@@ -170,8 +171,8 @@ void assemble(Loop loop, std::vector<Bound> bounds, Plan& plan) {
   }
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     if (instruction.op != Op::kStop || instruction.name.empty()) return;
-    loop.remarks.push_back(
-        {instruction.line, "a record that gets here is run by the driver: " + instruction.name});
+    loop.remarks.push_back({instruction.line, "a record that gets here is run by the driver: " +
+                                                  instruction.name.text()});
   });
   for (VariableIndex i = 0; i < loop.facts.size(); ++i) {
     const auto is_sent = [&](const Program& program) {

@@ -5,6 +5,7 @@
 #include "analysis/prove/folds.h"
 #include "analysis/write/writer.h"
 #include "base/optimisation.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -31,7 +32,7 @@ struct Draft {
 std::string describe(const Loop& loop, const Term* slot) {
   if (slot->form == Form::kRoot) return loop.name_of(slot->variable());
   const std::string parent = describe(loop, slot->parent());
-  if (slot->form == Form::kAttribute) return parent + "." + slot->code.name;
+  if (slot->form == Form::kAttribute) return parent + "." + slot->code.name.text();
   const Term* key = slot->parts[1];
   return parent + "[" +
          (key->form == Form::kConstant ? to_string(key->code.constant)
@@ -237,7 +238,9 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
   const Term* slot = update.slots[0];
   const Term* change = update.values[0];
   const VariableFacts& facts = terms.loop().facts[slot->variable()];
-  if (slot->form != Form::kRoot || !change->changes("append") || change->parts[0] != slot) return;
+  if (slot->form != Form::kRoot || !change->changes({Operation::kAppend}) ||
+      change->parts[0] != slot)
+    return;
   const Term* item = change->parts[1];
   if (facts.exact_sum_only) {
     handler.sink.fold = Fold::kExactSum;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -35,7 +36,7 @@ bool treats_keys_alike(const Function& handler, VariableIndex variable) {
       if (!keys.contains(step.arguments[i])) continue;
       if (step.op == Op::kMove) keys.insert(step.result);
       const bool is_index = i == 1 && (step.op == Op::kGetItem || step.op == Op::kSetItem ||
-                                       Use{&step}.calls("get setdefault"));
+                                       Use{&step}.calls({Operation::kGet, Operation::kSetDefault}));
       alike &= step.op == Op::kMove || is_index || (i == 0 && Use{&step, 1}.tests_membership());
     }
   });

@@ -6,6 +6,7 @@
 #include "analysis/edit.h"
 #include "analysis/prove/evaluator.h"
 #include "analysis/write/writer.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -19,8 +20,10 @@ struct Test {
 };
 
 bool implies(const std::string& relation, const std::string& weaker) {
-  return (weaker == "<=" && (relation == "<" || relation == "==")) ||
-         (weaker == ">=" && (relation == ">" || relation == "=="));
+  return (weaker == Operation::kLessOrEqual &&
+          (relation == Operation::kLess || relation == Operation::kEqual)) ||
+         (weaker == Operation::kGreaterOrEqual &&
+          (relation == Operation::kGreater || relation == Operation::kEqual));
 }
 
 class BoundFinder {
@@ -99,19 +102,22 @@ class BoundFinder {
     const Term* field = terms_.input(test->arguments[swapped ? 1 : 0]);
     const Term* value = terms_.input(test->arguments[swapped ? 0 : 1]);
     if (!field->is(Op::kField) || !value->invariant) return;
-    std::string relation = swapped ? kMirrored.at(test->name) : test->name;
+    std::string relation = swapped ? kMirrored.at(test->name) : test->name.text();
     const std::vector<Abstract>& types = inference_.of(*test).arguments;
     if (!truth) {
       // With a NaN, `not a < b` is not `a >= b`.
       const bool has_nan = ((types[0].kinds | types[1].kinds) & (kFloat | kDecimal)) != 0;
-      if (!kNegated.contains(relation) || (has_nan && relation != "!=" && relation != "not in"))
+      if (!kNegated.contains(relation) ||
+          (has_nan && relation != Operation::kNotEqual && relation != Operation::kNotIn))
         return;
       relation = kNegated.at(relation);
     }
     const bool is_collection =
         types[1].kinds == 0 &&
         (inference_.heap.object_kinds(types[1].objects) & ~(kSequences | kSets | kDicts)) == 0;
-    if (relation == "in" ? is_collection : kMirrored.contains(relation) && relation != "!=") {
+    if (relation == Operation::kIn
+            ? is_collection
+            : kMirrored.contains(relation) && relation != Operation::kNotEqual) {
       passed.push_back({field->code.index, relation, value});
       // Effects on different paths may have only a weaker test in common.
       for (const char* weaker : {"<=", ">="}) {

@@ -8,6 +8,7 @@
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/write/assemble.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace analysis {
@@ -109,7 +110,8 @@ class SoloPlanner {
     const auto uses = uses_of(loop_, inference, index);
     const auto by_key = [](const Use& use) {
       return use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
-             use.calls("get pop setdefault") || use.takes_length();
+             use.calls({Operation::kGet, Operation::kPop, Operation::kSetDefault}) ||
+             use.takes_length();
     };
     const VariableFacts& facts = loop_.facts[index];
     const bool may_come_back = written_.contains(index) && facts.used_after &&

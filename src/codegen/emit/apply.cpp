@@ -16,11 +16,13 @@ bool can_hoist(const Instruction& operation, const Refs& arguments, StaticType r
     return !arguments[0]->tags().has(Tag::kDefaultDict) && !arguments[1]->tags().has(Tag::kSlice);
   }
   if (operation.op == Op::kGetAttribute || operation.op == Op::kCompare) return true;
-  if (operation.op == Op::kBinary) return result.tags == Tag::kDecimal && operation.name != "**";
+  if (operation.op == Op::kBinary)
+    return result.tags == Tag::kDecimal && operation.name != Operation::kPower;
   if (operation.op == Op::kCallMethod) {
-    if (operation.name == "get") return true;
+    if (operation.name == Operation::kGet) return true;
     return arguments[0]->is(kTimes) ||
-           (arguments[0]->is(Tag::kStr) && among(operation.name, {"lower", "upper", "strip"}));
+           (arguments[0]->is(Tag::kStr) &&
+            among(operation.name, {Operation::kLower, Operation::kUpper, Operation::kStrip}));
   }
   return has_flag(operation, kQuick) && !result.tags.has(kCompounds);
 }
@@ -30,7 +32,8 @@ bool only_computes(const Instruction& operation, const Refs& arguments) {
   const auto is_mutable = [](Ref argument) { return argument->tags().has(kMutables); };
   if (operation.op == Op::kCompare || std::ranges::none_of(arguments, is_mutable)) return true;
   if (operation.op == Op::kGetItem) return !arguments[0]->tags().has(Tag::kDefaultDict);
-  return operation.op == Op::kCallMethod && among(operation.name, {"get", "index"});
+  return operation.op == Op::kCallMethod &&
+         among(operation.name, {Operation::kGet, Operation::kIndex});
 }
 
 Refs box_all(Flow& f, const Refs& arguments) {

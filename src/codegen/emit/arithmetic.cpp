@@ -4,6 +4,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
 #include "codegen/machine/builtins.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -16,7 +17,7 @@ Ref checked(Flow& f, ID intrinsic, Wire left, Wire right) {
   return f.integer(f.CreateExtractValue(pair, 0));
 }
 
-Ref by_machine(Flow& f, std::string_view name, Ref left, Ref right, Tags result) {
+Ref by_machine(Flow& f, const Name& name, Ref left, Ref right, Tags result) {
   return apply(f, operation(Op::kBinary, name), {left, right}, {result});
 }
 
@@ -31,65 +32,68 @@ Ref divide_integers(Flow& f, Ref left, Ref right) {
       [&] { return by_machine(f, "/", left, right, Tag::kFloat); }, Odds::kLikely);
 }
 
-Ref shift(Flow& f, std::string_view name, Wire value, Wire count) {
+Ref shift(Flow& f, const Name& name, Wire value, Wire count) {
   f.require(f.CreateICmpSGE(count, f.word(0)), Failure::kValueError);
   const Wire small = f.CreateICmpULT(count, f.word(63));
-  if (name == ">>") return f.integer(f.CreateAShr(value, f.CreateSelect(small, count, f.word(63))));
+  if (name == Operation::kShiftRight)
+    return f.integer(f.CreateAShr(value, f.CreateSelect(small, count, f.word(63))));
   f.guard(small);
   const Wire shifted = f.CreateShl(value, count);
   f.guard(f.CreateICmpEQ(f.CreateAShr(shifted, count), value));
   return f.integer(shifted);
 }
 
-Ref bitwise(Flow& f, std::string_view name, Ref left, Ref right) {
-  const auto opcode = name == "&"   ? llvm::Instruction::And
-                      : name == "|" ? llvm::Instruction::Or
-                                    : llvm::Instruction::Xor;
+Ref bitwise(Flow& f, const Name& name, Ref left, Ref right) {
+  const auto opcode = name == Operation::kBitAnd  ? llvm::Instruction::And
+                      : name == Operation::kBitOr ? llvm::Instruction::Or
+                                                  : llvm::Instruction::Xor;
   const Wire bits = f.CreateBinOp(opcode, f.as_word(left), f.as_word(right));
   const Wire bools = f.both(f.has_tag(left, Tag::kBool), f.has_tag(right, Tag::kBool));
   return f.select(bools, f.boolean(bits), f.integer(bits));
 }
 
-Ref integer_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref integer_binary(Flow& f, const Name& name, Ref left, Ref right) {
   const Wire a = f.as_word(left);
   const Wire b = f.as_word(right);
-  if (name == "+") return checked(f, llvm::Intrinsic::sadd_with_overflow, a, b);
-  if (name == "-") return checked(f, llvm::Intrinsic::ssub_with_overflow, a, b);
-  if (name == "*") return checked(f, llvm::Intrinsic::smul_with_overflow, a, b);
-  if (name == "/") return divide_integers(f, left, right);
-  if (name == "<<" || name == ">>") return shift(f, name, a, b);
-  if (name == "**") {
+  if (name == Operation::kPlus) return checked(f, llvm::Intrinsic::sadd_with_overflow, a, b);
+  if (name == Operation::kMinus) return checked(f, llvm::Intrinsic::ssub_with_overflow, a, b);
+  if (name == Operation::kTimes) return checked(f, llvm::Intrinsic::smul_with_overflow, a, b);
+  if (name == Operation::kDivide) return divide_integers(f, left, right);
+  if (name == Operation::kShiftLeft || name == Operation::kShiftRight) return shift(f, name, a, b);
+  if (name == Operation::kPower) {
     const std::optional<int64_t> exponent = literal_int(right);
     if (exponent == 2) return checked(f, llvm::Intrinsic::smul_with_overflow, a, a);
     return by_machine(f, name, left, right,
                       exponent >= 0 ? Tags(Tag::kInt) : Tag::kInt | Tag::kFloat);
   }
-  if (name != "//" && name != "%") return bitwise(f, name, left, right);
+  if (name != Operation::kFloorDivide && name != Operation::kModulo)
+    return bitwise(f, name, left, right);
   f.require(f.CreateIsNotNull(b), Failure::kZeroDivisionError);
   f.guard(f.either(f.CreateICmpNE(a, f.word(INT64_MIN)), f.CreateICmpNE(b, f.word(-1))));
-  return f.integer(name == "//" ? floor_quotient(f, a, b) : floor_remainder(f, a, b));
+  return f.integer(name == Operation::kFloorDivide ? floor_quotient(f, a, b)
+                                                   : floor_remainder(f, a, b));
 }
 
-Ref float_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref float_binary(Flow& f, const Name& name, Ref left, Ref right) {
   const Wire a = f.as_double(left);
   const Wire b = f.as_double(right);
-  if (name == "+") return f.real(f.CreateFAdd(a, b));
-  if (name == "-") return f.real(f.CreateFSub(a, b));
-  if (name == "*") return f.real(f.CreateFMul(a, b));
-  if (name == "**") {
+  if (name == Operation::kPlus) return f.real(f.CreateFAdd(a, b));
+  if (name == Operation::kMinus) return f.real(f.CreateFSub(a, b));
+  if (name == Operation::kTimes) return f.real(f.CreateFMul(a, b));
+  if (name == Operation::kPower) {
     const Wire power = f.call("math.pow", {a, b});
     return f.choose(
         f.is_finite(power), [&] { return f.real(power); },
         [&] { return by_machine(f, name, left, right, Tag::kFloat); }, Odds::kLikely);
   }
-  if (!among(name, {"/", "//", "%"})) f.raise(Failure::kTypeError);
+  if (!name.has(kDivides)) f.raise(Failure::kTypeError);
   f.require(f.CreateFCmpUNE(b, f.number(0)), Failure::kZeroDivisionError);
-  if (name == "/") return f.real(f.CreateFDiv(a, b));
-  return f.real(f.call(name == "%" ? "float_modulo" : "float_floor_divide", {a, b}));
+  if (name == Operation::kDivide) return f.real(f.CreateFDiv(a, b));
+  return f.real(f.call(name == Operation::kModulo ? "float_modulo" : "float_floor_divide", {a, b}));
 }
 
 // Each operand is now of one family.
-Ref narrowed_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref narrowed_binary(Flow& f, const Name& name, Ref left, Ref right) {
   if (left->is(kIntegers) && right->is(kIntegers)) return integer_binary(f, name, left, right);
   if (left->is(kNumbers) && right->is(kNumbers) &&
       (left->is(Tag::kFloat) || right->is(Tag::kFloat))) {
@@ -99,7 +103,7 @@ Ref narrowed_binary(Flow& f, std::string_view name, Ref left, Ref right) {
       (left->tags() | right->tags()).within(kImmediates)) {
     f.raise(Failure::kTypeError);
   }
-  if (name == "%" && left->is(Tag::kStr) && right->is_spread(Tag::kTuple) &&
+  if (name == Operation::kModulo && left->is(Tag::kStr) && right->is_spread(Tag::kTuple) &&
       std::ranges::none_of(right->items, [](Ref item) { return item->tags().has(kCompounds); })) {
     // Separate arguments can be remembered.
     Refs arguments = {left};
@@ -142,7 +146,7 @@ Wire floor_remainder(Flow& f, Wire dividend, Wire divisor) {
                      f.CreateSelect(needs_adjusting(f, remainder, divisor), divisor, f.word(0)));
 }
 
-Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_place) {
+Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place) {
   if (in_place && left->tags().has(kMutables)) {
     return f.split(left, {kMutables}, [&](Ref target) {
       if (target->is(kMutables)) return apply(f, operation(Op::kInPlace, name), {target, right});
@@ -155,27 +159,27 @@ Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_pla
   });
 }
 
-Ref emit_unary(Flow& f, std::string_view name, Ref value) {
-  if (name == "bool" || name == "not") {
+Ref emit_unary(Flow& f, const Name& name, Ref value) {
+  if (name.has(kTestsTruth)) {
     const Wire truth = emit_truth(f, value);
-    Operand result = *f.boolean(name == "not" ? f.CreateNot(truth) : truth);
+    Operand result = *f.boolean(name == Operation::kNot ? f.CreateNot(truth) : truth);
     result.tested = value->tested;
-    result.tested_for =
-        name == "not" ? (kAnyValue | Tag::kUnbound) - value->tested_for : value->tested_for;
+    result.tested_for = name == Operation::kNot ? (kAnyValue | Tag::kUnbound) - value->tested_for
+                                                : value->tested_for;
     return f.keep(std::move(result));
   }
-  if (const auto number = literal_int(value); name == "-" && number > INT64_MIN) {
+  if (const auto number = literal_int(value); name == Operation::kMinus && number > INT64_MIN) {
     return f.literal(Value::integer(-*number));
   }
   return f.split(value, {kIntegers, Tag::kFloat, Tag::kNone}, [&](Ref one) {
     if (one->is(Tag::kNone)) f.raise(Failure::kTypeError);
-    if (one->is(Tag::kFloat) && name != "~")
-      return name == "+" ? one : f.real(f.CreateFNeg(one->payload));
+    if (one->is(Tag::kFloat) && name != Operation::kInvert)
+      return name == Operation::kPlus ? one : f.real(f.CreateFNeg(one->payload));
     if (const Ref result = emit_decimal_unary(f, operation(Op::kUnary, name), one)) return result;
     if (!one->is(kIntegers)) return apply(f, operation(Op::kUnary, name), {one});
-    if (name == "-")
+    if (name == Operation::kMinus)
       return checked(f, llvm::Intrinsic::ssub_with_overflow, f.word(0), f.as_word(one));
-    return f.integer(name == "~" ? f.CreateNot(f.as_word(one)) : f.as_word(one));
+    return f.integer(name == Operation::kInvert ? f.CreateNot(f.as_word(one)) : f.as_word(one));
   });
 }
 

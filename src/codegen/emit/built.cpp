@@ -4,6 +4,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/helpers.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -174,7 +175,7 @@ Wire emit_built_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref
 }
 
 Ref emit_ip_address(Flow& f, const Instruction& call, const Refs& arguments) {
-  if (!among(call.name, {"ipaddress.ip_address", "ipaddress.IPv4Address"}) ||
+  if (!among(call.name, {Operation::kIpaddressIpAddress, Operation::kIpaddressIPv4Address}) ||
       arguments.size() != 1 || !call.keywords.empty() || arguments[0]->invariant ||
       !arguments[0]->is(Tag::kStr | Tag::kNone) || !CW_OPTIMISE("ipv4_words")) {
     return nullptr;

@@ -3,6 +3,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/texts.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -24,7 +25,7 @@ constexpr const Relation& kEqual = kRelations[0];
 
 Wire relate(Flow& f, const Relation& relation, Ref left, Ref right);
 
-Wire by_machine(Flow& f, std::string_view name, Ref left, Ref right) {
+Wire by_machine(Flow& f, const Name& name, Ref left, Ref right) {
   return apply(f, operation(Op::kCompare, name), {left, right}, {Tag::kBool})->payload;
 }
 
@@ -190,16 +191,17 @@ Wire emit_truth(Flow& f, Ref value) {
   return apply(f, operation(Op::kUnary, "bool"), {value}, {Tag::kBool})->payload;
 }
 
-Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref emit_compare(Flow& f, const Name& name, Ref left, Ref right) {
   if (const Ref order = emit_quotient_order(f, name, left, right)) return order;
-  if (name == "!=") return emit_unary(f, "not", emit_compare(f, "==", left, right));
-  if (name == "is not") return emit_unary(f, "not", identical(f, left, right));
-  if (name == "not in") return emit_unary(f, "not", emit_compare(f, "in", left, right));
-  if (name == "is") return identical(f, left, right);
-  if (name == "in")
+  if (name == Operation::kNotEqual) return emit_unary(f, "not", emit_compare(f, "==", left, right));
+  if (name == Operation::kIsNot) return emit_unary(f, "not", identical(f, left, right));
+  if (name == Operation::kNotIn) return emit_unary(f, "not", emit_compare(f, "in", left, right));
+  if (name == Operation::kIs) return identical(f, left, right);
+  if (name == Operation::kIn)
     return f.split(right, {Tag::kNone},
                    [&](Ref container) { return contains(f, container, left); });
-  return f.boolean(relate(f, *std::ranges::find(kRelations, name, &Relation::name), left, right));
+  return f.boolean(
+      relate(f, *std::ranges::find(kRelations, name.text(), &Relation::name), left, right));
 }
 
 }  // namespace chunkwise::codegen

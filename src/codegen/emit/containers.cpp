@@ -5,6 +5,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
 #include "codegen/machine/objects.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -288,14 +289,15 @@ Ref emit_list(Flow& f, const Refs& items) {
 Ref emit_container_method(Flow& f, const Instruction& call, const Refs& arguments) {
   const Ref self = arguments[0];
   const size_t count = arguments.size();
-  const std::string& name = call.name;
+  const Name& name = call.name;
   if (!call.keywords.empty()) return nullptr;
   if (self->is(kGrowable) && self->tags().count() == 1) {
-    if (name == "append" && count == 2) return append(f, self, arguments[1]);
-    if (name == "pop" && count == 1) return pop(f, self, false);
-    if (name == "popleft" && count == 1 && self->is(Tag::kDeque)) return pop(f, self, true);
+    if (name == Operation::kAppend && count == 2) return append(f, self, arguments[1]);
+    if (name == Operation::kPop && count == 1) return pop(f, self, false);
+    if (name == Operation::kPopLeft && count == 1 && self->is(Tag::kDeque))
+      return pop(f, self, true);
   }
-  if (self->is(Tag::kSet) && name == "add" && count == 2 &&
+  if (self->is(Tag::kSet) && name == Operation::kAdd && count == 2 &&
       arguments[1]->is(kExactWords | Tag::kNone)) {
     return f.choose(
         f.CreateIsNotNull(emit_lookup(f, self, arguments[1])), [&] { return f.none(); },
@@ -305,8 +307,8 @@ Ref emit_container_method(Flow& f, const Instruction& call, const Refs& argument
       !std::ranges::all_of(arguments, &Operand::invariant)) {
     const Ref key = arguments[1];
     const Ref otherwise = count == 3 ? arguments[2] : f.none();
-    if (name == "get") return find_entry(f, self, key, [&] { return otherwise; });
-    if (name == "setdefault")
+    if (name == Operation::kGet) return find_entry(f, self, key, [&] { return otherwise; });
+    if (name == Operation::kSetDefault)
       return find_entry(f, self, key, [&] { return store_entry(f, self, key, otherwise); });
   }
   return nullptr;

@@ -7,6 +7,7 @@
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/decimal_context.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -230,8 +231,10 @@ Wire decimal_as_double(Flow& f, Ref number) {
   });
 }
 
-Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right) {
-  if (!is_decimal_pair(left, right) || !among(name, {"+", "-", "*", "//", "%"}) ||
+Ref emit_decimal_binary(Flow& f, const Name& name, Ref left, Ref right) {
+  if (!is_decimal_pair(left, right) ||
+      !among(name, {Operation::kPlus, Operation::kMinus, Operation::kTimes, Operation::kFloorDivide,
+                    Operation::kModulo}) ||
       (left->invariant && right->invariant)) {
     return nullptr;
   }
@@ -240,31 +243,32 @@ Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right) {
   const auto finish = [&](ShortResult result) {
     return or_machine(f, result, operation(Op::kBinary, name), {left, right});
   };
-  if (name == "*") return finish(multiply(f, a, b));
-  if (name == "//" || name == "%") return finish(divide_whole(f, a, b, name == "%"));
-  const ShortResult alike = add_alike(f, a, b, name == "+");
+  if (name == Operation::kTimes) return finish(multiply(f, a, b));
+  if (name == Operation::kFloorDivide || name == Operation::kModulo)
+    return finish(divide_whole(f, a, b, name == Operation::kModulo));
+  const ShortResult alike = add_alike(f, a, b, name == Operation::kPlus);
   return f.choose(
       alike.right, [&] { return f.make({Tag::kDecimal}, alike.word); },
-      [&] { return finish(add_unlike(f, a, b, name == "+")); }, Odds::kLikely);
+      [&] { return finish(add_unlike(f, a, b, name == Operation::kPlus)); }, Odds::kLikely);
 }
 
 Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& liveness,
                      const Refs& arguments) {
   const Register made = run[0].result;
-  if (run[0].op != Op::kBinary || run[0].name != "/" || made == kNoRegister ||
+  if (run[0].op != Op::kBinary || run[0].name != Operation::kDivide || made == kNoRegister ||
       !is_decimal_pair(arguments[0], arguments[1]) || !liveness.is_read_once(made)) {
     return nullptr;
   }
   for (const Instruction& next : run.subspan(1)) {
     const bool reads = std::ranges::count(next.arguments, made) > 0;
     const bool only_fetches = next.op == Op::kConstant || next.op == Op::kLoad ||
-                              (next.op == Op::kCallLibrary && next.name == "decimal.Decimal");
+                              (next.op == Op::kCallLibrary && next.name == Operation::kDecimal);
     if (only_fetches && !reads && next.result != made) continue;
     const bool rounds = next.op == Op::kCallMethod
-                            ? next.name == "quantize"
+                            ? next.name == Operation::kQuantize
                             : next.op == Op::kCallLibrary && kToInteger.contains(next.name);
     // What is fetched meanwhile may raise too, and must not be caught first.
-    const bool orders = next.op == Op::kCompare && among(next.name, {"<", "<=", ">", ">="});
+    const bool orders = next.op == Op::kCompare && next.name.has(kOrders);
     if (!(rounds || orders) || !reads || next.arguments[0] != made || !f.handlers.empty())
       return nullptr;
     return CW_OPTIMISE("rounded_quotients") ? f.aggregate({Tag::kTuple, kQuotient}, arguments)
@@ -296,11 +300,11 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
 
   Wire unit = nullptr;
   Ref name = f.none();
-  if (call.name == "builtins.round" && arguments.size() == 2 && positional == 2) {
+  if (call.name == Operation::kRound && arguments.size() == 2 && positional == 2) {
     const std::optional<int64_t> places = literal_int(arguments[1]);
     if (places >= 0 && places <= kMaxDecimalExponent)
       unit = f.word(decimal_word(1, static_cast<int>(-*places)));
-  } else if (call.name == "quantize" && positional >= 2 && arguments.size() <= 3 &&
+  } else if (call.name == Operation::kQuantize && positional >= 2 && arguments.size() <= 3 &&
              arguments[1]->is(Tag::kDecimal) &&
              (call.keywords.empty() || call.keywords[0] == "rounding")) {
     unit = arguments[1]->payload;
@@ -317,7 +321,7 @@ Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& argument
 }
 
 // In doubles the quotient is right to 15 digits, so only a near tie needs the real one.
-Ref emit_quotient_order(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref emit_quotient_order(Flow& f, const Name& name, Ref left, Ref right) {
   if (!is_quotient(left)) return nullptr;
   const auto exactly = [&] {
     return emit_compare(f, name, emit_binary(f, "/", left->items[0], left->items[1]), right);
@@ -333,8 +337,9 @@ Ref emit_quotient_order(Flow& f, std::string_view name, Ref left, Ref right) {
                                      f.CreateFMul(size(quotient), f.number(1e-12)));
   const Wire is_usual = f.both(has_room(f, f.word(0)), f.CreateIsNotNeg(rounding_for(f, f.none())));
   const auto by_doubles = [&] {
-    return f.boolean(name[0] == '<' ? f.CreateFCmpOLT(quotient, other)
-                                    : f.CreateFCmpOGT(quotient, other));
+    return f.boolean(among(name, {Operation::kLess, Operation::kLessOrEqual})
+                         ? f.CreateFCmpOLT(quotient, other)
+                         : f.CreateFCmpOGT(quotient, other));
   };
   return f.choose(f.both(apart, is_usual), by_doubles, exactly, Odds::kLikely);
 }
@@ -358,20 +363,20 @@ Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value) {
   if (!value->is(Tag::kDecimal)) return nullptr;
   const Wire word = value->payload;
   const auto by_machine = [&](Tag tag) { return apply(f, operation, {value}, {tag}); };
-  if (operation.name == "bool") {
+  if (operation.name == Operation::kTruth) {
     return f.choose(
         is_short(f, word), [&] { return f.boolean(f.CreateIsNotNull(coefficient(f, word))); },
         [&] { return by_machine(Tag::kBool); }, Odds::kLikely);
   }
-  if (operation.name == "builtins.float") {
+  if (operation.name == Operation::kFloat) {
     const Wire real = decimal_as_double(f, value);
     return f.choose(
         f.CreateFCmpORD(real, real), [&] { return f.real(real); },
         [&] { return by_machine(Tag::kFloat); }, Odds::kLikely);
   }
-  if (!among(operation.name, {"-", "builtins.abs"})) return nullptr;
+  if (!among(operation.name, {Operation::kMinus, Operation::kAbs})) return nullptr;
   const Wire given = coefficient(f, word);
-  const Wire result = operation.name == "-"
+  const Wire result = operation.name == Operation::kMinus
                           ? f.CreateNeg(given)
                           : f.CreateBinaryIntrinsic(llvm::Intrinsic::abs, given, f.getFalse());
   const Wire right = f.both(is_short(f, word), has_room(f, result));

@@ -12,8 +12,8 @@ namespace chunkwise::codegen {
 // Splitting a value with more tags than this would cost more code than it saves time.
 inline constexpr int kMostTagsToSplit = 6;
 
-inline Instruction operation(Op op, std::string_view name = {}) {
-  return {.op = op, .name = std::string(name)};
+inline Instruction operation(Op op, const Name& name = {}) {
+  return {.op = op, .name = name};
 }
 
 inline std::optional<int64_t> literal_int(Ref value) {
@@ -45,17 +45,17 @@ StaticType infer_result(Flow& f, const Instruction& operation, const Refs& argum
 std::string part_for(Ref key);
 
 // arithmetic.cpp
-Ref emit_binary(Flow& f, std::string_view name, Ref left, Ref right, bool in_place = false);
-Ref emit_unary(Flow& f, std::string_view name, Ref value);
+Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place = false);
+Ref emit_unary(Flow& f, const Name& name, Ref value);
 // Python's // and % on words.
 Wire floor_quotient(Flow& f, Wire dividend, Wire divisor);
 Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
 
 // wide_ints.cpp: null unless it is one that is likely to go beyond 64 bits, and is done inline.
-Ref emit_wide_binary(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_wide_binary(Flow& f, const Name& name, Ref left, Ref right);
 
 // decimals.cpp: null if it is not one that is done inline. `otherwise` is for unusual values.
-Ref emit_decimal_binary(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_decimal_binary(Flow& f, const Name& name, Ref left, Ref right);
 Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value);
 // If `run` begins by dividing Decimals only to round or order the result, the pair that stands for
 // it.
@@ -63,7 +63,7 @@ Ref put_off_quotient(Flow& f, std::span<const Instruction> run, const Liveness& 
                      const Refs& arguments);
 // A call of quantize, round, int and the like.
 Ref emit_decimal_rounding(Flow& f, const Instruction& call, const Refs& arguments);
-Ref emit_quotient_order(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_quotient_order(Flow& f, const Name& name, Ref left, Ref right);
 Wire emit_decimal_order(Flow& f, llvm::CmpInst::Predicate predicate, Ref left, Ref right,
                         Flow::Path otherwise);
 // The double nearest to a Decimal or an int, if no other value of its length shares it; else NaN.
@@ -71,7 +71,7 @@ Wire decimal_as_double(Flow& f, Ref number);
 
 // comparisons.cpp
 Wire emit_truth(Flow& f, Ref value);
-Ref emit_compare(Flow& f, std::string_view name, Ref left, Ref right);
+Ref emit_compare(Flow& f, const Name& name, Ref left, Ref right);
 Ref emit_tag_test(Flow& f, Ref value, Tags tags);
 
 // containers.cpp

@@ -10,6 +10,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -44,9 +45,9 @@ bool is_poor_end(const Instruction& last) {
       return true;
     case Op::kCallMethod:
     case Op::kCallLibrary:
-      return last.name.starts_with("hashlib.") ||
+      return last.name.text().starts_with("hashlib.") ||
              std::ranges::any_of(std::array{"split", "partition", "findall", "finditer", "groups"},
-                                 [&](const char* end) { return last.name.ends_with(end); });
+                                 [&](const char* end) { return last.name.text().ends_with(end); });
     default:
       return last.op >= Op::kMakeTuple && last.op <= Op::kMakeFunction;
   }
@@ -100,9 +101,7 @@ class RunFinder {
       const Register container = instruction.arguments[1];
       const bool is_few = literals_.contains(container) ||
                           (registers_[container] != nullptr && registers_[container]->spread);
-      return instruction.name.ends_with("in")
-                 ? !is_few
-                 : instruction.name[0] == '<' || instruction.name[0] == '>';
+      return instruction.name.has(kSearches) ? !is_few : instruction.name.has(kOrders);
     }
     return instruction.op == Op::kBinary || instruction.op == Op::kGetItem ||
            instruction.op == Op::kConcatenate || instruction.op == Op::kForEach ||
@@ -237,7 +236,7 @@ void watch_entry_run(Flow& f, const Instruction& instruction, const Refs& argume
   const bool reads_other_field = op == Op::kField && instruction.index != f.entry_run->column;
   if (reads_other_field || reaches_further(f.program, instruction)) f.entry_run->is_pure = false;
   const bool looks_up =
-      (op == Op::kGetItem || (op == Op::kCallMethod && instruction.name == "get")) &&
+      (op == Op::kGetItem || (op == Op::kCallMethod && instruction.name == Operation::kGet)) &&
       arguments[0]->is(kDicts - Tag::kDefaultDict);
   const bool makes_no_container = op == Op::kConstant || op == Op::kMove || op == Op::kField ||
                                   op == Op::kLoad || op == Op::kCompare;

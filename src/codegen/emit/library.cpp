@@ -8,6 +8,7 @@
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -73,40 +74,46 @@ std::optional<Tags> tags_of_class(Ref type) {
                                                             : std::nullopt;
 }
 
-Ref builtin(Flow& f, const Instruction& call, std::string_view name, const Refs& arguments) {
+Ref builtin(Flow& f, const Instruction& call, const Refs& arguments) {
+  const Name& name = call.name;
   const size_t count = arguments.size();
-  if (name == "len" && count == 1) return length(f, call, arguments[0]);
-  if (among(name, {"abs", "float"}) && count == 1 && arguments[0]->tags().has(Tag::kDecimal) &&
+  if (name == Operation::kLen && count == 1) return length(f, call, arguments[0]);
+  if (among(name, {Operation::kAbs, Operation::kFloat}) && count == 1 &&
+      arguments[0]->tags().has(Tag::kDecimal) &&
       arguments[0]->is(Tag::kDecimal | kNumbers | Tag::kNone)) {
     return f.split(arguments[0], {Tag::kDecimal}, [&](Ref one) {
       return one->is(Tag::kDecimal) ? emit_decimal_unary(f, call, one)
                                     : emit_library_call(f, call, {one});
     });
   }
-  if (name == "bool" && count == 1) return emit_unary(f, "bool", arguments[0]);
-  if (name == "range" && count >= 1 && count <= 3) return make_range(f, arguments);
-  if (name == "pow" && count == 2) return emit_binary(f, "**", arguments[0], arguments[1]);
-  if (name == "list" && count == 0) return emit_list(f, {});
-  if (name == "int" && count == 0) return f.literal(Value::integer(0));
-  if (name == "float" && count == 0) return f.literal(Value::real(0));
-  if ((name == "min" || name == "max") && count >= 2)
-    return min_or_max(f, name == "max", arguments);
-  if (name == "divmod" && count == 2 && arguments[0]->is(kNumbers) && arguments[1]->is(kNumbers)) {
+  if (name == Operation::kBool && count == 1) return emit_unary(f, "bool", arguments[0]);
+  if (name == Operation::kRange && count >= 1 && count <= 3) return make_range(f, arguments);
+  if (name == Operation::kPow && count == 2)
+    return emit_binary(f, "**", arguments[0], arguments[1]);
+  if (name == Operation::kList && count == 0) return emit_list(f, {});
+  if (name == Operation::kInt && count == 0) return f.literal(Value::integer(0));
+  if (name == Operation::kFloat && count == 0) return f.literal(Value::real(0));
+  if ((name == Operation::kMin || name == Operation::kMax) && count >= 2)
+    return min_or_max(f, name == Operation::kMax, arguments);
+  if (name == Operation::kDivmod && count == 2 && arguments[0]->is(kNumbers) &&
+      arguments[1]->is(kNumbers)) {
     return f.aggregate({}, {emit_binary(f, "//", arguments[0], arguments[1]),
                             emit_binary(f, "%", arguments[0], arguments[1])});
   }
-  if (name == "isinstance" && count == 2 && arguments[0]->is(Tag::kException)) {
+  if (name == Operation::kIsInstance && count == 2 && arguments[0]->is(Tag::kException)) {
     return emit_exception_test(f, arguments[0], arguments[1]);
   }
-  if (name == "isinstance" && count == 2 && !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
+  if (name == Operation::kIsInstance && count == 2 &&
+      !arguments[0]->tags().has(Tag::kObject | Tag::kBuilt)) {
     const auto tags = tags_of_class(arguments[1]);
     if (tags) return emit_tag_test(f, arguments[0], *tags);
   }
-  if (name == "getattr" && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
+  if (name == Operation::kGetattr && count == 2 && arguments[1]->constant.kind() == Kind::kStr) {
     return emit_get_attribute(f, operation(Op::kGetAttribute, arguments[1]->constant.text()),
                               arguments[0]);
   }
-  if (const Failure failure = failure_named(name); failure != Failure::kGiveUp) {
+  if (const Failure failure = failure_named(std::string_view(name).substr(kBuiltins.size()));
+      failure != Failure::kGiveUp) {
     return f.make({Tag::kException}, f.word(static_cast<int64_t>(failure)));
   }
   return nullptr;
@@ -162,9 +169,10 @@ Ref emit_mapped(Flow& f, Ref function, Ref iterable) {
 
 Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto keyword = std::ranges::find(call.keywords, "key");
-  const bool picks = among(call.name, {"heapq.nlargest", "heapq.nsmallest"});
+  const bool picks = among(call.name, {Operation::kHeapqNlargest, Operation::kHeapqNsmallest});
   if (keyword == call.keywords.end() ||
-      !(picks || among(call.name, {"sort", "builtins.sorted", "builtins.min", "builtins.max"}))) {
+      !(picks || among(call.name,
+                       {Operation::kSort, Operation::kSorted, Operation::kMin, Operation::kMax}))) {
     return nullptr;
   }
   const size_t positional = arguments.size() - call.keywords.size();
@@ -181,11 +189,11 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
     all[place] = keys_in_turn(f, given, all[place]);
     return apply(f, keyed, all);
   }
-  if (!among(call.name, {"sort", "builtins.sorted"}) && !all[place]->is(Tag::kNone)) {
+  if (!among(call.name, {Operation::kSort, Operation::kSorted}) && !all[place]->is(Tag::kNone)) {
     all[place] = keys_in_turn(f, items, all[place]);
     return apply(f, keyed, all);
   }
-  if (call.name != "sort") {
+  if (call.name != Operation::kSort) {
     const Site site = std::exchange(f.site, subsite(f.site, 4));
     items = apply(f, operation(Op::kCallLibrary, "builtins.list"), {items});
     f.site = site;
@@ -195,21 +203,20 @@ Ref emit_keyed_call(Flow& f, const Instruction& call, const Refs& arguments) {
 }
 
 Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
-  const std::string_view name = call.name;
-  if ((name.starts_with("itertools.") && builtins_for(call).empty()) ||
-      among(name, {"builtins.map", "builtins.filter"})) {
-    throw Unsupported(call.name + " gives an iterator that native code cannot hold");
+  const Name& name = call.name;
+  if ((name.text().starts_with("itertools.") && builtins_for(call).empty()) ||
+      among(name, {Operation::kMap, Operation::kFilter})) {
+    throw Unsupported(call.name.text() + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);
   if (result == nullptr) result = emit_time_call(f, call, arguments);
   if (result == nullptr) result = emit_ip_address(f, call, arguments);
   if (result == nullptr) result = emit_decimal_rounding(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
-    if (name.starts_with(kBuiltins))
-      result = builtin(f, call, name.substr(kBuiltins.size()), arguments);
-    if (among(name, {"operator.itemgetter", "operator.attrgetter"}))
+    if (name.text().starts_with(kBuiltins)) result = builtin(f, call, arguments);
+    if (among(name, {Operation::kOperatorItemgetter, Operation::kOperatorAttrgetter}))
       result = make_getter(f, call, arguments);
-    const auto* hasher = std::ranges::find(kHashers, name);
+    const auto* hasher = std::ranges::find(kHashers, name.text());
     if (hasher != kHashers.end() && arguments.size() == 1) {
       result = f.aggregate({Tag::kHasher, hasher - kHashers.begin()},
                            {f.expect(arguments[0], Tag::kBytes)});

@@ -5,6 +5,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/machine/helpers.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -25,62 +26,66 @@ Ref to_integer(Flow& f, Wire value) {
   return f.integer(f.CreateFPToSI(value, f.getInt64Ty()));
 }
 
-Ref of_integer(Flow& f, std::string_view name, Ref value) {
+Ref of_integer(Flow& f, const Name& name, Ref value) {
   const Wire word = f.as_word(value);
-  if (among(name, {"builtins.int", "builtins.round", "math.floor", "math.ceil", "math.trunc"})) {
+  if (among(name, {Operation::kInt, Operation::kRound, Operation::kMathFloor, Operation::kMathCeil,
+                   Operation::kMathTrunc})) {
     return f.integer(word);
   }
-  if (name != "builtins.abs") return nullptr;
+  if (name != Operation::kAbs) return nullptr;
   f.guard(f.CreateICmpNE(word, f.word(INT64_MIN)));
   return f.integer(f.CreateBinaryIntrinsic(intrinsic::abs, word, f.getTrue()));
 }
 
 Ref of_one(Flow& f, const Instruction& call, Ref value) {
-  const std::string_view name = call.name;
+  const Name& name = call.name;
   if (const Ref result = value->is(kIntegers) ? of_integer(f, name, value) : nullptr) return result;
   const Wire x = f.as_double(value);
   const auto unary = [&](intrinsic::ID id) { return f.CreateUnaryIntrinsic(id, x); };
-  if (name == "builtins.float") return f.real(x);
-  if (name == "builtins.abs" || name == "math.fabs") return f.real(unary(intrinsic::fabs));
-  if (name == "builtins.int" || name == "math.trunc") return to_integer(f, x);
-  if (name == "builtins.round") return to_integer(f, unary(intrinsic::rint));
-  if (name == "math.floor") return to_integer(f, unary(intrinsic::floor));
-  if (name == "math.ceil") return to_integer(f, unary(intrinsic::ceil));
-  if (name == "math.isnan") return f.boolean(f.CreateFCmpUNO(x, x));
-  if (name == "math.isfinite") return f.boolean(f.is_finite(x));
-  if (name == "math.isinf")
+  if (name == Operation::kFloat) return f.real(x);
+  if (name == Operation::kAbs || name == Operation::kMathFabs)
+    return f.real(unary(intrinsic::fabs));
+  if (name == Operation::kInt || name == Operation::kMathTrunc) return to_integer(f, x);
+  if (name == Operation::kRound) return to_integer(f, unary(intrinsic::rint));
+  if (name == Operation::kMathFloor) return to_integer(f, unary(intrinsic::floor));
+  if (name == Operation::kMathCeil) return to_integer(f, unary(intrinsic::ceil));
+  if (name == Operation::kMathIsnan) return f.boolean(f.CreateFCmpUNO(x, x));
+  if (name == Operation::kMathIsfinite) return f.boolean(f.is_finite(x));
+  if (name == Operation::kMathIsinf)
     return f.boolean(f.both(f.CreateFCmpORD(x, x), f.CreateNot(f.is_finite(x))));
-  if (name == "math.radians") return f.real(f.CreateFMul(x, f.number(std::numbers::pi / 180)));
-  if (name == "math.degrees") return f.real(f.CreateFMul(x, f.number(180 / std::numbers::pi)));
-  if (name == "math.sqrt") {
+  if (name == Operation::kMathRadians)
+    return f.real(f.CreateFMul(x, f.number(std::numbers::pi / 180)));
+  if (name == Operation::kMathDegrees)
+    return f.real(f.CreateFMul(x, f.number(180 / std::numbers::pi)));
+  if (name == Operation::kMathSqrt) {
     f.require(f.CreateFCmpUGE(x, f.number(0)), Failure::kValueError);
     return f.real(unary(intrinsic::sqrt));
   }
-  const Helper* helper = name.starts_with("math.") ? find_helper(name) : nullptr;
+  const Helper* helper = name.text().starts_with("math.") ? find_helper(name) : nullptr;
   if (helper == nullptr || helper->signature != "dd") return apply(f, call, {value});
   const Wire result = f.call(name, {x});
   return finite_or_machine(f, result, f.is_finite(result), call, {value});
 }
 
 Ref of_two(Flow& f, const Instruction& call, Ref first, Ref second) {
-  const std::string_view name = call.name;
+  const Name& name = call.name;
   const Wire x = f.as_double(first);
   const Wire y = f.as_double(second);
-  if (name == "math.copysign") {
+  if (name == Operation::kMathCopysign) {
     f.guard(f.CreateFCmpORD(y, y));  // LLVM may give a NaN either sign.
     return f.real(f.CreateBinaryIntrinsic(intrinsic::copysign, x, y));
   }
-  if (name == "math.log") {
+  if (name == Operation::kMathLog) {
     const Wire divisor = f.call(name, {y});
     const Wire result = f.CreateFDiv(f.call(name, {x}), divisor);
     return finite_or_machine(f, result, f.both(f.is_finite(result), f.is_finite(divisor)), call,
                              {first, second});
   }
-  if (name == "builtins.round" && first->is(Tag::kFloat) && second->is(Tag::kInt)) {
+  if (name == Operation::kRound && first->is(Tag::kFloat) && second->is(Tag::kInt)) {
     const Wire result = f.call("round_to_digits", {x, second->payload});
     return finite_or_machine(f, result, f.is_finite(result), call, {first, second});
   }
-  const Helper* helper = name.starts_with("math.") ? find_helper(name) : nullptr;
+  const Helper* helper = name.text().starts_with("math.") ? find_helper(name) : nullptr;
   if (helper == nullptr || helper->signature != "ddd") return apply(f, call, {first, second});
   const Wire result = f.call(name, {x, y});
   return finite_or_machine(f, result, f.is_finite(result), call, {first, second});
@@ -93,8 +98,8 @@ Ref emit_math(Flow& f, const Instruction& call, const Refs& arguments) {
     return value->tags().has(kNumbers) && value->is(kNumbers | Tag::kNone);
   };
   const bool known =
-      call.name.starts_with("math.") ||
-      among(call.name, {"builtins.int", "builtins.float", "builtins.abs", "builtins.round"});
+      call.name.text().starts_with("math.") ||
+      among(call.name, {Operation::kInt, Operation::kFloat, Operation::kAbs, Operation::kRound});
   if (!known || arguments.empty() || arguments.size() > 2 ||
       !std::ranges::all_of(arguments, is_numeric)) {
     return nullptr;

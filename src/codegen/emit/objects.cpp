@@ -6,6 +6,7 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -174,24 +175,25 @@ Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {
                                       : apply(f, instruction, {one});
     });
   }
-  return f.split(object,
-                 {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kSecondRecord, Tag::kNone,
-                  Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
-                 [&](Ref one) {
-                   if (one->is(Tag::kNone) && !instruction.name.starts_with("__"))
-                     f.raise(Failure::kAttributeError);
-                   if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
-                   if (one->is(kInstances)) {
-                     return by_number(f, one, [&](int64_t number) {
-                       return attribute_of_instance(f, instruction, one, number);
-                     });
-                   }
-                   if (one->is(kDicts) && among(instruction.name, {"get", "__getitem__"})) {
-                     return f.aggregate({Tag::kMethod, instruction.name == "get" ? 1 : 0}, {one});
-                   }
-                   const Ref member = emit_time_attribute(f, instruction.name, one);
-                   return member != nullptr ? member : apply(f, instruction, {one});
-                 });
+  return f.split(
+      object,
+      {Tag::kRecord, Tag::kObject, Tag::kNamedTuple, Tag::kSecondRecord, Tag::kNone,
+       Tag::kTimestamp, Tag::kTimedelta, Tag::kDatetime},
+      [&](Ref one) {
+        if (one->is(Tag::kNone) && !instruction.name.text().starts_with("__"))
+          f.raise(Failure::kAttributeError);
+        if (one->is(Tag::kRecord)) return field_of_record(f, one, instruction.name);
+        if (one->is(kInstances)) {
+          return by_number(f, one, [&](int64_t number) {
+            return attribute_of_instance(f, instruction, one, number);
+          });
+        }
+        if (one->is(kDicts) && among(instruction.name, {Operation::kGet, Operation::kGetItem})) {
+          return f.aggregate({Tag::kMethod, instruction.name == Operation::kGet ? 1 : 0}, {one});
+        }
+        const Ref member = emit_time_attribute(f, instruction.name, one);
+        return member != nullptr ? member : apply(f, instruction, {one});
+      });
 }
 
 void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref value) {
@@ -202,7 +204,7 @@ void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref
     const Class& type = f.program.classes[number];
     if (type.frozen || type.kind == ClassKind::kEnum) f.give_up();
     if (find_member(f.program, number, &Class::properties, instruction.name)) {
-      throw Unsupported("the property " + instruction.name + " is assigned to");
+      throw Unsupported("the property " + instruction.name.text() + " is assigned to");
     }
     return nullptr;
   });
@@ -212,7 +214,8 @@ void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref
 Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto on_instance = [&](const Refs& all, int64_t number) {
     const auto method = find_member(f.program, number, &Class::methods, call.name);
-    if (method && !call.keywords.empty()) throw Unsupported(call.name + " is called with keywords");
+    if (method && !call.keywords.empty())
+      throw Unsupported(call.name.text() + " is called with keywords");
     if (method) return emit_function(f, *method, all);
     if (all[0]->is(kFixedFields)) return apply(f, call, all);
     const Ref callee =
@@ -222,10 +225,12 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto on = [&](Ref self) {
     Refs all = arguments;
     all[0] = self;
-    if (self->is(Tag::kNone) && !call.name.starts_with("__")) f.raise(Failure::kAttributeError);
+    if (self->is(Tag::kNone) && !call.name.text().starts_with("__"))
+      f.raise(Failure::kAttributeError);
     if (self->is(kInstances))
       return by_number(f, self, [&](int64_t number) { return on_instance(all, number); });
-    if (call.name == "strftime" && all.size() == 2) all[0] = coarsened_for(f, self, all[1]);
+    if (call.name == Operation::kStrftime && all.size() == 2)
+      all[0] = coarsened_for(f, self, all[1]);
     Ref result = emit_time_method(f, call, all);
     if (result == nullptr) result = emit_decimal_rounding(f, call, all);
     if (result == nullptr) result = emit_container_method(f, call, all);

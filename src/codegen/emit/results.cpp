@@ -44,7 +44,7 @@ class Inference {
         store(kKeys, type(1));
         return stored(type(1).tags.has(Tag::kSlice) ? types_.join(items(2), type(2)) : type(2));
       case Op::kGetAttribute:
-        if (!arguments_[0]->is(kTimes | Tag::kTuple) || name_ == "tzinfo") return {};
+        if (!arguments_[0]->is(kTimes | Tag::kTuple) || name_ == Operation::kTzinfo) return {};
         return StaticType{Tag::kInt};
       case Op::kUnary:
         return arguments_[0]->is(kImmediates | Tag::kDecimal) ? Result({sum_of(type(0).tags)})
@@ -139,7 +139,8 @@ class Inference {
       return StaticType{Tag::kStr};
     }
     if (both == Tag::kBytes) return type(0);
-    if (name_ == "%" && arguments_[0]->is(Tag::kBigInt) && arguments_[1]->is(Tag::kInt))
+    if (name_ == Operation::kModulo && arguments_[0]->is(Tag::kBigInt) &&
+        arguments_[1]->is(Tag::kInt))
       return type(1);
     if (both.within(kIntegers | Tag::kDecimal) &&
         (arguments_[0]->is(Tag::kDecimal) || arguments_[1]->is(Tag::kDecimal))) {
@@ -164,72 +165,91 @@ class Inference {
     if (arguments_[0]->is(kDicts)) return dict_method();
     if (arguments_[0]->is(Tag::kBuilt | Tag::kMatch)) return pattern_method(name_);
     if (!arguments_[0]->is(kTimes)) return {};
-    if (name_ == "isocalendar") return container(Tag::kTuple, {Tag::kInt});
-    if (name_ == "replace")
+    if (name_ == Operation::kIsocalendar) return container(Tag::kTuple, {Tag::kInt});
+    if (name_ == Operation::kReplace)
       return StaticType{keyword("tzinfo").tags.empty() ? type(0).tags : kInstants | Tag::kBuilt};
     return {};
   }
 
   // Of a regular expression or a match, or a function of `re`.
-  Result pattern_method(std::string_view name) {
-    if (among(name, {"search", "match", "fullmatch"})) return StaticType{Tag::kMatch | Tag::kNone};
-    if (name == "finditer") return container(Tag::kIterator, {Tag::kMatch});
-    if (name == "start" || name == "end") return StaticType{Tag::kInt};
-    if (name == "span") return container(Tag::kTuple, {Tag::kInt});
-    if (name == "group" && positional_ <= 2) return StaticType{Tag::kStr | Tag::kNone};
-    if (name == "groups") return container(Tag::kTuple, {Tag::kStr | Tag::kNone});
-    if (name == "split") return container(Tag::kList, {Tag::kStr | Tag::kNone});
-    if (name == "findall") {
+  Result pattern_method(const Name& name) {
+    if (among(name, {Operation::kSearch, Operation::kMatch, Operation::kFullmatch}))
+      return StaticType{Tag::kMatch | Tag::kNone};
+    if (name == Operation::kFinditer) return container(Tag::kIterator, {Tag::kMatch});
+    if (name == Operation::kStart || name == Operation::kEnd) return StaticType{Tag::kInt};
+    if (name == Operation::kSpan) return container(Tag::kTuple, {Tag::kInt});
+    if (name == Operation::kGroup && positional_ <= 2) return StaticType{Tag::kStr | Tag::kNone};
+    if (name == Operation::kGroups) return container(Tag::kTuple, {Tag::kStr | Tag::kNone});
+    if (name == Operation::kSplit) return container(Tag::kList, {Tag::kStr | Tag::kNone});
+    if (name == Operation::kFindall) {
       return container(Tag::kList,
                        types_.container(Tag::kStr | Tag::kTuple, subsite(site_, 0), {Tag::kStr}));
     }
-    if (name == "sub" && positional_ > 2 && arguments_[2]->is(Tag::kStr | Tag::kNone))
+    if (name == Operation::kSub && positional_ > 2 && arguments_[2]->is(Tag::kStr | Tag::kNone))
       return StaticType{Tag::kStr};
-    return name == "sub" ? Result({Tag::kStr | Tag::kBytes}) : Result();
+    return name == Operation::kSub ? Result({Tag::kStr | Tag::kBytes}) : Result();
+  }
+
+  Yield yields() const {
+    const OperationTraits* const traits = find_operation(operation_.op, name_);
+    return traits != nullptr ? traits->yields : Yield::kUnknown;
   }
 
   Result text_method() {
-    if (name_.starts_with("is") || name_.ends_with("with")) return StaticType{Tag::kBool};
-    if (name_.ends_with("find") || name_.ends_with("index") || name_ == "count")
-      return StaticType{Tag::kInt};
-    if (name_.ends_with("split") || name_ == "splitlines")
-      return container(Tag::kList, {Tag::kStr});
-    if (name_.ends_with("partition")) return container(Tag::kTuple, {Tag::kStr});
-    if (name_ == "maketrans") return {};
-    return StaticType{name_ == "encode" ? Tag::kBytes : Tag::kStr};
+    if (yields() == Yield::kStrings) return container(Tag::kList, {Tag::kStr});
+    if (yields() == Yield::kScalars) return container(Tag::kTuple, {Tag::kStr});
+    if (yields() == Yield::kOwnKind || name_ == Operation::kGetItem) return StaticType{Tag::kStr};
+    return {};
   }
 
+  // Also a function on a heap, or on a list that is in order.
   Result collection_method() {
-    if (among(name_, {"append", "appendleft", "add", "insert"}))
-      return stored(type(positional_ - 1));
-    if (name_ == "extend" || name_.ends_with("update")) return stored(items(1));
-    if (among(name_, {"clear", "reverse", "sort", "remove", "discard", "rotate"}))
-      return StaticType{Tag::kNone};
-    if (name_ == "pop" || name_ == "popleft") return items(0);
-    if (name_ == "index" || name_ == "count") return StaticType{Tag::kInt};
-    if (name_.starts_with("is")) return StaticType{Tag::kBool};
-    if (name_ == "copy") return type(0);
-    if (!arguments_[0]->is(kSets)) return {};
-    return container(type(0).tags, types_.join(items(0), items(1)));
+    if (name_.has(kStoresOne))
+      stored(type(std::min<size_t>(name_ == Operation::kInsert ? 2 : 1, positional_ - 1)));
+    for (size_t i = 1; name_.has(kStoresAll) && i < positional_; ++i)
+      stored(items(i));
+    switch (yields()) {
+      case Yield::kNothing:
+        return StaticType{Tag::kNone};
+      case Yield::kItem:
+        return items(0);
+      case Yield::kCopy:
+        return type(0);
+      case Yield::kCombined:
+        return container(type(0).tags, types_.join(items(0), items(1)));
+      default:
+        return {};
+    }
   }
 
   Result dict_method() {
-    if (name_ == "get" || name_ == "pop") {
+    if (name_.has(kFinds) && !name_.has(kStoresOne)) {
       const StaticType otherwise =
-          positional_ == 2 && name_ == "get" ? StaticType{Tag::kNone} : type(2);
+          positional_ == 2 && !name_.has(kRemoves) ? StaticType{Tag::kNone} : type(2);
       return types_.join(
           types_.load(type(0).node, positional_ > 1 ? part_for(arguments_[1]) : kLoose), otherwise);
     }
-    if (name_ == "keys") return container(Tag::kView, items(0));
-    if (name_ == "values") return container(Tag::kView, values(0));
-    if (name_ == "items") return container(Tag::kView, pair(items(0), values(0)));
-    if (name_ == "most_common") return container(Tag::kList, pair(items(0), values(0)));
-    if (name_ == "popitem") return pair(items(0), values(0));
-    if (name_ == "copy") return type(0);
-    if (name_ == "total") return StaticType{values(0).tags | Tag::kInt};
-    if (name_ == "update" || name_ == "subtract") update(type(0), type(1));
-    return among(name_, {"update", "subtract", "clear", "move_to_end"}) ? Result({Tag::kNone})
-                                                                        : Result();
+    if (name_.has(kStoresAll) && positional_ > 1) update(type(0), type(1));
+    switch (name_ == Operation::kElements ? Yield::kUnknown : yields()) {
+      case Yield::kKeys:
+        return container(Tag::kView, items(0));
+      case Yield::kValues:
+        return container(Tag::kView, values(0));
+      case Yield::kPairs:
+        return container(Tag::kView, pair(items(0), values(0)));
+      case Yield::kPairList:
+        return container(Tag::kList, pair(items(0), values(0)));
+      case Yield::kPair:
+        return pair(items(0), values(0));
+      case Yield::kCopy:
+        return type(0);
+      case Yield::kTotal:
+        return StaticType{values(0).tags | Tag::kInt};
+      case Yield::kNothing:
+        return StaticType{Tag::kNone};
+      default:
+        return {};
+    }
   }
 
   Result make_dict(Tag tag) {
@@ -246,27 +266,31 @@ class Inference {
   }
 
   Result constructor() {
-    static const std::map<std::string_view, Tag> kCollections = {
-        {"builtins.list", Tag::kList},           {"builtins.sorted", Tag::kList},
-        {"builtins.tuple", Tag::kTuple},         {"builtins.set", Tag::kSet},
-        {"builtins.frozenset", Tag::kFrozenSet}, {"collections.deque", Tag::kDeque},
-        {"builtins.iter", Tag::kIterator},       {"builtins.reversed", Tag::kIterator},
-        {"builtins.dict", Tag::kDict},           {"collections.defaultdict", Tag::kDefaultDict},
-        {"collections.Counter", Tag::kCounter},  {"collections.OrderedDict", Tag::kOrderedDict}};
-    const auto found = kCollections.find(name_);
-    if (found == kCollections.end()) return {};
-    if (kDicts.has(found->second)) return make_dict(found->second);
-    return container(found->second, positional_ > 0 ? items(0) : StaticType());
+    static const std::map<Kind, Tag> kTags = {{Kind::kList, Tag::kList},
+                                              {Kind::kTuple, Tag::kTuple},
+                                              {Kind::kSet, Tag::kSet},
+                                              {Kind::kFrozenSet, Tag::kFrozenSet},
+                                              {Kind::kDeque, Tag::kDeque},
+                                              {Kind::kDict, Tag::kDict},
+                                              {Kind::kCounter, Tag::kCounter},
+                                              {Kind::kOrderedDict, Tag::kOrderedDict},
+                                              {Kind::kDefaultDict, Tag::kDefaultDict}};
+    const StaticType given = positional_ > 0 ? items(0) : StaticType();
+    if (name_ == Operation::kSorted) return container(Tag::kList, given);
+    if (among(name_, {Operation::kIter, Operation::kReversed}))
+      return container(Tag::kIterator, given);
+    const Tag tag = kTags.at(*container_made_by(name_));
+    return kDicts.has(tag) ? make_dict(tag) : container(tag, given);
   }
 
   // Where the arguments say more than the table of operations does.
   Result scalar_function() const {
-    if (name_ == "builtins.int" && arguments_.size() == 2)
+    if (name_ == Operation::kInt && arguments_.size() == 2)
       return StaticType{Tag::kInt | Tag::kBigInt};
-    if (name_ == "builtins.pow") return StaticType{Tag::kInt};
-    if (name_ == "math.prod") return StaticType{Tag::kInt | Tag::kFloat};
-    if (name_ == "datetime.datetime.utcfromtimestamp") return StaticType{Tag::kDatetime};
-    if (among(name_, {"datetime.datetime", "datetime.datetime.fromtimestamp"})) {
+    if (name_ == Operation::kPow) return StaticType{Tag::kInt};
+    if (name_ == Operation::kMathProd) return StaticType{Tag::kInt | Tag::kFloat};
+    if (name_ == Operation::kDatetimeUtcfromtimestamp) return StaticType{Tag::kDatetime};
+    if (among(name_, {Operation::kDatetime, Operation::kDatetimeFromtimestamp})) {
       const Ref last = arguments_.empty() ? nullptr : arguments_.back();
       if (last == nullptr || last->is(kNumbers)) return StaticType{Tag::kDatetime};
       if (last->is(Tag::kBuilt)) return StaticType{Tag::kBuilt};
@@ -276,50 +300,52 @@ class Inference {
   }
 
   Result library() {
-    if (name_.starts_with("re.")) return pattern_method(name_.substr(3));
-    if (const Result made = constructor()) return made;
+    if (name_.text().starts_with("re.")) return pattern_method(name_.text().substr(3));
+    if (yields() == Yield::kNew ||
+        among(name_, {Operation::kSorted, Operation::kIter, Operation::kReversed}))
+      return constructor();
     if (const Result scalar = scalar_function()) return scalar;
-    if (name_ == "builtins.min" || name_ == "builtins.max") {
+    if (name_ == Operation::kMin || name_ == Operation::kMax) {
       return types_.join(positional_ == 1 ? items(0) : all_of(0, positional_), keyword("default"));
     }
-    if (name_ == "builtins.next") return types_.join(items(0), type(1));
-    if (name_ == "builtins.enumerate")
+    if (name_ == Operation::kNext) return types_.join(items(0), type(1));
+    if (name_ == Operation::kEnumerate)
       return container(Tag::kIterator, pair({Tag::kInt}, items(0)));
-    if (name_ == "itertools.islice") return container(Tag::kIterator, items(0));
-    if (name_.starts_with("itertools.")) {
+    if (name_ == Operation::kItertoolsIslice) return container(Tag::kIterator, items(0));
+    if (name_.text().starts_with("itertools.")) {
       return container(Tag::kIterator, types_.container(Tag::kTuple, subsite(site_, 0), items(0)));
     }
-    if (name_ == "builtins.zip") {
+    if (name_ == Operation::kZip) {
       std::vector<StaticType> positions;
       for (size_t i = 0; i < positional_; ++i)
         positions.push_back(items(i));
       return container(Tag::kIterator, types_.tuple(subsite(site_, 0), positions));
     }
-    if (among(name_, {"heapq.nlargest", "heapq.nsmallest"})) return container(Tag::kList, items(1));
-    if (name_ == "heapq.heappush" || name_.starts_with("bisect.insort")) return stored(type(1));
-    if (name_ == "heapq.heapify") return StaticType{Tag::kNone};
-    if (among(name_, {"heapq.heappop", "heapq.heapreplace", "heapq.heappushpop"})) {
-      stored(type(1));
-      return items(0);
-    }
+    if (among(name_, {Operation::kHeapqNlargest, Operation::kHeapqNsmallest}))
+      return container(Tag::kList, items(1));
+    if (name_.has(kChanges) && positional_ > 0) return collection_method();
     return numeric_function();
   }
 
   Result numeric_function() {
-    const bool reduces = name_ == "builtins.sum" || name_.starts_with("statistics.me") ||
-                         name_.ends_with("variance");
-    if (name_.ends_with("stdev")) return StaticType{Tag::kFloat | (items(0).tags & Tag::kDecimal)};
-    if (!reduces && name_ != "builtins.abs" && name_ != "builtins.round") return {};
+    const bool averages =
+        among(name_, {Operation::kStatisticsMean, Operation::kStatisticsMedian,
+                      Operation::kStatisticsMedianLow, Operation::kStatisticsMedianHigh,
+                      Operation::kStatisticsMedianGrouped, Operation::kStatisticsVariance,
+                      Operation::kStatisticsPvariance});
+    const bool reduces = averages || name_ == Operation::kSum;
+    if (among(name_, {Operation::kStatisticsStdev, Operation::kStatisticsPstdev}))
+      return StaticType{Tag::kFloat | (items(0).tags & Tag::kDecimal)};
+    if (!reduces && name_ != Operation::kAbs && name_ != Operation::kRound) return {};
     Tags tags = reduces ? items(0).tags | type(1).tags : type(0).tags;
     if (!tags.within(kImmediates | Tag::kDecimal)) return {};
-    if (name_ != "builtins.abs") tags = tags | Tag::kInt;
-    return StaticType{sum_of(name_.starts_with("statistics.") ? tags | Tag::kFloat : tags) -
-                      Tag::kNone};
+    if (name_ != Operation::kAbs) tags = tags | Tag::kInt;
+    return StaticType{sum_of(averages ? tags | Tag::kFloat : tags) - Tag::kNone};
   }
 
   TypeGraph& types_;
   const Instruction& operation_;
-  const std::string_view name_;
+  const Name& name_;
   const Refs& arguments_;
   const size_t positional_;
   const Site site_;

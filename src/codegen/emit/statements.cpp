@@ -5,6 +5,7 @@
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -160,15 +161,15 @@ class FunctionEmitter {
 
   // If the consumer takes every item, and any exception gives the record up, laziness cannot show.
   bool can_map_eagerly(const Instruction& made, const Instruction& consumer) const {
-    return made.op == Op::kCallLibrary && made.name == "builtins.map" &&
+    return made.op == Op::kCallLibrary && made.name == Operation::kMap &&
            made.arguments.size() == 2 && made.keywords.empty() && f_.handlers.empty() &&
            consumer.keywords.empty() &&
            (consumer.op == Op::kUnpack ||
-            (consumer.op == Op::kCallMethod && consumer.name == "join") ||
+            (consumer.op == Op::kCallMethod && consumer.name == Operation::kJoin) ||
             (consumer.op == Op::kCallLibrary && consumer.arguments.size() == 1 &&
              among(consumer.name,
-                   {"builtins.list", "builtins.tuple", "builtins.sum", "builtins.min",
-                    "builtins.max", "builtins.sorted", "builtins.set"})));
+                   {Operation::kList, Operation::kTuple, Operation::kSum, Operation::kMin,
+                    Operation::kMax, Operation::kSorted, Operation::kSet})));
   }
 
   // `x in [a, b]` and `map(f, [a, b])` need not build their list.
@@ -177,8 +178,9 @@ class FunctionEmitter {
         made.arguments.size() > kMaxTuplePositions) {
       return false;
     }
-    if (next.op == Op::kCallLibrary) return made.op == Op::kMakeList && next.name == "builtins.map";
-    if (next.op != Op::kCompare || !next.name.ends_with("in")) return false;
+    if (next.op == Op::kCallLibrary)
+      return made.op == Op::kMakeList && next.name == Operation::kMap;
+    if (next.op != Op::kCompare || !next.name.has(kSearches)) return false;
     const auto is_hashable = [&](Register r) {
       const Ref value = f_.slots[first_slot_ + r];
       return value != nullptr && value->is(kImmediates | Tag::kStr);

@@ -7,6 +7,7 @@
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
 #include "codegen/machine/builtins.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -88,14 +89,16 @@ bool reads_text(const Instruction& operation, const Refs& arguments) {
     case Op::kGetItem:
       return is_text(arguments[0]);
     case Op::kCompare:
-      return operation.name == "in" && is_text(arguments[1]);
+      return operation.name == Operation::kIn && is_text(arguments[1]);
     case Op::kBinary:
       return std::ranges::any_of(arguments, is_text);
     case Op::kCallMethod:
-      return is_text(arguments[0]) || among(operation.name, {"strftime", "isoformat"}) ||
+      return is_text(arguments[0]) ||
+             among(operation.name, {Operation::kStrftime, Operation::kIsoformat}) ||
              (arguments[0]->is(Tag::kBuilt) && !text_builtins_for(operation).empty());
     case Op::kCallLibrary:
-      return operation.name == "builtins.str" || operation.name.starts_with("unicodedata.") ||
+      return operation.name == Operation::kStr ||
+             operation.name.text().starts_with("unicodedata.") ||
              (std::ranges::any_of(arguments, is_text) && !text_builtins_for(operation).empty());
     default:
       return false;
@@ -127,18 +130,18 @@ std::pair<Wire, Wire> emit_extent(Flow& f, Ref text) {
 }
 
 Ref emit_text_test(Flow& f, const Instruction& operation, const Refs& arguments) {
-  const bool is_in = operation.op == Op::kCompare && operation.name == "in";
-  const bool is_affix =
-      operation.op == Op::kCallMethod && among(operation.name, {"startswith", "endswith"});
+  const bool is_in = operation.op == Op::kCompare && operation.name == Operation::kIn;
+  const bool is_affix = operation.op == Op::kCallMethod &&
+                        among(operation.name, {Operation::kStartsWith, Operation::kEndsWith});
   if (!(is_in || is_affix) || arguments.size() != 2 || !operation.keywords.empty() ||
       !arguments[0]->is(Tag::kStr) || !arguments[1]->is(Tag::kStr)) {
     return nullptr;
   }
   const auto [bytes, count] = emit_extent(f, arguments[is_in ? 1 : 0]);
   const OnlyReading reading(f);
-  const char* const helper = is_in                            ? "has_part"
-                             : operation.name == "startswith" ? "has_prefix"
-                                                              : "has_suffix";
+  const char* const helper = is_in                                      ? "has_part"
+                             : operation.name == Operation::kStartsWith ? "has_prefix"
+                                                                        : "has_suffix";
   return f.boolean(f.call(helper, {bytes, count, arguments[is_in ? 0 : 1]->payload}));
 }
 
@@ -146,7 +149,8 @@ Ref emit_only_piece(Flow& f, std::span<const Instruction> run, const Liveness& l
                     const Refs& arguments) {
   const Instruction& call = run[0];
   if (call.op != Op::kCallMethod || run.size() < 3 || !call.keywords.empty() ||
-      !among(call.name, {"split", "rsplit", "partition", "rpartition"}) ||
+      !among(call.name, {Operation::kSplit, Operation::kRsplit, Operation::kPartition,
+                         Operation::kRpartition}) ||
       !arguments[0]->is(Tag::kStr | Tag::kNone) || run[1].op != Op::kConstant ||
       run[1].constant.kind() != Kind::kInt || run[2].op != Op::kGetItem ||
       run[1].result == call.result || run[2].arguments != std::vector{call.result, run[1].result} ||
@@ -158,7 +162,7 @@ Ref emit_only_piece(Flow& f, std::span<const Instruction> run, const Liveness& l
   f.require(f.has_tag(arguments[0], Tag::kStr), Failure::kAttributeError);
   Refs all = arguments;
   all[0] = f.narrow(all[0], Tag::kStr);
-  Instruction piece = operation(Op::kCallMethod, "piece of " + call.name);
+  Instruction piece = operation(Op::kCallMethod, "piece of " + call.name.text());
   piece.index = static_cast<uint32_t>(index);
   return f.aggregate({}, Refs(index < 0 ? -index : index + 1, apply(f, piece, all, {Tag::kStr})));
 }

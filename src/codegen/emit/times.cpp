@@ -9,6 +9,7 @@
 #include "codegen/emit/periods.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/objects.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -43,7 +44,7 @@ Wire hours_of(Flow& f, Wire wall) {
   return note_period(f, divided(f, wall, kMicrosPerHour), wall, Period::kHour);
 }
 
-Ref moved(Flow& f, std::string_view name, Ref moment, Ref by) {
+Ref moved(Flow& f, const Name& name, Ref moment, Ref by) {
   if (is_in_memory(moment)) moment = opened(f, moment, BuiltForm::kZoned);
   const bool date = moment->is(Tag::kDate);
   const Ref amount = f.integer(date ? divided(f, by->payload, kMicrosPerDay) : by->payload);
@@ -61,52 +62,55 @@ Ref seconds_of(Flow& f, Wire micros) {
   return emit_binary(f, "/", f.integer(micros), f.literal(Value::integer(kMicrosPerSecond)));
 }
 
-Ref clock_field(Flow& f, std::string_view name, Wire micros) {
+Ref clock_field(Flow& f, const Name& name, Wire micros) {
   const auto part = [&](int64_t seconds, int64_t count) {
     return f.integer(wrapped(f, divided(f, micros, seconds * kMicrosPerSecond), count));
   };
-  if (name == "hour") return f.integer(wrapped(f, hours_of(f, micros), 24));
-  if (name == "minute") return part(60, 60);
-  if (name == "second") return part(1, 60);
-  return name == "microsecond" ? f.integer(wrapped(f, micros, kMicrosPerSecond)) : nullptr;
+  if (name == Operation::kHour) return f.integer(wrapped(f, hours_of(f, micros), 24));
+  if (name == Operation::kMinute) return part(60, 60);
+  if (name == Operation::kSecond) return part(1, 60);
+  return name == Operation::kMicrosecond ? f.integer(wrapped(f, micros, kMicrosPerSecond))
+                                         : nullptr;
 }
 
-Ref timedelta_field(Flow& f, std::string_view name, Wire micros) {
-  if (name == "days") return f.integer(divided(f, micros, kMicrosPerDay));
-  if (name == "microseconds") return f.integer(wrapped(f, micros, kMicrosPerSecond));
-  if (name != "seconds") return nullptr;
+Ref timedelta_field(Flow& f, const Name& name, Wire micros) {
+  if (name == Operation::kDays) return f.integer(divided(f, micros, kMicrosPerDay));
+  if (name == Operation::kMicroseconds) return f.integer(wrapped(f, micros, kMicrosPerSecond));
+  if (name != Operation::kSeconds) return nullptr;
   return f.integer(wrapped(f, divided(f, micros, kMicrosPerSecond), kSecondsPerDay));
 }
 
-Ref iso_field(std::string_view name, Ref tuple) {
+Ref iso_field(const Name& name, Ref tuple) {
   static constexpr std::array<std::string_view, 3> kNames = {"year", "week", "weekday"};
-  const auto* found = std::ranges::find(kNames, name);
+  const auto* found = std::ranges::find(kNames, name.text());
   return found == kNames.end() ? nullptr : tuple->items[found - kNames.begin()];
 }
 
-Ref day_method(Flow& f, std::string_view name, Ref moment) {
+Ref day_method(Flow& f, const Name& name, Ref moment) {
   const auto from_monday = [&](Wire day, int64_t first) {
     return f.integer(f.CreateAdd(weekday_of(f, day), f.word(first)));
   };
-  if (name == "weekday") return from_monday(day_of(f, moment), 0);
-  if (name == "isoweekday") return from_monday(day_of(f, moment), 1);
-  if (name == "toordinal") return f.integer(f.CreateSub(day_of(f, moment), f.word(kFirstDay - 1)));
-  if (name != "isocalendar") return nullptr;
+  if (name == Operation::kWeekday) return from_monday(day_of(f, moment), 0);
+  if (name == Operation::kIsoweekday) return from_monday(day_of(f, moment), 1);
+  if (name == Operation::kToordinal)
+    return f.integer(f.CreateSub(day_of(f, moment), f.word(kFirstDay - 1)));
+  if (name != Operation::kIsocalendar) return nullptr;
   const Wire day = day_of(f, moment);
   const IsoWeek iso = iso_week(f, day);
   return f.aggregate({Tag::kTuple, kIsoCalendarDate},
                      {f.integer(iso.year), f.integer(iso.week), from_monday(day, 1)});
 }
 
-Ref instant_method(Flow& f, std::string_view name, Ref moment) {
-  if (name == "date") return f.make({Tag::kDate}, day_of(f, moment));
-  if (name == "time") {
+Ref instant_method(Flow& f, const Name& name, Ref moment) {
+  if (name == Operation::kDate) return f.make({Tag::kDate}, day_of(f, moment));
+  if (name == Operation::kTime) {
     const Wire micros = wrapped(f, wall_of(moment), kMicrosPerDay);
     return spread_built(f, BuiltForm::kClock, {f.integer(micros), f.integer(fold_of(f, moment))});
   }
   if (moment->is(Tag::kDatetime)) return nullptr;
-  if (name == "timestamp") return seconds_of(f, utc_of(f, moment));
-  return name == "utcoffset" ? delta(f, f.CreateSub(wall_of(moment), utc_of(f, moment))) : nullptr;
+  if (name == Operation::kTimestamp) return seconds_of(f, utc_of(f, moment));
+  return name == Operation::kUtcoffset ? delta(f, f.CreateSub(wall_of(moment), utc_of(f, moment)))
+                                       : nullptr;
 }
 
 Ref converted(Flow& f, Ref moment, Ref zone) {
@@ -154,59 +158,63 @@ Ref zone_of(Flow& f, Ref moment) {
                                      : f.none();
 }
 
-Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right) {
-  const bool adds = name == "+" || name == "-";
+Ref emit_time_binary(Flow& f, const Name& name, Ref left, Ref right) {
+  const bool adds = name.has(kAdditive);
   if (left->is(Tag::kTimedelta) && right->is(Tag::kTimedelta)) {
-    if (!adds && !among(name, {"/", "//", "%"})) return nullptr;
+    if (!adds && !name.has(kDivides)) return nullptr;
     const Ref result = emit_binary(f, name, as_int(f, left), as_int(f, right));
-    return adds || name == "%" ? delta(f, result->payload) : result;
+    return adds || name == Operation::kModulo ? delta(f, result->payload) : result;
   }
-  if (name == "+" && left->is(Tag::kTimedelta)) std::swap(left, right);
+  if (name == Operation::kPlus && left->is(Tag::kTimedelta)) std::swap(left, right);
   if (adds && right->is(Tag::kTimedelta) && (is_moment(left) || is_in_memory(left)))
     return moved(f, name, left, right);
-  if (name == "-" && is_one_of(left, kTimes) && left->tags() == right->tags()) {
+  if (name == Operation::kMinus && is_one_of(left, kTimes) && left->tags() == right->tags()) {
     const Wire difference = f.CreateSub(left->payload, right->payload);
     return delta(f, f.CreateMul(difference, f.word(left->is(Tag::kDate) ? kMicrosPerDay : 1)));
   }
-  if (const Wire difference = name == "-" ? zoned_difference(f, left, right) : nullptr)
+  if (const Wire difference =
+          name == Operation::kMinus ? zoned_difference(f, left, right) : nullptr)
     return delta(f, difference);
-  if (name == "*" && left->is(Tag::kInt)) std::swap(left, right);
-  if (left->is(Tag::kTimedelta) && right->is(Tag::kInt) && (name == "*" || name == "//")) {
+  if (name == Operation::kTimes && left->is(Tag::kInt)) std::swap(left, right);
+  if (left->is(Tag::kTimedelta) && right->is(Tag::kInt) &&
+      (name == Operation::kTimes || name == Operation::kFloorDivide)) {
     // A product with a large literal may be wider than a word.
     return delta(f, f.expect(emit_binary(f, name, as_int(f, left), right), Tag::kInt)->payload);
   }
   return nullptr;
 }
 
-Ref emit_time_attribute(Flow& f, std::string_view name, Ref value) {
+Ref emit_time_attribute(Flow& f, const Name& name, Ref value) {
   if (value->is(Tag::kTimedelta)) return timedelta_field(f, name, value->payload);
   if (value->is_spread(Tag::kTuple) && value->spread->number == kIsoCalendarDate)
     return iso_field(name, value);
   if (has_form(value, BuiltForm::kClock)) return clock_field(f, name, wall_of(value));
   if (!is_moment(value)) return nullptr;
-  if (among(name, {"year", "month", "day"})) {
+  if (among(name, {Operation::kYear, Operation::kMonth, Operation::kDay})) {
     const CivilDate date = civil_date(f, day_of(f, value));
-    return f.integer(name == "year" ? date.year : name == "month" ? date.month : date.day);
+    return f.integer(name == Operation::kYear    ? date.year
+                     : name == Operation::kMonth ? date.month
+                                                 : date.day);
   }
   if (value->is(Tag::kDate)) return nullptr;
-  if (name == "fold") return f.integer(fold_of(f, value));
-  return name == "tzinfo" ? zone_of(f, value) : clock_field(f, name, wall_of(value));
+  if (name == Operation::kFold) return f.integer(fold_of(f, value));
+  return name == Operation::kTzinfo ? zone_of(f, value) : clock_field(f, name, wall_of(value));
 }
 
 Ref emit_time_method(Flow& f, const Instruction& call, const Refs& arguments) {
   const Ref self = arguments[0];
-  const std::string& name = call.name;
-  if (name == "replace") return emit_time_replace(f, call, arguments);
-  if (name == "astimezone" && arguments.size() == 2 &&
+  const Name& name = call.name;
+  if (name == Operation::kReplace) return emit_time_replace(f, call, arguments);
+  if (name == Operation::kAstimezone && arguments.size() == 2 &&
       (call.keywords.empty() || call.keywords[0] == "tz") &&
       !(self->invariant && arguments[1]->invariant)) {
     return converted(f, self, arguments[1]);
   }
   if (arguments.size() != 1) return nullptr;
   if (self->is(Tag::kTimedelta))
-    return name == "total_seconds" ? seconds_of(f, self->payload) : nullptr;
+    return name == Operation::kTotalSeconds ? seconds_of(f, self->payload) : nullptr;
   if (!is_moment(self)) return nullptr;
-  if (name == "isoformat" && is_zoned(self)) {
+  if (name == Operation::kIsoformat && is_zoned(self)) {
     const Ref offset = instant_method(f, "utcoffset", self);
     return apply(f, operation(Op::kCallLibrary, kZonedIsoFormat),
                  {f.make({Tag::kDatetime}, wall_of(self)), offset}, {Tag::kStr});

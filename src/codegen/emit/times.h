@@ -8,8 +8,8 @@
 namespace chunkwise::codegen {
 
 // times.cpp
-Ref emit_time_binary(Flow& f, std::string_view name, Ref left, Ref right);
-Ref emit_time_attribute(Flow& f, std::string_view name, Ref value);
+Ref emit_time_binary(Flow& f, const Name& name, Ref left, Ref right);
+Ref emit_time_attribute(Flow& f, const Name& name, Ref value);
 Ref emit_time_method(Flow& f, const Instruction& call, const Refs& arguments);
 // A moment that `pattern` formats the same: without its zone, and the start of its day or hour.
 Ref coarsened_for(Flow& f, Ref moment, Ref pattern);

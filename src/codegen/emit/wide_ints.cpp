@@ -5,6 +5,7 @@
 #include "base/optimisation.h"
 #include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -68,21 +69,21 @@ bool can_widen(Ref value) {
                                  : value->is(Tag::kBigInt) && value->invariant;
 }
 
-bool is_likely_wide(std::string_view name, Ref left, Ref right) {
+bool is_likely_wide(const Name& name, Ref left, Ref right) {
   if (!left->is(Tag::kInt) || !right->is(Tag::kInt)) return true;
   const auto is_large = [](Ref factor) {
     const auto literal = literal_of(factor);
     return literal && literal->getSignificantBits() > kWideFactorBits;
   };
-  if (name == "*") return is_large(left) || is_large(right);
-  if (name == "<<" && literal_int(right) >= 63) return true;
+  if (name == Operation::kTimes) return is_large(left) || is_large(right);
+  if (name == Operation::kShiftLeft && literal_int(right) >= 63) return true;
   // Such as 2**32, which then counts as a literal.
   return literal_int(left) && literal_int(right) >= 0 &&
-         (name == "<<" || (name == "**" && literal_int(left) == 2));
+         (name == Operation::kShiftLeft || (name == Operation::kPower && literal_int(left) == 2));
 }
 
-Ref shifted(Flow& f, std::string_view name, Wire wide, unsigned count) {
-  if (name == ">>") return narrowed(f, f.CreateAShr(wide, count));
+Ref shifted(Flow& f, const Name& name, Wire wide, unsigned count) {
+  if (name == Operation::kShiftRight) return narrowed(f, f.CreateAShr(wide, count));
   f.guard(fits(f, wide, kBits - count));
   return narrowed(f, f.CreateShl(wide, count));
 }
@@ -101,7 +102,7 @@ Ref remainder(Flow& f, Wire wide, Ref divisor) {
 
 }  // namespace
 
-Ref emit_wide_binary(Flow& f, std::string_view name, Ref left, Ref right) {
+Ref emit_wide_binary(Flow& f, const Name& name, Ref left, Ref right) {
   if (!can_widen(left) || !can_widen(right) || !is_likely_wide(name, left, right) ||
       !CW_OPTIMISE("wide_ints")) {
     return nullptr;
@@ -109,14 +110,16 @@ Ref emit_wide_binary(Flow& f, std::string_view name, Ref left, Ref right) {
   const std::optional<llvm::APInt> literal = literal_of(right);
   const bool is_count = literal && literal->ult(kBits - 8);
   const bool is_power = literal && literal->isPowerOf2();
-  if (is_count && (name == "<<" || name == ">>"))
+  if (is_count && (name == Operation::kShiftLeft || name == Operation::kShiftRight))
     return shifted(f, name, widened(f, left), literal->getZExtValue());
-  if (is_count && name == "**" && literal_int(left) == 2)
+  if (is_count && name == Operation::kPower && literal_int(left) == 2)
     return shifted(f, "<<", f.getIntN(kBits, 1), literal->getZExtValue());
-  if (is_power && name == "//") return shifted(f, ">>", widened(f, left), literal->logBase2());
-  if (is_power && name == "%") return masked(f, widened(f, left), *literal - 1);
-  if (literal && name == "&") return masked(f, widened(f, left), *literal);
-  if (name == "%" && right->is(Tag::kInt)) return remainder(f, widened(f, left), right);
+  if (is_power && name == Operation::kFloorDivide)
+    return shifted(f, ">>", widened(f, left), literal->logBase2());
+  if (is_power && name == Operation::kModulo) return masked(f, widened(f, left), *literal - 1);
+  if (literal && name == Operation::kBitAnd) return masked(f, widened(f, left), *literal);
+  if (name == Operation::kModulo && right->is(Tag::kInt))
+    return remainder(f, widened(f, left), right);
 
   static const std::map<std::string_view, std::pair<llvm::Instruction::BinaryOps, unsigned>>
       kOperators = {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -47,7 +48,7 @@ std::vector<Builtin> text_builtins_for(const Instruction& operation) {
 bool library_can_evaluate(const Instruction& operation) {
   switch (operation.op) {
     case Op::kCompare:
-      return !operation.name.starts_with("is");  // Copies have no identity.
+      return !operation.name.has(kIdentifies);  // Copies have no identity.
     case Op::kCallLibrary:
       return std::ranges::find(operation.keywords, kKeysKeyword) == operation.keywords.end();
     case Op::kCallMethod:

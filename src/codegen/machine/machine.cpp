@@ -55,7 +55,7 @@ bool only_reads(const Call& call) {
   }
   if (operation.op == Op::kGetItem) return call[0].tag != Tag::kDefaultDict;
   return operation.op != Op::kCallLibrary || has_flag(operation, kOnlyReads) ||
-         operation.name.starts_with("builtins.str.");
+         operation.name.text().starts_with("builtins.str.");
 }
 
 }  // namespace

@@ -16,6 +16,7 @@
 
 #include "base/optimisation.h"
 #include "codegen/rewrite/registers.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -165,7 +166,7 @@ class WindowMatcher {
       return first && is_in_loop(step) ? Trend::kFixed : Trend::kUnknown;
     }
     if (calls(*step, "total_seconds", 1)) return trend_of(of[0]);
-    if (step->op == Op::kCallLibrary && step->name == "datetime.timedelta") {
+    if (step->op == Op::kCallLibrary && step->name == Operation::kDatetimeTimedelta) {
       const auto is_given = [&](Register part) {
         return trend_of(part) == Trend::kFixed && is_constant(found_.steps[part]);
       };
@@ -174,12 +175,14 @@ class WindowMatcher {
     if (step->op != Op::kBinary && step->op != Op::kCompare) return Trend::kUnknown;
     const Trend left = trend_of(of[0]);
     const Trend right = trend_of(of[1]);
-    if (step->name == "+") return of_sum(left, right);
-    if (step->name == "-" || step->name == ">" || step->name == ">=")
+    if (step->name == Operation::kPlus) return of_sum(left, right);
+    if (step->name == Operation::kMinus || step->name == Operation::kGreater ||
+        step->name == Operation::kGreaterOrEqual)
       return of_sum(left, opposite(right));
-    if (step->name == "<" || step->name == "<=") return of_sum(opposite(left), right);
-    const bool scales =
-        step->name == "*" && is_constant(found_.steps[of[0]]) && is_constant(found_.steps[of[1]]);
+    if (step->name == Operation::kLess || step->name == Operation::kLessOrEqual)
+      return of_sum(opposite(left), right);
+    const bool scales = step->name == Operation::kTimes && is_constant(found_.steps[of[0]]) &&
+                        is_constant(found_.steps[of[1]]);
     return scales ? of_sum(left, right) : Trend::kUnknown;
   }
 
@@ -195,7 +198,7 @@ class WindowMatcher {
     const auto compare = std::ranges::find(rest, Op::kCompare, &Instruction::op);
     if (compare == rest.end() || !calls(rest[0], "builtins.len", 1) ||
         rest[0].arguments[0] != found_.deque || compare->arguments[0] != rest[0].result ||
-        !compare->name.starts_with('>') ||
+        !compare->name.text().starts_with('>') ||
         !std::all_of(rest.begin() + 1, compare,
                      [&](const Instruction& i) { return is_constant(i); })) {
       return false;

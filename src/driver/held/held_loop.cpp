@@ -11,6 +11,7 @@
 #include "driver/result/results.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -126,7 +127,7 @@ void HeldLoop::guard_container() {
     }
     if (!is_it) continue;
     const auto uses = uses_of(loop, inference, index);
-    const auto appends = [](const analysis::Use& use) { return use.calls("append"); };
+    const auto appends = [](const analysis::Use& use) { return use.calls({Operation::kAppend}); };
     if (!own.is_queue || queue_ || !uses || !std::ranges::all_of(*uses, appends)) {
       throw LeftToDriver{kUsesItsItems};
     }

@@ -298,7 +298,7 @@ void PassStage::hand_over(const Made& made) {
     py::list items;
     const bool is_long = made.collection->size() > Holding::threshold / kFewGroups;
     if (!is_long) fill(*made.collection, items);
-    return hand_over_group(variable, made.group, items, is_long ? made.collection : nullptr);
+    return hand_over_group(variable, made.group, items, {is_long ? made.collection : nullptr});
   }
   // It is there already, and can be filled at any time. Few entries may hold many items.
   const bool is_large = made.collection->table->table().bytes > Holding::threshold;
@@ -347,7 +347,7 @@ void PassStage::commit_next(Next& next) {
     const py::object& value = next.stage->variables_[variable];
     if (next.group.bound()) {
       auto held = context_.holding.variables.extract(variable);
-      hand_over_group(variable, next.group, value, held ? std::move(held.mapped()) : nullptr);
+      hand_over_group(variable, next.group, value, {held ? std::move(held.mapped()) : nullptr});
     } else {
       variables_[variable] = value;
     }

@@ -22,6 +22,7 @@
 #include "frontend/scoped.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -169,10 +170,10 @@ class HookedCall {
     name_ = model_name(function, receiver_);
     const bool takes_iterator =
         PyGen_Check(arguments[0]) || NativeType<Stage>::is(without_shell(arguments[0]));
-    if ((name_ == "builtins.next" && !takes_iterator) ||
-        (name_ == "itertools.islice" && takes_a_glimpse(arguments)) ||
-        (name_ == "builtins.zip" && !zips_with_own_count(arguments)) ||
-        (name_ == "builtins.next" && arguments.size() == 1 && ends_with_value(arguments[0]))) {
+    if ((name_ == Operation::kNext && !takes_iterator) ||
+        (name_ == Operation::kItertoolsIslice && takes_a_glimpse(arguments)) ||
+        (name_ == Operation::kZip && !zips_with_own_count(arguments)) ||
+        (name_ == Operation::kNext && arguments.size() == 1 && ends_with_value(arguments[0]))) {
       name_.clear();
     }
     std::tie(arguments_, keywords_) = unpack_call(arguments, names);
@@ -227,7 +228,7 @@ class HookedCall {
     const std::string result = held_as_.is_none() ? "a list" : held_as_.cast<std::string>();
     py::list arguments = arguments_.attr("copy")();
     arguments[0] = py::handle(without_shell(source.ptr()));
-    const py::object value = faithfully(name_ != "builtins.sorted", [&] {
+    const py::object value = faithfully(name_ != Operation::kSorted, [&] {
       return call_in_cluster(find(name_, receiver_ ? 1 : 0) != nullptr ? name_ : "", function_,
                              arguments, keywords_, result);
     });
@@ -253,14 +254,14 @@ class HookedCall {
     if (arguments_.size() != 1) return {};
     const py::object source = arguments_[0];
     if (use.ptr() == Py_Ellipsis && NativeType<Table>::is(source.ptr())) {
-      const bool copies = name_ == "builtins.list" && keywords_.empty();
+      const bool copies = name_ == Operation::kList && keywords_.empty();
       const bool same =
-          copies || (name_ == "builtins.sorted" && is_already_sorted(source, keywords_));
+          copies || (name_ == Operation::kSorted && is_already_sorted(source, keywords_));
       return same ? defer_copy(source) : py::object();
     }
     const bool cut_short = PyLong_CheckExact(use.ptr()) && use > py::int_(0);
     const Model* model =
-        cut_short && name_ == "builtins.sorted" ? find("<sorted head>", 1) : nullptr;
+        cut_short && name_ == Operation::kSorted ? find("<sorted head>", 1) : nullptr;
     if (model == nullptr) return {};
     name_ = "<sorted head>";
     arguments_.insert(0, use);
@@ -288,7 +289,7 @@ class HookedCall {
       const bool is_held = streams_entries(argument);
       if (is_held && stage.out_of_step) stage.check = check_of_source(argument, name_);
       // All but chain make their iterators at once, which then notice a change of size.
-      const bool starts = is_held && !is_held_list(argument) && name_ != "itertools.chain";
+      const bool starts = is_held && !is_held_list(argument) && name_ != Operation::kItertoolsChain;
       given.append(starts ? py::object(py::iter(argument)) : argument);
     }
     stage.generator = model.function(*given, **keywords_);

@@ -16,6 +16,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -477,7 +478,8 @@ bool LiveLoop::may_remove_keys() const {
   for (const Function& function : lowered.program.functions) {
     for_each_instruction(function.body, [&](const Instruction& step) {
       removes |= step.op == Op::kDeleteItem ||
-                 (step.op == Op::kCallMethod && among(step.name, {"pop", "popitem", "clear"}));
+                 (step.op == Op::kCallMethod &&
+                  among(step.name, {Operation::kPop, Operation::kPopItem, Operation::kClear}));
     });
   }
   return removes;

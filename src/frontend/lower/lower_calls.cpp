@@ -9,6 +9,7 @@
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/queues.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -225,7 +226,7 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
       throw Unsupported{"a generator for a function that an attribute may hold"};
     if (lazy) draining_methods_.insert(name);
     Arguments given = arguments;
-    const bool loops = name == "update" && (lazy || takes_tuples(call_node));
+    const bool loops = name == Operation::kUpdate && (lazy || takes_tuples(call_node));
     if (const auto live = loops ? settled_value(object) : std::nullopt) {
       const std::string type = library_name(py::type::handle_of(*live)).value_or("");
       if (!lazy && type == "collections.Counter") {
@@ -235,10 +236,11 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
       all.prepend(object);
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;
     }
-    if (lazy && name == "extend") return call_helper("extend", {object, given.positional.front()});
-    if (lazy && name == "update" && given.names.empty())
+    if (lazy && name == Operation::kExtend)
+      return call_helper("extend", {object, given.positional.front()});
+    if (lazy && name == Operation::kUpdate && given.names.empty())
       return update_from(object, given.positional.front());
-    if (lazy && name == "join") {
+    if (lazy && name == Operation::kJoin) {
       given.positional.front() = call_helper("to_list", {given.positional.front()});
     }
     return call_builtin_method(object, name, std::move(given));
@@ -259,15 +261,11 @@ Operand Lowerer::call_builtin_method(const Operand& receiver, const std::string&
 }
 
 Operand Lowerer::emit_call(Op op, const std::string& name, const Arguments& arguments) {
-  static const Names keyed = {
-      "builtins.sorted", "builtins.min",    "builtins.max",  "sort",
-      "heapq.nlargest",  "heapq.nsmallest", "bisect.bisect", "bisect.insort"};
   Instruction instruction{.op = op, .arguments = regs(arguments.positional), .name = name};
   instruction.keywords = arguments.names;
   for (size_t i = 0; i < arguments.names.size(); ++i) {
     const Operand& value = arguments.values[i];
-    const bool is_key =
-        arguments.names[i] == "key" && (keyed.contains(name) || name.starts_with("bisect."));
+    const bool is_key = arguments.names[i] == "key" && instruction.name.has(kRanks);
     instruction.arguments.push_back(is_key ? sort_key(value) : reg(value));
   }
   return Operand::in(out_->value(std::move(instruction)));

@@ -5,6 +5,7 @@
 #include "analysis/route/sides.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/remote/stand_in.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -21,9 +22,10 @@ class OwnEntry {
   }
 
   bool reads_item(const Instruction& use) const {
-    return use.op == Op::kGetItem || (use.op == Op::kCallMethod && use.keywords.empty() &&
-                                      ((use.name == "get" && use.arguments.size() <= 3) ||
-                                       (use.name == "__getitem__" && use.arguments.size() == 2)));
+    return use.op == Op::kGetItem ||
+           (use.op == Op::kCallMethod && use.keywords.empty() &&
+            ((use.name == Operation::kGet && use.arguments.size() <= 3) ||
+             (use.name == Operation::kGetItem && use.arguments.size() == 2)));
   }
 
   bool is_at_own_key(const Instruction& use) const {

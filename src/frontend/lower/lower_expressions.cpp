@@ -8,6 +8,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/text_of.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -262,14 +263,16 @@ Operand Lowerer::comparisons(const Node& node, const Operand& left, size_t first
 Operand Lowerer::compare(const std::string& relation, const Operand& left, const Operand& right) {
   if (relation.starts_with("is")) {
     if (const auto same = known_identity(left, right)) {
-      return Operand::constant(py::bool_(*same == (relation == "is")));
+      return Operand::constant(py::bool_(*same == (relation == Operation::kIs)));
     }
   }
   const auto is_function = [](const Operand& side) {
     return side.form == Form::kLive && PyFunction_Check(side.object.ptr());
   };
-  if ((relation == "==" || relation == "!=") && is_function(left) && is_function(right)) {
-    return Operand::constant(py::bool_(left.object.is(right.object) == (relation == "==")));
+  if ((relation == Operation::kEqual || relation == Operation::kNotEqual) && is_function(left) &&
+      is_function(right)) {
+    return Operand::constant(
+        py::bool_(left.object.is(right.object) == (relation == Operation::kEqual)));
   }
   if (relation.ends_with("in")) return membership(relation, left, right);
   return emit(Op::kCompare, {left, right}, relation);

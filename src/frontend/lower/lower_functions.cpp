@@ -5,6 +5,7 @@
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {

@@ -11,6 +11,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/purity.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -21,28 +22,6 @@ bool is_generator(const Operand& operand) {
 
 bool is_constant_text(const Operand& operand) {
   return operand.form == Form::kConstant && PyUnicode_CheckExact(operand.object.ptr());
-}
-
-// The instruction for a function of the operator module.
-std::optional<std::pair<Op, std::string>> operator_of(const std::string& name) {
-  static const std::map<std::string, std::pair<Op, std::string>> operators = {
-      {"add", {Op::kBinary, "+"}},       {"sub", {Op::kBinary, "-"}},
-      {"mul", {Op::kBinary, "*"}},       {"truediv", {Op::kBinary, "/"}},
-      {"floordiv", {Op::kBinary, "//"}}, {"mod", {Op::kBinary, "%"}},
-      {"or_", {Op::kBinary, "|"}},       {"and_", {Op::kBinary, "&"}},
-      {"xor", {Op::kBinary, "^"}},       {"lt", {Op::kCompare, "<"}},
-      {"le", {Op::kCompare, "<="}},      {"gt", {Op::kCompare, ">"}},
-      {"ge", {Op::kCompare, ">="}},      {"eq", {Op::kCompare, "=="}},
-      {"ne", {Op::kCompare, "!="}},      {"getitem", {Op::kGetItem, ""}},
-      {"pow", {Op::kBinary, "**"}},      {"lshift", {Op::kBinary, "<<"}},
-      {"rshift", {Op::kBinary, ">>"}},   {"iadd", {Op::kInPlace, "+"}},
-      {"ior", {Op::kInPlace, "|"}},      {"neg", {Op::kUnary, "-"}},
-      {"isub", {Op::kInPlace, "-"}},     {"imul", {Op::kInPlace, "*"}},
-      {"pos", {Op::kUnary, "+"}},        {"invert", {Op::kUnary, "~"}},
-      {"not_", {Op::kUnary, "not"}},     {"truth", {Op::kUnary, "bool"}}};
-  if (!name.starts_with("operator.")) return std::nullopt;
-  const auto found = operators.find(name.substr(name.find('.') + 1));
-  return found == operators.end() ? std::nullopt : std::optional(found->second);
 }
 
 std::optional<py::object> known_classes(const Operand& classes) {
@@ -80,16 +59,17 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (auto result = call_intrinsic(name, arguments)) return *result;
   if (auto result = call_model(name, callee, arguments)) return *result;
   if (name.starts_with('<')) throw Unsupported{"a call with the wrong arguments"};
-  if (name == "dataclasses.replace" && arguments.positional.size() == 1) {
+  if (name == Operation::kDataclassesReplace && arguments.positional.size() == 1) {
     return of_dataclass(std::exchange(arguments.positional, {}).front(),
                         [&](const Operand& object) { return replace_fields(object, arguments); });
   }
-  if (name == "dataclasses.asdict" && arguments.positional.size() == 1 && arguments.names.empty()) {
+  if (name == Operation::kDataclassesAsdict && arguments.positional.size() == 1 &&
+      arguments.names.empty()) {
     return of_dataclass(arguments.positional.front(),
                         [&](const Operand& object) { return fields_as_dict(object, true); });
   }
-  if (name == "builtins.print") return print(arguments);
-  if (name == "collections.defaultdict" && !arguments.positional.empty()) {
+  if (name == Operation::kPrint) return print(arguments);
+  if (name == Operation::kDefaultDict && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
   }
   return emit_call(Op::kCallLibrary, name, arguments);
@@ -176,11 +156,12 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   if (callee && is_unbound_method(callee)) return std::nullopt;
   const std::vector<Operand>& given = arguments.positional;
   const bool calls_ours =
-      name.starts_with("<sum") || (name == "builtins.sum" && !library_name(callee)) ||
-      name == "functools.reduce" || name == "itertools.groupby" || name.starts_with("bisect.") ||
+      name.starts_with("<sum") || (name == Operation::kSum && !library_name(callee)) ||
+      name == Operation::kFunctoolsReduce || name == Operation::kItertoolsGroupby ||
+      name.starts_with("bisect.") ||
       (take_functions.contains(name) && !given.empty() && definition(given.front()) != nullptr);
-  if (name == "itertools.groupby" && assumptions_.keeps_step) return std::nullopt;
-  if (name == "builtins.zip" && given.size() == 2 && arguments.names.empty() &&
+  if (name == Operation::kItertoolsGroupby && assumptions_.keeps_step) return std::nullopt;
+  if (name == Operation::kZip && given.size() == 2 && arguments.names.empty() &&
       is_generator(given[0]) != is_generator(given[1])) {
     if (call_site_ == nullptr || !is_surely_started(*call_site_)) {
       Operand& other = arguments.positional[is_generator(given[0]) ? 1 : 0];
@@ -198,7 +179,7 @@ std::optional<Operand> Lowerer::call_model(const std::string& name, const py::ob
   }
   const bool may_wait = model->lazy && (call_site_ == nullptr || !is_surely_started(*call_site_));
   if (may_wait && !check_early(*model, arguments)) return std::nullopt;
-  if (name == "functools.reduce" && may_be_caught()) {
+  if (name == Operation::kFunctoolsReduce && may_be_caught()) {
     stop_on("builtins.TypeError", [&] { require_iterable(given[1]); });
   }
   if (model->takes_function) arguments.prepend(Operand::live(callee));
@@ -213,37 +194,37 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
   const std::vector<Operand>& given = arguments.positional;
   if (!arguments.names.empty() || given.empty()) return std::nullopt;
   const Operand& first = given.front();
-  if (const auto operation = operator_of(name);
-      operation && given.size() == (operation->first == Op::kUnary ? 1 : 2)) {
-    if (operation->first == Op::kGetItem) return get_item(first, given[1]);
-    return emit(operation->first, given, operation->second);
+  if (const auto plain = operator_for(name, given.size())) {
+    return plain->op == Op::kGetItem ? get_item(first, given[1])
+                                     : emit(plain->op, given, plain->name);
   }
-  if (name == "operator.contains" && given.size() == 2) return membership("in", given[1], first);
-  if (name == "operator.abs" && given.size() == 1)
+  if (name == Operation::kOperatorContains && given.size() == 2)
+    return membership("in", given[1], first);
+  if (name == Operation::kOperatorAbs && given.size() == 1)
     return emit(Op::kCallLibrary, given, "builtins.abs");
-  if (name == "typing.cast" && given.size() == 2) return given[1];
-  if (name == "builtins.next" && given.size() == 1 && first.form == Form::kLive &&
+  if (name == Operation::kTypingCast && given.size() == 2) return given[1];
+  if (name == Operation::kNext && given.size() == 1 && first.form == Form::kLive &&
       Place::is_counter(first.object)) {
     const Place place = Place::counter(first.object);
     Operand number = read_place(place, "a count");
     write_place(place, "a count", emit(Op::kBinary, {number, Operand::constant(py::int_(1))}, "+"));
     return number;
   }
-  if (name == "builtins.isinstance" && given.size() == 2) {
+  if (name == Operation::kIsInstance && given.size() == 2) {
     const auto classes = known_classes(given[1]);
     if (classes && first.form == Form::kConstant) {
       return Operand::constant(py::bool_(py::isinstance(first.object, *classes)));
     }
     return emit(Op::kCallLibrary, {first, class_test(given[1])}, name);
   }
-  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kTuple) {
+  if (name == Operation::kLen && given.size() == 1 && first.form == Form::kTuple) {
     return Operand::constant(py::int_(first.items.size()));
   }
-  if (name == "builtins.len" && given.size() == 1 && first.form == Form::kContainer) {
+  if (name == Operation::kLen && given.size() == 1 && first.form == Form::kContainer) {
     return Operand::constant(py::int_(py::len(first.object)));
   }
-  if (name == "builtins.len" && given.size() == 1) return length(first);
-  if (among(name, {"operator.attrgetter", "operator.methodcaller"}) &&
+  if (name == Operation::kLen && given.size() == 1) return length(first);
+  if (among(name, {Operation::kOperatorAttrgetter, Operation::kOperatorMethodcaller}) &&
       std::ranges::all_of(given, is_constant_text)) {
     py::list names;
     for (const Operand& each : given) {
@@ -252,16 +233,16 @@ std::optional<Operand> Lowerer::call_intrinsic(const std::string& name,
     return Operand{
         .form = Form::kLive, .object = library_object(name.c_str())(*names), .is_fresh = true};
   }
-  if (name == "builtins.iter" && given.size() == 1) {
+  if (name == Operation::kIter && given.size() == 1) {
     if (is_generator(first)) return first;
     return Operand{.reg = emit(Op::kCallLibrary, given, name).reg, .is_iterator = true};
   }
-  if (name == "operator.index" && first.form == Form::kConstant &&
+  if (name == Operation::kOperatorIndex && first.form == Form::kConstant &&
       PyLong_CheckExact(first.object.ptr())) {
     return first;
   }
-  const bool getting = name == "builtins.getattr" && (given.size() == 2 || given.size() == 3);
-  if (!getting && !(name == "builtins.hasattr" && given.size() == 2)) return std::nullopt;
+  const bool getting = name == Operation::kGetattr && (given.size() == 2 || given.size() == 3);
+  if (!getting && !(name == Operation::kHasattr && given.size() == 2)) return std::nullopt;
   const auto field = settled_value(given[1]);
   if (!field && getting && first.form == Form::kRecord) return emit(Op::kFieldByName, {given[1]});
   if (!field || !PyUnicode_Check(field->ptr())) return std::nullopt;

@@ -9,6 +9,7 @@
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -480,7 +481,8 @@ void Lowerer::add_members(uint32_t index) {
     if (is_enum && (!is_special(name) || name.starts_with("__new"))) continue;
     const auto member = find_member(type, name);
     if (!member || !is_job_class(member->owner)) continue;
-    if (name == "keys" && is_behaviour(member->value) && py::hasattr(type, "__getitem__")) {
+    if (name == Operation::kKeys && is_behaviour(member->value) &&
+        py::hasattr(type, "__getitem__")) {
       program_.classes[index].methods[name] = stopping_function(name);  // dict() looks for it.
     } else if (!is_special(name)) {
       if (is_literal(member->value) && !name.starts_with("_field")) {

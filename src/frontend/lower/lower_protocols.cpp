@@ -2,6 +2,7 @@
 // conversions of named tuples and dataclasses.
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 
@@ -44,7 +45,7 @@ Operand Lowerer::membership(const std::string& relation, const Operand& item,
   return special_method(
       container, "__contains__", {item},
       [&](const Operand& result) {
-        return emit(Op::kUnary, {result}, relation == "in" ? "bool" : "not");
+        return emit(Op::kUnary, {result}, relation == Operation::kIn ? "bool" : "not");
       },
       [&](const Operand& plain) { return emit(Op::kCompare, {item, plain}, relation); });
 }

@@ -8,6 +8,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/shortlist.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 
@@ -36,7 +37,7 @@ bool has_say(py::handle type, const Class& outline, const Node* key) {
 // The whole list is sorted later, so the pass must see all of it: it is empty, and held once.
 std::optional<Operand> Lowerer::append_to_shortlist(const Node& call) {
   const Node& receiver = call.at("func").at("value");
-  if (call.at("func").word("attr") != "append" || receiver.kind != Syntax::kName ||
+  if (call.at("func").word("attr") != Operation::kAppend || receiver.kind != Syntax::kName ||
       rest_ != nullptr || here_->loop == nullptr || here_->more_may_follow ||
       Models::get().holds(call) || assumptions_.keeps_all_items ||
       current_run().banned.contains(kShortlists)) {

@@ -6,6 +6,7 @@
 
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -101,7 +102,8 @@ Operand Lowerer::keywords_in(const Node& node) {
 std::optional<Operand> Lowerer::known_view(const Operand& container, const Node& call) {
   const std::string& method = call.at("func").word("attr");
   if (container.form != Form::kContainer || !PyDict_CheckExact(container.object.ptr()) ||
-      call.role != "iter" || call.fields.size() != 1 || (method != "items" && method != "values")) {
+      call.role != "iter" || call.fields.size() != 1 ||
+      (method != Operation::kItems && method != Operation::kValues)) {
     return std::nullopt;
   }
   std::vector<Operand> items;
@@ -109,8 +111,9 @@ std::optional<Operand> Lowerer::known_view(const Operand& container, const Node&
     const std::string name =
         fmt::format("{}[{}]", container.names[0], py::repr(key).cast<std::string>());
     Operand item = read_object(borrowed(value), name);
-    items.push_back(method == "items" ? Operand::tuple({read_object(borrowed(key), "key"), item})
-                                      : item);
+    items.push_back(method == Operation::kItems
+                        ? Operand::tuple({read_object(borrowed(key), "key"), item})
+                        : item);
   }
   return Operand::tuple(std::move(items));
 }

@@ -6,6 +6,7 @@
 #include "analysis/survey.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -52,8 +53,8 @@ bool is_shallow(const Instruction& step) {
   constexpr std::array kOps = {Op::kMove,      Op::kGetAttribute, Op::kForEach, Op::kUnpack,
                                Op::kMakeTuple, Op::kMakeList,     Op::kIf};
   return std::ranges::count(kOps, step.op) > 0 ||
-         (step.op == Op::kCallMethod && step.name == "append") ||
-         (step.op == Op::kCallLibrary && step.name == "builtins.len");
+         (step.op == Op::kCallMethod && step.name == Operation::kAppend) ||
+         (step.op == Op::kCallLibrary && step.name == Operation::kLen);
 }
 
 // What a part of a function touches.

@@ -2,6 +2,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/top_counts.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -66,7 +67,7 @@ Leaders Lowerer::find_leaders(VariableIndex index) {
   caller.globals = caller.frame.attr("f_globals");
   caller.builtins = caller.frame.attr("f_builtins");
   const auto resolve = [&](const Node& callee) { return library_callee(caller, callee); };
-  if (resolve(call.at("func")) != "collections.Counter") return {};
+  if (resolve(call.at("func")) != Operation::kCounter) return {};
   if (const Node* const target = call.parent->child("targets")) {
     const std::set<Place> closed_over = Place::closed_over_in(caller.frame);
     const std::optional<Place> place = Place::in_frame(caller.frame, target->word("id"));

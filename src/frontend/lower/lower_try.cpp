@@ -2,6 +2,7 @@
 #include "cpython/objects.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -344,8 +345,8 @@ void ClassFlow::visit_operator(const Instruction& operation, Id result,
   }
   if (operation.op != Op::kInPlace) return;
   // A list takes the keys of a dict, and a dict takes any pairs.
-  if (operation.name == "+") iterated(result);
-  if (operation.name == "|") {
+  if (operation.name == Operation::kPlus) iterated(result);
+  if (operation.name == Operation::kBitOr) {
     const Id pairs = iterated(result);
     unite(pairs, iterated(pairs));
   }
@@ -367,7 +368,7 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
       attribute_reads_.emplace_back(arguments[0], result);
       lost_ = lost_ || instruction.name == "__dict__";
       // A dict's bound method, whose results are the dict's items.
-      if (instruction.name == "get") unite(items(result), items(arguments[0]));
+      if (instruction.name == Operation::kGet) unite(items(result), items(arguments[0]));
       return unite(result, attribute(instruction.name));
     case Op::kSetAttribute:
       return unite(arguments[1], attribute(instruction.name));
@@ -399,22 +400,26 @@ void ClassFlow::visit_access(const Instruction& instruction, Id result,
   }
 }
 
-void ClassFlow::visit_method(const std::string& name, Id result, const std::vector<Id>& arguments) {
+void ClassFlow::visit_method(const Name& name, Id result, const std::vector<Id>& arguments) {
   const Id receiver = arguments[0];
-  if (among(name, {"append", "appendleft", "add"}) && arguments.size() == 2) {
+  if (among(name, {Operation::kAppend, Operation::kAppendLeft, Operation::kAdd}) &&
+      arguments.size() == 2) {
     unite(items(receiver), arguments[1]);
     at(result).rest.none = true;
-  } else if (among(name, {"get", "setdefault", "pop", "popleft"})) {
+  } else if (among(name, {Operation::kGet, Operation::kSetDefault, Operation::kPop,
+                          Operation::kPopLeft})) {
     unite(result, items(receiver));
     if (arguments.size() > 1) unite(keys(receiver), arguments[1]);
     if (arguments.size() > 2) unite(result, arguments[2]);
-    if (arguments.size() == 2 && name != "pop") at(result).rest.none = true;
-  } else if (among(name, {"discard", "remove", "clear", "lower", "upper", "strip", "startswith",
-                          "endswith", "isoformat", "strftime", "date"}) &&
+    if (arguments.size() == 2 && name != Operation::kPop) at(result).rest.none = true;
+  } else if (among(name, {Operation::kDiscard, Operation::kRemove, Operation::kClear,
+                          Operation::kLower, Operation::kUpper, Operation::kStrip,
+                          Operation::kStartsWith, Operation::kEndsWith, Operation::kIsoformat,
+                          Operation::kStrftime, Operation::kDate}) &&
              arguments.size() <= 2) {
     add_scalar(result);
     at(result).rest.none = true;
-  } else if (name == "values") {
+  } else if (name == Operation::kValues) {
     at(result).rest.other = true;
     unite(items(result), items(receiver));
   } else {
@@ -426,27 +431,30 @@ void ClassFlow::visit_method(const std::string& name, Id result, const std::vect
 
 void ClassFlow::visit_library(const Instruction& call, Id result,
                               const std::vector<Id>& arguments) {
-  const std::string& name = call.name;
+  const Name& name = call.name;
   const bool has_keywords = !call.keywords.empty();
-  lost_ = lost_ || name.find("attr") != std::string::npos || name.starts_with("dataclasses.") ||
-          among(name, {"builtins.vars", "builtins.slice", "operator.methodcaller"});
-  if (among(name, {"builtins.len", "builtins.type", "builtins.isinstance", "builtins.str",
-                   "builtins.repr", "builtins.print"})) {
+  lost_ = lost_ || name.text().find("attr") != std::string::npos ||
+          name.text().starts_with("dataclasses.") ||
+          among(name, {Operation::kVars, Operation::kSlice, Operation::kOperatorMethodcaller});
+  if (among(name, {Operation::kLen, Operation::kType, Operation::kIsInstance, Operation::kStr,
+                   Operation::kRepr, Operation::kPrint})) {
     add_scalar(result);
-  } else if (name.starts_with("math.") ||
-             among(name, {"builtins.abs", "builtins.round", "builtins.int", "builtins.float",
-                          "builtins.bool"})) {
+  } else if (name.text().starts_with("math.") ||
+             among(name, {Operation::kAbs, Operation::kRound, Operation::kInt, Operation::kFloat,
+                          Operation::kBool})) {
     add_scalar(result);
-  } else if (name.starts_with("heapq.heap") && !arguments.empty()) {
+  } else if (among(name, {Operation::kHeapPush, Operation::kHeapPop, Operation::kHeapPushpop,
+                          Operation::kHeapReplace, Operation::kHeapify}) &&
+             !arguments.empty()) {
     unite(result, items(arguments[0]));
     if (arguments.size() > 1) unite(result, arguments[1]);
-  } else if (among(name, {"builtins.min", "builtins.max"}) && arguments.size() == 2 &&
+  } else if (among(name, {Operation::kMin, Operation::kMax}) && arguments.size() == 2 &&
              !has_keywords) {
     unite(result, arguments[0]);
     unite(result, arguments[1]);
-  } else if (among(name, {"builtins.set", "builtins.list"}) && arguments.empty()) {
+  } else if (among(name, {Operation::kSet, Operation::kList}) && arguments.empty()) {
     at(result).rest.other = at(result).ordered = true;
-  } else if (name == "collections.defaultdict" && arguments.size() == 1) {
+  } else if (name == Operation::kDefaultDict && arguments.size() == 1) {
     at(result).rest.other = true;
     unite(items(result), items(arguments[0]));
   } else {

@@ -91,7 +91,7 @@ class ClassFlow {
   void follow_slices();
   void propagate_marks();
   void visit(FunctionIndex function, const Instruction& instruction);
-  void visit_method(const std::string& name, Id result, const std::vector<Id>& arguments);
+  void visit_method(const Name& name, Id result, const std::vector<Id>& arguments);
   void visit_library(const Instruction& call, Id result, const std::vector<Id>& arguments);
   void lose_track(Id result, std::span<const Id> arguments);
 

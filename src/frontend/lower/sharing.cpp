@@ -6,6 +6,7 @@
 
 #include "frontend/classes.h"
 #include "frontend/scoped.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -27,15 +28,17 @@ bool is_flat_table(py::handle object) {
 bool only_looks_at(const Instruction& use, size_t position) {
   switch (use.op) {
     case Op::kCompare:
-      return !use.name.starts_with("is");
+      return !use.name.has(kIdentifies);
     case Op::kGetItem:
     case Op::kForEach:
     case Op::kIf:
       return true;
     case Op::kCallMethod:
-      return position == 0 && (use.name == "get" || use.name == "index");
+      return position == 0 && (use.name == Operation::kGet || use.name == Operation::kIndex);
     case Op::kCallLibrary:
-      return use.name == "builtins.len" || use.name.starts_with("bisect.bisect");
+      return use.name == Operation::kLen ||
+             among(use.name, {Operation::kBisectBisect, Operation::kBisectBisectLeft,
+                              Operation::kBisectBisectRight});
     default:
       return false;
   }
@@ -54,7 +57,7 @@ bool is_only_looked_at(const Program& program, const Source& is_source) {
       }
       // These reach attributes without naming them.
       const std::string& name = instruction.name;
-      only = only && name != "__dict__" && name != "builtins.vars" && name != "builtins.getattr";
+      only = only && name != "__dict__" && name != Operation::kVars && name != Operation::kGetattr;
     });
   }
   return only;

@@ -10,6 +10,7 @@
 #include "frontend/remote/sorting.h"
 #include "frontend/scoped.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
@@ -192,17 +193,18 @@ py::object method_in_cluster(py::handle stand_in, std::string_view name, const p
                              const py::dict& keywords) {
   if (!streams_entries(stand_in)) return {};
   const StandIn& self = *StandIn::of(stand_in);
-  if (name == "sort") {
+  if (name == Operation::kSort) {
     const auto options = arguments.empty() ? sort_options(keywords) : std::nullopt;
     return options && sort_in_place(stand_in, *options) ? py::object(py::none()) : py::object();
   }
   if (!keywords.empty() || arguments.size() > 1) return {};
-  if (name == "most_common") {
+  if (name == Operation::kMostCommon) {
     return most_common(stand_in, arguments.empty() ? py::none() : py::object(arguments[0]));
   }
   if (!arguments.empty()) return set_method(stand_in, name, arguments[0]);
-  if (name == "copy") return copy_into(self.original().attr("copy")(), stand_in, self.name());
-  const HeldEntries::Ptr entries = name == "total" ? HeldEntries::of(stand_in) : nullptr;
+  if (name == Operation::kCopy)
+    return copy_into(self.original().attr("copy")(), stand_in, self.name());
+  const HeldEntries::Ptr entries = name == Operation::kTotal ? HeldEntries::of(stand_in) : nullptr;
   if (!entries || !is_plain_type(entries->value_type())) return {};
   return Models::get().helper("add_up")(stand_in.attr("values")());
 }
@@ -216,7 +218,7 @@ py::object call_in_cluster(const std::string& name, py::handle function, const p
   if (receiver != nullptr && is_any_set(receiver) && is_stand_in(source) && keywords.empty()) {
     return set_method(receiver, function.attr("__name__").cast<std::string>(), source);
   }
-  if (name == "builtins.sorted") {
+  if (name == Operation::kSorted) {
     const auto options = sort_options(keywords);
     return options ? sort_anywhere(source, options->key, options->reverse, result) : py::object();
   }
@@ -226,9 +228,9 @@ py::object call_in_cluster(const std::string& name, py::handle function, const p
   PyObject* const original = whole->original().ptr();
   const bool copies =
       PyList_Check(original)
-          ? name == "builtins.list"
-          : name == "builtins.set" || (PyDict_Check(original) &&
-                                       (name == "builtins.dict" || name == "collections.Counter"));
+          ? name == Operation::kList
+          : name == Operation::kSet || (PyDict_Check(original) &&
+                                        (name == Operation::kDict || name == Operation::kCounter));
   return copies ? copy_into(function(), source, result) : py::object();
 }
 
@@ -250,7 +252,7 @@ py::object argument_for_model(const std::string& name, size_t index, py::handle 
   const bool is_keyed = whole != nullptr && !PyList_Check(whole->original().ptr());
   const size_t iterable = reads_second_argument(name.substr(name.rfind('.') + 1)) ? 1 : 0;
   const bool loops = !name.empty() && !(is_keyed && copiers.contains(name)) &&
-                     (name == "itertools.chain" || index == iterable);
+                     (name == Operation::kItertoolsChain || index == iterable);
   const StandIn* owner = stand_in_behind(stand_in);
   if (loops && owner != nullptr && owner->has_groups() &&
       (whole != nullptr || NativeType<StandInView>::of(stand_in.ptr()).part == EntryPart::kKeys)) {

@@ -6,6 +6,7 @@
 #include "frontend/remote/operators.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/sequence_uses.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -270,19 +271,21 @@ class CollectionFlow::Tracer {
     if (attribute.role != "func") {
       const bool is_keyword = call.type == "keyword" && call.parent->kind == Syntax::kCall;
       const std::string callee(is_keyword ? last_name(call.parent->at("func")) : "");
-      const bool is_key = (callee == "sort" || unit_.modelled_->contains(callee)) &&
+      const bool is_key = (callee == Operation::kSort || unit_.modelled_->contains(callee)) &&
                           !unit_.functions_.contains(callee) && call.word("arg") == "key";
-      return is_key && (name == "get" || name == "__getitem__") && (marks & kNests) == 0 &&
-             (uses.searched = true);
+      return is_key && (name == Operation::kGet || name == Operation::kGetItem) &&
+             (marks & kNests) == 0 && (uses.searched = true);
     }
     static const Names by_key = {"get", "setdefault", "add", "discard"};
     (by_key.contains(name) ? uses.searched : uses.whole) = true;
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
-    if (name == "get" || name == "setdefault" || name == "pop" || name == "__getitem__") {
+    if (name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop ||
+        name == Operation::kGetItem) {
       reach_element(call, marks);
     }
-    if (name == "items" || name == "values") follow_groups(call, name == "items", marks);
+    if (name == Operation::kItems || name == Operation::kValues)
+      follow_groups(call, name == Operation::kItems, marks);
     return true;
   }
 
@@ -310,7 +313,7 @@ class CollectionFlow::Tracer {
     const std::string_view name = last_name(call.at("func"));
     const bool compares = (name == "min" || name == "max") && call.list("args").size() > 1;
     if (has_star(call.list("args")) || compares) return false;
-    if (name == "len" || name == "bool") {
+    if (name == "len" || name == Operation::kTruth) {
       hooks.try_emplace(&call.at("func"), FlowHook::kCallee);
     } else if (unit_.modelled_->contains(name) || set_operator_of(name) || goes_by_position(name)) {
       takers.insert(&call);

@@ -7,6 +7,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
@@ -125,8 +126,8 @@ py::object in_any_order_if_sortable(py::handle stand_in) {
 }
 
 bool takes_ranks(const std::string& name) {
-  return name == "statistics.median" || name == "statistics.median_low" ||
-         name == "statistics.median_high" || name == "statistics.quantiles";
+  return name == Operation::kStatisticsMedian || name == Operation::kStatisticsMedianLow ||
+         name == Operation::kStatisticsMedianHigh || name == Operation::kStatisticsQuantiles;
 }
 
 py::object statistic_by_rank(py::handle function, py::handle data, const py::dict& keywords) {

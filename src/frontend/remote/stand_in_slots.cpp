@@ -7,6 +7,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/stand_in.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -120,34 +121,35 @@ PyObject* iterate(PyObject* self) {
 // Null unless the stand-in can serve this call of a dict's method.
 py::object call_on_dict(PyObject* self, std::string_view name, Stack arguments) {
   StandIn& stand_in = state(self);
-  if (name == "keys" || name == "values" || name == "items") {
-    const EntryPart part = name == "keys"     ? EntryPart::kKeys
-                           : name == "values" ? EntryPart::kValues
-                                              : EntryPart::kItems;
+  if (name == Operation::kKeys || name == Operation::kValues || name == Operation::kItems) {
+    const EntryPart part = name == Operation::kKeys     ? EntryPart::kKeys
+                           : name == Operation::kValues ? EntryPart::kValues
+                                                        : EntryPart::kItems;
     return arguments.empty() ? NativeType<StandInView>::make({borrowed(self), part}) : py::object();
   }
-  const bool looks_up = name == "get" || name == "setdefault" || name == "pop";
+  const bool looks_up =
+      name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop;
   if (!looks_up || arguments.empty() || arguments.size() > 2) return {};
   const auto value = stand_in.find(arguments[0]);
-  if (!value || (name == "pop" && !*value && arguments.size() == 1)) return {};
-  if (*value && name == "pop") stand_in.erase(arguments[0]);
+  if (!value || (name == Operation::kPop && !*value && arguments.size() == 1)) return {};
+  if (*value && name == Operation::kPop) stand_in.erase(arguments[0]);
   if (*value) return *value;
   py::object otherwise = arguments.size() == 2 ? borrowed(arguments[1]) : py::none();
-  if (name == "setdefault") stand_in.put(arguments[0], otherwise);
+  if (name == Operation::kSetDefault) stand_in.put(arguments[0], otherwise);
   return otherwise;
 }
 
 py::object call_on_set(PyObject* self, std::string_view name, Stack arguments) {
-  if ((name != "add" && name != "discard") || arguments.size() != 1) return {};
+  if ((name != Operation::kAdd && name != Operation::kDiscard) || arguments.size() != 1) return {};
   const auto member = state(self).find(arguments[0]);
   if (!member) return {};
-  if (!*member && name == "add") state(self).put(arguments[0], Py_True);
-  if (*member && name == "discard") state(self).erase(arguments[0]);
+  if (!*member && name == Operation::kAdd) state(self).put(arguments[0], Py_True);
+  if (*member && name == Operation::kDiscard) state(self).erase(arguments[0]);
   return py::none();
 }
 
 py::object call_on_list(PyObject* self, std::string_view name, Stack arguments) {
-  if (name != "append" || arguments.size() != 1) return {};
+  if (name != Operation::kAppend || arguments.size() != 1) return {};
   state(self).append(arguments[0]);
   return py::none();
 }
@@ -160,7 +162,7 @@ constexpr std::array kMethods = {
 py::object call_method(PyObject* self, std::string_view name, Stack arguments, PyObject* names) {
   PyObject* const original = state(self).original().ptr();
   if (names == nullptr && !state(self).is_filled()) {
-    if (name == "__getitem__" && arguments.size() == 1)
+    if (name == Operation::kGetItem && arguments.size() == 1)
       return checked(get_item(self, arguments[0]));
     const auto call = PyDict_Check(original)   ? call_on_dict
                       : PyList_Check(original) ? call_on_list
@@ -170,7 +172,8 @@ py::object call_method(PyObject* self, std::string_view name, Stack arguments, P
   const auto [positional, keywords] = unpack_call(arguments, names);
   if (py::object result = method_in_cluster(self, name, positional, keywords)) return result;
   const std::string why = fmt::format("{}()", name);
-  const bool looks_up = name == "get" || name == "setdefault" || name == "pop";
+  const bool looks_up =
+      name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop;
   const py::object method = (looks_up ? whole(self, why) : state(self).fill(why)).attr(name.data());
   return method(*positional, **keywords);
 }

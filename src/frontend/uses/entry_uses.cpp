@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -72,7 +73,7 @@ class Measures {
   }
 
   bool of_value(const Node& value) const {
-    return is_tested(value) || function_given(value) == "builtins.len";
+    return is_tested(value) || function_given(value) == Operation::kLen;
   }
 
   template <class Test>
@@ -98,8 +99,8 @@ class Measures {
   bool of_values(const Node& values) const {
     const Nodes arguments = values.parent->list("args");
     return of_target(target_for(values)) ||
-           (function_given(values) == "builtins.map" && arguments.size() == 2 &&
-            resolve_(*arguments[0]) == "builtins.len");
+           (function_given(values) == Operation::kMap && arguments.size() == 2 &&
+            resolve_(*arguments[0]) == Operation::kLen);
   }
 
   bool of_sort_key(const Node& function) const {

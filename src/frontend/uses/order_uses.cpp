@@ -7,6 +7,7 @@
 #include "frontend/source/source.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/operators.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -88,15 +89,15 @@ class OrderUses {
       return false;
     }
     const Node& callee = left.at("func");
-    return callee.kind == Syntax::kAttribute ? callee.word("attr") == "keys"
-                                             : resolve_(callee) == "builtins.set";
+    return callee.kind == Syntax::kAttribute ? callee.word("attr") == Operation::kKeys
+                                             : resolve_(callee) == Operation::kSet;
   }
 
   bool hidden_by_function(const Node& call, OrderHolder holder) const {
     static const Names selecting = {"builtins.sorted", "builtins.min",    "builtins.max",
                                     "heapq.nlargest",  "heapq.nsmallest", "heapq.heappop"};
     const std::string function = resolve_(call.at("func"));
-    if (function == "builtins.len" || function == "builtins.bool")
+    if (function == Operation::kLen || function == Operation::kBool)
       return is_plainly_measured(holder);
     const size_t arguments = function.starts_with("heapq.n") ? 2 : 1;
     return selecting.contains(function) && holder != OrderHolder::kUnknown &&
@@ -106,19 +107,20 @@ class OrderUses {
   bool hidden_by_method(const Node& method, OrderHolder inner) {
     const std::string& name = method.word("attr");
     const Node& call = *method.parent;
-    if (name == "keys") return true;
-    if (name == "get")
+    if (name == Operation::kKeys) return true;
+    if (name == Operation::kGet)
       return hidden(call, call.list("args").size() == 1 ? inner : OrderHolder::kUnknown);
     // Keys differ, so sorting the items never compares the values.
     const Node* source = &call;
-    if (name == "items" && call.role == "args" && call.parent->list("args").size() == 1 &&
-        resolve_(call.parent->at("func")) == "builtins.sorted" && at_most_reversed(*call.parent)) {
+    if (name == Operation::kItems && call.role == "args" && call.parent->list("args").size() == 1 &&
+        resolve_(call.parent->at("func")) == Operation::kSorted && at_most_reversed(*call.parent)) {
       source = call.parent;
     }
-    if ((name != "values" && name != "items") || source->role != "iter") return false;
+    if ((name != Operation::kValues && name != Operation::kItems) || source->role != "iter")
+      return false;
     const Node& loop = source->parent->scope ? source->parent->at("body") : *source->parent;
     const Node* target = loop.child("target");
-    if (name == "items")
+    if (name == Operation::kItems)
       target = target->list("elts").size() == 2 ? target->list("elts")[1] : nullptr;
     return target != nullptr && target->kind == Syntax::kName && hidden_in_local(*target, inner);
   }

@@ -2,6 +2,7 @@
 
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -18,7 +19,7 @@ bool empties_a_queue(const Node& loop) {
     return false;
   }
   const Node& method = first.at("value").at("func");
-  return method.kind == Syntax::kAttribute && method.word("attr") == "popleft" &&
+  return method.kind == Syntax::kAttribute && method.word("attr") == Operation::kPopLeft &&
          method.at("value").is_name(queue) && function.kind == Syntax::kFunctionDef &&
          owner_of(queue, function) == &function && count_bindings(loop, queue) == 0 &&
          !function.scope->written_inside.contains(queue);

@@ -4,6 +4,7 @@
 
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -111,7 +112,7 @@ class SequenceUses {
     const std::vector<const Node*> bindings = bindings_of(name, callee);
     if (bindings.empty() && name == "iter" && !is_iterator_)
       return SequenceUses(modelled_, true).harmless(call);
-    if (bindings.empty()) return (name == "len" && !is_iterator_) || name == "bool";
+    if (bindings.empty()) return (name == "len" && !is_iterator_) || name == Operation::kTruth;
     const Node& function = *bindings.front();
     if (bindings.size() > 1 || function.kind != Syntax::kFunctionDef ||
         !function.list("decorator_list").empty()) {

@@ -4,6 +4,7 @@
 
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -93,11 +94,12 @@ std::optional<Shortlist> selected(const Node& use, const Resolver& resolve) {
   }
   const std::string function = resolve(call.at("func"));
   const size_t arguments = call.list("args").size();
-  if (function == "builtins.sorted" && arguments == 1) {
+  if (function == Operation::kSorted && arguments == 1) {
     shortlist.limit = end_of_slice(call);
-  } else if ((function == "heapq.nlargest" || function == "heapq.nsmallest") && arguments == 2) {
+  } else if ((function == Operation::kHeapqNlargest || function == Operation::kHeapqNsmallest) &&
+             arguments == 2) {
     shortlist.limit = call.child("args");
-    shortlist.greatest = function == "heapq.nlargest";
+    shortlist.greatest = function == Operation::kHeapqNlargest;
     shortlist.sorts_all = false;
   }
   return shortlist.limit != nullptr ? std::optional(shortlist) : std::nullopt;
@@ -108,7 +110,7 @@ bool is_measured(const Node& use, const Resolver& resolve) {
   for (const Node* node = &use; node->kind != Syntax::kFunctionDef; node = node->parent) {
     if (node->is_loop() || node->scope) return false;
   }
-  return use.role == "args" && resolve(use.parent->at("func")) == "builtins.len";
+  return use.role == "args" && resolve(use.parent->at("func")) == Operation::kLen;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
 #include "frontend/uses/shortlist.h"
+#include "program/operations.h"
 
 namespace chunkwise {
 namespace {
@@ -40,11 +41,12 @@ const Node& without_minus(const Node& node) {
 std::optional<Ranking> ranking_of(const Node& function, const std::string& name,
                                   const Resolver& resolve) {
   if (function.kind == Syntax::kAttribute && !name.empty()) {
-    const bool gets = function.word("attr") == "get" && function.at("value").is_name(name);
+    const bool gets =
+        function.word("attr") == Operation::kGet && function.at("value").is_name(name);
     return gets ? std::optional(Ranking{.dict = &function.at("value")}) : std::nullopt;
   }
   if (function.kind == Syntax::kCall && name.empty()) {
-    const bool gets = resolve(function.at("func")) == "operator.itemgetter" &&
+    const bool gets = resolve(function.at("func")) == Operation::kOperatorItemgetter &&
                       function.list("args").size() == 1 && is_number(function.at("args"), 1);
     return gets ? std::optional(Ranking{}) : std::nullopt;
   }
@@ -132,7 +134,7 @@ class Finder {
       return false;
     }
     const std::string function = resolve_(call.at("func"));
-    bool greatest = function == "heapq.nlargest" || function == "builtins.max";
+    bool greatest = function == Operation::kHeapqNlargest || function == Operation::kMax;
     std::optional<Ranking> ranking;
     for (const Node* keyword : call.list("keywords")) {
       const Node& value = keyword->at("value");
@@ -148,13 +150,13 @@ class Finder {
     found_.keeps_ties |= ranking->reads_keys;
     in_ranking_ = ranking->dict;
     if (call.list("args").size() == 2) {
-      return (function == "heapq.nlargest" || function == "heapq.nsmallest") &&
+      return (function == Operation::kHeapqNlargest || function == Operation::kHeapqNsmallest) &&
              add_limit(call.child("args"));
     }
     if (call.list("args").size() != 1) return false;
-    if (function == "builtins.sorted") return add_limit(end_of_slice(call));
+    if (function == Operation::kSorted) return add_limit(end_of_slice(call));
     found_.limits.push_back(nullptr);
-    return function == "builtins.max" || function == "builtins.min";
+    return function == Operation::kMax || function == Operation::kMin;
   }
 
   const Node& statement_;

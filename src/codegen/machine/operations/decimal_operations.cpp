@@ -4,6 +4,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/wide_decimal.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -35,11 +36,14 @@ Cell arithmetic(const Call& call) {
   const WideResult left = WideDecimal::of(call[0]);
   const WideResult right = WideDecimal::of(call[1]);
   if (!left || !right || !context.is_quiet) return kDeclined;
-  if (adds) return cell_or_declined(call, add(*left, name == "-" ? -*right : *right, context));
-  if (name == "*") return cell_or_declined(call, multiply(*left, *right, context));
-  if (name == "/") return cell_or_declined(call, divide(*left, *right, context));
-  if (name != "//" && name != "%") return kDeclined;
-  return cell_or_declined(call, divide_whole(*left, *right, name == "%", context.precision));
+  if (adds)
+    return cell_or_declined(call,
+                            add(*left, name == Operation::kMinus ? -*right : *right, context));
+  if (name == Operation::kTimes) return cell_or_declined(call, multiply(*left, *right, context));
+  if (name == Operation::kDivide) return cell_or_declined(call, divide(*left, *right, context));
+  if (name != Operation::kFloorDivide && name != Operation::kModulo) return kDeclined;
+  return cell_or_declined(
+      call, divide_whole(*left, *right, name == Operation::kModulo, context.precision));
 }
 
 WideResult first_decimal(const Call& call) {
@@ -66,7 +70,8 @@ Cell with_sign(const Call& call) {
   if (!number) return kDeclined;
   const DecimalContext& context = call.machine.decimal_context();
   if (!context.is_quiet || (number->size == 0 && context.rounding == kRoundFloor)) return kDeclined;
-  number->negative = call.operation.name == "-" && !number->negative && number->size != 0;
+  number->negative =
+      call.operation.name == Operation::kMinus && !number->negative && number->size != 0;
   return cell_or_declined(call, rounded(*number, context));
 }
 

@@ -10,6 +10,7 @@
 #include <charconv>
 
 #include "codegen/machine/builtins.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -39,8 +40,8 @@ Cell digest(const Call& call) {
   const Sequence& hasher = sequence_of(call[0]);
   const std::string bytes = digest_of(kHashers.at(hasher.number), atom_of(hasher.items[0]).text);
   Heap& heap = call.machine.heap();
-  return call.operation.name == "digest" ? heap.text(Tag::kBytes, bytes)
-                                         : heap.str(absl::BytesToHexString(bytes));
+  return call.operation.name == Operation::kDigest ? heap.text(Tag::kBytes, bytes)
+                                                   : heap.str(absl::BytesToHexString(bytes));
 }
 
 Cell cyclic_check(const Call& call) {

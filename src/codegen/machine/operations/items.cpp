@@ -7,6 +7,7 @@
 #include "codegen/machine/order.h"
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -109,16 +110,16 @@ Cell field_of_record(const Call& call) {
 }
 
 Cell get_attribute(const Call& call) {
-  const std::string& name = call.operation.name;
+  const Name& name = call.operation.name;
   if (call[0].tag == Tag::kRecord) return field_of_record(call);
-  if (call[0].tag == Tag::kDeque && name == "maxlen") {
+  if (call[0].tag == Tag::kDeque && name == Operation::kMaxlen) {
     const int64_t most = object_of(call[0]).number;
     return most < 0 ? Cell::none() : Cell::integer(most);
   }
   if (!is(call[0], Tag::kObject | kFixedFields)) return kDeclined;
   const Class& type = call.machine.class_of(call[0]);
   if (is(call[0], kFixedFields)) {
-    const int64_t position = std::ranges::find(type.fields, name) - type.fields.begin();
+    const int64_t position = std::ranges::find(type.fields, name.text()) - type.fields.begin();
     if (position < sequence_of(call[0]).size) return sequence_of(call[0]).items[position];
   } else if (const Cell* value = find_exact(table_of(call[0]), call.machine.heap().str(name))) {
     return *value;
@@ -150,7 +151,7 @@ Cell compare(const Call& call) {
   }
   if (name.ends_with("in")) {
     if (is(call[1], Tag::kBytes | Tag::kRange)) return kDeclined;
-    return Cell::boolean(contains(machine, call[1], call[0]) == (name == "in"));
+    return Cell::boolean(contains(machine, call[1], call[0]) == (name == Operation::kIn));
   }
   if (name == "==" || name == "!=")
     return Cell::boolean(equal(machine, call[0], call[1]) == (name == "=="));
@@ -215,7 +216,7 @@ Cell reversed(const Call& call) {
 
 Cell any_or_all(const Call& call) {
   if (!call.takes(1)) return kDeclined;
-  const bool decisive = call.operation.name == "builtins.any";
+  const bool decisive = call.operation.name == Operation::kAny;
   const Cell iterator = iterate(call.machine, call[0]);
   for (Cell item; (item = next_item(call.machine, iterator)).bound();) {
     if (truth(call.machine, item) == decisive) return Cell::boolean(decisive);

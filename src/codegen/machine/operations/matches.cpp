@@ -3,6 +3,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
 #include "codegen/machine/text/bytes.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {

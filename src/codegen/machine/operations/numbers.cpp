@@ -9,6 +9,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/order.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -29,33 +30,36 @@ Cell integer_power(int64_t base, int64_t exponent) {
   return Cell::integer(power);
 }
 
-Cell integer_arithmetic(std::string_view name, int64_t a, int64_t b) {
+Cell integer_arithmetic(const Name& name, int64_t a, int64_t b) {
   int64_t result = 0;
-  if (name == "+") return integer_unless(__builtin_add_overflow(a, b, &result), result);
-  if (name == "-") return integer_unless(__builtin_sub_overflow(a, b, &result), result);
-  if (name == "*") return integer_unless(__builtin_mul_overflow(a, b, &result), result);
-  if (name == "**") return integer_power(a, b);
-  if (name == "//" && b > 0) return Cell::integer(floor_divide(a, b));
-  if (name == "%" && b > 0) return Cell::integer(floor_modulo(a, b));
+  if (name == Operation::kPlus)
+    return integer_unless(__builtin_add_overflow(a, b, &result), result);
+  if (name == Operation::kMinus)
+    return integer_unless(__builtin_sub_overflow(a, b, &result), result);
+  if (name == Operation::kTimes)
+    return integer_unless(__builtin_mul_overflow(a, b, &result), result);
+  if (name == Operation::kPower) return integer_power(a, b);
+  if (name == Operation::kFloorDivide && b > 0) return Cell::integer(floor_divide(a, b));
+  if (name == Operation::kModulo && b > 0) return Cell::integer(floor_modulo(a, b));
   const auto exact = [](int64_t x) { return x >= -kExactInFloat && x <= kExactInFloat; };
-  if (name == "/" && b != 0 && exact(a) && exact(b)) {
+  if (name == Operation::kDivide && b != 0 && exact(a) && exact(b)) {
     return Cell::real(static_cast<double>(a) / static_cast<double>(b));
   }
   return kDeclined;
 }
 
-Cell float_arithmetic(std::string_view name, double a, double b) {
-  if (name == "+") return Cell::real(a + b);
-  if (name == "-") return Cell::real(a - b);
-  if (name == "*") return Cell::real(a * b);
-  if (name == "**" && std::isfinite(std::pow(a, b))) return Cell::real(std::pow(a, b));
+Cell float_arithmetic(const Name& name, double a, double b) {
+  if (name == Operation::kPlus) return Cell::real(a + b);
+  if (name == Operation::kMinus) return Cell::real(a - b);
+  if (name == Operation::kTimes) return Cell::real(a * b);
+  if (name == Operation::kPower && std::isfinite(std::pow(a, b))) return Cell::real(std::pow(a, b));
   if (b == 0) return kDeclined;
-  if (name == "/") return Cell::real(a / b);
-  if (name == "//") return Cell::real(float_floor_divide(a, b));
-  return name == "%" ? Cell::real(float_modulo(a, b)) : kDeclined;
+  if (name == Operation::kDivide) return Cell::real(a / b);
+  if (name == Operation::kFloorDivide) return Cell::real(float_floor_divide(a, b));
+  return name == Operation::kModulo ? Cell::real(float_modulo(a, b)) : kDeclined;
 }
 
-Cell arithmetic(std::string_view name, Cell left, Cell right) {
+Cell arithmetic(const Name& name, Cell left, Cell right) {
   if (!is(left, kNumbers) || !is(right, kNumbers)) return kDeclined;
   if (is(left, kIntegers) && is(right, kIntegers)) {
     return integer_arithmetic(name, left.word, right.word);
@@ -79,9 +83,9 @@ Cell unary(const Call& call) {
   const std::string& name = call.operation.name;
   if (name == "not" || name == "bool") {
     if (is(call[0], Tag::kDecimal | Tag::kBuilt | Tag::kRange)) return kDeclined;
-    return Cell::boolean(truth(call.machine, call[0]) == (name == "bool"));
+    return Cell::boolean(truth(call.machine, call[0]) == (name == Operation::kTruth));
   }
-  if (name != "-") return kDeclined;
+  if (name != Operation::kMinus) return kDeclined;
   if (call[0].tag == Tag::kFloat) return Cell::real(-call[0].as_float());
   return arithmetic("-", Cell::integer(0), call[0]);
 }
@@ -167,7 +171,7 @@ Cell bit_length(const Call& call) {
   if (!call.takes(1) || call[0].tag != Tag::kInt) return kDeclined;
   const auto word = static_cast<uint64_t>(call[0].word);
   const uint64_t size = call[0].word < 0 ? -word : word;
-  const bool count = call.operation.name == "bit_count";
+  const bool count = call.operation.name == Operation::kBitCount;
   return Cell::integer(count ? std::popcount(size) : static_cast<int64_t>(std::bit_width(size)));
 }
 

@@ -7,6 +7,7 @@
 #include "codegen/machine/operations/numbers.h"
 #include "codegen/machine/operations/sort_words.h"
 #include "codegen/machine/order.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -100,7 +101,7 @@ Cell best_few(const Call& call) {
   const Cell list =
       call.machine.heap().sequence(Tag::kList, items_of(call.machine, call[1], SetOrder::kIgnored));
   Sequence& sequence = sequence_of(list);
-  sort_in_place(call, sequence.cells(), call.operation.name == "heapq.nlargest");
+  sort_in_place(call, sequence.cells(), call.operation.name == Operation::kHeapqNlargest);
   sequence.size = std::clamp<int64_t>(call[0].word, 0, sequence.size);
   return list;
 }
@@ -114,7 +115,7 @@ Cell min_or_max(const Call& call) {
   if (items.empty()) return otherwise.bound() ? otherwise : Cell::failed(Failure::kValueError);
   const std::span<const Cell> keys = keys_for(call, items);
   const auto precedes = call.size() == 1 && is(call[0], kSets) ? surely_less : less;
-  const bool greatest = call.operation.name == "builtins.max";
+  const bool greatest = call.operation.name == Operation::kMax;
   size_t best = 0;
   for (size_t i = 1; i < keys.size(); ++i) {
     if (precedes(call.machine, keys[greatest ? best : i], keys[greatest ? i : best])) best = i;

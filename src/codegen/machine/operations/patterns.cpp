@@ -104,7 +104,7 @@ Cell match_in_python(const Call& call) {
   std::vector<Value> arguments;
   for (const Cell argument : call.arguments)
     arguments.push_back(machine.to_value(argument));
-  const std::string name = (is_method(call) ? "re.Pattern." : "") + call.operation.name;
+  const std::string name = (is_method(call) ? "re.Pattern." : "") + call.operation.name.text();
   const Cell found = machine.to_cell(Value::of_text(Kind::kBuilt, name, std::move(arguments)));
   const Cell truth = machine.evaluate({machine, kTruth, {&found, 1}});
   if (truth.tag == Tag::kFailed) return truth;

@@ -4,6 +4,7 @@
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/order.h"
+#include "program/operations.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -41,7 +42,7 @@ void extend_with(Machine& machine, Cell target, Cell source) {
 
 Cell make_list_or_tuple(const Call& call) {
   if (!call.takes(0, 1)) return kDeclined;
-  const Tag tag = call.operation.name == "builtins.list" ? Tag::kList : Tag::kTuple;
+  const Tag tag = call.operation.name == Operation::kList ? Tag::kList : Tag::kTuple;
   if (call.size() == 0) return call.machine.heap().sequence(tag);
   return call.machine.heap().sequence(tag, items_of(call.machine, call[0]));
 }
@@ -107,7 +108,7 @@ Cell pop_left(const Call& call) {
 }
 
 Cell index_or_remove(const Call& call) {
-  const bool removes = call.operation.name == "remove";
+  const bool removes = call.operation.name == Operation::kRemove;
   if (!call.takes(2) || !is(call[0], removes ? kGrowable : kIndexables)) return kDeclined;
   Sequence& sequence = sequence_of(call[0]);
   for (int64_t i = 0; i < sequence.size; ++i) {

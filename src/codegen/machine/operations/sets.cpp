@@ -6,6 +6,7 @@
 #include "codegen/machine/iterate.h"
 #include "codegen/machine/set_layout.h"
 #include "codegen/machine/table.h"
+#include "program/operations.h"
 #include "program/set_order.h"
 
 namespace chunkwise::codegen {
@@ -107,7 +108,7 @@ void take_out(Machine& machine, Cell set, Cell other, bool adds_the_rest) {
 }
 
 char symbol_of(std::string_view name) {
-  if (name == "union" || name == "update") return '|';
+  if (name == Operation::kUnion || name == Operation::kUpdate) return '|';
   if (name.starts_with("intersection")) return '&';
   if (name.starts_with("difference")) return '-';
   return name.starts_with("symmetric") ? '^' : name[0];
@@ -121,8 +122,7 @@ void require_whole(Cell iterable) {
 Cell combine(const Call& call) {
   const bool method = call.operation.op == Op::kCallMethod;
   if (!call.takes(2) || !is(call[0], kSets) || !(method || is(call[1], kSets))) return kDeclined;
-  const bool in_place =
-      call.operation.op == Op::kInPlace || call.operation.name.ends_with("update");
+  const bool in_place = call.operation.op == Op::kInPlace || call.operation.name.has(kStoresAll);
   if (in_place && call[0].tag != Tag::kSet) return kDeclined;
   Machine& machine = call.machine;
   const char symbol = symbol_of(call.operation.name);
@@ -155,8 +155,8 @@ Cell relate(const Call& call) {
   if (!call.takes(2) || !is(call[0], kSets)) return kDeclined;
   require_whole(call[1]);
   const Cell other = as_set(call.machine, call[1]);
-  const bool superset = call.operation.name == "issuperset";
-  const bool disjoint = call.operation.name == "isdisjoint";
+  const bool superset = call.operation.name == Operation::kIssuperset;
+  const bool disjoint = call.operation.name == Operation::kIsdisjoint;
   const bool swaps = disjoint ? table_of(other).size < table_of(call[0]).size : superset;
   const Cell part = swaps ? other : call[0];
   const Cell whole = swaps ? call[0] : other;
@@ -187,8 +187,8 @@ Cell add_member(const Call& call) {
 Cell remove_member(const Call& call) {
   if (!call.takes(2) || call[0].tag != Tag::kSet) return kDeclined;
   const bool removed = erase(call.machine, table_of(call[0]), call[1]).has_value();
-  return removed || call.operation.name == "discard" ? Cell::none()
-                                                     : Cell::failed(Failure::kKeyError);
+  return removed || call.operation.name == Operation::kDiscard ? Cell::none()
+                                                               : Cell::failed(Failure::kKeyError);
 }
 
 Cell copy(const Call& call) {

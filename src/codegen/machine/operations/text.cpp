@@ -330,7 +330,7 @@ Cell translate(const Call& call) {
 
 // ljust, rjust and zfill.
 Cell pad(const Call& call) {
-  const char how = call.operation.name[0];
+  const char how = call.operation.name.text()[0];
   if (!call.takes(2, how == 'z' ? 2 : 3) || !is_str(call[0]) || call[1].tag != Tag::kInt ||
       call[1].word > kMostRepeatedBytes ||
       (call.size() == 3 && (!is_str(call[2]) || atom_of(call[2]).size != 1))) {

@@ -45,7 +45,7 @@ Cell iso_calendar(const Call& call) {
 Cell iso_calendar_field(const Call& call) {
   static constexpr std::array<std::string_view, 3> kNames = {"year", "week", "weekday"};
   if (call[0].tag != Tag::kTuple || object_of(call[0]).number != kIsoCalendarDate) return kDeclined;
-  const auto* name = std::ranges::find(kNames, call.operation.name);
+  const auto* name = std::ranges::find(kNames, call.operation.name.text());
   return name == kNames.end() ? kDeclined : sequence_of(call[0]).items[name - kNames.begin()];
 }
 
