@@ -17,6 +17,7 @@ PRELUDE = """\
 import bisect, math, operator
 from collections import Counter, defaultdict, namedtuple
 from dataclasses import dataclass
+from heapq import heappush, heapreplace
 OPS = {"<": operator.lt, ">=": operator.ge, "==": operator.eq, "!=": lambda a, b: a != b}
 Pair = namedtuple("Pair", "a b")
 @dataclass
@@ -219,6 +220,8 @@ class Writer:
             f"out.append({self.pick(['n', 'tuple(xs)', 'list(flags)', 'dict(d)', 'box.b'])})",
             "for name, rule in rules.items():\n    if all(holds(part, t) for part in rule):\n"
             "        hits[name] += 1",
+            f"n = {self.number()}\nentry = (n, t.seq)\nif len(top) < 3:\n    heappush(top, entry)\n"
+            "elif n > top[0][0]:\n    heapreplace(top, entry)",
             self.pick(["break", "continue"]) if in_loop else "pass",
         ]
         if self.chance(0.02):
@@ -253,9 +256,9 @@ class Writer:
             *(f"{name} = {value!r}" for name, value in self.parameters().items()),
             "nodes, arrays = [as_nodes(x) for x in trees], [arrays_of(x) for x in trees]",
             "total, out, counts, hits = 0, [], Counter(), dict.fromkeys(rules, 0)",
-            "members, sums = set(edges), defaultdict(int, a=-0.0)",
+            "members, sums, top = set(edges), defaultdict(int, a=-0.0), []",
             "for t in txns:\n" + indent(body),
-            "return total, out, counts, hits, sums, weights, coef",
+            "return total, out, counts, hits, sums, weights, coef, top",
         ]
         prelude = PRELUDE.replace("TEST", "test") + f"NUMBERS = {NUMBERS}\n"
         prelude += f"def test(v, s):\n    return {self.pick(TESTS)}\n"

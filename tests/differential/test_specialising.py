@@ -1,5 +1,7 @@
 """Loops over fixed structure, and over the containers that each record makes."""
 
+import textwrap
+
 import pytest
 import random_structures
 import tables
@@ -124,3 +126,39 @@ def test_random_structures():
     outcomes = outcomes_of(random_structures, 100)
     # A fallback passes trivially, so most of them must really have been split.
     assert outcomes.count("parallel") >= 60
+
+
+TOP_SCORES = {
+    "push or replace": """
+        if len(top) < 5:
+            heappush(top, (score, t.seq))
+        elif score > top[0][0]:
+            heapreplace(top, (score, t.seq))""",
+    "an entry made beforehand": """
+        entry = (score, t.seq)
+        if score > -50:
+            if len(top) < 5:
+                heappush(top, entry)
+            else:
+                heappushpop(top, entry)""",
+    "the best so far": """
+        if best is None or score > best[0]:
+            best = (score, t.seq)""",
+}
+
+
+@pytest.mark.parametrize("score", ["sum(predict(x, t) for x in trees)", "predict(trees[0], t)"])
+@pytest.mark.parametrize("name", TOP_SCORES)
+def test_the_best_scores_of_trees_are_folded(name, score):
+    source = textwrap.dedent(TREES).partition("def job")[0] + textwrap.dedent(
+        f"""
+        from heapq import heappush, heappushpop, heapreplace
+        def job(txns, trees):
+            top, best = [], None
+            for t in txns:
+                score = {score}{TOP_SCORES[name].replace(chr(10), chr(10) + " " * 8)}
+            return sorted(top), best"""
+    )
+    run = check(source, TABLE, trees=[tree(5, 1), tree(3, 2)])
+    assert body_of(run).count("decide") == 1 and "carried" not in body_of(run)
+    assert [each["rounds"] for each in run.passes] == [1]

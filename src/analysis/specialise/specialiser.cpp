@@ -141,6 +141,10 @@ void Specialiser::run_statement(const Instruction& statement) {
 void Specialiser::run_if(const Instruction& statement) {
   Fact test = read(statement.arguments[0]);
   if (local_of(test) != nullptr) test = apply(Op::kUnary, "bool", {test});
+  if (!folder_.truth(test)) {
+    if (test->is(Form::kChoice) || test->is(Form::kSum)) test = unknown(reg(test), test->kinds);
+    walk_numbers_read_in(statement);
+  }
   branch(
       test, [&] { run_block(statement.blocks[0]); }, [&] { run_block(statement.blocks[1]); },
       &live_after(statement));

@@ -184,6 +184,7 @@ class Specialiser {
   Fact at_each_leaf(const Instruction& instruction, std::span<const Fact> arguments);
   Fact add_tree(Fact left, Fact right);
   Register walk(Fact value);
+  void walk_numbers_read_in(const Instruction& statement);
   Register walk_forest(Fact start, const Facts& choices);
   void branch_through(const Tree& tree, Tree::Node node,
                       const std::function<void(size_t)>& at_leaf);

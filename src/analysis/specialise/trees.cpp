@@ -55,6 +55,24 @@ bool has_number_leaves(Fact value) {
          });
 }
 
+// The value itself, or an item of its tuples. Null if there is none.
+Fact waiting_number(Fact value) {
+  if (value->is(Known::Form::kSum) || has_number_leaves(value)) return value;
+  if (!value->is(Known::Form::kTuple) || value->reg != kNoRegister) return nullptr;
+  const auto item = std::ranges::find_if(value->items, waiting_number);
+  return item == value->items.end() ? nullptr : waiting_number(*item);
+}
+
+Fact replaced(Folder& folder, Fact whole, Fact old, Fact fresh) {
+  if (whole == old) return fresh;
+  if (whole == nullptr || !whole->is(Known::Form::kTuple)) return whole;
+  Known tuple = *whole;
+  for (Fact& item : tuple.items) {
+    item = replaced(folder, item, old, fresh);
+  }
+  return tuple.items == whole->items ? whole : folder.keep(std::move(tuple));
+}
+
 std::pair<bool, uint32_t> order_of(Fact feature) {
   return {!feature->column, feature->column.value_or(feature->reg)};
 }
@@ -268,8 +286,20 @@ Register Specialiser::walk(Fact value) {
                    [&](size_t leaf) { out_.move(walked, reg(value->items[leaf])); });
     std::erase(state_->unwalked, value->tree);
   }
-  std::ranges::replace(state_->registers, value, unknown(walked, value->kinds));
+  const Fact known = unknown(walked, value->kinds);
+  for (Fact& each : state_->registers) {
+    each = replaced(folder_, each, value, known);
+  }
   return walked;
+}
+
+// Each path would walk it anyway, and the analysis would take two walks for different values.
+void Specialiser::walk_numbers_read_in(const Instruction& statement) {
+  for (const Register source : read_in(statement) & liveness().before(statement)) {
+    while (const Fact value = waiting_number(read(source))) {
+      walk(value);
+    }
+  }
 }
 
 void Specialiser::walk_rest(std::span<const Tree* const> spared) {
