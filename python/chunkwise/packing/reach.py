@@ -17,6 +17,7 @@ from dataclasses import dataclass
 
 from .agreed import LIBRARY, WHOLE
 from .computed import marks_of_computed
+from .sources import nodes_in
 from .values import SUPPORT, Global, is_standard
 
 _WATCHED = ValueError, TypeError, AttributeError, ZeroDivisionError
@@ -213,7 +214,7 @@ def _places(parts: list[_Summary], modules: Mapping[str, str], named: set[str]) 
 
 @functools.lru_cache(maxsize=4096)
 def _summary(tree: ast.AST) -> _Summary:
-    nodes = list(ast.walk(tree))
+    nodes = nodes_in(tree)
     parents = {child: node for node in nodes for child in ast.iter_child_nodes(node)}
     defined = {n.name for n in nodes if isinstance(n, ast.FunctionDef | ast.ClassDef)}
     variables = {n.arg for n in nodes if isinstance(n, ast.arg)}

@@ -114,6 +114,8 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
         lambda: hash(ipaddress.ip_network("0.0.0.0/0")) != 0,
     ),
 }
+_USERS = {name for users, _ in _LATER_CHANGES.values() for name in users.split()}
+_USERS.update(name for _, users, _ in _QUESTIONS for name in users.split())
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 
@@ -133,18 +135,18 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     reached = words | {place.name for place in packer.standard}
     reached |= {"idna"} if "idna" in text.lower() else set()  # A codec is named in a string.
 
-    def is_reached(name: str) -> bool:
-        """A method in a value that is sent shows only in the text."""
-        return name in reached or f".{name}" in text or bool(re.search(rf"\b{name}\b", others))
-
+    # A method in a value that is sent shows only in the text.
+    reached |= {name for name in _USERS if f".{name}" in text}
+    reached |= {name for name in _USERS if name in others and re.search(rf"\b{name}\b", others)}
+    if reached.isdisjoint(_USERS):
+        return
     for change, (users, has_it) in _LATER_CHANGES.items():
-        if any(is_reached(user) for user in users.split()):
-            if has_it():
-                packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
+        if not reached.isdisjoint(users.split()) and has_it():
+            packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
         # A Source's imports have not run here, but they are in its text.
         is_imported = module.partition(".")[0] in text or (packer.sent and module in sys.modules)
-        if is_imported and (names := sorted(filter(is_reached, users.split()))):
+        if is_imported and (names := sorted(reached.intersection(users.split()))):
             call = f"refuse_release_if({_differs(module, question)}, '{module}.{names[0]}')"
             packer.units.add_statement(packer.home, f"{SUPPORT}.{call}")
 

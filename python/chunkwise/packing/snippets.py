@@ -11,7 +11,7 @@ import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from .sources import Definition, FunctionNode, code_objects, first_line
+from .sources import Definition, FunctionNode, code_objects, first_line, nodes_in
 
 CLASSES_FILENAME = "<classes>"
 READS_ANNOTATIONS = frozenset(
@@ -56,32 +56,36 @@ def defaults_of(node: FunctionNode) -> Iterator[tuple[int | str, ast.expr]]:
             yield argument.arg, default
 
 
-def _annotations(node: ast.AST) -> Iterator[ast.expr]:
-    if isinstance(node, ast.ClassDef):
-        yield from (s.annotation for s in node.body if isinstance(s, ast.AnnAssign))
-    annotation = getattr(node, "annotation" if isinstance(node, ast.arg) else "returns", None)
-    if annotation is not None:
-        yield annotation
+def _annotations(nodes: Iterable[ast.AST]) -> Iterator[ast.expr]:
+    for node in nodes:
+        if isinstance(node, ast.ClassDef):
+            yield from (s.annotation for s in node.body if isinstance(s, ast.AnnAssign))
+        annotation = getattr(node, "annotation" if isinstance(node, ast.arg) else "returns", None)
+        if annotation is not None:
+            yield annotation
 
 
 def _quote_annotations(root: FunctionNode) -> Iterator[Edit]:
     """An annotation is no reason to send a class, and may name one that is not defined yet."""
-    inner_are_read = _READS_OWN_ANNOTATIONS.search(ast.unparse(root))
-    for node in [root, *ast.walk(root.args)] if inner_are_read else ast.walk(root):
-        for annotation in _annotations(node):
-            names = {part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)}
-            text = ast.unparse(annotation)
-            if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
-                yield annotation, repr(text)
+    annotations = list(_annotations(nodes_in(root)))
+    if annotations and _READS_OWN_ANNOTATIONS.search(ast.unparse(root)):
+        annotations = list(_annotations([root, *ast.walk(root.args)]))
+    for annotation in annotations:
+        names = {part.id for part in ast.walk(annotation) if isinstance(part, ast.Name)}
+        text = ast.unparse(annotation)
+        if not names <= vars(builtins).keys() and not _MEANINGFUL_ANNOTATION.match(text):
+            yield annotation, repr(text)
 
 
 def _hints(root: FunctionNode) -> Iterator[Hint]:
+    if not any(_annotations(nodes_in(root))):
+        return
     nodes = (
         [node for part in root.body for node in ast.walk(part)]
         if isinstance(root, ast.FunctionDef)
         else []
     )
-    bound = {each.arg: 0 for each in ast.walk(root) if isinstance(each, ast.arg)}  # After a line.
+    bound = {each.arg: 0 for each in nodes_in(root) if isinstance(each, ast.arg)}  # After a line.
     for node in nodes:
         if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store):
             name, line = node.id, node.lineno - 1
@@ -96,7 +100,7 @@ def _hints(root: FunctionNode) -> Iterator[Hint]:
     later = {
         n for f in nodes if isinstance(f, ast.FunctionDef) for s in f.body for n in ast.walk(s)
     }
-    for annotation in (each for node in nodes for each in _annotations(node)):
+    for annotation in _annotations(nodes):
         for part in (each for each in ast.walk(annotation) if isinstance(each, ast.Name)):
             if part.id not in bound:
                 yield Hint(part.id, part.lineno, False)
@@ -135,7 +139,7 @@ def _optimise(root: FunctionNode) -> Iterator[Edit]:
 
 def _hoist_nonlocals(node: ast.AST, outer: frozenset[str]) -> Iterator[Edit]:
     """Variables of the enclosing function become globals, along with the definition."""
-    for child in ast.walk(node):
+    for child in nodes_in(node) if outer else ():
         if isinstance(child, ast.Nonlocal) and outer.intersection(child.names):
             groups = {
                 "global": [name for name in child.names if name in outer],
@@ -176,20 +180,24 @@ def _attribute_path(node: ast.expr) -> tuple[str, ...]:
 
 
 def _imports(tree: ast.AST) -> Iterator[tuple[str, str | None, str]]:
-    for node in ast.walk(tree):
+    for node in nodes_in(tree):
         if isinstance(node, ast.Import):
             yield from ((a.name, None, a.asname or "") for a in node.names)
         elif isinstance(node, ast.ImportFrom) and node.module and node.level == 0:
             yield from ((node.module, a.name, a.asname or a.name) for a in node.names)
 
 
+@functools.lru_cache(maxsize=4096)
+def _relative_imports(root: FunctionNode) -> list[ast.ImportFrom]:
+    return [node for node in nodes_in(root) if isinstance(node, ast.ImportFrom) and node.level > 0]
+
+
 def absolute_imports(root: FunctionNode, package: str | None) -> Iterator[Edit]:
     """A module in the cluster does not know its package."""
-    for node in ast.walk(root):
-        if isinstance(node, ast.ImportFrom) and node.level > 0:
-            with contextlib.suppress(ImportError):  # The job raises it too.
-                name = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
-                yield node, ast.unparse(ast.ImportFrom(name, node.names, 0))
+    for node in _relative_imports(root):
+        with contextlib.suppress(ImportError):  # The job raises it too.
+            name = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
+            yield node, ast.unparse(ast.ImportFrom(name, node.names, 0))
 
 
 def _global_names(filename: str, tree: ast.Module) -> tuple[tuple[str, ...], frozenset[str]]:
@@ -216,10 +224,9 @@ def _paths(tree: ast.AST) -> Iterator[tuple[str, ...]]:
 
 
 def words_in(tree: ast.AST) -> Iterator[str]:
-    for node in ast.walk(tree):
-        for field in "id", "attr", "name", "value", "arg":
-            if isinstance(text := getattr(node, field, None), str):
-                yield from re.findall(r"\w+", text)
+    fields = "id", "attr", "name", "value", "arg"
+    held = (getattr(node, field, None) for node in nodes_in(tree) for field in fields)
+    yield from re.findall(r"\w+", " ".join([text for text in held if isinstance(text, str)]))
 
 
 def _snippet(filename: str, lines: dict[int, bytes], *roots: FunctionNode) -> Snippet:

@@ -34,12 +34,14 @@ def code_objects(code: CodeType) -> Iterator[CodeType]:
             yield from code_objects(constant)
 
 
+@functools.lru_cache(maxsize=1024)
+def nodes_in(tree: ast.AST) -> tuple[ast.AST, ...]:
+    """`ast.walk`, which takes longer than parsing, once for each tree. No tree is ever changed."""
+    return tuple(ast.walk(tree))
+
+
 def _functions_in(tree: ast.AST) -> list[FunctionNode]:
-    return [
-        n
-        for n in ast.walk(tree)
-        if isinstance(n, (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda))
-    ]
+    return [n for n in nodes_in(tree) if isinstance(n, FunctionNode)]
 
 
 class File:
@@ -50,6 +52,7 @@ class File:
         self.lines = text.split("\n")
         self.tree = ast.parse(text, name)
         self.functions = _functions_in(self.tree)
+        self.classes = [n for n in nodes_in(self.tree) if isinstance(n, ast.ClassDef)]
 
         self._fingerprints: dict[tuple[int, bool], set[Any]] = {}
 
@@ -72,14 +75,9 @@ class Definition:
     @property
     def owner(self) -> ast.ClassDef | None:
         """The innermost class that it is written in."""
-        return _owner_of(self.file, self.node)
-
-
-@functools.lru_cache(maxsize=4096)  # A cached_property has a lock, which a fork may leave held.
-def _owner_of(file: File, node: FunctionNode) -> ast.ClassDef | None:
-    classes = [n for n in ast.walk(file.tree) if isinstance(n, ast.ClassDef)]
-    around = [n for n in classes if n.lineno <= node.lineno <= (n.end_lineno or 0)]
-    return next((n for n in reversed(around) if node in ast.walk(n)), None)
+        line = self.node.lineno
+        around = [n for n in self.file.classes if n.lineno <= line <= (n.end_lineno or 0)]
+        return next((n for n in reversed(around) if self.node in nodes_in(n)), None)
 
 
 def _fingerprint(value: Any, exactly: bool, anywhere: bool = False) -> Any:

@@ -13,6 +13,7 @@ from typing import Any
 
 from ..errors import Refused
 from .packer import Packer
+from .sources import nodes_in
 from .values import is_analysts, is_standard
 
 _CODES = set(
@@ -36,7 +37,7 @@ _FOLLOW_ENCODING = {"locale", "LOCALE", "L", "TextIOWrapper", "fsencode", "fsdec
 
 def _nodes(packer: Packer) -> Iterator[ast.AST]:
     for snippet, _, _ in packer.sent:
-        yield from ast.walk(snippet.tree)
+        yield from nodes_in(snippet.tree)
 
 
 def _has_local_format(packer: Packer) -> bool:

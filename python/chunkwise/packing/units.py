@@ -28,9 +28,10 @@ class _Unit:
         return self.lines.keys().isdisjoint(wanted)
 
     def to_json(self) -> dict[str, str]:
-        numbers = range(1, max(self.lines, default=0) + 1)
-        text = "".join(f"{self.lines.get(number, '')}\n" for number in numbers)
-        return {"module": self.module, "filename": self.filename, "text": text}
+        lines = [""] * (max(self.lines, default=0) + 1)
+        for number, line in self.lines.items():
+            lines[number - 1] = line
+        return {"module": self.module, "filename": self.filename, "text": "\n".join(lines)}
 
 
 class Units:
