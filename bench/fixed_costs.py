@@ -99,7 +99,10 @@ def print_costs(costs: Mapping[str, list[Costs]], warming: int) -> None:
         rows |= {f"{average} {name}": summary(some, average) for average in ("median", "mean")}
     print_table(
         ["ms", *WAITS, *(f"cpu: {name}" for name in SPENT)],
-        [[name, *(f"{row[part] * 1e3:.2f}" for part in WAITS + SPENT)] for name, row in rows.items()],
+        [
+            [name, *(f"{row[part] * 1e3:.2f}" for part in WAITS + SPENT)]
+            for name, row in rows.items()
+        ],
     )
 
 

@@ -41,7 +41,8 @@ def nodes_in(tree: ast.AST) -> tuple[ast.AST, ...]:
 
 
 def _functions_in(tree: ast.AST) -> list[FunctionNode]:
-    return [n for n in nodes_in(tree) if isinstance(n, FunctionNode)]
+    kinds = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
+    return [n for n in nodes_in(tree) if isinstance(n, kinds)]
 
 
 class File:
