@@ -1,14 +1,21 @@
-// What the zygote's children do once they are in the sandbox. Single-threaded.
+// What the zygote's children do. Single-threaded.
 #pragma once
 
+#include <functional>
+
+#include "worker/messages.h"
 #include "worker/pipe.h"
 
 namespace chunkwise::worker {
 
-// Runs jobs, until one leaves a trace or has used much memory.
-void serve_as_driver(Pipe& node);
+// Enters the sandbox, so a child calls it before it takes anything that a user has sent. In a shared
+// child it returns again after each reset.
+using Confine = std::function<void()>;
+
+// Runs jobs. One that is not shared ends when a job leaves a trace or has used much memory.
+void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine);
 
 // Runs pieces until the node hangs up.
-void serve_as_worker(Pipe& node, bool is_paged);
+void serve_as_worker(Pipe& node, const Fork& order, const Confine& confine);
 
 }  // namespace chunkwise::worker

@@ -19,10 +19,13 @@ DriverPool::DriverPool(Env& env, Nursery& nursery, Duration idle_time)
 DriverPool::Driver DriverPool::take(const std::string& user) {
   idle_.remove_if(
       [](const Idle& idle) { return idle.driver->ended() || idle.driver->stuck_in_background(); });
-  if (const auto idle = std::ranges::find(idle_, user, &Idle::user); idle != idle_.end()) {
+  nursery_.note_user(user);
+  const auto suits = [&](const Idle& idle) { return idle.driver->may_serve(user); };
+  if (const auto idle = std::ranges::find_if(idle_, suits); idle != idle_.end()) {
     CW_PROBE("worker.driver_reused");
     Driver driver = std::move(idle->driver);
     idle_.erase(idle);
+    driver->work_for(user);
     return driver;
   }
   std::erase_if(fresh_, [](const Driver& driver) { return driver->ended(); });
@@ -36,8 +39,8 @@ DriverPool::Driver DriverPool::take(const std::string& user) {
   return driver;
 }
 
-void DriverPool::give_back(Driver driver, std::string user) {
-  tasks_.spawn(keep_if_ready(std::move(driver), std::move(user)));
+void DriverPool::give_back(Driver driver) {
+  tasks_.spawn(keep_if_ready(std::move(driver)));
 }
 
 void DriverPool::drop_spares() {
@@ -63,10 +66,14 @@ void DriverPool::restock() {
   }
 }
 
-Task<> DriverPool::keep_if_ready(Driver driver, std::string user) {
-  Result<Bytes> word = co_await attempt(with_timeout(kTidyingTime, driver->receive()));
-  if (!word.ok() || *word != kDriverReady) co_return;
-  idle_.push_front({std::move(driver), std::move(user), env_.now()});
+Task<> DriverPool::keep_if_ready(Driver driver) {
+  if (driver->is_shared()) {
+    if (!co_await attempt(driver->reset())) co_return;
+  } else {
+    Result<Bytes> word = co_await attempt(with_timeout(kTidyingTime, driver->receive()));
+    if (!word.ok() || *word != kDriverReady) co_return;
+  }
+  idle_.push_front({std::move(driver), env_.now()});
   if (idle_.size() > kMostIdle) idle_.pop_back();
   if (!std::exchange(expiring_, true)) tasks_.spawn(expire());
 }

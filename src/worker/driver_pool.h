@@ -1,5 +1,6 @@
-// The node's drivers. A few fresh ones are kept ready. One whose job has left no trace may run the
-// same user's next job, which saves a fork and its page faults. For the node's thread only.
+// The node's drivers. A few fresh ones are kept ready. A shared one is reset after each job, and
+// then serves anybody. Another may run the same user's next job, if the last has left no trace. Both
+// save a fork and its page faults. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -17,7 +18,7 @@ class DriverPool {
   Driver take(const std::string& user);
 
   // The driver has sent its job's outcome.
-  void give_back(Driver driver, std::string user);
+  void give_back(Driver driver);
 
   // Whatever killed one driver may have killed the spare ones, unnoticed as yet.
   void drop_spares();
@@ -31,11 +32,10 @@ class DriverPool {
  private:
   struct Idle {
     Driver driver;
-    std::string user;
     Time since;
   };
 
-  Task<> keep_if_ready(Driver driver, std::string user);
+  Task<> keep_if_ready(Driver driver);
   Task<> expire();
 
   Env& env_;

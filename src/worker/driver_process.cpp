@@ -104,16 +104,18 @@ void serve_one_job(Pipe& node, size_t untouched) {
 
 }  // namespace
 
-void serve_as_driver(Pipe& node) {
-  if (node.is_quiet()) rehearse();
+void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine) {
+  if (!order.is_shared && node.is_quiet()) rehearse();
   const size_t untouched = digest_shared_state();
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
+  confine();
   while (true) {
     try {
       serve_one_job(node, untouched);
     } catch (const StartElsewhere& request) {
       return node.send_now(encode(FromDriver(request)));
     }
+    if (order.is_shared) continue;  // It waits for its reset.
     if (peak_kibibytes() > most_kibibytes || digest_shared_state() != untouched) return;
     node.send_now(kDriverReady);
   }

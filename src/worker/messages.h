@@ -14,6 +14,7 @@ namespace chunkwise::worker {
 
 inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
+inline constexpr int kExitNoCheckpoint = 95;  // It could not take one, or go back to it.
 inline constexpr int kExitNoMemoryExplained = 96;  // Its standard error has the message.
 inline constexpr int kExitNoSandbox = 97;
 inline constexpr int kExitNoMemory = 98;
@@ -27,8 +28,9 @@ struct Fork {
   Role role = Role::kDriver;
   uint64_t memory_bytes = 0;
   uint64_t page_bytes = 0;  // If not 0, a third descriptor is its page file.
+  bool is_shared = false;   // It serves users in turn, and says AtCheckpoint before each.
 
-  CW_FIELDS(child, role, memory_bytes, page_bytes)
+  CW_FIELDS(child, role, memory_bytes, page_bytes, is_shared)
 };
 
 struct Kill {
@@ -110,6 +112,13 @@ struct ChangeImages {
   CW_FIELDS(added, removed, copied)
 };
 
+// A shared worker is sent this after the images that all its users may read, and then nothing until
+// it is at its checkpoint.
+struct TakeCheckpoint {
+  template <class Archive>
+  void serialize(Archive& /*archive*/) {}
+};
+
 // Comes with the descriptor of the user's shelf (runtime/shelf.h).
 struct SetShelf {
   uint64_t bytes = 0;
@@ -135,7 +144,9 @@ struct RunPiece {
   void for_each_layer(Visit visit) {
     const auto visit_all = [&](std::vector<View>& all) {
       for (View& view : all) {
-        std::ranges::for_each(view.layers, visit);
+        for (Layer& layer : view.layers) {
+ visit(view, layer);
+}
       }
     };
     visit_all(views);
@@ -147,7 +158,7 @@ struct RunPiece {
   CW_FIELDS(piece, views, sides, first_run, images)
 };
 
-using ToWorker = std::variant<ChangeImages, SetShelf, SetRound, RunPiece>;
+using ToWorker = std::variant<ChangeImages, TakeCheckpoint, SetShelf, SetRound, RunPiece>;
 // Large runs come before their piece's result, a few rows at a time.
 using FromWorker = std::variant<PieceResult, JobFailure, RunPart>;
 

@@ -4,10 +4,13 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <spawn.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <csignal>
 #include <cstring>
 
@@ -21,6 +24,8 @@ namespace chunkwise::worker {
 namespace {
 
 constexpr Duration kExitWait = 2s;
+// A reset takes under a millisecond of processor time, unless a job has blocked its signal.
+constexpr Duration kResetWait = 500ms;
 // The node holds a message as it came, decoded, and once more while it passes it on.
 constexpr uint64_t kMemoryPerMessageByte = 6;
 
@@ -42,7 +47,8 @@ pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
       "TZ=UTC0",
       "LD_BIND_NOW=1",
       without.c_str(),
-      portable_math ? "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4" : nullptr,
+      portable_math ? "GLIBC_TUNABLES=glibc.pthread.rseq=0:glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4"
+                    : "GLIBC_TUNABLES=glibc.pthread.rseq=0",
       nullptr};
   pid_t pid = 0;
   errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr,
@@ -75,10 +81,37 @@ Nursery::Child::~Child() {
 
 void Nursery::Child::measure() {
   resident_bytes_ = !born_ ? nursery_.zygote_bytes_ : ended() ? 0 : private_bytes_in(sizes_);
+  if (!ended()) resident_bytes_ += saved_bytes_.value_or(0);
+}
+
+Task<> Nursery::Child::reach_checkpoint(uint64_t nonce) {
+  if (nonce == 0 && saved_bytes_) co_return;
+  const auto reached = decode<AtCheckpoint>(co_await receive());
+  if (reached.nonce != nonce) throw Error(ErrorCode::kUnreachable, "a process was not reset");
+  saved_bytes_ = reached.saved_bytes;
+}
+
+Task<> Nursery::Child::reset() {
+  uint64_t nonce = 0;
+  while (nonce == 0) {
+    check_call(getrandom(&nonce, sizeof nonce, 0), "draw a nonce");
+  }
+  siginfo_t details{};
+  details.si_signo = kResetSignal;
+  details.si_code = SI_QUEUE;
+  details.si_value = std::bit_cast<sigval>(nonce);
+  check_call(syscall(SYS_pidfd_send_signal, handle_.get(), kResetSignal, &details, 0),
+             "reset a process");
+  co_await with_timeout(kResetWait, reach_checkpoint(nonce));
+  // What it has written there would be shown to the next user if it crashed.
+  while (!last_words(errors_).empty()) {
+  }
+  CW_PROBE("worker.reset");
 }
 
 uint64_t Nursery::Child::private_bytes() const {
-  return born_ ? resident_bytes_ - std::min(resident_bytes_, born_->inherited_bytes) : 0;
+  if (!born_) return 0;
+  return resident_bytes_ - std::min(resident_bytes_, saved_bytes_.value_or(born_->inherited_bytes));
 }
 
 void Nursery::kill_all() {
@@ -141,6 +174,16 @@ void Nursery::Child::settle_priority() {
     in_background_ = wanted;
 }
 
+void Nursery::note_user(const std::string& user) {
+  if (!last_user_.empty() && last_user_ != user) user_changed_ = env_.now();
+  last_user_ = user;
+}
+
+bool Nursery::shares_children() const {
+  return can_share_ && user_changed_ && env_.now() - *user_changed_ < settings_.worker_idle_time &&
+         CW_OPTIMISE("shared_processes");
+}
+
 void Nursery::set_background_user(std::string user) {
   background_user_ = std::move(user);
   for (const auto& [id, child] : children_) {
@@ -179,6 +222,10 @@ Error Nursery::Child::cause_of(int status) const {
             "the job's process on node {} was killed, perhaps because the machine is out of "
             "memory; submit the job again",
             node};
+  }
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kExitNoCheckpoint) {
+    return {ErrorCode::kUnreachable, "node {} could not make a process ready for the job: {}", node,
+            words};
   }
   if (WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS) {
     CW_PROBE("worker.unreadable_file");
@@ -223,15 +270,17 @@ std::unique_ptr<Nursery::Child> Nursery::fork(Role role, bool is_paged) {
   std::array<int, 2> errors{};
   check_call(pipe2(errors.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe");
   PageFile pages = is_paged ? make_page_file(settings_, page_bytes()) : PageFile();
+  const bool is_shared = !is_paged && shares_children();
   Order& order = orders_.emplace_back();
   order.message =
-      encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes}));
+      encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes, is_shared}));
   order.descriptors.push_back(std::move(theirs));
   order.descriptors.emplace_back(errors[1]);
   if (pages.bytes > 0) order.descriptors.push_back(std::move(pages.file));
   ordered_.notify();
   auto child = std::make_unique<Child>(*this, last_child_, std::move(ours), Descriptor(errors[0]));
   child->page_bytes_ = pages.bytes;
+  child->is_shared_ = is_shared;
   return child;
 }
 
@@ -296,6 +345,10 @@ Task<> Nursery::receive_news() {
       child->second->born_ = std::get<Born>(news);
       zygote_bytes_ = child->second->born_->inherited_bytes;
       child->second->sizes_ = open_sizes(child->second->born_->pid);
+      if (child->second->is_shared_) {
+        child->second->handle_ =
+            Descriptor(static_cast<int>(syscall(SYS_pidfd_open, child->second->born_->pid, 0)));
+      }
       child->second->settle_priority();
     }
   }

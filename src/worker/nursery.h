@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "io/env.h"
+#include "worker/checkpoint.h"
 #include "worker/messages.h"
 #include "worker/pipe.h"
 #include "worker/settings.h"
@@ -31,6 +32,17 @@ class Nursery {
     bool ended() const { return exit_status_.done(); }
     void kill(int signal = SIGKILL);
     void work_for(std::string user);
+
+    // A shared child has a checkpoint (checkpoint.h), and may serve another user after a reset.
+    bool is_shared() const { return is_shared_; }
+    bool may_serve(const std::string& user) const {
+      return user == user_ || (is_shared_ && !in_background_);
+    }
+    // Waits until a new shared child is at its checkpoint. Nothing of a user's may be sent earlier.
+    Task<> reach_checkpoint() { return reach_checkpoint(0); }
+    // Takes an idle shared child back there. Otherwise it throws, and the child must be dropped.
+    Task<> reset();
+
     // Leaving the background takes a privilege (RLIMIT_NICE) that the node may lack.
     bool stuck_in_background() const { return in_background_ && !belongs_in_background(); }
     void set_paused(bool is_paused);
@@ -47,6 +59,7 @@ class Nursery {
 
     template <class T>
     Task<T> explain_failure(Task<T> step);
+    Task<> reach_checkpoint(uint64_t nonce);
     Error cause_of(int status) const;
     bool belongs_in_background() const;
     void settle_priority();
@@ -55,6 +68,9 @@ class Nursery {
     uint64_t id_;
     std::optional<Born> born_;
     Descriptor sizes_;
+    bool is_shared_ = false;
+    Descriptor handle_;  // Of a shared one, for signals.
+    std::optional<uint64_t> saved_bytes_;  // Once it has been at its checkpoint.
     uint64_t resident_bytes_ = 0;
     bool is_paused_ = false;
     std::string user_;
@@ -70,6 +86,9 @@ class Nursery {
 
   // The child can be written to at once, before it exists. Throws as check_call does.
   std::unique_ptr<Child> fork(Role role, bool is_paged = false);
+  // Children are forked shared, which costs more, for as long as users have been taking turns.
+  void note_user(const std::string& user);
+  bool shares_children() const;
   void set_background_user(std::string user);
 
   void kill_all();
@@ -101,6 +120,9 @@ class Nursery {
   uint64_t last_child_ = 0;
   uint64_t zygote_bytes_ = 0;
   std::string background_user_;
+  bool can_share_ = supports_checkpoints();
+  std::string last_user_;
+  std::optional<Time> user_changed_;
   std::map<uint64_t, Child*> children_;
   std::map<uint64_t, uint64_t> dying_;  // Their bytes.
   TaskGroup tasks_;

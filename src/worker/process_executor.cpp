@@ -59,6 +59,7 @@ CriticalPath path_to(const ToDriver& reply) {
 using Ending = std::variant<JobOutcome, StartElsewhere>;
 
 Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
+  if (driver.is_shared()) co_await driver.reach_checkpoint();
   co_await driver.send(co_await encode_aside(std::move(start)));
   CriticalPath path;
   while (true) {
@@ -232,7 +233,7 @@ class ProcessExecutor final : public Executor {
     // One that has grown would only leave, and should not hold its memory while it tidies up.
     const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
     if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_paged && !has_grown)
-      drivers_.give_back(std::move(driver), std::move(user));
+      drivers_.give_back(std::move(driver));
     co_return outcome.take();
   }
 

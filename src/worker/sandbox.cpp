@@ -1,5 +1,6 @@
 #include "worker/sandbox.h"
 
+#include <asm/prctl.h>
 #include <fcntl.h>
 #include <linux/landlock.h>
 #include <linux/seccomp.h>
@@ -14,6 +15,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "worker/checkpoint.h"
 #include "worker/path_screen.h"
 #include "worker/pipe.h"
 
@@ -82,20 +84,23 @@ scmp_arg_cmp masked(unsigned argument, uint64_t mask, uint64_t value) {
   return {argument, SCMP_CMP_MASKED_EQ, mask, value};
 }
 
+using Conditions = std::vector<scmp_arg_cmp>;
+
+void add_rule(scmp_filter_ctx filter, uint32_t action, const char* name,
+              const Conditions& conditions) {
+  CW_CHECK(seccomp_rule_add_array(filter, action, seccomp_syscall_resolve_name(name),
+                                  conditions.size(), conditions.data()) == 0);
+}
+
 void add_call_rules(scmp_filter_ctx filter) {
-  using Conditions = std::vector<scmp_arg_cmp>;
-  const auto add = [&](uint32_t action, const char* name, const Conditions& conditions) {
-    CW_CHECK(seccomp_rule_add_array(filter, action, seccomp_syscall_resolve_name(name),
-                                    conditions.size(), conditions.data()) == 0);
-  };
   const auto allow = [&](const char* name, const Conditions& conditions = {}) {
-    add(SCMP_ACT_ALLOW, name, conditions);
+    add_rule(filter, SCMP_ACT_ALLOW, name, conditions);
   };
   const auto screen = [&](const char* name, Conditions conditions = {}) {
     conditions.push_back({5, SCMP_CMP_EQ, kScreened});
     allow(name, conditions);
     conditions.back().op = SCMP_CMP_NE;
-    add(SCMP_ACT_TRAP, name, conditions);
+    add_rule(filter, SCMP_ACT_TRAP, name, conditions);
   };
   for (const char* name : kFreeCalls) {
     allow(name);
@@ -119,13 +124,33 @@ void add_call_rules(scmp_filter_ctx filter) {
     allow("fcntl", {masked(1, UINT32_MAX, command)});
   }
   allow("prlimit64", {masked(0, UINT32_MAX, 0), masked(2, UINT64_MAX, 0)});
+  // For a reset.
+  allow("ioctl", {masked(0, UINT32_MAX, kPageMapDescriptor), masked(1, UINT32_MAX, kScanPagesRequest)});
+  allow("arch_prctl", {masked(0, UINT32_MAX, ARCH_SET_FS)});
 }
 
-std::vector<sock_filter> make_call_filter() {
+void add_checkpoint_rules(scmp_filter_ctx filter) {
+  const auto refuse = [&](const char* name, scmp_arg_cmp condition) {
+    add_rule(filter, SCMP_ACT_ERRNO(EPERM), name, {condition});
+  };
+  refuse("rt_sigaction", {1, SCMP_CMP_NE, 0});
+  // Another file would take the descriptor's place.
+  for (uint64_t descriptor = 0; descriptor <= kPageMapDescriptor; ++descriptor) {
+    refuse("close", masked(0, UINT32_MAX, descriptor));
+    refuse("close_range", masked(0, UINT32_MAX, descriptor));
+  }
+  // A privileged process would find physical addresses there.
+  refuse("read", masked(0, UINT32_MAX, kPageMapDescriptor));
+  refuse("pread64", masked(0, UINT32_MAX, kPageMapDescriptor));
+  // The kernel keeps the end of that heap. This is how the call says that there is no room.
+  add_rule(filter, SCMP_ACT_ERRNO(0), "brk", {});
+}
+
+std::vector<sock_filter> make_filter(uint32_t otherwise, void (*add_rules)(scmp_filter_ctx)) {
   const std::unique_ptr<void, decltype(&seccomp_release)> filter(
-      seccomp_init(SCMP_ACT_ERRNO(EPERM)), seccomp_release);
+      seccomp_init(otherwise), seccomp_release);
   CW_CHECK(filter != nullptr);
-  add_call_rules(filter.get());
+  add_rules(filter.get());
   const Descriptor file(check_call(memfd_create("filter", MFD_CLOEXEC), "make a memory file"));
   CW_CHECK(seccomp_export_bpf(filter.get(), file.get()) == 0);
   const int size = check_call(lseek(file.get(), 0, SEEK_END), "size the seccomp filter");
@@ -155,24 +180,31 @@ void limit_memory(MemoryLimit limit) {
   if (!limit.maps_data) set_limit(RLIMIT_AS, pages.front() * page_bytes + limit.bytes);
 }
 
+void apply(const std::vector<sock_filter>& filter) {
+  const sock_fprog program{static_cast<uint16_t>(filter.size()),
+                           const_cast<sock_filter*>(filter.data())};
+  check_call(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), "enter seccomp");
+}
+
 }  // namespace
 
-Sandbox::Sandbox() : file_rules_(make_file_rules()), call_filter_(make_call_filter()) {}
+Sandbox::Sandbox()
+    : file_rules_(make_file_rules()),
+      call_filter_(make_filter(SCMP_ACT_ERRNO(EPERM), add_call_rules)),
+      checkpoint_filter_(make_filter(SCMP_ACT_ALLOW, add_checkpoint_rules)) {}
 
-void Sandbox::enter(MemoryLimit limit) const {
+void Sandbox::enter(MemoryLimit limit, bool has_checkpoint) const {
   limit_memory(limit);
   set_limit(RLIMIT_CORE, 0);
-  // Recursion through a hooked call takes a few times the stack that it does in plain Python.
-  set_limit(RLIMIT_STACK, 64 << 20);
+  set_limit(RLIMIT_STACK, kStackBytes);
   set_limit(RLIMIT_FSIZE, 0);
   // The read that ends one message may bring the next one's descriptors too.
   set_limit(RLIMIT_NOFILE, 3 * kMaxDescriptorsPerMessage);
   check_call(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up privileges");
   check_call(syscall(SYS_landlock_restrict_self, file_rules_.get(), 0), "enter Landlock");
   install_path_screen();
-  const sock_fprog program{static_cast<uint16_t>(call_filter_.size()),
-                           const_cast<sock_filter*>(call_filter_.data())};
-  check_call(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), "enter seccomp");
+  if (has_checkpoint) apply(checkpoint_filter_);
+  apply(call_filter_);
 }
 
 }  // namespace chunkwise::worker

@@ -2,9 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <unordered_map>
-
 #include "base/probe.h"
+#include "worker/worker_images.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -14,9 +13,12 @@ constexpr Duration kDrainTime = 100ms;
 constexpr Duration kTidyInterval = 2s;
 // Linux allows a process 65,530 mappings by default.
 constexpr size_t kMaxMappings = 30'000;
-// The newest writes are small images that live for a few jobs. Copying them is cheaper than
-// mapping.
-constexpr size_t kMaxCopiedBytes = 32 << 10;
+// A shared worker lets go of deleted files only by ending. It lives long enough to have paid for
+// its start.
+constexpr Duration kLeastLife = 5s;
+constexpr Duration kLifePerImage = 5ms;
+// A shelf's pages are new for each user, so it pays only in a long turn.
+constexpr size_t kPiecesBeforeShelf = 32;
 constexpr size_t kMostDecodedInPlace = 512 << 10;
 constexpr size_t kSampledViews = 6;
 // One such worker is kept however short memory is, so that short pieces do not each need a fork.
@@ -32,6 +34,11 @@ Error believable(const JobFailure& failure) {
   return {known ? failure.code : ErrorCode::kInternal, "{:.2000}", failure.message};
 }
 
+// None for scratch tables, which are a job's own.
+TableId table_of(const PieceTask& task) {
+  return task.views.empty() ? TableId() : task.views.front().table;
+}
+
 bool is_result(std::string_view message) {
   auto reply = capture([&] { return decode<FromWorker>(message); });
   return reply.ok() && std::holds_alternative<PieceResult>(*reply);
@@ -41,12 +48,53 @@ bool is_result(std::string_view message) {
 
 class WorkerPool::Worker {
  public:
-  Worker(std::unique_ptr<Nursery::Child> child, std::string user, Shelves& shelves)
+  Worker(std::unique_ptr<Nursery::Child> child, const PieceTask& task, Shelves& shelves, Time now)
       : child(std::move(child)),
-        user(std::move(user)),
-        shelf(shelves.of(this->user)),
-        shelf_bytes_(shelves.bytes()) {
-    this->child->work_for(this->user);
+        user(task.round->user),
+        table_(table_of(task)),
+        shelves_(shelves),
+        born_(now) {
+    this->child->work_for(user);
+  }
+
+  // `images` are of the task's table.
+  Task<> take_checkpoint(const PieceTask& task, std::vector<ImagePtr> images) {
+    for (const View& view : task.views) {
+      if (!is_of_table(view)) continue;
+      for (const Layer& layer : view.layers) {
+        images.push_back(layer.segment->image());
+      }
+    }
+    std::erase_if(images, [&](const ImagePtr& image) { return !images_.save(image); });
+    co_await send_images(images);
+    co_await child->send(encode(ToWorker(TakeCheckpoint{})));
+    co_await child->reach_checkpoint();
+  }
+
+  // A task shows that its user may read its table, and so all that a worker has saved of that.
+  bool may_serve(const PieceTask& task) const {
+    const std::string& next = task.round->user;
+    return child->may_serve(next) && (next == user || table_of(task) == table_);
+  }
+
+  Task<> hand_to(std::string next) {
+    co_await child->reset();
+    user = std::move(next);
+    child->work_for(user);
+    images_.note_reset();
+    shelf.reset();
+    round = 0;
+    pieces_ = 0;
+  }
+
+  bool keeps_dead_files(Time now) const {
+    return now - born_ > kLeastLife + kLifePerImage * images_.saved_count() &&
+           images_.has_dead_saved_file();
+  }
+
+  const WorkerImages& images() const { return images_; }
+  std::vector<ImagePtr> images_for_successor(const PieceTask& task) const {
+    return table_of(task) == table_ ? images_.worth_saving() : std::vector<ImagePtr>();
   }
 
   Task<> start(PieceTask& task) {
@@ -55,18 +103,18 @@ class WorkerPool::Worker {
                                 task.first_run};
     auto& request = std::get<RunPiece>(message);
     std::vector<ImagePtr> unsent;
-    request.for_each_layer([&](const Layer& layer) {
+    request.for_each_layer([&](const View& view, const Layer& layer) {
       const ImagePtr& image = layer.segment->image();
       request.images.push_back(image->id());
-      if (images_.emplace(image->id(), image).second) unsent.push_back(image);
+      if (images_.add(image, is_of_table(view))) unsent.push_back(image);
     });
     const ImagePtr& annex = task.round->annex;
-    if (annex && images_.emplace(annex->id(), annex).second) unsent.push_back(annex);
+    if (annex && images_.add(annex, /*is_of_table=*/false)) unsent.push_back(annex);
     Bytes encoded = encode(message);
     task.piece = std::move(request.piece);
     task.views = std::move(request.views);
     task.sides = std::move(request.sides);
-    if (round == 0 && shelf) co_await send_shelf();
+    if (pieces_++ == (child->is_shared() ? kPiecesBeforeShelf : 0)) co_await send_shelf();
     co_await send_images(unsent);
     if (std::exchange(round, task.round->id) != task.round->id) {
       co_await child->send(encode(ToWorker(SetRound{encode(*task.round)})));
@@ -76,11 +124,7 @@ class WorkerPool::Worker {
 
   // Unmaps what the node no longer has, so that deleted files give their space back.
   Task<> forget_dead_images() {
-    ChangeImages change;
-    std::erase_if(images_, [&](const auto& entry) {
-      if (entry.second.expired()) change.removed.push_back(entry.first);
-      return entry.second.expired();
-    });
+    ChangeImages change{.removed = images_.remove_dead()};
     if (!change.removed.empty()) co_await child->send(encode(ToWorker(std::move(change))));
   }
 
@@ -90,7 +134,7 @@ class WorkerPool::Worker {
     size_t count = 0;
     for (size_t i = 0; i < views.size(); i += views.size() / kSampledViews + 1) {
       count += std::ranges::count_if(views[i].layers, [&](const Layer& layer) {
-        return images_.contains(layer.segment->image()->id());
+        return images_.has(layer.segment->image()->id());
       });
     }
     return count;
@@ -107,12 +151,17 @@ class WorkerPool::Worker {
   exchange::SpaceId job;  // The last that it served. With a page file it serves no other.
   Time used;
   Time tidied;
+  bool is_outdated = false;  // Another should take its place.
 
  private:
+  bool is_of_table(const View& view) const { return table_ != TableId() && view.table == table_; }
+
   Task<> send_shelf() {
+    shelf = shelves_.of(user);
+    if (!shelf) co_return;
     std::vector<Descriptor> descriptors;
     descriptors.push_back(shelf->file.duplicate());
-    co_await child->send(encode(ToWorker(SetShelf{shelf_bytes_})), std::move(descriptors));
+    co_await child->send(encode(ToWorker(SetShelf{shelves_.bytes()})), std::move(descriptors));
   }
 
   Task<> send_images(std::span<const ImagePtr> images) {
@@ -137,8 +186,11 @@ class WorkerPool::Worker {
     }
   }
 
-  uint64_t shelf_bytes_;
-  std::unordered_map<uint64_t, std::weak_ptr<const Image>> images_;
+  TableId table_;
+  Shelves& shelves_;
+  Time born_;
+  size_t pieces_ = 0;  // In this user's turn.
+  WorkerImages images_;
 };
 
 WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
@@ -192,12 +244,13 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
 }
 
 Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat) {
-  WorkerPtr worker = acquire(task);
+  WorkerPtr worker = co_await acquire(task);
   seat.take(*worker->child, worker->round == 0);
   worker->job = task.memory.space;
   const absl::Cleanup leave = [&] { seat.leave(); };
   if (env_.now() - worker->tidied > kTidyInterval) {
     worker->tidied = env_.now();
+    worker->is_outdated = worker->keeps_dead_files(env_.now());
     co_await worker->forget_dead_images();
   }
   co_await worker->start(task);
@@ -228,22 +281,40 @@ Task<FromWorker> WorkerPool::receive(Worker& worker, const PieceTask& task) {
   }
 }
 
-WorkerPool::WorkerPtr WorkerPool::acquire(const PieceTask& task) {
+Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
+  const std::string& user = task.round->user;
+  nursery_.note_user(user);
+  std::vector<ImagePtr> images;
+  if (WorkerPtr idle = take_idle(task)) {
+    const bool is_outdated = idle->is_outdated || idle->images().should_save_more();
+    if (!is_outdated && (idle->user == user || co_await attempt(idle->hand_to(user)))) {
+      co_return idle;
+    }
+    CW_PROBE("worker.replaced");
+    images = idle->images_for_successor(task);
+  }
+  const bool is_paged = task.memory.thrift == Thrift::kPages;
+  auto worker =
+      std::make_unique<Worker>(nursery_.fork(Role::kWorker, is_paged), task, shelves_, env_.now());
+  if (worker->child->is_shared()) co_await worker->take_checkpoint(task, std::move(images));
+  co_return worker;
+}
+
+WorkerPool::WorkerPtr WorkerPool::take_idle(const PieceTask& task) {
   idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
   const RoundCode& round = *task.round;
   const bool is_paged = task.memory.thrift == Thrift::kPages;
   auto found = idle_.end();
-  std::pair<size_t, bool> best;
+  std::tuple<size_t, bool, bool> best;
   for (auto next = idle_.begin(); next != idle_.end(); ++next) {
     const bool suits =
         (*next)->child->page_bytes() > 0 ? (*next)->job == task.memory.space : !is_paged;
-    if ((*next)->user != round.user || !suits) continue;
-    const std::pair warmth((*next)->familiar_layers(task.views), (*next)->round == round.id);
+    if (!(*next)->may_serve(task) || !suits) continue;
+    const std::tuple warmth((*next)->familiar_layers(task.views), (*next)->user == round.user,
+ (*next)->round == round.id);
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);
   }
-  if (found == idle_.end()) {
-    return std::make_unique<Worker>(nursery_.fork(Role::kWorker, is_paged), round.user, shelves_);
-  }
+  if (found == idle_.end()) return nullptr;
   WorkerPtr worker = std::move(*found);
   idle_.erase(found);
   return worker;
@@ -272,7 +343,9 @@ Task<> WorkerPool::tidy() {
     shelves_.trim();
     const Time now = env_.now();
     idle_.remove_if([&](const WorkerPtr& worker) {
-      return now - worker->used > (worker->child->page_bytes() > 0 ? kTidyInterval : idle_time_);
+      const Duration unused = now - worker->used;
+      const bool is_spent = worker->child->page_bytes() > 0 || worker->is_outdated;
+      return unused > (is_spent ? kTidyInterval : idle_time_);
     });
     const auto is_due = [&](const WorkerPtr& worker) { return worker->tidied < now; };
     for (auto found = idle_.begin();
@@ -280,6 +353,7 @@ Task<> WorkerPool::tidy() {
       WorkerPtr worker = std::move(*found);
       idle_.erase(found);
       worker->tidied = now;
+      worker->is_outdated = worker->keeps_dead_files(now);
       if (co_await attempt(with_timeout(kDrainTime, worker->forget_dead_images()))) {
         release(std::move(worker));
       }

@@ -1,5 +1,5 @@
-// The node's piece workers. Each serves one user, and keeps segments mapped and code loaded between
-// pieces. The caller limits how many pieces run at once. For the node's thread only.
+// The node's piece workers. Each keeps segments mapped and code loaded between one user's pieces. A
+// shared one is reset for another user of its table. The caller limits how many pieces run at once. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -32,7 +32,9 @@ class WorkerPool {
   Task<PieceResult> run_once(PieceTask& task, MemoryWatch::Seat& seat);
   // Passes on the parts of runs that come first.
   Task<FromWorker> receive(Worker& worker, const PieceTask& task);
-  WorkerPtr acquire(const PieceTask& task);
+  Task<WorkerPtr> acquire(const PieceTask& task);
+  // Null if none suits.
+  WorkerPtr take_idle(const PieceTask& task);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();

@@ -75,7 +75,8 @@ void send_result(Pipe& node, PieceResult result) {
 
 class WorkerProcess {
  public:
-  WorkerProcess(Pipe& node, bool is_paged) : node_(node), is_paged_(is_paged) {}
+  WorkerProcess(Pipe& node, bool is_paged, const Confine& confine)
+      : node_(node), is_paged_(is_paged), confine_(confine) {}
 
   void operator()(const ChangeImages& change) {
     for (const uint64_t id : change.removed) {
@@ -87,6 +88,13 @@ class WorkerProcess {
     for (const auto& [id, bytes] : change.copied) {
       mapped_[id] = {make_image(bytes)};
     }
+  }
+
+  void operator()(const TakeCheckpoint& /*order*/) {
+    for (auto& [id, mapped] : mapped_) {
+      std::ignore = capture([&] { mapped.segment = open_segment(mapped.image); });
+    }
+    confine_();
   }
 
   void operator()(const SetShelf& shelf) {
@@ -122,7 +130,7 @@ class WorkerProcess {
 
   PieceResult run(RunPiece request) {
     auto id = request.images.begin();
-    request.for_each_layer([&](Layer& layer) {
+    request.for_each_layer([&](const View& /*view*/, Layer& layer) {
       Mapped& mapped = mapped_.at(*id++);
       if (!mapped.segment) mapped.segment = open_segment(mapped.image);
       layer.segment = mapped.segment;
@@ -142,6 +150,7 @@ class WorkerProcess {
 
   Pipe& node_;
   bool is_paged_;
+  const Confine& confine_;
   PieceWorker pieces_;
   RoundCode round_;
   std::optional<Shelf> shelf_;
@@ -150,8 +159,9 @@ class WorkerProcess {
 
 }  // namespace
 
-void serve_as_worker(Pipe& node, bool is_paged) {
-  WorkerProcess process(node, is_paged);
+void serve_as_worker(Pipe& node, const Fork& order, const Confine& confine) {
+  if (!order.is_shared) confine();
+  WorkerProcess process(node, order.page_bytes > 0, confine);
   while (true) {
     std::visit(process, decode<ToWorker>(node.receive_now()));
     note_progress();

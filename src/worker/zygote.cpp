@@ -16,6 +16,7 @@
 #include "driver/driver.h"
 #include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
+#include "worker/checkpoint.h"
 #include "worker/children.h"
 #include "worker/heap.h"
 #include "worker/messages.h"
@@ -107,14 +108,15 @@ class Zygote {
     dup2(pipe.get(), kPipeDescriptor);
     try {
       if (pages.bytes > 0) page_heap_to(pages);
-      confine(order);
+      prepare(order.role);
     } catch (const Error& error) {
       die(kExitNoSandbox, error.what());
     }
     after_fork_in_child();
     try {
       Pipe node{Descriptor(kPipeDescriptor)};
-      order.role == Role::kDriver ? serve_as_driver(node) : serve_as_worker(node, pages.bytes > 0);
+      const auto serve = order.role == Role::kDriver ? serve_as_driver : serve_as_worker;
+      serve(node, order, [&] { order.is_shared ? confine_and_share(order, node) : confine(order); });
       _exit(0);
     } catch (const std::bad_alloc&) {
       _exit(kExitNoMemory);
@@ -123,17 +125,34 @@ class Zygote {
     }
   }
 
-  void confine(const Fork& order) {
-    const bool is_worker = order.role == Role::kWorker;
+  void prepare(Role role) const {
+    const bool is_worker = role == Role::kWorker;
     prctl(PR_SET_NAME, is_worker ? "cw-worker" : "cw-driver");
     if (is_worker) std::ignore = nice(kWorkerExtraNiceness);
-    if (is_worker) start_watchdog();
     check_call(prctl(PR_SET_PDEATHSIG, SIGKILL), "tie the process to its parent");
     if (getppid() != pid_) _exit(1);
-    // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
     if (!is_worker) install_memory_alarm(kExitNoMemoryExplained);
-    sandbox_->enter({.bytes = order.memory_bytes + kAddressSlack, .maps_data = is_worker});
-    check_call(close_range(kPipeDescriptor + 1, ~0U, 0), "close descriptors");
+  }
+
+  void confine(const Fork& order) {
+    const bool is_worker = order.role == Role::kWorker;
+    try {
+      if (is_worker) start_watchdog();
+      sandbox_->enter({.bytes = order.memory_bytes + kAddressSlack, .maps_data = is_worker},
+                      order.is_shared);
+      // The sandbox's own descriptor goes last; the others may be other jobs' pipes.
+      const int last_kept = order.is_shared ? kPageMapDescriptor : kPipeDescriptor;
+      check_call(close_range(last_kept + 1, ~0U, 0), "close descriptors");
+    } catch (const Error& error) {
+      die(kExitNoSandbox, error.what());
+    }
+  }
+
+  void confine_and_share(const Fork& order, Pipe& node) {
+    Result<AtCheckpoint> reached = capture(take_checkpoint);
+    if (!reached.ok()) die(kExitNoCheckpoint, reached.error().what());
+    if (reached->nonce == 0) confine(order);
+    node.send_now(encode(*reached));
   }
 
   pid_t pid_ = getpid();

@@ -1,0 +1,78 @@
+#include "worker/worker_images.h"
+
+#include <algorithm>
+
+namespace chunkwise::worker {
+namespace {
+
+// Costs, in units of sending and opening a small image.
+constexpr uint64_t kCostOfWorker = 1000;
+constexpr uint64_t kBytesPerUnit = 128 << 10;  // For the page faults of a scan.
+constexpr size_t kMostSaved = 10'000;
+
+}  // namespace
+
+bool WorkerImages::save(const ImagePtr& image) {
+  return saved_.size() < kMostSaved &&
+         saved_.try_emplace(image->id(), Entry{image, image->size() <= kMaxCopiedBytes}).second;
+}
+
+bool WorkerImages::add(const ImagePtr& image, bool is_of_table) {
+  if (saved_.contains(image->id())) return false;
+  const auto [found, is_new] = others_.try_emplace(
+      image->id(), Entry{image, image->size() <= kMaxCopiedBytes, is_of_table});
+  Entry& entry = found->second;
+  if (std::exchange(entry.is_held, true)) return is_new;
+  const uint64_t cost = 1 + image->size() / kBytesPerUnit;
+  entry.waste += cost;
+  waste_ += cost;
+  return true;
+}
+
+bool WorkerImages::has(uint64_t id) const {
+  const auto other = others_.find(id);
+  return other != others_.end() ? other->second.is_held : saved_.contains(id);
+}
+
+void WorkerImages::note_reset() {
+  for (auto& [id, entry] : others_) {
+    entry.is_held = false;
+  }
+  std::erase_if(others_, [](const auto& other) { return !other.second.is_of_table; });
+  remove_dead();
+}
+
+std::vector<uint64_t> WorkerImages::remove_dead() {
+  std::vector<uint64_t> held;
+  std::erase_if(others_, [&](const auto& other) {
+    const auto& [id, entry] = other;
+    if (!entry.image.expired()) return false;
+    if (entry.is_held) held.push_back(id);
+    waste_ -= entry.waste;
+    return true;
+  });
+  return held;
+}
+
+bool WorkerImages::has_dead_saved_file() const {
+  return std::ranges::any_of(saved_, [](const auto& saved) {
+    return !saved.second.is_copied && saved.second.image.expired();
+  });
+}
+
+bool WorkerImages::should_save_more() const {
+  return saved_.size() < kMostSaved && waste_ > kCostOfWorker + 4 * saved_.size();
+}
+
+std::vector<ImagePtr> WorkerImages::worth_saving() const {
+  std::vector<ImagePtr> images;
+  for (const auto* entries : {&saved_, &others_}) {
+    for (const auto& [id, entry] : *entries) {
+      ImagePtr image = entry.image.lock();
+      if (image && entry.is_of_table) images.push_back(std::move(image));
+    }
+  }
+  return images;
+}
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,53 @@
+// The images that one worker has, as its node knows them. For the node's thread only.
+//
+// A shared worker opens some segments of one table before its checkpoint. Those are *saved*: they
+// stay for all its users, and cannot be changed or unmapped. Every other image goes at a reset.
+#pragma once
+
+#include <unordered_map>
+#include <vector>
+
+#include "io/image.h"
+
+namespace chunkwise::worker {
+
+// The newest writes are small images that live for a few jobs. Copying them is cheaper than
+// mapping.
+inline constexpr size_t kMaxCopiedBytes = 32 << 10;
+
+class WorkerImages {
+ public:
+  // These two say whether the worker lacks it, so that it must be sent. An image `is_of_table` if
+  // all who may read the worker's table may see it.
+  bool save(const ImagePtr& image);
+  bool add(const ImagePtr& image, bool is_of_table);
+
+  bool has(uint64_t id) const;
+  size_t size() const { return saved_.size() + others_.size(); }
+  size_t saved_count() const { return saved_.size(); }
+
+  void note_reset();
+  // The ids of those that the node no longer has, and that the worker can give up.
+  std::vector<uint64_t> remove_dead();
+  bool has_dead_saved_file() const;
+
+  // Whether sending images again after resets has cost more than a new worker would.
+  bool should_save_more() const;
+  // What a worker that takes this one's place should save.
+  std::vector<ImagePtr> worth_saving() const;
+
+ private:
+  struct Entry {
+    std::weak_ptr<const Image> image;
+    bool is_copied = false;
+    bool is_of_table = true;
+    bool is_held = true;
+    uint64_t waste = 0;  // In units of what a small image costs.
+  };
+
+  std::unordered_map<uint64_t, Entry> saved_;
+  std::unordered_map<uint64_t, Entry> others_;
+  uint64_t waste_ = 0;  // Of all the others.
+};
+
+}  // namespace chunkwise::worker
