@@ -15,15 +15,16 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
+constexpr int64_t kMostCredit = 64 << 20;
+thread_local int64_t credit = kMostCredit;
+thread_local int64_t blocks = 0;  // That the thread had read when it last looked.
+
 // A hint for bytes that are in memory is a waste, so a thread earns its hints: each byte that it
 // has read from the disk pays for several. A new one has some in hand, as its files may be cold.
 bool can_afford(size_t bytes) {
   constexpr int64_t kHintedPerBlockRead = int64_t{8} * 512;
-  constexpr int64_t kMostCredit = 64 << 20;
   constexpr int64_t kCostOfCall = 4096;
   constexpr auto kCheckInterval = 1ms;
-  thread_local int64_t credit = kMostCredit;
-  thread_local int64_t blocks = 0;
   thread_local Clock::time_point checked;
   const Clock::time_point now = Clock::now();
   if (rusage usage{}; now - checked > kCheckInterval && getrusage(RUSAGE_THREAD, &usage) == 0) {
@@ -38,6 +39,11 @@ bool can_afford(size_t bytes) {
 }
 
 }  // namespace
+
+void expect_warm_files() {
+  credit = 0;
+  if (rusage usage{}; getrusage(RUSAGE_THREAD, &usage) == 0) blocks = usage.ru_inblock;
+}
 
 void will_read(std::string_view bytes) {
   if (bytes.empty() || !can_afford(bytes.size())) return;

@@ -10,4 +10,7 @@ namespace chunkwise {
 // next to no cost, while nearly all that the thread touches is in memory.
 void will_read(std::string_view bytes);
 
+// This thread gives no more hints until it has had to read from the disk.
+void expect_warm_files();
+
 }  // namespace chunkwise

@@ -16,6 +16,7 @@
 #include "driver/driver.h"
 #include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
+#include "io/paging.h"
 #include "worker/checkpoint.h"
 #include "worker/children.h"
 #include "worker/heap.h"
@@ -151,7 +152,7 @@ class Zygote {
   void confine_and_share(const Fork& order, Pipe& node) {
     Result<AtCheckpoint> reached = capture(take_checkpoint);
     if (!reached.ok()) die(kExitNoCheckpoint, reached.error().what());
-    if (reached->nonce == 0) confine(order);
+    reached->nonce == 0 ? confine(order) : expect_warm_files();
     node.send_now(encode(*reached));
   }
 
