@@ -12,7 +12,7 @@ namespace chunkwise::worker {
 // child it returns again after each reset.
 using Confine = std::function<void()>;
 
-// Runs jobs. One that is not shared ends when a job leaves a trace or has used much memory.
+// Runs jobs, until the node hangs up or one must start again elsewhere.
 void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine);
 
 // Runs pieces until the node hangs up.

@@ -8,7 +8,8 @@ namespace {
 // Two are kept even for one client, whose next job may come before the newest is ready.
 constexpr size_t kLeastFresh = 2;
 constexpr size_t kMostFresh = 4;
-constexpr size_t kMostIdle = 24;
+constexpr size_t kMostIdle = 48;
+constexpr size_t kRecentJobs = 16;
 constexpr Duration kTidyingTime = 500ms;
 
 }  // namespace
@@ -16,18 +17,42 @@ constexpr Duration kTidyingTime = 500ms;
 DriverPool::DriverPool(Env& env, Nursery& nursery, Duration idle_time)
     : env_(env), nursery_(nursery), idle_time_(idle_time) {}
 
-DriverPool::Driver DriverPool::take(const std::string& user) {
+bool DriverPool::note_job(const std::string& user) {
+  nursery_.note_user(user);
+  const bool is_recent = std::ranges::count(recent_users_, user) > 0;
+  recent_users_.push_back(user);
+  if (recent_users_.size() > kRecentJobs) recent_users_.pop_front();
+  return is_recent;
+}
+
+DriverPool::Driver DriverPool::take_idle(const std::function<bool(const Idle&)>& suits) {
+  const auto idle = std::ranges::find_if(idle_, suits);
+  if (idle == idle_.end()) return nullptr;
+  Driver driver = std::move(idle->driver);
+  idle_.erase(idle);
+  return driver;
+}
+
+Task<DriverPool::Driver> DriverPool::take(std::string user) {
   idle_.remove_if(
       [](const Idle& idle) { return idle.driver->ended() || idle.driver->stuck_in_background(); });
-  nursery_.note_user(user);
-  const auto suits = [&](const Idle& idle) { return idle.driver->may_serve(user); };
-  if (const auto idle = std::ranges::find_if(idle_, suits); idle != idle_.end()) {
+  Driver driver =
+      take_idle([&](const Idle& idle) { return !idle.is_reset && idle.driver->user() == user; });
+  if (driver) {
     CW_PROBE("worker.driver_reused");
-    Driver driver = std::move(idle->driver);
-    idle_.erase(idle);
-    driver->work_for(user);
-    return driver;
+    co_return driver;
   }
+  driver = take_idle([&](const Idle& idle) { return idle.is_reset && idle.driver->may_serve(user); });
+  if (!driver && fresh_.empty()) {
+    driver = take_idle([&](const Idle& idle) { return idle.driver->may_serve(user); });
+    if (driver && !co_await attempt(driver->reset())) driver.reset();
+  }
+  if (!driver) driver = take_fresh();
+  driver->work_for(std::move(user));
+  co_return driver;
+}
+
+DriverPool::Driver DriverPool::take_fresh() {
   std::erase_if(fresh_, [](const Driver& driver) { return driver->ended(); });
   if (fresh_.empty()) {
     fresh_wanted_ = std::clamp(fresh_wanted_ + 1, kLeastFresh, kMostFresh);
@@ -35,12 +60,11 @@ DriverPool::Driver DriverPool::take(const std::string& user) {
   }
   Driver driver = std::move(fresh_.front());
   fresh_.pop_front();
-  driver->work_for(user);
   return driver;
 }
 
-void DriverPool::give_back(Driver driver) {
-  tasks_.spawn(keep_if_ready(std::move(driver)));
+void DriverPool::give_back(Driver driver, bool stays) {
+  tasks_.spawn(keep_if_ready(std::move(driver), stays));
 }
 
 void DriverPool::drop_spares() {
@@ -66,14 +90,14 @@ void DriverPool::restock() {
   }
 }
 
-Task<> DriverPool::keep_if_ready(Driver driver) {
-  if (driver->is_shared()) {
-    if (!co_await attempt(driver->reset())) co_return;
-  } else {
+Task<> DriverPool::keep_if_ready(Driver driver, bool stays) {
+  if (stays) {
     Result<Bytes> word = co_await attempt(with_timeout(kTidyingTime, driver->receive()));
-    if (!word.ok() || *word != kDriverReady) co_return;
+    if (!word.ok()) co_return;
+    stays = *word == kDriverReady;
   }
-  idle_.push_front({std::move(driver), env_.now()});
+  if (!stays && !(driver->is_shared() && co_await attempt(driver->reset()))) co_return;
+  idle_.push_front({std::move(driver), !stays, env_.now()});
   if (idle_.size() > kMostIdle) idle_.pop_back();
   if (!std::exchange(expiring_, true)) tasks_.spawn(expire());
 }

@@ -1,6 +1,6 @@
-// The node's drivers. A few fresh ones are kept ready. A shared one is reset after each job, and
-// then serves anybody. Another may run the same user's next job, if the last has left no trace. Both
-// save a fork and its page faults. For the node's thread only.
+// The node's drivers. A few fresh ones are kept ready. One whose job has left no trace may run the
+// same user's next job, with the code and plans that it has kept. A shared one serves anybody after
+// a reset. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -15,10 +15,14 @@ class DriverPool {
 
   DriverPool(Env& env, Nursery& nursery, Duration idle_time);
 
-  Driver take(const std::string& user);
+  // Notes a new job. Says whether its user has had another lately, so that the driver should look
+  // for traces and stay theirs.
+  bool note_job(const std::string& user);
 
-  // The driver has sent its job's outcome.
-  void give_back(Driver driver);
+  Task<Driver> take(std::string user);
+
+  // The driver has sent its job's outcome. It `stays` if its job was started so.
+  void give_back(Driver driver, bool stays);
 
   // Whatever killed one driver may have killed the spare ones, unnoticed as yet.
   void drop_spares();
@@ -32,10 +36,14 @@ class DriverPool {
  private:
   struct Idle {
     Driver driver;
+    bool is_reset = false;
     Time since;
   };
 
-  Task<> keep_if_ready(Driver driver);
+  // Null if there is none.
+  Driver take_idle(const std::function<bool(const Idle&)>& suits);
+  Driver take_fresh();
+  Task<> keep_if_ready(Driver driver, bool stays);
   Task<> expire();
 
   Env& env_;
@@ -44,6 +52,7 @@ class DriverPool {
   std::deque<Driver> fresh_;
   size_t fresh_wanted_ = 0;
   std::list<Idle> idle_;  // The most recently used first.
+  std::deque<std::string> recent_users_;  // Of the latest jobs.
   bool expiring_ = false;
   TaskGroup tasks_;
 };

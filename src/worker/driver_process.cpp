@@ -79,8 +79,7 @@ uint64_t processor_nanoseconds() {
 }
 
 // `untouched` is the digest of a process in which no job has left a trace.
-void serve_one_job(Pipe& node, size_t untouched) {
-  auto start = decode<StartJob>(node.receive_now());
+void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
   hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
   if (!start.is_guarded) stop_seeing_jobs();
   NodeLink link(node, std::move(start.schema), start.rough_size);
@@ -110,14 +109,16 @@ void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine) {
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
   confine();
   while (true) {
+    auto start = decode<StartJob>(node.receive_now());
+    const bool stays = start.stays;
     try {
-      serve_one_job(node, untouched);
+      serve_one_job(node, std::move(start), untouched);
     } catch (const StartElsewhere& request) {
       return node.send_now(encode(FromDriver(request)));
     }
-    if (order.is_shared) continue;  // It waits for its reset.
-    if (peak_kibibytes() > most_kibibytes || digest_shared_state() != untouched) return;
-    node.send_now(kDriverReady);
+    if (!stays) continue;
+    if (peak_kibibytes() > most_kibibytes) return;
+    node.send_now(digest_shared_state() == untouched ? kDriverReady : kDriverSpent);
   }
 }
 

@@ -69,8 +69,9 @@ struct StartJob {
   uint64_t page_bytes = 0;
   Bytes lessons;  // From a StartElsewhere.
   bool is_guarded = true;
+  bool stays = true;  // Afterwards it says whether it can take its user's next job as it is.
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded, stays)
 };
 
 // It has no answer.
@@ -100,8 +101,9 @@ using ToDriver =
 // A driver that has grown by more takes no other job.
 inline constexpr uint64_t kMostDriverGrowth = 48 << 20;
 
-// What a driver says after an outcome, if it can take another job. Otherwise it ends.
+// What a driver says after an outcome, if it was asked to stay.
 inline constexpr std::string_view kDriverReady = "ready";
+inline constexpr std::string_view kDriverSpent = "spent";
 
 // Comes with one descriptor for each added image.
 struct ChangeImages {

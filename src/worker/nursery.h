@@ -32,6 +32,7 @@ class Nursery {
     bool ended() const { return exit_status_.done(); }
     void kill(int signal = SIGKILL);
     void work_for(std::string user);
+    const std::string& user() const { return user_; }
 
     // A shared child has a checkpoint (checkpoint.h), and may serve another user after a reset.
     bool is_shared() const { return is_shared_; }

@@ -204,8 +204,15 @@ class ProcessExecutor final : public Executor {
                           JobLink& link) {
     const Thrift thrift = link.memory().thrift;
     const bool is_paged = thrift == Thrift::kPages;
-    DriverPool::Driver driver = is_paged ? nursery_.fork(Role::kDriver, true) : drivers_.take(user);
-    if (is_paged) driver->work_for(user);
+    const bool is_regular = drivers_.note_job(user);
+    DriverPool::Driver driver;
+    if (is_paged) {
+      driver = nursery_.fork(Role::kDriver, true);
+      driver->work_for(user);
+    } else {
+      driver = co_await drivers_.take(user);
+    }
+    const bool stays = is_regular || !driver->is_shared();
     // Forking the next driver afterwards keeps it from competing with this job for a core.
     const absl::Cleanup restock = [this] { drivers_.restock(); };
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
@@ -218,7 +225,7 @@ class ProcessExecutor final : public Executor {
     Result<Ending> outcome = co_await attempt(
         serve(*driver,
               {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size(),
-               driver->page_bytes(), std::move(lessons), settings_.guard_jobs},
+               driver->page_bytes(), std::move(lessons), settings_.guard_jobs, stays},
               link));
     pacing.cancel();
     driver->set_paused(false);
@@ -233,7 +240,7 @@ class ProcessExecutor final : public Executor {
     // One that has grown would only leave, and should not hold its memory while it tidies up.
     const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
     if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_paged && !has_grown)
-      drivers_.give_back(std::move(driver));
+      drivers_.give_back(std::move(driver), stays);
     co_return outcome.take();
   }
 
