@@ -1,6 +1,8 @@
 #include "driver/support.h"
 
 #include <pybind11/stl.h>
+// It needs Python.h first.
+#include <marshal.h>
 
 #include <algorithm>
 #include <bit>
@@ -20,10 +22,10 @@ namespace {
 constexpr const char* kPlainValues = "<plain values for NumPy's>";
 
 // A process that runs one job after another sees the same text again.
-py::handle compiled(const std::string& text) {
+py::handle compiled(const std::string& text, std::string_view marshalled = {}) {
   static auto& [last_text, code] = *new std::pair<std::string, py::object>;
   if (text != last_text) {
-    code = library_object("builtins.compile")(text, "<support>", "exec", 0, true);
+    code = !marshalled.empty() ? checked(PyMarshal_ReadObjectFromString(marshalled.data(), std::ssize(marshalled))) : library_object("builtins.compile")(text, "<support>", "exec", 0, true);
     last_text = text;
   }
   return code;
@@ -84,6 +86,18 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
 }
 
 }  // namespace
+
+Bytes compile_support(const std::string& text) {
+  try {
+    return py::bytes(checked(PyMarshal_WriteObjectToString(compiled(text).ptr(), Py_MARSHAL_VERSION)));
+  } catch (const py::error_already_set&) {
+    return {};  // The job will meet the error again.
+  }
+}
+
+void adopt_support(const std::string& text, std::string_view code) {
+  compiled(text, code);
+}
 
 void require_stand_ins() {
   if (!current_run().banned.contains(kPlainValues)) give_up_model(kPlainValues);

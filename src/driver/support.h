@@ -24,6 +24,11 @@ py::object without_stand_in(py::handle value);
 // A member of the running job's. Null if its client has sent none of that name.
 py::object from_support(const char* name);
 
+// Compiling the module takes longer than all the rest of a short job, and all clients of one
+// version send the same text. So one process may compile it for others. Empty if it is no Python.
+Bytes compile_support(const std::string& text);
+void adopt_support(const std::string& text, std::string_view code);
+
 class Support {
  public:
   // Fills `module`, and takes on the client's settings.

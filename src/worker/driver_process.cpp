@@ -5,6 +5,7 @@
 #include "driver/driver.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/traces.h"
+#include "driver/support.h"
 #include "io/aside.h"
 #include "worker/children.h"
 #include "worker/messages.h"
@@ -81,6 +82,7 @@ uint64_t processor_nanoseconds() {
 // `untouched` is the digest of a process in which no job has left a trace.
 void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
   hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
+  if (!start.support_code.empty()) adopt_support(start.request.support, start.support_code);
   if (!start.is_guarded) stop_seeing_jobs();
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const auto send = [&](const ResultPart& part) { link.send(part); };
@@ -109,7 +111,12 @@ void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine) {
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
   confine();
   while (true) {
-    auto start = decode<StartJob>(node.receive_now());
+    auto message = decode<ToIdleDriver>(node.receive_now());
+    if (const auto* compile = std::get_if<CompileSupport>(&message)) {
+      node.send_now(compile_support(compile->text));
+      continue;
+    }
+    auto& start = std::get<StartJob>(message);
     const bool stays = start.stays;
     try {
       serve_one_job(node, std::move(start), untouched);

@@ -70,9 +70,19 @@ struct StartJob {
   Bytes lessons;  // From a StartElsewhere.
   bool is_guarded = true;
   bool stays = true;  // Afterwards it says whether it can take its user's next job as it is.
+  Bytes support_code;  // What CompileSupport has given for the request's, if anything.
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded, stays)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded, stays, support_code)
 };
+
+// Its answer is the bare bytes of compile_support (driver/support.h).
+struct CompileSupport {
+  std::string text;
+
+  CW_FIELDS(text)
+};
+
+using ToIdleDriver = std::variant<StartJob, CompileSupport>;
 
 // It has no answer.
 struct Drop {

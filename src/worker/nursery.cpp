@@ -106,6 +106,7 @@ Task<> Nursery::Child::reset() {
   // What it has written there would be shown to the next user if it crashed.
   while (!last_words(errors_).empty()) {
   }
+  is_pristine_ = true;
   CW_PROBE("worker.reset");
 }
 
@@ -206,6 +207,7 @@ Task<T> Nursery::Child::explain_failure(Task<T> step) {
 }
 
 Task<> Nursery::Child::send(Bytes message, std::vector<Descriptor> descriptors) {
+  is_pristine_ = false;
   return explain_failure(pipe_.send(nursery_.env_, std::move(message), std::move(descriptors)));
 }
 

@@ -34,6 +34,9 @@ class Nursery {
     void work_for(std::string user);
     const std::string& user() const { return user_; }
 
+    // It has been sent nothing since it was forked or reset.
+    bool is_pristine() const { return is_pristine_; }
+
     // A shared child has a checkpoint (checkpoint.h), and may serve another user after a reset.
     bool is_shared() const { return is_shared_; }
     bool may_serve(const std::string& user) const {
@@ -69,6 +72,7 @@ class Nursery {
     uint64_t id_;
     std::optional<Born> born_;
     Descriptor sizes_;
+    bool is_pristine_ = true;
     bool is_shared_ = false;
     Descriptor handle_;  // Of a shared one, for signals.
     std::optional<uint64_t> saved_bytes_;  // Once it has been at its checkpoint.

@@ -10,6 +10,7 @@
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
 #include "worker/library_files.h"
+#include "worker/support_cache.h"
 #include "worker/worker_pool.h"
 
 namespace chunkwise {
@@ -58,9 +59,10 @@ CriticalPath path_to(const ToDriver& reply) {
 
 using Ending = std::variant<JobOutcome, StartElsewhere>;
 
-Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link) {
+Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, SupportCache& support) {
   if (driver.is_shared()) co_await driver.reach_checkpoint();
-  co_await driver.send(co_await encode_aside(std::move(start)));
+  start.support_code = co_await support.code_for(driver, start.request.support);
+  co_await driver.send(co_await encode_aside(ToIdleDriver(std::move(start))));
   CriticalPath path;
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
@@ -226,7 +228,7 @@ class ProcessExecutor final : public Executor {
         serve(*driver,
               {request, link.schema(), hold_above, settings_.job_memory_bytes, link.rough_size(),
                driver->page_bytes(), std::move(lessons), settings_.guard_jobs, stays},
-              link));
+              link, support_));
     pacing.cancel();
     driver->set_paused(false);
     if (seat.verdict() != MemoryWatch::Verdict::kNone) {
@@ -278,6 +280,7 @@ class ProcessExecutor final : public Executor {
   WaitList files_changed_;
   Nursery nursery_;
   DriverPool drivers_;
+  SupportCache support_;
   MemoryWatch memory_;
   WorkerPool workers_;
   TaskGroup tasks_;

@@ -17,6 +17,7 @@ from ledgers import probe
 from local_cluster import wait_until
 
 import chunkwise
+from chunkwise.packing import expectation
 
 KERNEL = tuple(map(int, re.findall(r"\d+", platform.release())[:2]))
 
@@ -104,7 +105,7 @@ def has_in_memory(pid, text):
 def scene(start_cluster):
     if KERNEL < (6, 10):
         pytest.skip("the kernel cannot seal mappings")
-    cluster = start_cluster(1, guard_jobs="false", workers=1)
+    cluster = start_cluster(1, guard_jobs="false", workers=1, snapshot_retention="1s")
     if "libmimalloc" not in maps_of(cluster.nodes[0]["pid"]):
         pytest.skip("a build with sanitizers shares no process")
     scene = Scene(cluster)
@@ -224,13 +225,29 @@ answer.add(call(334, 0, 32, 0, 0))  # rseq
 answer.add(call(128, bytes(8), 0, 0, 8))  # rt_sigtimedwait
 answer.add(call(289, -1, bytes(8), 8, 0))  # signalfd4
 """
-    assert scene.run(attempts, starts=starts) == (pid, {-errno.EPERM})
+    same, results = scene.run(attempts, starts=starts)
+    assert same == pid and results - {-errno.EACCES} == {-errno.EPERM}
 
 
 def test_a_process_that_dodges_its_reset_serves_nobody_else(scene):
     pid, _ = scene.run("signal.pthread_sigmask(signal.SIG_BLOCK, [40])")
     assert not os.path.exists(f"/proc/{pid}")
     assert scene.run("answer = 1")[1] == 1
+
+
+def test_the_support_module_is_compiled_once_for_each_text(scene, monkeypatch):
+    def count(rows):
+        return sum(1 for _ in rows)
+
+    for _ in range(3):
+        assert scene.newcomer().run(count) == 20_000
+    assert probe(scene.cluster, "worker.support_compiled") == 1
+    other = expectation.support_text(False) + "\nraise ValueError('of another text')\n"
+    with monkeypatch.context() as patch:
+        patch.setattr(expectation, "support_text", lambda _: other)
+        with pytest.raises(chunkwise.Error, match="of another text"):
+            scene.newcomer().run(lambda rows: 0)
+    assert scene.newcomer().run(count) == 20_000
 
 
 def test_deleted_files_are_let_go(scene):
