@@ -109,6 +109,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [300 users in every benchmark](benchmark-users.md)
 - [Counting what grows with the cluster](growth-benchmark.md)
 - [One table of operations](table-of-operations.md)
+- [Many users on one node](many-users.md)
 
 ## Bugs: lost data
 

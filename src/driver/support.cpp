@@ -25,7 +25,9 @@ constexpr const char* kPlainValues = "<plain values for NumPy's>";
 py::handle compiled(const std::string& text, std::string_view marshalled = {}) {
   static auto& [last_text, code] = *new std::pair<std::string, py::object>;
   if (text != last_text) {
-    code = !marshalled.empty() ? checked(PyMarshal_ReadObjectFromString(marshalled.data(), std::ssize(marshalled))) : library_object("builtins.compile")(text, "<support>", "exec", 0, true);
+    code = !marshalled.empty()
+               ? checked(PyMarshal_ReadObjectFromString(marshalled.data(), std::ssize(marshalled)))
+               : library_object("builtins.compile")(text, "<support>", "exec", 0, true);
     last_text = text;
   }
   return code;
@@ -89,7 +91,8 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
 
 Bytes compile_support(const std::string& text) {
   try {
-    return py::bytes(checked(PyMarshal_WriteObjectToString(compiled(text).ptr(), Py_MARSHAL_VERSION)));
+    return py::bytes(
+        checked(PyMarshal_WriteObjectToString(compiled(text).ptr(), Py_MARSHAL_VERSION)));
   } catch (const py::error_already_set&) {
     return {};  // The job will meet the error again.
   }

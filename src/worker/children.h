@@ -8,8 +8,8 @@
 
 namespace chunkwise::worker {
 
-// Enters the sandbox, so a child calls it before it takes anything that a user has sent. In a shared
-// child it returns again after each reset.
+// Enters the sandbox, so a child calls it before it takes anything that a user has sent. In a
+// shared child it returns again after each reset.
 using Confine = std::function<void()>;
 
 // Runs jobs, until the node hangs up or one must start again elsewhere.

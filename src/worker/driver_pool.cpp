@@ -42,7 +42,8 @@ Task<DriverPool::Driver> DriverPool::take(std::string user) {
     CW_PROBE("worker.driver_reused");
     co_return driver;
   }
-  driver = take_idle([&](const Idle& idle) { return idle.is_reset && idle.driver->may_serve(user); });
+  driver =
+      take_idle([&](const Idle& idle) { return idle.is_reset && idle.driver->may_serve(user); });
   if (!driver && fresh_.empty()) {
     driver = take_idle([&](const Idle& idle) { return idle.driver->may_serve(user); });
     if (driver && !co_await attempt(driver->reset())) driver.reset();

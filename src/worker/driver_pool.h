@@ -51,7 +51,7 @@ class DriverPool {
   Duration idle_time_;
   std::deque<Driver> fresh_;
   size_t fresh_wanted_ = 0;
-  std::list<Idle> idle_;  // The most recently used first.
+  std::list<Idle> idle_;                  // The most recently used first.
   std::deque<std::string> recent_users_;  // Of the latest jobs.
   bool expiring_ = false;
   TaskGroup tasks_;

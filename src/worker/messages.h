@@ -14,7 +14,7 @@ namespace chunkwise::worker {
 
 inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
-inline constexpr int kExitNoCheckpoint = 95;  // It could not take one, or go back to it.
+inline constexpr int kExitNoCheckpoint = 95;       // It could not take one, or go back to it.
 inline constexpr int kExitNoMemoryExplained = 96;  // Its standard error has the message.
 inline constexpr int kExitNoSandbox = 97;
 inline constexpr int kExitNoMemory = 98;
@@ -69,10 +69,11 @@ struct StartJob {
   uint64_t page_bytes = 0;
   Bytes lessons;  // From a StartElsewhere.
   bool is_guarded = true;
-  bool stays = true;  // Afterwards it says whether it can take its user's next job as it is.
+  bool stays = true;   // Afterwards it says whether it can take its user's next job as it is.
   Bytes support_code;  // What CompileSupport has given for the request's, if anything.
 
-  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded, stays, support_code)
+  CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded,
+            stays, support_code)
 };
 
 // Its answer is the bare bytes of compile_support (driver/support.h).
@@ -157,8 +158,8 @@ struct RunPiece {
     const auto visit_all = [&](std::vector<View>& all) {
       for (View& view : all) {
         for (Layer& layer : view.layers) {
- visit(view, layer);
-}
+          visit(view, layer);
+        }
       }
     };
     visit_all(views);

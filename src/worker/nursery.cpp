@@ -274,8 +274,8 @@ std::unique_ptr<Nursery::Child> Nursery::fork(Role role, bool is_paged) {
   PageFile pages = is_paged ? make_page_file(settings_, page_bytes()) : PageFile();
   const bool is_shared = !is_paged && shares_children();
   Order& order = orders_.emplace_back();
-  order.message =
-      encode(ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes, is_shared}));
+  order.message = encode(
+      ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes, is_shared}));
   order.descriptors.push_back(std::move(theirs));
   order.descriptors.emplace_back(errors[1]);
   if (pages.bytes > 0) order.descriptors.push_back(std::move(pages.file));

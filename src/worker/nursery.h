@@ -74,7 +74,7 @@ class Nursery {
     Descriptor sizes_;
     bool is_pristine_ = true;
     bool is_shared_ = false;
-    Descriptor handle_;  // Of a shared one, for signals.
+    Descriptor handle_;                    // Of a shared one, for signals.
     std::optional<uint64_t> saved_bytes_;  // Once it has been at its checkpoint.
     uint64_t resident_bytes_ = 0;
     bool is_paused_ = false;

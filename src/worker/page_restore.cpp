@@ -208,7 +208,9 @@ extern "C" CW_BARE void chunkwise_copy_pages_back(uint64_t nonce) {
           ++run;
         }
         const bool is_saved = run != last && run->range.begin <= rest.begin;
-        const uintptr_t edge = is_saved ? run->range.end : run != last ? run->range.begin : rest.end;
+        const uintptr_t edge = is_saved      ? run->range.end
+                               : run != last ? run->range.begin
+                                             : rest.end;
         const AddressRange part{rest.begin, edge < rest.end ? edge : rest.end};
         if (is_saved) {
           restore(part, index.saved + run->offset + (part.begin - run->range.begin), trims);

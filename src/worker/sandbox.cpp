@@ -125,7 +125,8 @@ void add_call_rules(scmp_filter_ctx filter) {
   }
   allow("prlimit64", {masked(0, UINT32_MAX, 0), masked(2, UINT64_MAX, 0)});
   // For a reset.
-  allow("ioctl", {masked(0, UINT32_MAX, kPageMapDescriptor), masked(1, UINT32_MAX, kScanPagesRequest)});
+  allow("ioctl",
+        {masked(0, UINT32_MAX, kPageMapDescriptor), masked(1, UINT32_MAX, kScanPagesRequest)});
   allow("arch_prctl", {masked(0, UINT32_MAX, ARCH_SET_FS)});
 }
 
@@ -147,8 +148,8 @@ void add_checkpoint_rules(scmp_filter_ctx filter) {
 }
 
 std::vector<sock_filter> make_filter(uint32_t otherwise, void (*add_rules)(scmp_filter_ctx)) {
-  const std::unique_ptr<void, decltype(&seccomp_release)> filter(
-      seccomp_init(otherwise), seccomp_release);
+  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(otherwise),
+                                                                 seccomp_release);
   CW_CHECK(filter != nullptr);
   add_rules(filter.get());
   const Descriptor file(check_call(memfd_create("filter", MFD_CLOEXEC), "make a memory file"));

@@ -1,5 +1,5 @@
-// The compiled code of the module that clients send with each job (driver/support.h), for the drivers
-// of all users. For the node's thread only.
+// The compiled code of the module that clients send with each job (driver/support.h), for the
+// drivers of all users. For the node's thread only.
 //
 // Code is kept under its whole text, and comes from a driver that has been sent nothing but that
 // text. So whoever sends the same text gets what their own driver would have made of it.

@@ -19,8 +19,8 @@ bool WorkerImages::save(const ImagePtr& image) {
 
 bool WorkerImages::add(const ImagePtr& image, bool is_of_table) {
   if (saved_.contains(image->id())) return false;
-  const auto [found, is_new] = others_.try_emplace(
-      image->id(), Entry{image, image->size() <= kMaxCopiedBytes, is_of_table});
+  const auto [found, is_new] =
+      others_.try_emplace(image->id(), Entry{image, image->size() <= kMaxCopiedBytes, is_of_table});
   Entry& entry = found->second;
   if (std::exchange(entry.is_held, true)) return is_new;
   const uint64_t cost = 1 + image->size() / kBytesPerUnit;

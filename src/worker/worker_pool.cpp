@@ -311,7 +311,7 @@ WorkerPool::WorkerPtr WorkerPool::take_idle(const PieceTask& task) {
         (*next)->child->page_bytes() > 0 ? (*next)->job == task.memory.space : !is_paged;
     if (!(*next)->may_serve(task) || !suits) continue;
     const std::tuple warmth((*next)->familiar_layers(task.views), (*next)->user == round.user,
- (*next)->round == round.id);
+                            (*next)->round == round.id);
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);
   }
   if (found == idle_.end()) return nullptr;

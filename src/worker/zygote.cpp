@@ -117,7 +117,8 @@ class Zygote {
     try {
       Pipe node{Descriptor(kPipeDescriptor)};
       const auto serve = order.role == Role::kDriver ? serve_as_driver : serve_as_worker;
-      serve(node, order, [&] { order.is_shared ? confine_and_share(order, node) : confine(order); });
+      serve(node, order,
+            [&] { order.is_shared ? confine_and_share(order, node) : confine(order); });
       _exit(0);
     } catch (const std::bad_alloc&) {
       _exit(kExitNoMemory);
