@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "catalog/quotas.h"
+#include "catalog/few_holders.h"
 
 namespace chunkwise::catalog {
 namespace {
@@ -14,6 +14,7 @@ using Entry = Catalog::Entry;
 constexpr double kSeekCost = 200;
 // A piece may miss its fair share by this fraction, which saves refining down to single blocks.
 constexpr double kTolerance = 0.04;
+constexpr double kLevelledShares = 0.5;
 
 // A guess at reading part of a chunk that the catalog knows nothing finer about.
 double partial_cost(const Entry& entry, Intervals needed) {
@@ -133,19 +134,33 @@ class Dealer {
         demands_(number_holders(chooser)) {
     const double fair_share = chooser.total / std::max<double>(1, holders_.size());
     slack_ = std::max(policy.least_share, kTolerance * fair_share);
-    std::vector<double> backlog;
+    std::vector<Quotas::Load> loads;
+    std::optional<size_t> nearest;
     for (const Holder holder : holders_) {
-      const auto found = policy.backlog.find(holder);
-      backlog.push_back(found == policy.backlog.end() ? 0 : found->second);
+      if (holder == nearest_) nearest = loads.size();
+      loads.push_back(policy.load_of ? policy.load_of(holder) : Quotas::Load());
     }
-    quotas_.emplace(demands_, std::move(backlog), slack_);
+    if (!give_to_few(demands_, loads, nearest, policy.most_for_few)) {
+      // One round does not try to level queues that are far longer than its shares.
+      const double most = std::max(kLevelledShares * fair_share, policy.most_for_few);
+      for (Quotas::Load& load : loads) {
+        load.backlog = std::min(load.backlog, most);
+      }
+      const double usual = usual_backlog(loads);
+      const double scale =
+          usual > kLevelledShares * fair_share ? kLevelledShares * fair_share / usual : 1;
+      for (Quotas::Load& load : loads) {
+        load.backlog *= scale;
+      }
+    }
+    quotas_.emplace(demands_, std::move(loads), slack_);
     used_.resize(holders_.size());
   }
 
   void deal(const Entry& entry, double cost, size_t group) {
     if (group == Chooser::kUnheld) return append(entry, cost, std::nullopt);
-    const bool divisible =
-        entry.part_count > 0 && cost > slack_ && (!keep_whole_ || entry.synthetic);
+    const bool divisible = demands_[group].holders.size() > 1 && entry.part_count > 0 &&
+                           cost > slack_ && (!keep_whole_ || entry.synthetic);
     const size_t holder = pick(group, divisible ? slack_ : cost);
     if (divisible && cost > quotas_->room(group, holder)) {
       return refine(catalog_, entry, cost,

@@ -11,6 +11,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/intervals.h"
+#include "catalog/quotas.h"
 
 namespace chunkwise::catalog {
 
@@ -28,10 +29,12 @@ using Cover = std::vector<CoverPiece>;
 struct CoverPolicy {
   // Those of a chunk's holders that may be asked. Unset: all of them.
   std::function<Holders(const Holders&)> usable;
-  // Work that holders already have waiting, in the unit of a chunk's cost.
-  std::map<Holder, double> backlog;
+  // Unset: all are idle and alike.
+  std::function<Quotas::Load(Holder)> load_of;
   // Less work than this is not worth bringing in another holder.
   double least_share = 0;
+  // If holders are busy and none could be given more than this, few are used (few_holders.h).
+  double most_for_few = 0;
   // The holder that is cheapest to ask.
   std::optional<Holder> nearest;
   // Never cut a chunk that somebody can serve, however big it is or however little is needed.

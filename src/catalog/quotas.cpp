@@ -12,19 +12,21 @@ constexpr int kSweeps = 24;
 
 }  // namespace
 
-Quotas::Quotas(std::span<const Demand> groups, std::vector<double> backlog, double slack)
-    : quotas_(groups.size()), slack_(backlog.size(), slack) {
+Quotas::Quotas(std::span<const Demand> groups, std::vector<Load> loads, double slack)
+    : quotas_(groups.size()), slack_(loads.size(), slack) {
   for (size_t group = 0; group < groups.size(); ++group) {
     for (const size_t holder : groups[group].holders) {
       quotas_[group].push_back({holder, 0});
     }
   }
-  for (int sweep = 0; sweep < kSweeps; ++sweep) {
+  const bool has_choice =
+      std::ranges::any_of(groups, [](const Demand& group) { return group.holders.size() > 1; });
+  for (int sweep = 0; sweep < (has_choice ? kSweeps : 1); ++sweep) {
     for (size_t group = 0; group < groups.size(); ++group) {
-      pour(groups[group].cost, quotas_[group], backlog);
+      pour(groups[group].cost, quotas_[group], loads);
     }
   }
-  concentrate();
+  if (has_choice) concentrate();
 }
 
 // Each quota becomes a piece, with its fixed costs and its own result. Groups and holders are the
@@ -72,21 +74,24 @@ void Quotas::concentrate() {
 }
 
 // Takes back what the group gave its holders, then raises the lowest of them to one level.
-void Quotas::pour(double cost, std::vector<Quota>& quotas, std::vector<double>& level) {
+void Quotas::pour(double cost, std::vector<Quota>& quotas, std::vector<Load>& loads) {
   for (const Quota& quota : quotas) {
-    level[quota.holder] -= quota.left;
+    loads[quota.holder].backlog -= quota.left / loads[quota.holder].speed;
   }
   std::ranges::sort(quotas, {},
-                    [&](const Quota& q) { return std::pair(level[q.holder], q.holder); });
+                    [&](const Quota& q) { return std::pair(loads[q.holder].backlog, q.holder); });
   double volume = cost;
-  double surface = 0;
-  for (size_t i = 0; i < quotas.size() && (i == 0 || level[quotas[i].holder] < surface); ++i) {
-    volume += level[quotas[i].holder];
-    surface = volume / static_cast<double>(i + 1);
+  double width = 0;
+  for (const Quota& quota : quotas) {
+    const Load& load = loads[quota.holder];
+    if (width > 0 && load.backlog >= volume / width) break;
+    volume += load.backlog * load.speed;
+    width += load.speed;
   }
   for (Quota& quota : quotas) {
-    quota.left = std::max(surface - level[quota.holder], 0.0);
-    level[quota.holder] += quota.left;
+    Load& load = loads[quota.holder];
+    quota.left = std::max(volume / width - load.backlog, 0.0) * load.speed;
+    load.backlog += quota.left / load.speed;
   }
 }
 

@@ -2,6 +2,7 @@
 // little as possible; and the account of what they then really get. Not thread-safe.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,11 +14,17 @@ class Quotas {
  public:
   struct Demand {
     double cost = 0;
-    std::vector<size_t> holders;  // Indexes into the backlog.
+    std::vector<size_t> holders;  // Indexes into the loads.
+  };
+
+  // A backlog is in the cost that a holder of speed 1 gets through meanwhile.
+  struct Load {
+    double backlog = 0;
+    double speed = 1;
   };
 
   // A holder may go over its quotas by `slack` in all.
-  Quotas(std::span<const Demand> groups, std::vector<double> backlog, double slack);
+  Quotas(std::span<const Demand> groups, std::vector<Load> loads, double slack);
 
   // What `holder` can still take from `group`, slack included. It must be one of the group's.
   double room(size_t group, size_t holder) const;
@@ -29,7 +36,7 @@ class Quotas {
     double left;
   };
 
-  static void pour(double cost, std::vector<Quota>& quotas, std::vector<double>& level);
+  static void pour(double cost, std::vector<Quota>& quotas, std::vector<Load>& loads);
 
   void concentrate();
 

@@ -37,6 +37,9 @@ struct Round {
   uint64_t number = 0;            // Among the job's rounds, from 1.
   exchange::PlacedSource source;  // It is sent apart, with only what the share needs.
 
+  // Its job has had several, and waits for each in turn. By its age, it hardly queues.
+  bool is_late() const { return number > 2; }
+
   // The program and its machine code are sent apart too, and only to a node that lacks them.
   CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
             keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room, changed_after,
@@ -58,6 +61,25 @@ struct Share {
   CW_FIELDS(runs, keys, seeds)
 };
 
+// What one node last said of itself, with what it has been given since (cell_load.h).
+struct LoadReport {
+  NodeId node;
+  uint64_t version = 0;  // By that node's clock.
+  float age = 0;         // In seconds, as is the backlog.
+  float backlog = 0;
+  float slowness = 0;
+  uint32_t comparisons = 0;  // That its slowness comes from.
+
+  CW_FIELDS(node, version, age, backlog, slowness, comparisons)
+};
+
+struct LoadReports {
+  CellId cell;
+  std::vector<LoadReport> nodes;
+
+  CW_FIELDS(cell, nodes)
+};
+
 struct Order {
   RoundPtr round;
   Share share;
@@ -67,6 +89,7 @@ struct Order {
   // How long its keys have waited elsewhere, which they need not do again.
   int64_t waited_nanoseconds = 0;
   uint64_t ticket = 0;  // If not 0, a Recall may name it.
+  double predicted_seconds = 0;  // Of one core, by its head.
 };
 
 // An Order between nodes, whose clocks differ.
@@ -76,6 +99,7 @@ struct SentOrder {
   uint64_t program_name = 0;  // The sender's (programs.h); 0 if it has none.
   bool has_program = true;
   uint64_t name = 0;  // Random, for HasOrder.
+  LoadReports loads;
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -95,11 +119,13 @@ struct Answer {
   std::vector<Refusal> refusals;
   uint64_t dropped = 0;
   double plan_seconds = 0;
-  double backlog_seconds = 0;  // Of predicted work, waiting for a holder's workers.
+  // A holder's pieces would keep all its workers for this long. 0 if that says nothing of its speed.
+  double busy_seconds = 0;
   bool lacks_program = false;  // Then it did nothing.
   uint64_t receipt = 0;        // If not 0, the holder waits for a PagesArrived that names it.
+  LoadReports loads;
 
-  CW_FIELDS(tiles, refusals, dropped, plan_seconds, backlog_seconds, lacks_program, receipt)
+  CW_FIELDS(tiles, refusals, dropped, plan_seconds, busy_seconds, lacks_program, receipt, loads)
 };
 
 struct RunInCell {

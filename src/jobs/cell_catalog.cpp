@@ -1,5 +1,6 @@
 #include "jobs/cell_catalog.h"
 
+#include "base/optimisation.h"
 #include "jobs/outline.h"
 
 namespace chunkwise::jobs {
@@ -22,6 +23,10 @@ constexpr double kStepsPerNode = 64;
 constexpr double kLeastStepsPerRange = 8;
 // A catalog of this many is built in another turn of the event loop than the plan that needs it.
 constexpr size_t kManyRanges = 1000;
+// While ranges move, the layout changes many times a second. A catalog is kept for about fifty
+// times as long as it takes to build.
+constexpr size_t kRangesWorthKeeping = 256;
+constexpr Duration kLifePerRange = 500us;
 
 // In key order. It takes no longer in a larger cluster.
 std::vector<const Range*> ranges_in_cell(const ClusterView& view, TableId table) {
@@ -68,6 +73,12 @@ catalog::Holders holders_of(const Range& range) {
   return holders;
 }
 
+bool CellCatalog::is_recent() const {
+  return catalog_ && order_.size() >= kRangesWorthKeeping &&
+         context_.env.now() - built_ < kLifePerRange * order_.size() &&
+         CW_OPTIMISE("lasting_catalogs");
+}
+
 void CellCatalog::follow_layout() {
   const Layout& layout = context_.view.layout();
   if (layout_version_ == layout.version() && dead_cells_ == context_.view.dead_cells()) return;
@@ -93,6 +104,7 @@ void CellCatalog::follow_layout() {
 }
 
 Task<> CellCatalog::prepare(Epoch snapshot) {
+  if (is_recent()) co_return;
   follow_layout();
   if (!catalog_ && order_.size() >= kManyRanges) {
     co_await context_.env.yield();
@@ -146,9 +158,10 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
   }
 }
 
-const catalog::Catalog& CellCatalog::get() {
-  follow_layout();
+const catalog::Catalog& CellCatalog::get(bool must_be_current) {
+  if (must_be_current || !is_recent()) follow_layout();
   if (catalog_) return *catalog_;
+  built_ = context_.env.now();
   std::vector<catalog::Chunk> chunks;
   double total = 0;
   std::set<NodeId> nodes;

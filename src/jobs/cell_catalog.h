@@ -16,8 +16,9 @@ class CellCatalog {
   // Has outlines fetched if they are old, and waits a moment for them if they are missing.
   Task<> prepare(Epoch snapshot);
 
-  // As of the current layout. Valid until the caller next suspends.
-  const catalog::Catalog& get();
+  // One of many ranges may be a moment behind the layout, unless it `must_be_current`. Valid until
+  // the caller next suspends.
+  const catalog::Catalog& get(bool must_be_current = false);
 
  private:
   struct Known {
@@ -25,6 +26,7 @@ class CellCatalog {
     std::optional<Time> asked;
   };
 
+  bool is_recent() const;
   void follow_layout();
   Task<> fetch(NodeId node, std::vector<RangeId> ranges, DescribeRanges request);
 
@@ -35,6 +37,7 @@ class CellCatalog {
   Epoch last_load_;
   std::vector<std::pair<RangeId, Epoch>> order_;  // By key, each with its version.
   std::map<RangeId, Known> known_;
+  Time built_;
   Time next_look_;
   Time wait_until_;
   std::optional<catalog::Catalog> catalog_;

@@ -3,6 +3,7 @@
 
 #include "exchange/depot.h"
 #include "ingest/store_node.h"
+#include "jobs/cell_load.h"
 #include "jobs/crowding.h"
 #include "jobs/deliveries.h"
 #include "jobs/job_order.h"
@@ -21,6 +22,7 @@ struct Context {
   JobSettings settings;
   ClusterView& view = store.view();
   Peers peers{env, view, store.health(), settings.silence_limit};
+  CellLoad load{env, view, executor.slots()};
   Programs programs{env, executor};
   Deliveries deliveries{env};
   Traces traces;
@@ -60,23 +62,27 @@ struct Context {
   Task<Answer> send(NodeId node, Order order) {
     const auto [name, is_known] = programs.introduce(*order.round, node);
     const Address address = view.address_of(node);
+    const NodeInfo* info = view.layout().node(node);
+    const bool is_near = info != nullptr && info->cell == view.cell();
     bool has_program = !is_known;
     const auto call = [&](uint64_t order_name) {
       const Duration left = order.deadline - env.now();
-      return env.rpc().call(address, Call{{order, left.count(), name, has_program, order_name}},
+      return env.rpc().call(address, Call{{order, left.count(), name, has_program, order_name, is_near ? load.tell() : LoadReports()}},
                             left + 1s);
     };
-    if (is_known) {
-      Answer answer = co_await deliveries.deliver(address, call);
-      if (!answer.lacks_program) co_return answer;
+    Answer answer = co_await deliveries.deliver(address, call);
+    if (answer.lacks_program) {
+      has_program = true;
+      answer = co_await deliveries.deliver(address, call);
     }
-    has_program = true;
-    co_return co_await deliveries.deliver(address, call);
+    load.hear(answer.loads);
+    co_return answer;
   }
 
   // The other end of `send`.
   Task<Answer> receive(SentOrder sent, std::function<Task<Answer>(Order)> run) {
     Order& order = sent.order;
+    load.hear(sent.loads);
     if (sent.has_program) {
       programs.adopt(*order.round, sent.program_name);
     } else {
@@ -85,7 +91,9 @@ struct Context {
     }
     const Duration left(sent.nanoseconds_left);
     order.deadline = env.now() + left;
-    co_return co_await deliveries.serve(sent.name, with_timeout(left, run(std::move(order))));
+    Answer answer = co_await deliveries.serve(sent.name, with_timeout(left, run(std::move(order))));
+    if (sent.loads.cell == view.cell()) answer.loads = load.tell();
+    co_return answer;
   }
 };
 

@@ -1,5 +1,6 @@
 #include "jobs/gather.h"
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "cluster/state.h"
@@ -16,7 +17,9 @@ constexpr Duration kSlowMargin = 100ms;
 constexpr double kLateFactor = 1.35;
 constexpr double kLastFactor = 1.05;  // Once all the others have answered.
 constexpr Duration kLateMargin = 15ms;
-// Among fewer nodes, the middle one says too little of the others.
+constexpr Duration kStuckTime = 150ms;
+// Among fewer nodes, the middle one says too little of the others, and the cell's backlogs stand
+// in.
 constexpr size_t kCrowd = 6;
 // An obstacle has gone if it is not met again within this, and twice the time that meeting it took.
 constexpr Duration kObstacleLifetime = 2s;
@@ -54,8 +57,9 @@ class Gathering {
     Time sent;
     uint64_t ticket = 0;
     CriticalPath waited_for;  // In a relay, the work that made its seed.
+    double predicted_seconds = 0;
     bool open = true;
-    bool recalled = false;
+    std::optional<Time> recalled;
     bool overdue = false;  // Its keys are being asked for elsewhere too.
   };
 
@@ -98,25 +102,31 @@ class Gathering {
 
   void send_gaps() {
     const Time started = env_.now();
+    const bool is_first = requests_.empty();
     plan_at_.reset();
     const std::vector<KeyInterval> missing = gaps(false);
     if (missing.empty()) return;
-    if (!requests_.empty()) CW_PROBE("jobs.retried");
+    if (!is_first) CW_PROBE("jobs.retried");
     Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
-    for (auto& [node, runs] : assignments) {
-      runs = startable(std::move(runs));
-      if (!runs.empty()) send(node, std::move(runs));
+    for (auto& [node, assignment] : assignments) {
+      assignment.runs = startable(std::move(assignment.runs));
+      if (!assignment.runs.empty()) send(node, std::move(assignment));
     }
+    if (is_first && route_.recall && requests_.size() < kCrowd)
+      note_usual_time(context_.load.usual_backlog());
     if (const auto unrouted = gaps(false); !unrouted.empty()) wait_for_route(unrouted.front());
   }
 
-  void send(NodeId node, std::vector<KeyInterval> runs) {
+  void send(NodeId node, Assignment assignment) {
+    std::vector<KeyInterval>& runs = assignment.runs;
     Order order{order_.round,    order_.share.narrow(runs),
                 order_.deadline, view_.layout().version(),
                 peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
-    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, last_baton_});
+    order.predicted_seconds = assignment.predicted_seconds;
+    context_.load.expect(node, order.predicted_seconds);
+    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, last_baton_, order.predicted_seconds});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -177,8 +187,11 @@ class Gathering {
     if (answer.receipt != 0 && holder != nullptr) {
       env_.rpc().notify(holder->address, PagesArrived{answer.receipt});
     }
-    peers_.heard(request.node, answer.backlog_seconds);
+    peers_.heard(request.node);
     durations_.push_back(env_.now() - request.sent);
+    if (answer.refusals.empty()) {
+      timings_.push_back({request.node, request.predicted_seconds, answer.busy_seconds});
+    }
     answer_.dropped += answer.dropped;
     slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
     std::optional<Key> stop;
@@ -207,13 +220,17 @@ class Gathering {
     });
     if (!answer.refusals.empty()) note(request, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
-      late_at_ = began_ + from_seconds(kLateFactor * to_seconds(env_.now() - began_)) + kLateMargin;
+      note_usual_time(to_seconds(env_.now() - began_));
     }
     // Most of that allowance is for the spread of queues, which by now has shown itself.
     if (late_at_ && durations_.size() + 1 == requests_.size()) {
       const Duration allowed = from_seconds(kLastFactor * to_seconds(env_.now() - began_));
       late_at_ = std::min(*late_at_, began_ + allowed + kLateMargin);
     }
+  }
+
+  void note_usual_time(double seconds) {
+    late_at_ = began_ + from_seconds(kLateFactor * seconds) + kLateMargin;
   }
 
   // None if no keys of this share wait for `result`, which then keeps its seed for those of
@@ -296,23 +313,37 @@ class Gathering {
     }
   }
 
-  // This happens once a round, so that a share is not passed around.
+  // What is asked again has no ticket, so that a share is not passed around.
   void note_late_requests() {
-    if (has_late_ || !late_at_ || env_.now() < *late_at_) return;
+    if (!late_at_ || env_.now() < *late_at_) return;
     has_late_ = true;
+    const bool is_very_late =
+        requests_.size() >= kCrowd && env_.now() - *late_at_ > *late_at_ - began_;
     for (Request& request : requests_) {
-      if (!request.open || request.overdue || request.ticket == 0) continue;
+      if (!request.open || request.overdue || request.recalled || request.ticket == 0) continue;
+      if (!is_very_late && is_keeping_up(request)) continue;
       CW_PROBE("jobs.recalled");
-      request.recalled = true;
+      request.recalled = env_.now();
       unwanted_.late.insert(request.node);
       recalls_.spawn(route_.recall(request.node, request.ticket));
     }
   }
 
+  // Old news says nothing, but among a few nodes neither does being late.
+  bool is_keeping_up(const Request& request) const {
+    const CellLoad& load = context_.load;
+    if (load.is_behind(request.node)) return false;
+    return requests_.size() < kCrowd || load.has_spoken(request.node, env_.now() - request.sent);
+  }
+
   // Under load all of a crowd wait alike, and pinging them all would only add to the load.
-  bool is_waiting_with_the_crowd() const {
-    return requests_.size() >= kCrowd && !has_late_ &&
-           env_.now() - began_ < 2 * context_.settings.silence_limit;
+  bool is_worth_a_ping(NodeId node) const {
+    const Duration limit = context_.settings.silence_limit;
+    if (env_.now() - began_ >= 2 * limit || context_.load.has_fallen_quiet(node, limit / 2)) {
+      return true;
+    }
+    if (requests_.size() < kCrowd) return true;
+    return has_late_ && !context_.load.has_spoken(node, limit / 2);
   }
 
   void check_open_requests() {
@@ -326,9 +357,11 @@ class Gathering {
         plan_now();
         continue;
       }
-      if (!is_waiting_with_the_crowd()) peers_.check(request.node, request.sent);
+      if (is_worth_a_ping(request.node)) peers_.check(request.node, request.sent);
       if (peers_.is_silent(request.node)) {
         CW_PROBE("jobs.hedged_silent");
+      } else if (is_stuck(request)) {
+        CW_PROBE("jobs.hedged_stuck");
       } else if (is_slow(request) && peers_.spend_hedge()) {
         CW_PROBE("jobs.hedged_slow");
         hedged_ = true;
@@ -347,6 +380,13 @@ class Gathering {
            stop_->key < request.runs.back().begin;
   }
 
+  // It is little work, and its holder has neither done it nor given it back.
+  bool is_stuck(const Request& request) const {
+    const Duration work = from_seconds(request.predicted_seconds);
+    return request.recalled && work < kSlowMargin / 2 &&
+           env_.now() - *request.recalled > kStuckTime + kSlowFactor * work && CW_OPTIMISE("stuck_shares");
+  }
+
   bool is_slow(const Request& request) const {
     const size_t half = (requests_.size() + 1) / 2;
     if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
@@ -361,6 +401,7 @@ class Gathering {
   }
 
   Answer finish() {
+    context_.load.compare(std::move(timings_));
     for (const KeyInterval& gap : ledger_.gaps()) {
       answer_.refusals.push_back(refusal_of(gap));
     }
@@ -383,6 +424,7 @@ class Gathering {
 
   std::vector<Request> requests_;  // Numbered as in `replies_`.
   std::vector<Duration> durations_;
+  std::vector<CellLoad::Timing> timings_;
   Unwanted unwanted_;
   std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;

@@ -13,11 +13,19 @@
 
 namespace chunkwise::jobs {
 
-// Runs of keys, by the node to ask. Keys that are left out have nobody just now.
-using Assignments = std::map<NodeId, std::vector<KeyInterval>>;
+struct Assignment {
+  std::vector<KeyInterval> runs;
+  double predicted_seconds = 0;  // Of one core.
+};
+
+// By the node to ask. Keys that are left out have nobody just now.
+using Assignments = std::map<NodeId, Assignment>;
 
 // Keys that are still missing, and were refused from `since` until `seen`.
 struct Obstacle {
+  // One that has not been met again for this long has gone.
+  static constexpr Duration kLifetime = 2s;
+
   Refusal refusal;
   Time since;
   Time seen;

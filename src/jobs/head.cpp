@@ -8,9 +8,9 @@ namespace {
 using catalog::Chunk;
 using catalog::ChunkSize;
 
-// Every head sees the same stale backlogs, so acting on them in full would make the load swing. A
-// node gets none of a round only when it is this far behind the others.
-constexpr double kTellingBacklogSeconds = 0.4;
+// A round that could keep a holder for longer goes to all of them, however busy they are. It would
+// gain little, and a short job may not have to wait for their backlogs.
+constexpr double kMostSecondsOnFew = 0.1;
 
 constexpr size_t kRememberedJobs = 256;
 
@@ -56,13 +56,17 @@ catalog::Catalog catalog_between_seeds(const Layout& layout, const Order& order,
 }  // namespace
 
 Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& runs,
-                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of) {
+                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of,
+                   double seconds_per_record) {
   Assignments assignments;
   for (const catalog::CoverPiece& piece : cover) {
-    if (piece.holder) assignments[node_of(*piece.holder)].push_back(piece.keys);
+    if (!piece.holder) continue;
+    Assignment& assignment = assignments[node_of(*piece.holder)];
+    assignment.runs.push_back(piece.keys);
+    assignment.predicted_seconds += piece.cost * seconds_per_record;
   }
-  for (auto& [node, intervals] : assignments) {
-    intervals = catalog::cut_along(intervals, runs, keys);
+  for (auto& [node, assignment] : assignments) {
+    assignment.runs = catalog::cut_along(assignment.runs, runs, keys);
   }
   return assignments;
 }
@@ -76,9 +80,9 @@ Assignments assign(const exchange::Placement& table, const std::vector<KeyInterv
       const NodeId node = node_to_ask(holder);
       // A head merges results only within a run.
       if (node && node == last) {
-        assignments[node].back().end = std::move(part.end);
+        assignments[node].runs.back().end = std::move(part.end);
       } else if (node) {
-        assignments[node].push_back(std::move(part));
+        assignments[node].runs.push_back(std::move(part));
       }
       last = node;
     }
@@ -107,27 +111,12 @@ Task<Answer> HeadRole::serve(Order order) {
 
 Task<Answer> HeadRole::run(Order order) {
   if (!order.round->source.table) co_await prepare(order.round->table, order.round->snapshot);
-  const Time began = context_.env.now();
-  std::map<NodeId, Duration> times;  // Zero until it answers.
   Route route = route_to_holders(order);
-  route.ask = [&, ask = std::move(route.ask)](NodeId node, Order part) -> Task<Answer> {
-    const bool first = times.emplace(node, 0s).second;
-    Answer answer = co_await ask(node, std::move(part));
-    if (first) times[node] = context_.env.now() - began;
-    co_return answer;
-  };
   if (!order.round->source.table && order.round->page_records == 0) {
     route.recall = [this](NodeId node, uint64_t ticket) { return recall(node, ticket); };
   }
   Answer answer = co_await gather(context_, order, std::move(route));
-  const bool was_shared_out = !order.round->keep_cuts && !order.round->source.table;
-  if (was_shared_out && 2 * times.size() > cell_size()) {
-    for (auto& [node, time] : times) {
-      if (time == 0s) time = context_.env.now() - began;
-    }
-    handicaps_.observe(times);
-  }
-  if (was_shared_out) note_runners(order.round->job, answer);
+  if (!order.round->keep_cuts && !order.round->source.table) note_runners(order.round->job, answer);
   co_return answer;
 }
 
@@ -185,14 +174,22 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
     return assign(*round.source.table, runs, order.share.keys,
                   [&](NodeId node) { return unwanted.failed.contains(node) ? NodeId{} : node; });
   }
-  const double records_a_second = 1 / context_.programs.seconds_per_record(round);
-  catalog::CoverPolicy policy{
+  const CellLoad& load = context_.load;
+  const double seconds_per_record = context_.programs.seconds_per_record(round);
+  // Backlogs and speeds are in the records that this node would get through.
+  const double own_slowness = load.slowness(context_.view.self());
+  const double records_a_second = 1 / (seconds_per_record * own_slowness);
+  const catalog::CoverPolicy policy{
       .usable = [&](const catalog::Holders& holders) { return usable(round, holders, unwanted); },
-      .least_share = to_seconds(context_.settings.least_piece_time) * records_a_second,
+      .load_of = [&](catalog::Holder holder) -> catalog::Quotas::Load {
+        return {load.backlog(NodeId{holder}) * records_a_second,
+                own_slowness / load.slowness(NodeId{holder})};
+      },
+      .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
+      .most_for_few = round.is_late() ? 0 : kMostSecondsOnFew * records_a_second,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));
-  policy.backlog = head_starts(round, keys);
   catalog::Cover cover;
   if (round.keep_cuts) {
     const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch,
@@ -207,30 +204,10 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
     cover =
         plan_cover(catalog_between_seeds(context_.view.layout(), order, runs, make), keys, policy);
   } else {
-    cover = plan_cover(catalog_of(round.table)->get(), keys, policy);
+    cover = plan_cover(catalog_of(round.table)->get(!unwanted.failed.empty()), keys, policy);
   }
-  return assign(cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; });
-}
-
-// The work that the planner should take each node to have already.
-std::map<catalog::Holder, double> HeadRole::head_starts(const Round& round, const KeySet& keys) {
-  const double cost =
-      round.page_records > 0 ? 0 : predict_cost(catalog_of(round.table)->get(), keys);
-  const double share = std::max(cost / static_cast<double>(cell_size()), 1.0);
-  std::map<catalog::Holder, double> starts;
-  for (const auto& [node, handicap] : handicaps_.all()) {
-    starts[node.value] = share * handicap;
-  }
-  for (const auto& [node, seconds] : context_.peers.backlogs()) {
-    starts[node.value] += share * seconds / kTellingBacklogSeconds;
-  }
-  return starts;
-}
-
-size_t HeadRole::cell_size() const {
-  const auto& cells = context_.view.layout().cells();
-  const auto cell = cells.find(context_.view.cell());
-  return cell == cells.end() ? 1 : cell->second.size();
+  return assign(
+      cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; }, seconds_per_record);
 }
 
 catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& holders,
@@ -248,14 +225,7 @@ catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& ho
   std::erase_if(prompt, [&](auto node) {
     return peers.is_shunned(NodeId{node}) || unwanted.late.contains(NodeId{node});
   });
-  if (prompt.empty()) return up;
-  // Every read in the cell waits for a relay that falls behind.
-  catalog::Holders free = prompt;
-  std::erase_if(free, [&](auto node) {
-    const NodeInfo* info = context_.view.layout().node(NodeId{node});
-    return info != nullptr && context_.view.is_spared(*info);
-  });
-  return free.empty() ? prompt : free;
+  return prompt.empty() ? up : prompt;
 }
 
 std::shared_ptr<CellCatalog> HeadRole::catalog_of(TableId table) {

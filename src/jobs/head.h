@@ -8,7 +8,6 @@
 #include "catalog/planner.h"
 #include "jobs/cell_catalog.h"
 #include "jobs/gather.h"
-#include "jobs/handicaps.h"
 #include "jobs/holder.h"
 #include "jobs/withheld.h"
 
@@ -16,7 +15,8 @@ namespace chunkwise::jobs {
 
 // The runs of `cover` that have a holder, cut along `runs` and grouped by `node_of` the holder.
 Assignments assign(const catalog::Cover& cover, const std::vector<KeyInterval>& runs,
-                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of);
+                   const KeySet& keys, const std::function<NodeId(catalog::Holder)>& node_of,
+                   double seconds_per_record = 0);
 
 // The same for a scratch table. Keys are left out where there is no node to ask.
 Assignments assign(const exchange::Placement& table, const std::vector<KeyInterval>& runs,
@@ -46,8 +46,6 @@ class HeadRole {
   NodeId last_to_run(JobId job, const Key& key) const;
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
                    const Unwanted& unwanted);
-  std::map<catalog::Holder, double> head_starts(const Round& round, const KeySet& keys);
-  size_t cell_size() const;
   catalog::Holders usable(const Round& round, const catalog::Holders& holders,
                           const Unwanted& unwanted) const;
   std::shared_ptr<CellCatalog> catalog_of(TableId table);
@@ -55,7 +53,6 @@ class HeadRole {
   Context& context_;
   HolderRole& holder_;
   std::map<TableId, std::shared_ptr<CellCatalog>> catalogs_;
-  Handicaps handicaps_;
   WithheldResults withheld_{context_};
   // For the latest jobs, oldest first: who ran the keys from each one on, when they were shared
   // out.

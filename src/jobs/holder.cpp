@@ -10,6 +10,7 @@
 #include "jobs/merge.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
+#include "jobs/replica_reads.h"
 #include "jobs/scratch_reads.h"
 
 namespace chunkwise::jobs {
@@ -25,25 +26,6 @@ constexpr uint64_t kEarlyMergeBytes = 2 << 20;
 constexpr uint64_t kMemoryPerEarlyMerge = 64;
 // What a byte of a piece's runs or result costs later, in being sent, sorted or merged.
 constexpr double kLaterSecondsPerByte = 10e-9;
-
-struct Wanted {
-  KeyInterval keys;
-  bool whole_range = false;
-  bool begins_run = false;
-};
-
-// The share's keys, cut at the ends of ranges and runs.
-std::vector<Wanted> cut_by_range(const Layout& layout, const Order& order) {
-  std::vector<Wanted> wanted;
-  for (const KeyInterval& run : order.share.runs) {
-    bool first = true;
-    for (const Range* range : layout.ranges_in(order.round->table, run)) {
-      const KeyInterval keys = catalog::trim(range->keys.intersect(run), order.share.keys);
-      if (!keys.empty()) wanted.push_back({keys, keys == range->keys, std::exchange(first, false)});
-    }
-  }
-  return wanted;
-}
 
 void add_cut_at_seeds(std::vector<LocalPart>& parts, LocalPart part, const Share& share) {
   for (auto seed = share.seeds.lower_bound(part.view.keys.begin);
@@ -84,14 +66,6 @@ uint64_t bytes_of(const std::vector<catalog::Tile>& tiles) {
   return bytes;
 }
 
-ReadPurpose purpose_of(const Round& round) {
-  std::vector<ColumnIndex> columns = round.code.columns;
-  for (const ColumnBounds& bounds : round.bounds) {
-    columns.push_back(bounds.column);
-  }
-  return {std::move(columns), /*recurring=*/round.page_records == 0};
-}
-
 // Even one record may be huge.
 bool starts_in_small_blocks(const PagePart& part, uint64_t records) {
   constexpr uint64_t kSmallBlockBytes = 4 << 20;
@@ -120,6 +94,7 @@ struct HolderRole::Work {
   const Round& round;
   Answer& answer;
   const bool& recalled;
+  CellLoad::Booking& booking;
   PieceQueue::Demand demand;
   std::shared_ptr<const RoundCode> code;
   JobOrder::Claim claim;
@@ -132,6 +107,8 @@ struct HolderRole::Work {
   uint64_t saved_bytes = 0;
   uint64_t joins = 0;
   bool is_merging = false;
+  bool is_cut_short = false;
+  Duration worker_time{};
   std::shared_ptr<ShareTrace> trace;
   std::map<Key, KeyInterval> unanswered;  // Pieces, by where they begin.
   std::optional<Key> stop;                // Where the first piece begins that ends the round.
@@ -172,6 +149,7 @@ void HolderRole::recall(uint64_t ticket) {
 Task<Answer> HolderRole::run(Order order) {
   const auto recalled = recalled_.emplace(order.ticket, false);
   const absl::Cleanup forget = [&] { recalled_.erase(recalled); };
+  CellLoad::Booking booking(context_.load, order.predicted_seconds);
   Answer answer;
   context_.depot.follow(order.round->source.inventory);
   std::vector<LocalPart> parts;
@@ -181,58 +159,20 @@ Task<Answer> HolderRole::run(Order order) {
       add_cut_at_seeds(parts, std::move(part), order.share);
     }
   } else {
-    parts = co_await open_replicas(order, answer);
+    ReplicaReads reads = co_await open_replicas(context_, order);
+    for (LocalPart& part : reads.parts) {
+      add_cut_at_seeds(parts, std::move(part), order.share);
+    }
+    for (const auto& [keys, error] : reads.failures) {
+      answer.refusals.push_back(refuse(*order.round, keys, error));
+    }
   }
   if (order.round->page_records > 0) {
     co_await read_pages(order, std::move(parts), answer);
   } else if (!parts.empty()) {
-    co_await run_pieces(order, std::move(parts), recalled->second, answer);
+    co_await run_pieces(order, std::move(parts), recalled->second, booking, answer);
   }
-  answer.backlog_seconds = to_seconds(queue_.backlog());
   co_return answer;
-}
-
-Task<std::vector<LocalPart>> HolderRole::open_replicas(const Order& order, Answer& answer) {
-  const Round& round = *order.round;
-  const Time deadline = context_.env.now() + context_.lag_limit();
-  co_await context_.catch_up(order.layout);
-  const TableInfo* table = context_.view.layout().table(round.table);
-  const auto is_new = [&](ColumnIndex column) {
-    return column >= table->schema.columns.size() && column < round.source.own_columns;
-  };
-  if (table == nullptr || std::ranges::any_of(round.code.columns, is_new)) {
-    throw Error(ErrorCode::kStale, "{} does not know the table or its columns",
-                context_.env.address());
-  }
-  std::vector<LocalPart> parts;
-  bool after_hole = false;
-  const std::vector<Wanted> all = cut_by_range(context_.view.layout(), order);
-  std::vector<Task<Result<LocalRead>>> reads;
-  reads.reserve(all.size());
-  for (const Wanted& wanted : all) {
-    reads.push_back(attempt(context_.store.read(round.table, wanted.keys, round.snapshot, deadline,
-                                                purpose_of(round))));
-  }
-  // All at once, as each may wait for another thread to encode its newest writes.
-  std::vector<Result<LocalRead>> opened = co_await when_all(std::move(reads));
-  for (size_t i = 0; i < all.size(); ++i) {
-    const Wanted& wanted = all[i];
-    Result<LocalRead>& read = opened[i];
-    if (read.ok()) {
-      CW_CHECK(read->view.keys == wanted.keys);
-      // Sides are numbered on from the columns that the job knows, and the table may have gained
-      // some.
-      if (!round.source.sides.empty()) read->view.schema.columns.resize(round.source.own_columns);
-      const bool begins = wanted.begins_run || after_hole || !context_.settings.cut_ranges;
-      add_cut_at_seeds(
-          parts, {std::move(read->view), wanted.whole_range, read->completed_from_intake, begins},
-          order.share);
-    } else {
-      answer.refusals.push_back(refuse(round, wanted.keys, read.error()));
-    }
-    after_hole = !read.ok();
-  }
-  co_return parts;
 }
 
 Refusal HolderRole::refuse(const Round& round, const KeyInterval& keys, const Error& error) {
@@ -292,7 +232,7 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
 }
 
 Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
-                              const bool& recalled, Answer& answer) {
+                              const bool& recalled, CellLoad::Booking& booking, Answer& answer) {
   const Round& round = *order.round;
   const Time arrival = context_.env.now() - Duration(order.waited_nanoseconds);
   const Time job_began = arrival - Duration(round.seniority_nanoseconds);
@@ -302,6 +242,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
             round,
             answer,
             recalled,
+            booking,
             {job_began, arrival},
             std::move(code),
             {context_.job_order,
@@ -312,6 +253,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
             {context_.results, space}};
   work.trace = context_.traces.begin(order, parts);
   answer.tiles = kept_.take(round, order.share, parts);
+  const bool has_reused = !answer.tiles.empty();
   const Time planning = context_.env.now();
   work.record_bytes = std::max(context_.programs.bytes_per_record(round),
                                round.source.table ? mean_record_bytes(parts) : 0);
@@ -332,6 +274,9 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
     answer.tiles.push_back({{keys, 0, context_.executor.unread_body(keys)}});
   }
   co_await merge_so_far(work);
+  if (!round.keep_cuts && !work.is_cut_short && !has_reused) {
+    answer.busy_seconds = to_seconds(work.worker_time / context_.executor.slots());
+  }
   if (work.joins > 0) context_.programs.observe_merge(round, work.saved_bytes / work.joins);
 }
 
@@ -360,6 +305,7 @@ PieceCount HolderRole::piece_count(const Work& work) const {
   const Round& round = work.round;
   return {.may_cut = !round.keep_cuts && context_.settings.cut_ranges,
           .is_busy = queue_.waiting_beside(round.user) > 0,
+          .is_late_round = round.is_late(),
           .slots = static_cast<double>(context_.executor.slots()),
           .seconds_per_record = context_.programs.seconds_per_record(round),
           .cautious_seconds_per_record = context_.programs.cautious_seconds_per_record(round),
@@ -398,6 +344,7 @@ JobMemory HolderRole::memory_of(const Work& work) const {
 }
 
 void HolderRole::update_claim(Work& work) const {
+  work.booking.expect(to_seconds(context_.programs.predict(work.round, work.cost_left)));
   const double bytes = work.cost_left * context_.programs.seen_bytes_per_record(work.round);
   work.claim.want(std::min(work.unanswered.size(), context_.executor.slots()),
                   context_.programs.predict(work.round, work.cost_left) +
@@ -530,7 +477,10 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
                               context_.ends_round(work.round, result.partial);
     const auto read = static_cast<double>(result.partial.records);
     context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
+    work.is_cut_short |= is_cut_short;
   }
+  work.booking.note_progress();
+  work.worker_time += Duration(most);
   Costs costs{.records = result.partial.records,
               .nanoseconds = static_cast<uint64_t>(took.count())};
   costs.add(result.partial.costs);

@@ -21,9 +21,8 @@ class HolderRole {
  private:
   struct Work;
 
-  Task<std::vector<LocalPart>> open_replicas(const Order& order, Answer& answer);
   Task<> read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer);
-  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
+  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled, CellLoad::Booking& booking,
                     Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   PieceCount piece_count(const Work& work) const;

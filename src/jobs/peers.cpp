@@ -3,8 +3,6 @@
 namespace chunkwise::jobs {
 namespace {
 
-// Other heads keep a queue full, so a report fades more slowly than its work is done.
-constexpr double kBacklogFading = 0.1;
 constexpr double kHedgesPerRequest = 0.02;
 constexpr double kMostSavedHedges = 4;
 
@@ -16,23 +14,12 @@ void Peers::check(NodeId node, Time asked) {
   if (info != nullptr && asked <= since) health_.check(info->address, since, silence_limit_);
 }
 
-void Peers::heard(NodeId node, double backlog_seconds) {
-  backlogs_[node] = {env_.now(), backlog_seconds};
+void Peers::heard(NodeId node) {
   if (const NodeInfo* info = view_.layout().node(node)) health_.heard(info->address);
 }
 
 void Peers::lost(NodeId node) {
   if (const NodeInfo* info = view_.layout().node(node)) health_.lose(info->address, silence_limit_);
-}
-
-std::map<NodeId, double> Peers::backlogs() const {
-  std::map<NodeId, double> backlogs;
-  for (const auto& [node, backlog] : backlogs_) {
-    const double left =
-        backlog.seconds - kBacklogFading * to_seconds(env_.now() - backlog.reported);
-    if (left > 0) backlogs[node] = left;
-  }
-  return backlogs;
 }
 
 void Peers::earn_hedge() {

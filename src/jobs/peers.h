@@ -1,8 +1,6 @@
-// What this node has lately seen of the nodes that it gives work to: their backlogs, and through
-// PeerHealth whether they answer. For the node's thread only.
+// Whether the nodes that this one gives work to answer, through PeerHealth. For the node's thread
+// only.
 #pragma once
-
-#include <map>
 
 #include "cluster/peer_health.h"
 
@@ -18,7 +16,7 @@ class Peers {
   // Pings `node` unless it was heard from, or was first asked, a moment ago.
   void check(NodeId node, Time asked);
 
-  void heard(NodeId node, double backlog_seconds);
+  void heard(NodeId node);
   // Counts `node` as silent until it answers a ping.
   void lost(NodeId node);
   // It answers, but its replicas lag. Others are preferred for a while.
@@ -28,24 +26,16 @@ class Peers {
   bool is_down(NodeId node) const { return health_.state(node) >= PeerState::kSilent; }
   bool is_shunned(NodeId node) const { return health_.state(node) == PeerState::kShunned; }
   std::vector<NodeId> silent() const { return health_.silent(); }
-  // Seconds of work, for the nodes that are thought to have any.
-  std::map<NodeId, double> backlogs() const;
 
   // Hedges against nodes that are only slow are limited to a small part of all requests.
   void earn_hedge();
   bool spend_hedge();
 
  private:
-  struct Backlog {
-    Time reported;
-    double seconds = 0;
-  };
-
   Env& env_;
   const ClusterView& view_;
   PeerHealth& health_;
   Duration silence_limit_;
-  std::map<NodeId, Backlog> backlogs_;
   double hedges_ = 1;
 };
 

@@ -14,6 +14,8 @@ constexpr double kRepeatedPerMerged = 3;
 // On an idle node each worker gets a few pieces of this length, so that all finish together.
 constexpr double kEvenPieceSeconds = 3e-3;
 constexpr double kMostEvenWaves = 4;
+// On a busy one a late round is still shared among the workers, in pieces of at least this length.
+constexpr double kLatePieceSeconds = 6e-3;
 // A worker holds a piece's result several times over, and all the node's workers may have one.
 constexpr double kMemoryPerResultByte = 12;
 
@@ -24,11 +26,14 @@ double count_for_time(const PieceCount& rule, double cost) {
   const double least =
       cost * rule.cautious_seconds_per_record / to_seconds(rule.settings.longest_piece_time);
   // On a busy node, more would only add their fixed costs.
-  if (rule.is_busy) return std::min(most, std::ceil(least));
+  if (rule.is_busy && !rule.is_late_round) return std::min(most, std::ceil(least));
   // Pieces share the work, but what they repeat is merged in one place.
   const double repeated = std::max(rule.repeated_seconds, 1e-9);
   const double width = std::min(rule.slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
   const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
+  if (rule.is_busy) {
+    return std::min(most, std::ceil(std::max(least, std::min(width, seconds / kLatePieceSeconds))));
+  }
   const double even =
       width > 1 ? std::min(kMostEvenWaves, std::floor(seconds / width / wanted)) : 1;
   return std::min(most, std::max(std::ceil(least / width), even) * std::ceil(width));

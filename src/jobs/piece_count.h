@@ -7,7 +7,8 @@ namespace chunkwise::jobs {
 
 struct PieceCount {
   bool may_cut = true;
-  bool is_busy = false;  // Other rounds keep every worker busy.
+  bool is_busy = false;        // Other rounds keep every worker busy.
+  bool is_late_round = false;  // As in Round.
   double slots = 1;
   // As Programs predicts them.
   double seconds_per_record = 0;

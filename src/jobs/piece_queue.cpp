@@ -2,13 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise::jobs {
 namespace {
 
-// A job keeps about one part in this many of a node that younger jobs could fill. It is never due
-// much later than now, or one that has had an idle node to itself would then starve.
+// A job keeps about half of a node that younger jobs could fill, and once it has had this much of
+// each slot, about one part in this many. It is never due much later than now, or one that has had
+// an idle node to itself would then starve.
+constexpr Duration kOrdinaryWork = 1s;
 constexpr int kYieldFactor = 4;
 constexpr Duration kMostYield = 1s;
 // A round of next to no work passes scans that have waited for up to this long. The lead shrinks
@@ -23,6 +26,8 @@ constexpr size_t kSlotsPerExtra = 4;
 constexpr Duration kLongTime = 25ms;
 // Older long jobs pass a short one until it is this far overdue.
 constexpr Duration kPatienceOfShort = 300ms;
+// A piece that takes less than this would spend most of its time waiting for a slot.
+constexpr Duration kBriefTime = 10ms;
 // After that, the short line gets this many times the long one's time. The long one can save up
 // enough for each slot to start one round at once.
 constexpr int kShortPerLong = 2;
@@ -47,13 +52,15 @@ bool is_lookup(const PieceQueue::Demand& demand) {
 
 }  // namespace
 
-PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Duration patience, bool is_extra)
-    : queue_(queue), user_(std::move(user)), is_extra_(is_extra) {
+PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration patience,
+                       bool is_extra)
+    : queue_(queue), user_(std::move(user)), place_(place), is_extra_(is_extra) {
   if (is_extra_) {
     ++queue_.running_extra_;
   } else {
     ++queue_.running_;
     ++queue_.users_[user_].running;
+    queue_.users_[user_].not_overtaken.insert(place_);
   }
   timer_.spawn(step_aside(patience));
 }
@@ -73,6 +80,7 @@ void PieceQueue::Turn::free_slot() {
   } else {
     --queue_.running_;
     --queue_.users_.at(user_).running;
+    queue_.users_.at(user_).not_overtaken.erase(place_);
   }
   queue_.wake_next();
 }
@@ -93,19 +101,21 @@ bool PieceQueue::is_long(const Demand& demand) const {
 }
 
 Time PieceQueue::due(const Demand& demand) const {
-  const Time by_age = demand.job_began + kYieldFactor * demand.job_work / slots_;
+  const Duration work = demand.job_work / slots_;
+  const Time by_age =
+      demand.job_began + work + (kYieldFactor - 1) * std::max(work - kOrdinaryWork, Duration{});
   return std::min(by_age, is_lookup(demand) ? demand.arrival : env_.now() + kMostYield) -
          from_seconds((1 - size_of(demand)) * to_seconds(kLeadOfLookups));
 }
 
-WaitList* PieceQueue::User::first(Time now) const {
+auto PieceQueue::User::first(Time now) const -> const Line::value_type& {
   if (short_line.empty() || long_line.empty()) {
-    return (short_line.empty() ? long_line : short_line).begin()->second;
+    return *(short_line.empty() ? long_line : short_line).begin();
   }
   const Time short_due = short_line.begin()->first.first;
-  const bool passes =
-      long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
-  return (passes || long_credit >= 0s ? long_line : short_line).begin()->second;
+  const bool passes = long_line.begin()->first.first < short_due &&
+now - short_due < kPatienceOfShort;
+  return *(passes || long_credit >= 0s ? long_line : short_line).begin();
 }
 
 void PieceQueue::charge(User& user, const Line& line, Duration time) const {
@@ -131,15 +141,15 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
   user.served = std::max(user.served, clock_);
   WaitList called;
   Line& line = is_long(ticket.demand) ? user.long_line : user.short_line;
-  const auto place = line.emplace(Place(due(ticket.demand), ++arrivals_), &called).first;
+  const auto place = line.emplace(Place(due(ticket.demand), ++arrivals_),
+                                  Waiting{&called, ticket.predicted < kBriefTime})
+                         .first;
   if (is_lookup(ticket.demand)) user.lookups.insert(*place);
   ++waiting_;
-  backlog_ += ticket.predicted;
   const absl::Cleanup leave = [&] {
     user.lookups.erase(place->first);
     line.erase(place);
     --waiting_;
-    backlog_ -= ticket.predicted;
     wake_next();
   };
   while (next() != &called) {
@@ -150,11 +160,14 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     wake_next();
     co_await called.wait();
   }
-  const bool is_extra = next_for_usual_slot() != &called;
+  const bool has_slot = next_for_usual_slot() == &called;
+  const bool overtakes = !has_slot && next_to_overtake() == &called;
+  if (overtakes) user.not_overtaken.erase(*user.not_overtaken.rbegin());
+  const bool is_extra = !has_slot && !overtakes;
   if (!is_extra) clock_ = user.served;
   charge(user, line, ticket.predicted);
   co_return std::make_unique<Turn>(
-      *this, ticket.user,
+      *this, ticket.user, place->first,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
           std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime),
       is_extra);
@@ -164,7 +177,7 @@ void PieceQueue::stir() const {
   for (const auto& [name, user] : users_) {
     for (const Line* line : {&user.short_line, &user.long_line}) {
       for (const auto& [place, waiter] : *line) {
-        waiter->wake_all();
+        waiter.called->wake_all();
       }
     }
   }
@@ -182,13 +195,14 @@ size_t PieceQueue::waiting_beside(const std::string& user) const {
 
 WaitList* PieceQueue::next() const {
   if (WaitList* usual = next_for_usual_slot()) return usual;
+  if (WaitList* early = next_to_overtake()) return early;
   if (running_extra_ * kSlotsPerExtra >= slots_) return nullptr;
   const User* poorest = nullptr;
   for (const auto& [name, user] : users_) {
     if (&user == background() || user.lookups.empty()) continue;
     if (poorest == nullptr || user.served < poorest->served) poorest = &user;
   }
-  return poorest == nullptr ? nullptr : poorest->lookups.begin()->second;
+  return poorest == nullptr ? nullptr : poorest->lookups.begin()->second.called;
 }
 
 WaitList* PieceQueue::next_for_usual_slot() const {
@@ -201,7 +215,21 @@ WaitList* PieceQueue::next_for_usual_slot() const {
       poorest = &user;
     }
   }
-  return poorest == nullptr ? nullptr : poorest->first(env_.now());
+  return poorest == nullptr ? nullptr : poorest->first(env_.now()).second.called;
+}
+
+// The two then share a core, and no third piece starts until both have ended.
+WaitList* PieceQueue::next_to_overtake() const {
+  if (running_ >= 2 * slots_) return nullptr;
+  for (const auto& [name, user] : users_) {
+    if (&user == background() || user.waiting() == 0 || user.not_overtaken.empty()) continue;
+    const auto& [place, waiter] = user.first(env_.now());
+    if (waiter.is_brief && place.first + kBriefTime < user.not_overtaken.rbegin()->first &&
+        CW_OPTIMISE("overtaking")) {
+      return waiter.called;
+    }
+  }
+  return nullptr;
 }
 
 void PieceQueue::wake_next() const {

@@ -1,11 +1,13 @@
 // Decides whose piece a node's workers run next. Users get equal shares. Within a user's share, the
 // piece that is due first runs first: that of the oldest job, but later for a job that has had more
-// work. Long jobs together get at least a third, and no more once a short one has
-// waited a while. Lookups also have slots of their own, as have the pieces of a background user
-// (crowding.h). For the node's thread only.
+// work. Long jobs together get at least a third, and no more once a short one has waited a while.
+// A brief piece does not wait for one that is due later, but starts beside it. Lookups also have
+// slots of their own, as have the pieces of a background user (crowding.h). For the node's thread
+// only.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "io/env.h"
@@ -14,6 +16,8 @@
 namespace chunkwise::jobs {
 
 class PieceQueue {
+  using Place = std::pair<Time, uint64_t>;  // When a piece is due, and its number.
+
  public:
   // One round's share of this node.
   struct Demand {
@@ -37,7 +41,7 @@ class PieceQueue {
   // runs on beside the others, so that an endless loop does not hold up other jobs.
   class Turn {
    public:
-    Turn(PieceQueue& queue, std::string user, Duration patience, bool is_extra);
+    Turn(PieceQueue& queue, std::string user, Place place, Duration patience, bool is_extra);
     Turn(const Turn&) = delete;
     ~Turn();
 
@@ -47,6 +51,7 @@ class PieceQueue {
 
     PieceQueue& queue_;
     std::string user_;
+    Place place_;
     bool is_extra_;
     bool aside_ = false;
     TaskGroup timer_;
@@ -62,12 +67,13 @@ class PieceQueue {
 
   // The pieces that one of this user's would wait among.
   size_t waiting_beside(const std::string& user) const;
-  // How long the waiting pieces should take.
-  Duration backlog() const { return backlog_ / slots_; }
 
  private:
-  using Place = std::pair<Time, uint64_t>;
-  using Line = std::map<Place, WaitList*>;
+  struct Waiting {
+    WaitList* called;
+    bool is_brief;
+  };
+  using Line = std::map<Place, Waiting>;
   struct User {
     Duration served{};
     size_t running = 0;
@@ -75,9 +81,11 @@ class PieceQueue {
     Line long_line;
     Line lookups;            // Those of the short line.
     Duration long_credit{};  // The long line has the next turn unless this is negative.
+    // The running pieces that no other has started beside.
+    std::set<Place> not_overtaken;
 
     size_t waiting() const { return short_line.size() + long_line.size(); }
-    WaitList* first(Time now) const;
+    const Line::value_type& first(Time now) const;
   };
 
   bool is_long(const Demand& demand) const;
@@ -87,6 +95,7 @@ class PieceQueue {
   // Null if nobody waits, or no slot is free.
   WaitList* next() const;
   WaitList* next_for_usual_slot() const;
+  WaitList* next_to_overtake() const;
   void wake_next() const;
 
   const User* background() const;
@@ -100,7 +109,6 @@ class PieceQueue {
   size_t aside_ = 0;
   size_t waiting_ = 0;
   uint64_t arrivals_ = 0;
-  Duration backlog_{};
   Duration clock_{};  // How much the user served last had had. Newcomers start from there.
   std::map<std::string, User> users_;
   WaitList stepped_back_;

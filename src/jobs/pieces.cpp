@@ -20,6 +20,7 @@ constexpr double kUncutPartsPerPiece = 4;
 constexpr size_t kStepsPerSmall = 4;
 
 ChunkSize size_of(const LocalPart& part) {
+  if (!part.inner_ends.empty()) return ChunkSize::kSpan;
   if (!part.whole_range) return ChunkSize::kBlock;
   return part.view.layers.size() == 1 ? ChunkSize::kSegment : ChunkSize::kRange;
 }
@@ -33,6 +34,19 @@ std::span<const ColumnBounds> telling_bounds(const Round& round, std::span<const
     if (cost_of(view, round.bounds) < cost_of(view, {})) return round.bounds;
   }
   return {};
+}
+
+// Calls `visit` with each of its ranges by itself.
+void for_each_range(const LocalPart& part, const std::function<void(const View&)>& visit) {
+  View range = part.view;
+  for (size_t i = 0; i <= part.inner_ends.size(); ++i) {
+    range.keys.end = i < part.inner_ends.size() ? part.inner_ends[i] : part.view.keys.end;
+    range.layers.clear();
+    std::ranges::copy_if(part.view.layers, std::back_inserter(range.layers),
+                         [&](const Layer& layer) { return layer.keys.overlaps(range.keys); });
+    visit(range);
+    if (range.keys.end) range.keys.begin = *range.keys.end;
+  }
 }
 
 // Lists the blocks only of parts that may have to be cut, or that are not wholly needed.
@@ -51,16 +65,27 @@ catalog::Catalog catalog_of(const Round& round, const KeySet& needed,
   const double small = pieces > 1 ? total / pieces / kUncutPartsPerPiece : total;
   const bool all_whole = std::ranges::find(costs, 0) == costs.end();
   std::vector<catalog::Chunk> chunks;
-  for (size_t i = 0; i < parts.size(); ++i) {
-    const View& view = parts[i].view;
+  size_t ranges = 0;
+  for (const LocalPart& part : parts) {
+    ranges += part.inner_ends.size() + 1;
+  }
+  const auto add = [&](ChunkSize size, const View& view, double cost) {
     const size_t steps =
         all_whole
-            ? static_cast<size_t>(std::min<double>(kMostSteps, kStepsPerSmall * costs[i] / small)) +
-                  1
-            : kMostSteps / kStepsPerSmall / parts.size() + kStepsPerSmall;
-    add_outlined(chunks, {size_of(parts[i]), view.keys},
-                 all_whole && costs[i] <= small ? Outline{{view.keys.begin, costs[i]}}
-                                                : outline_of(view, bounds, steps));
+            ? static_cast<size_t>(std::min<double>(kMostSteps, kStepsPerSmall * cost / small)) + 1
+            : kMostSteps / kStepsPerSmall / ranges + kStepsPerSmall;
+    add_outlined(chunks, {size, view.keys},
+                 all_whole && cost <= small ? Outline{{view.keys.begin, cost}}
+                                            : outline_of(view, bounds, steps));
+  };
+  for (size_t i = 0; i < parts.size(); ++i) {
+    if (parts[i].inner_ends.empty() || (all_whole && costs[i] <= small)) {
+      add(size_of(parts[i]), parts[i].view, costs[i]);
+      continue;
+    }
+    for_each_range(parts[i], [&](const View& range) {
+      add(ChunkSize::kRange, range, all_whole ? cost_of(range, bounds) : 0);
+    });
   }
   return catalog::Catalog(std::move(chunks));
 }
@@ -81,11 +106,13 @@ PlannedPiece fill_in(const catalog::CoverPiece& chosen, const Share& share,
     LocalPart& part = parts.front();
     if (std::exchange(part.from_intake, false)) ++counts[static_cast<size_t>(ChunkSize::kIntake)];
     const std::optional<Key>& end = part.view.keys.end;
-    if (chosen.keys.end && (!end || *chosen.keys.end < *end)) {
-      planned.views.push_back(part.view);
-      break;
+    const bool goes_on = chosen.keys.end && (!end || *chosen.keys.end < *end);
+    if (!part.inner_ends.empty() && !chosen.keys.contains(part.view.keys)) {
+      planned.views.push_back(part.view.narrow(part.view.keys.intersect(chosen.keys)));
+    } else {
+      planned.views.push_back(goes_on ? part.view : std::move(part.view));
     }
-    planned.views.push_back(std::move(part.view));
+    if (goes_on) break;
     parts = parts.subspan(1);
   }
   for (size_t size = 0; size < counts.size(); ++size) {

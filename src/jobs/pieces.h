@@ -7,12 +7,14 @@
 
 namespace chunkwise::jobs {
 
-// The keys of a share that lie in one range and between two seeds, from this node's replica.
+// The keys of a share that lie in neighbouring ranges and between two seeds, from this node's
+// replicas.
 struct LocalPart {
   View view;
   bool whole_range = false;
   bool from_intake = false;
-  bool begins_piece = false;  // It has a seed, or other keys of the round come just before it.
+  bool begins_piece = false;    // It has a seed, or other keys of the round come just before it.
+  std::vector<Key> inner_ends;  // Of its ranges but the last.
 };
 
 struct PlannedPiece {

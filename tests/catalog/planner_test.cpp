@@ -132,7 +132,7 @@ TEST(Quotas, EvenTotalsNeedFewerThanTwoQuotasForEachHolder) {
     groups.push_back(
         {100.0 + static_cast<double>(i % 3), {i, (i + 1) % kHolders, (i + 7) % kHolders}});
   }
-  const Quotas quotas(groups, std::vector<double>(kHolders), 0);
+  const Quotas quotas(groups, std::vector<Quotas::Load>(kHolders), 0);
   std::vector<double> totals(kHolders);
   size_t used = 0;
   for (size_t group = 0; group < kHolders; ++group) {
@@ -190,9 +190,36 @@ TEST(Planner, KeepsKeysThatItHasNoRouteFor) {
 TEST(Planner, SparesAHolderWithABacklog) {
   std::vector<Chunk> chunks;
   add_range(chunks, 0, 9e5, {1, 2, 3});
-  auto load =
-      loads(plan_cover(Catalog(chunks), KeySet(interval(0, 1000)), {.backlog = {{2, 3e5}}}));
+  const auto load_of = [](Holder holder) { return Quotas::Load{holder == 2 ? 3e5 : 0}; };
+  auto load = loads(plan_cover(Catalog(chunks), KeySet(interval(0, 1000)),
+                               {.load_of = load_of, .most_for_few = 3e5}));
   EXPECT_NEAR(load[2], 1e5, 4e4);
+}
+
+TEST(Planner, GivesAFastHolderMore) {
+  std::vector<Chunk> chunks;
+  add_range(chunks, 0, 8e5, {1, 2, 3});
+  const auto load_of = [](Holder holder) { return Quotas::Load{.speed = holder == 2 ? 2.0 : 1}; };
+  auto load = loads(plan_cover(Catalog(chunks), KeySet(interval(0, 1000)), {.load_of = load_of}));
+  EXPECT_NEAR(load[2], 4e5, 4e4);
+}
+
+TEST(Planner, UsesFewHoldersOnlyForASmallRoundThatWouldWaitAnyway) {
+  std::vector<Chunk> chunks;
+  for (uint32_t i = 0; i < 30; ++i) {
+    add_range(chunks, static_cast<int>(i), 1e5, {i, (i + 7) % 30, (i + 19) % 30});
+  }
+  const auto plan = [&](double backlog, double most) {
+    const auto load_of = [=](Holder holder) {
+      return Quotas::Load{backlog * (holder == 0 ? 2 : 1)};
+    };
+    return loads(plan_cover(Catalog(chunks), KeySet(interval(0, 30'000)),
+                            {.load_of = load_of, .most_for_few = most}));
+  };
+  EXPECT_LE(plan(1e6, 1e6).size(), 14);
+  EXPECT_FALSE(plan(1e6, 1e6).contains(0));
+  EXPECT_GE(plan(1e4, 1e6).size(), 29);
+  EXPECT_GE(plan(1e6, 1e5).size(), 29);
 }
 
 TEST(Planner, CutsEvenlyAcrossUnevenRanges) {

@@ -202,6 +202,25 @@ TEST(Retries, ANodeThatAnswersPingsButHardlyWorksIsHedged) {
   EXPECT_LT(job.time, 500ms);
 }
 
+// Hedges against nodes that are only slow are too few for so many jobs.
+TEST(Retries, ShortSharesThatAreStuckOnANodeAreAskedOfOthers) {
+  WaitList never;
+  JobCluster cluster({.nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
+  warm(cluster);
+  const ProbeCount stuck("jobs.hedged_stuck");
+  cluster.node(4).executor.before_result = [&](const Piece&) -> Task<> { co_await never.wait(); };
+  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
+  for (size_t i = 0; i < 20; ++i) {
+    jobs.push_back(cluster.start(0, {JobCluster::round()}));
+    cluster.simulator.run_for(20ms);
+  }
+  for (const auto& job : jobs) {
+    cluster.check(cluster.wait(job));
+    EXPECT_LT(job->value().time, 1s);
+  }
+  EXPECT_GT(stuck(), 0);
+}
+
 TEST(Retries, ADamagedBlockOrALostWorkerIsRetriedElsewhere) {
   for (const ErrorCode code : {ErrorCode::kCorrupt, ErrorCode::kUnreachable}) {
     JobCluster cluster({});

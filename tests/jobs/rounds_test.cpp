@@ -173,6 +173,14 @@ TEST(Scheduling, ASlowNodeComesToGetLessOfEachScan) {
   EXPECT_LT(times.back(), times[2] * 4 / 5);
 }
 
+TEST(Scheduling, AWrongPredictionDoesNotMakeEqualNodesSeemUnequal) {
+  JobCluster cluster({.nodes = 9, .ranges = 90, .accounts = 900, .records_per_account = 10});
+  cluster.set_time_per_record(1ms);
+  cluster.scan(0);
+  cluster.scan(0);
+  EXPECT_LT(cluster.wait(cluster.start(0, {JobCluster::round()})).time, 600ms);  // 500 if even.
+}
+
 void expect_a_slow_node_to_give_shares_back(uint64_t seed) {
   SCOPED_TRACE(seed);
   JobCluster cluster(

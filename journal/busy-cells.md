@@ -1,0 +1,91 @@
+# Fewer messages on a busy cell
+
+## The problem
+
+With 40 jobs in flight and no writes, job code had 44% of each one-core machine, and 16% was idle. I looked at 32 such machines, with `perf` and each thread's ticks.
+Each figure below is one run of 15 s of the fixed mix without `account_rank`, on machines whose speeds differ by a factor of two.
+
+| share of a busy core, before | % |
+|---|--:|
+| workers and drivers | 47 |
+| the event loop | 15 |
+| the tunnel, its interrupts, and the time that the host took for it | 26 |
+
+That last row is about 0.25 ms for each packet, and a message is two packets, as its acknowledgement comes long before any answer. Bytes were under a tenth of it.
+A node sent 4.1 messages for each job, and a job made 7 recalls. TLS was 2% and page faults less. So the thing to cut was messages.
+
+## What was tried
+
+| change | jobs/s | p99, s | idle, % | messages a job and node | recalls a job |
+|---|--:|--:|--:|--:|--:|
+| before | 95 | 0.84 | 11 | 4.1 | 7.4 |
+| backlogs ride on every order and answer, and a short round goes to few holders | 98, 106 | 0.77, 0.88 | 11, 9 | 2.9, 2.7 | 5.1, 4.6 |
+| and holder sets without clumps, relays that scan, and other work on the queue | 125 | 0.63 | 0 | 1.9 | 1.2 |
+| the same, with more of that other work | 141 | 0.52 | 0 | 1.8 | 0.7 |
+| the same, with three or ten times the preference for few holders | 143, 139 | 0.51, 0.54 | 1, 3 | 1.8, 1.8 | 1.5, 2.2 |
+
+- **Few holders need fresh backlogs.** A head sees four jobs a second, so its own news is as old as the queues are long. One dispatcher for each cell would know
+  them exactly, and could put several jobs in a message, but I reckoned it at over a core, and it would be on every job's path. So every message carries the whole
+  table, 24 bytes a node. Reports are ordered by their own node's clock: with ages alone, one that went round in circles would grow younger by each transit.
+- **I expected the second row to be the gain, and it was not.** A log of each plan showed nine nodes with 200 to 600 ms of backlog while thirteen idled. The sets of holders broke ties by
+  the lowest number, so they formed clumps of neighbours, and work could not leave a clump that had the slow machines and both relays. A set now takes the node that is farthest from its members.
+- **That change lost all three copies of some ranges**, on a test cluster that was restarted with it. `CreateTable` is replayed from the log through that same function, so nodes worked out other holders
+  and dropped what they had. No test had stored a cluster of enough nodes. The command now says which rule it means, and a test pins both.
+- **Relays scan.** They had been spared, and were half idle. Their duties run on the event loop, ahead of workers, and show in their speed.
+- **A stronger preference for few holders gains nothing.** What it saves in orders it spends in recalls. A round goes to about 17 of 32 nodes, where the least cover has 11.
+- **Levelling queues with every round was wrong.** Long rounds then left out whole nodes on old news, and another user's job waited five times as long. A wide round now moves at most half a share.
+- **Handicaps are gone.** Each head had learnt them by itself. Speeds are now shared by the whole cell.
+
+Job code now has 59% of a one-core machine, or 85% of what the tunnel leaves, so there the target of 70% is **missed**. On machines of 8 cores it has 82%.
+
+Each by itself, on tables that writes had grown, in jobs a second with no writes. Each figure is one run, just after a restart.
+
+| switch | machines | with | without |
+|---|---|--:|--:|
+| `few_holders` | 128 of one core | 100 | 77 |
+| `joined_ranges` | 16 of 8 cores, 3,148 ranges | 92, 94 | 76 |
+| `lasting_catalogs` | the same | 92, 94 | 86 |
+| corked records | 128 of one core | 100 | 99 |
+| corked records, with eight of `account_rank` in flight and nothing else | the same | 3.6, 3.4 | 2.7, 2.3 |
+
+TLS had handed the kernel 16 KiB at a time, and each became a packet with its own acknowledgement. The socket is now corked while a long message is written.
+
+Only reasoned about:
+
+| design | why not |
+|---|---|
+| several jobs in one message | any two nodes exchange about four messages a second, so there is nothing to join unless few nodes are heads |
+| scans that share a pass over each block | checks and decoding are a fifth of a worker, mostly the wait for memory, and jobs differ in snapshot and columns |
+| several pieces in one hand-over | a whole group is now one piece, and the hand-over's system calls are 1% of the core |
+
+## The event loop and the number of ranges
+
+A holder made a view, with its own schema and five coroutines, for each range and round. It now opens up to 24 neighbouring ranges as one view, and refuses them singly only if that fails.
+On one node with 199 ranges and three workers, side by side on a busy machine, the loop's time for each job went from 8.4 and 7.1 ms to 7.3 and 5.3. Storage then stopped copying the schema for each replica.
+The cost still follows the number of layers. Keeping views open in workers would remove that, but every part of a holder takes views as values, and I did not build it. Nor is there a second event loop.
+
+**A restart under load took 752 ranges to 5,552** in a minute, and the rate from 178 to between 50 and 80. As I read it, uneven cold reads split a few ranges. Their parts had no history, so they lowered the median
+that others were judged by, and those split too. Only settled ranges now set the median, and four more restarts split nothing, though the ranges were small by then. Each change of the layout also had every head build its catalog again, which led the loop's profile. A large one is now kept
+for a moment, unless a holder has refused.
+
+## Shares that are stuck
+
+On 128 machines the worst wait of each second reached 3 s with no fault, and 5.3 s after a relay came back. A recall is answered only when the running piece ends, and hedges are rationed. A short share is now asked of others 150 ms after
+its recall, and a node that ends no piece reports the stall as backlog. In the next run the interactive p99 went from 1.34 s to 1.15, and that worst wait to 2.5 s. Other changes were in that build too.
+A node that has just come back still takes work before it is warm, which is probably why two kills still add over 1 s.
+
+## Bringing it into a later build
+
+The figures above are from the build in which this was first written. Its tests for the planner and for stuck shares came along. Three of the later build's simulated tests then failed, and each showed a fault:
+
+| test | fault | change |
+|---|---|---|
+| the last holder is recalled soon: 1,551 ms against 675 | only a holder known to be behind was recalled, and an idle cell has no news | a holder is spared a recall only by news that is younger than the request |
+| the same, 751 ms | a node judged its speed against its head's prediction. That was 2.5 times too high, nodes learnt the error at different rates, and equal nodes got shares of 0.7 to 1.3 s. Every unseen program is mispredicted | the head compares the holders of a round with their median, so the error cancels. Speeds ride on the same messages, and the most revised prevails |
+| a slow node gives its shares back: 16 done twice, and 34 given back | a share was hedged once half of those *still needed* had answered | half of all, as before |
+| 16 rounds behind 60 scans: 969 ms, against 472 without `few_holders` | a late round hardly queues, so giving it to few holders only made it longer | few holders are for a job's first two rounds |
+
+## Starting early
+
+That build also let a job start before its node had pulled the newest writes, by sending the epoch of the layout's last change with each read index. Its gain was never measured, and it is left out.
+A node that lags now also fetches schemas before it opens a table, and the saving is one pull that holders must make anyway.

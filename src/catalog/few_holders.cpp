@@ -1,0 +1,69 @@
+#include "catalog/few_holders.h"
+
+#include <algorithm>
+
+#include "base/optimisation.h"
+
+namespace chunkwise::catalog {
+namespace {
+
+// A holder that gets a third of the most that any could must be ahead of one that gets that most by
+// twice this part of the usual backlog. More makes for fewer holders, and less for even queues.
+constexpr double kFee = 0.3;
+// A round may take this many times as long to run as it waits.
+constexpr double kRunPerWait = 2;
+
+}  // namespace
+
+double usual_backlog(std::span<const Quotas::Load> loads) {
+  std::vector<Quotas::Load> sorted(loads.begin(), loads.end());
+  if (sorted.empty()) return 0;
+  const auto middle = sorted.begin() + (std::ssize(sorted) - 1) / 2;
+  std::ranges::nth_element(sorted, middle, {}, &Quotas::Load::backlog);
+  return middle->backlog;
+}
+
+// It is greedy weighted set cover. A holder's price for each record is its backlog and its fee.
+bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load> loads,
+                 std::optional<size_t> nearest, double most) {
+  const double usual = usual_backlog(loads);
+  if (usual <= 0) return false;
+  std::vector<double> offers(loads.size());  // What each holds of the groups that are left.
+  for (const Quotas::Demand& group : groups) {
+    for (const size_t holder : group.holders) {
+      offers[holder] += group.cost;
+    }
+  }
+  const double largest = std::ranges::max(offers);
+  if (largest > std::min(most, kRunPerWait * usual)) return false;
+  if (!CW_OPTIMISE("few_holders")) return false;
+
+  const double fee = kFee * usual * largest;
+  std::vector<Quotas::Demand*> left;
+  for (Quotas::Demand& group : groups) {
+    if (group.cost > 0 && !group.holders.empty()) left.push_back(&group);
+  }
+  while (!left.empty()) {
+    const auto price = [&](size_t holder) {
+      return loads[holder].backlog + (holder == nearest ? fee / 2 : fee) / offers[holder];
+    };
+    size_t best = left.front()->holders.front();
+    std::ranges::fill(offers, 0);
+    for (const Quotas::Demand* group : left) {
+      for (const size_t holder : group->holders) {
+        offers[holder] += group->cost;
+      }
+    }
+    for (size_t holder = 0; holder < offers.size(); ++holder) {
+      if (offers[holder] > 0 && price(holder) < price(best)) best = holder;
+    }
+    std::erase_if(left, [&](Quotas::Demand* group) {
+      if (std::ranges::count(group->holders, best) == 0) return false;
+      group->holders = {best};
+      return true;
+    });
+  }
+  return true;
+}
+
+}  // namespace chunkwise::catalog
