@@ -76,7 +76,7 @@ A node that has just come back still takes work before it is warm, which is prob
 
 ## Bringing it into a later build
 
-The figures above are from the build in which this was first written. Its tests for the planner and for stuck shares came along. Three of the later build's simulated tests then failed, and each showed a fault:
+The figures above are from the build in which this was first written. Its tests for the planner and for stuck shares came along. Tests of the later build then failed, and each showed a fault:
 
 | test | fault | change |
 |---|---|---|
@@ -84,8 +84,9 @@ The figures above are from the build in which this was first written. Its tests 
 | the same, 751 ms | a node judged its speed against its head's prediction. That was 2.5 times too high, nodes learnt the error at different rates, and equal nodes got shares of 0.7 to 1.3 s. Every unseen program is mispredicted | the head compares the holders of a round with their median, so the error cancels. Speeds ride on the same messages, and the most revised prevails |
 | a slow node gives its shares back: 16 done twice, and 34 given back | a share was hedged once half of those *still needed* had answered | half of all, as before |
 | 16 rounds behind 60 scans: 969 ms, against 472 without `few_holders` | a late round hardly queues, so giving it to few holders only made it longer | few holders are for a job's first two rounds |
+| on real processes, a paused node's retry never ended | it had gone whole to a holder that was stalled too | a retry keeps its old place in the queue as well, so it is shared by all the other holders |
 
 ## Starting early
 
 That build also let a job start before its node had pulled the newest writes, by sending the epoch of the layout's last change with each read index. Its gain was never measured, and it is left out.
-A node that lags now also fetches schemas before it opens a table, and the saving is one pull that holders must make anyway.
+A node that lags now also fetches schemas before it opens a table, and drafts are published by other commands than they were, so the old argument for its safety no longer covers it.

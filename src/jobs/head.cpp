@@ -179,6 +179,8 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   // Backlogs and speeds are in the records that this node would get through.
   const double own_slowness = load.slowness(context_.view.self());
   const double records_a_second = 1 / (seconds_per_record * own_slowness);
+  // Keys that are asked for again keep their old place in the queue.
+  const bool queues = !round.is_late() && unwanted.failed.empty() && unwanted.late.empty();
   const catalog::CoverPolicy policy{
       .usable = [&](const catalog::Holders& holders) { return usable(round, holders, unwanted); },
       .load_of = [&](catalog::Holder holder) -> catalog::Quotas::Load {
@@ -186,7 +188,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
                 own_slowness / load.slowness(NodeId{holder})};
       },
       .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
-      .most_for_few = round.is_late() ? 0 : kMostSecondsOnFew * records_a_second,
+      .most_for_few = queues ? kMostSecondsOnFew * records_a_second : 0,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));

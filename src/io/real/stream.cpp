@@ -11,6 +11,7 @@
 #include <span>
 #include <sstream>
 
+#include "base/optimisation.h"
 #include "io/combine.h"
 #include "io/future.h"
 #include "io/real/reactor_impl.h"
@@ -23,6 +24,7 @@ using Code = boost::system::error_code;
 
 constexpr size_t kReadBytes = size_t{128} << 10;
 constexpr uint64_t kLeastQueuedBytes = 8 << 10;
+constexpr size_t kRecordBytes = size_t{16} << 10;
 constexpr int kSilenceBeforeProbeSeconds = 20;
 constexpr int kProbeIntervalSeconds = 5;
 // Without it, TCP would go on backing off for minutes after a long cut has healed.
@@ -204,10 +206,16 @@ struct Stream::Impl : std::enable_shared_from_this<Impl> {
 
   void start_write(Bytes bytes) {
     writing = std::move(bytes);
+    // TLS hands over one record at a time, and each would be sent and acknowledged by itself.
+    const bool corks = secure && writing->size() > kRecordBytes && CW_OPTIMISE("corked_records");
+    if (corks) set_option(socket.native_handle(), IPPROTO_TCP, TCP_CORK, 1);
     on_top_layer([&](auto& layer) {
       asio::async_write(
           layer, asio::buffer(*writing), [](Code code, size_t) { return code ? 0 : SIZE_MAX; },
-          [self = shared_from_this()](Code code, size_t) {
+          [self = shared_from_this(), corks](Code code, size_t) {
+            if (corks && self->socket.is_open()) {
+              set_option(self->socket.native_handle(), IPPROTO_TCP, TCP_CORK, 0);
+            }
             self->writing.reset();
             self->finish(code);
           });
