@@ -110,6 +110,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Counting what grows with the cluster](growth-benchmark.md)
 - [One table of operations](table-of-operations.md)
 - [Many users on one node](many-users.md)
+- [Fewer messages on a busy cell](busy-cells.md)
 
 ## Bugs: lost data
 

@@ -88,7 +88,7 @@ struct Order {
   std::vector<NodeId> silent;  // Nodes that the sender has given up on.
   // How long its keys have waited elsewhere, which they need not do again.
   int64_t waited_nanoseconds = 0;
-  uint64_t ticket = 0;  // If not 0, a Recall may name it.
+  uint64_t ticket = 0;           // If not 0, a Recall may name it.
   double predicted_seconds = 0;  // Of one core, by its head.
 };
 
@@ -119,7 +119,8 @@ struct Answer {
   std::vector<Refusal> refusals;
   uint64_t dropped = 0;
   double plan_seconds = 0;
-  // A holder's pieces would keep all its workers for this long. 0 if that says nothing of its speed.
+  // A holder's pieces would keep all its workers for this long. 0 if that says nothing of its
+  // speed.
   double busy_seconds = 0;
   bool lacks_program = false;  // Then it did nothing.
   uint64_t receipt = 0;        // If not 0, the holder waits for a PagesArrived that names it.

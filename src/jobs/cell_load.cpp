@@ -74,13 +74,14 @@ LoadReports CellLoad::tell() const {
   LoadReports reports{view_.cell()};
   reports.nodes.reserve(others_.size() + 1);
   reports.nodes.push_back({view_.self(), static_cast<uint64_t>(now.time_since_epoch().count()), 0,
-                           static_cast<float>(backlog(view_.self())),
-                           own_speed_.slowness, own_speed_.comparisons});
+                           static_cast<float>(backlog(view_.self())), own_speed_.slowness,
+                           own_speed_.comparisons});
   for (const auto& [node, known] : others_) {
     if (now - known.reported > kReportLife) continue;
     reports.nodes.push_back({node, known.version,
                              static_cast<float>(to_seconds(now - known.reported)),
-                             static_cast<float>(to_seconds(known.free_at - now)), known.speed.slowness, known.speed.comparisons});
+                             static_cast<float>(to_seconds(known.free_at - now)),
+                             known.speed.slowness, known.speed.comparisons});
   }
   return reports;
 }

@@ -35,7 +35,10 @@ class CellLoad {
   };
 
   CellLoad(Env& env, const ClusterView& view, size_t slots)
-      : env_(env), view_(view), slots_(static_cast<double>(slots)), own_speed_{static_cast<float>(1 / slots_)} {}
+      : env_(env),
+        view_(view),
+        slots_(static_cast<double>(slots)),
+        own_speed_{static_cast<float>(1 / slots_)} {}
 
   LoadReports tell() const;
   void hear(const LoadReports& reports);

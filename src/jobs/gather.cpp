@@ -126,7 +126,8 @@ class Gathering {
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
     order.predicted_seconds = assignment.predicted_seconds;
     context_.load.expect(node, order.predicted_seconds);
-    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, last_baton_, order.predicted_seconds});
+    requests_.push_back(
+        {node, std::move(runs), env_.now(), order.ticket, last_baton_, order.predicted_seconds});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -384,7 +385,8 @@ class Gathering {
   bool is_stuck(const Request& request) const {
     const Duration work = from_seconds(request.predicted_seconds);
     return request.recalled && work < kSlowMargin / 2 &&
-           env_.now() - *request.recalled > kStuckTime + kSlowFactor * work && CW_OPTIMISE("stuck_shares");
+           env_.now() - *request.recalled > kStuckTime + kSlowFactor * work &&
+           CW_OPTIMISE("stuck_shares");
   }
 
   bool is_slow(const Request& request) const {

@@ -22,8 +22,8 @@ class HolderRole {
   struct Work;
 
   Task<> read_pages(const Order& order, std::vector<LocalPart> parts, Answer& answer);
-  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled, CellLoad::Booking& booking,
-                    Answer& answer);
+  Task<> run_pieces(const Order& order, std::vector<LocalPart> parts, const bool& recalled,
+                    CellLoad::Booking& booking, Answer& answer);
   Task<std::shared_ptr<const RoundCode>> load_code(const Round& round);
   PieceCount piece_count(const Work& work) const;
   Error cut_smaller_if_it_helps(const Work& work, const PlannedPiece& planned, Error error);

@@ -113,8 +113,8 @@ auto PieceQueue::User::first(Time now) const -> const Line::value_type& {
     return *(short_line.empty() ? long_line : short_line).begin();
   }
   const Time short_due = short_line.begin()->first.first;
-  const bool passes = long_line.begin()->first.first < short_due &&
-now - short_due < kPatienceOfShort;
+  const bool passes =
+      long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
   return *(passes || long_credit >= 0s ? long_line : short_line).begin();
 }
 
