@@ -47,7 +47,7 @@ class Lanes {
   Wire widen_codes(const TextRead& read);
 
   // Rows in which the condition is sure to have this outcome; perhaps none. It may be much cheaper
-  // than widening, which must also be sure of the other outcome. In preimages.cpp.
+  // than widening, which must also be sure of the other outcome. In sure_outcomes.cpp.
   Wire surely(Wire condition, bool outcome, int depth = 0);
 
   // The value as it is before the loop, or null if it differs between rows.
@@ -58,12 +58,6 @@ class Lanes {
     f_.SetInsertPoint(loop_.preheader->getTerminator());
     return emit();
   }
-
-  // The same in all rows.
-  struct Range {
-    Wire low = nullptr;
-    Wire high = nullptr;
-  };
 
  private:
   // If both ends are finite, the float lies between them. In bounds.cpp.
@@ -89,7 +83,6 @@ class Lanes {
   // `lanes_for` gives an incoming value's vector, or null.
   Wire merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for);
 
-  bool undo(Wire& value, Range& range);
   Wire surely_between(Wire value, Wire low, Wire high);
   Wire surely_compares(llvm::FCmpInst& compare, bool outcome);
 

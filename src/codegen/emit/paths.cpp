@@ -46,15 +46,6 @@ Reach Paths::enter(Lanes& lanes, BasicBlock& block) {
   return blocks_[&block] = reach;
 }
 
-std::optional<unsigned> Paths::only_way_into(llvm::PHINode& phi) {
-  if (starts_inner_loop(phi.getParent()) || is_head(phi.getParent())) return std::nullopt;
-  std::optional<unsigned> way;
-  for (unsigned i = 0; i < phi.getNumIncomingValues(); ++i) {
-    if (into(phi, i).rows != nullptr && std::exchange(way, i)) return std::nullopt;
-  }
-  return way;
-}
-
 bool Paths::is_invariant(Wire value, int depth) const {
   auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
   if (instruction == nullptr || !in_loop(instruction->getParent())) return true;

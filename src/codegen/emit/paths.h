@@ -46,9 +46,6 @@ class Paths {
     return edges_[{phi.getIncomingBlock(incoming), phi.getParent()}];
   }
 
-  // The one incoming edge that is followed, if the phi only joins branches.
-  std::optional<unsigned> only_way_into(llvm::PHINode& phi);
-
  private:
   bool is_invariant(Wire value, int depth = 0) const;
 

@@ -1,0 +1,90 @@
+// The rows in which a condition is sure to have one outcome. For "is this score below the
+// threshold?" one end of the score's bounds will do.
+#include <cmath>
+
+#include "codegen/emit/lanes.h"
+
+namespace chunkwise::codegen {
+
+using llvm::Instruction;
+using Predicate = llvm::CmpInst::Predicate;
+
+Wire Lanes::invariant(Wire value, int depth) {
+  auto* instruction = llvm::dyn_cast<Instruction>(value);
+  if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) return value;
+  if (const auto threshold = f_.reads.thresholds.find(value);
+      sources_.thresholds && threshold != f_.reads.thresholds.end()) {
+    return f_.hoist([&] { return f_.load_word(f_.frame(), threshold->second); });
+  }
+  const bool computes =
+      instruction->isBinaryOp() || instruction->isUnaryOp() || instruction->isCast();
+  if (!computes || !value->getType()->isDoubleTy() || depth > 4) return nullptr;
+  llvm::SmallVector<Wire> operands;
+  for (const Wire operand : instruction->operands()) {
+    if (operands.emplace_back(invariant(operand, depth + 1)) == nullptr) return nullptr;
+  }
+  Instruction* const copy = instruction->clone();
+  for (unsigned i = 0; i < operands.size(); ++i)
+    copy->setOperand(i, operands[i]);
+  copy->insertBefore(loop_.preheader->getTerminator());
+  return copy;
+}
+
+// Strictly, so the value is finite.
+Wire Lanes::surely_between(Wire value, Wire low, Wire high) {
+  const Bounds found = bounds(value);
+  if (found.low == nullptr) return nullptr;
+  const auto spread = [&](Wire end) { return f_.CreateVectorSplat(kFilterLanes, end); };
+  return f_.both(f_.CreateFCmpOGT(found.low, spread(low)),
+                 f_.CreateFCmpOLT(found.high, spread(high)));
+}
+
+// Null unless one side is the same in all rows.
+Wire Lanes::surely_compares(llvm::FCmpInst& compare, bool outcome) {
+  for (const unsigned side : {0, 1}) {
+    const Wire limit = invariant(compare.getOperand(1 - side));
+    if (limit == nullptr) continue;
+    Wire value = compare.getOperand(side);
+    Predicate predicate = side == 0 ? compare.getPredicate() : compare.getSwappedPredicate();
+    if (!outcome) predicate = llvm::CmpInst::getInversePredicate(predicate);
+    // A predicate's bits say which outcomes satisfy it.
+    const bool below = (predicate & Predicate::FCMP_OLT) != 0;
+    const bool above = (predicate & Predicate::FCMP_OGT) != 0;
+    const auto* call = llvm::dyn_cast<llvm::CallInst>(value);
+    if (call != nullptr && call->getIntrinsicID() == llvm::Intrinsic::fabs && below && !above &&
+        limit == f_.number(INFINITY)) {
+      return surely_between(call->getArgOperand(0), f_.number(-INFINITY), limit);
+    }
+    const Wire less = below ? surely_between(value, f_.number(-INFINITY), limit) : none_;
+    const Wire greater = above ? surely_between(value, limit, f_.number(INFINITY)) : none_;
+    return less == nullptr || greater == nullptr ? nullptr : f_.either(less, greater);
+  }
+  return nullptr;
+}
+
+Wire Lanes::surely(Wire condition, bool outcome, int depth) {
+  auto* instruction = llvm::dyn_cast<Instruction>(condition);
+  if (instruction != nullptr && paths_.in_loop(instruction->getParent()) && depth < 6 &&
+      !widened_.contains(condition)) {
+    const unsigned opcode = instruction->getOpcode();
+    if (opcode == Instruction::Xor && instruction->getOperand(1) == f_.getTrue())
+      return surely(instruction->getOperand(0), !outcome, depth + 1);
+    if (opcode == Instruction::And || opcode == Instruction::Or) {
+      const Wire left = surely(instruction->getOperand(0), outcome, depth + 1);
+      const Wire right = surely(instruction->getOperand(1), outcome, depth + 1);
+      return (opcode == Instruction::And) == outcome ? f_.both(left, right)
+                                                     : f_.either(left, right);
+    }
+    auto* compare = llvm::dyn_cast<llvm::FCmpInst>(instruction);
+    if (compare != nullptr && !(widen(compare->getOperand(0)) && widen(compare->getOperand(1)))) {
+      if (const Wire rows = surely_compares(*compare, outcome)) return f_.CreateFreeze(rows);
+    }
+  }
+  Wire holds = widen_at_any_cost(condition);
+  if (holds == nullptr) return none_;
+  // In a row that never gets here the condition may be poison.
+  if (!llvm::isa<llvm::Constant>(holds)) holds = f_.CreateFreeze(holds);
+  return outcome ? holds : f_.CreateNot(holds);
+}
+
+}  // namespace chunkwise::codegen
