@@ -86,6 +86,7 @@ bool run_piece(Engine* engine, const Plan& plan, const StoredPiece& piece) {
   if (engine != nullptr && !engine->start(carry)) return false;
   const auto cursor = piece.source->scan(KeySet({KeyInterval{}}), plan.program.columns());
   if (engine == nullptr || engine->reads_decimal_words()) cursor->allow_decimal_words();
+  if (engine != nullptr) cursor->allow_late(engine->late_columns());
   while (const ColumnBatch* batch = cursor->next()) {
     if (engine == nullptr) continue;
     if (engine->run(*batch, 0, batch->size) != batch->size) return false;

@@ -30,6 +30,7 @@ struct ColumnView {
   // A decimal column's values are int64_t words (decimal_word.h), and there is no dictionary. Only
   // a cursor that has been allowed to gives such a view, and field() cannot read it.
   bool decimal_words = false;
+
   // Within one cursor, batches with the same non-zero id have the same dictionary.
   uint64_t dictionary_id = 0;
 
@@ -63,10 +64,21 @@ class BytesAhead {
   virtual std::span<const std::string_view> bytes_ahead() = 0;
 };
 
+// Columns of a batch that are read from storage only if, and where, they are asked for.
+class LateColumns {
+ public:
+  virtual ~LateColumns() = default;
+  virtual std::span<const ColumnIndex> late_columns() const = 0;
+  // Once for each column and batch. Only `rows`, which rise, may be read in the view; with none,
+  // all may. Throws kCorrupt.
+  virtual ColumnView read_late(ColumnIndex column, std::span<const uint16_t> rows) = 0;
+};
+
 struct ColumnBatch {
   size_t size = 0;
   std::vector<ColumnView> columns;  // By ColumnIndex; only the columns asked for are set.
   BytesAhead* ahead = nullptr;
+  LateColumns* late = nullptr;  // Those are not set in `columns`.
 };
 
 }  // namespace chunkwise

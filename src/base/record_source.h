@@ -19,6 +19,9 @@ class BatchCursor {
   // From now on, columns of decimals outside the key may come as words, which is much quicker.
   virtual void allow_decimal_words() {}
 
+  // From now on, batches may leave these columns to their LateColumns.
+  virtual void allow_late(std::span<const ColumnIndex> /*columns*/) {}
+
   // The key of a record in the current batch, whichever columns were asked for.
   virtual Key key_at(size_t row) = 0;
 };

@@ -133,8 +133,8 @@ struct Frame {
   const uint16_t* selection = nullptr;
   // Read before each row, so that a full heap can end the run early by setting it to zero.
   int64_t end = 0;
-  // If not zero, the filter first runs on this many groups of rows. It writes a bit for each row,
-  // clear if the row can have no effect, and then has `selection` and `end` set from them.
+  // If not zero, only the filter runs, on this many groups of rows. It writes a bit for each row,
+  // clear if the row can have no effect.
   int64_t filter_groups = 0;
   RowBits filter_bits;
   // If not zero, only the tally loop runs, on this many groups. It clears the `filter_bits` of the
@@ -206,6 +206,14 @@ struct TallyPlan {
   CW_FIELDS(sink, key_index, key_arrays, fixed_words, literal_addend, addend_array, coded_words)
 };
 
+struct VectorLoopPlan {
+  std::vector<ColumnIndex> columns;  // The others are needed only for the rows that it passes.
+  uint32_t cost = 0;                 // About how many instructions it has for a group of rows.
+  uint32_t lines = 0;                // How many it prefetches for one.
+
+  CW_FIELDS(columns, cost, lines)
+};
+
 // A sliding window whose rows a scout can pick (rewrite/scout.cpp).
 struct ScoutPlan {
   // What the window's length is compared with.
@@ -232,16 +240,15 @@ struct Manifest {
   std::vector<MemoPlan> memos;
   std::vector<TallyPlan> tallies;
   std::map<SinkIndex, LeadPlan> leads;
-  // How many lines are prefetched for each group of rows. Without a vector loop, the body does it.
-  uint32_t filter_lines = 0;
-  uint32_t tally_lines = 0;
+  VectorLoopPlan filter;  // Without a vector loop, the body prefetches its lines.
+  VectorLoopPlan tally_loop;
   std::optional<ScoutPlan> scout;
   bool has_filter = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, leads, filter_lines, tally_lines, scout,
-            has_filter, computes_decimals)
+            entry_tables, text_uses, memos, tallies, leads, filter, tally_loop, scout, has_filter,
+            computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/decimal_word.h"
+#include "base/optimisation.h"
 #include "codegen/loader.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/scouting.h"
@@ -15,7 +16,9 @@ namespace chunkwise {
 namespace codegen {
 namespace {
 
-constexpr size_t kLeastTalliedRows = 64;
+constexpr size_t kLeastTalliedRows = 48;
+// With fewer rows than this passing the filter, the body is quicker than working out every row.
+constexpr size_t kLeastShareOfRows = 12;
 
 struct Entries {
   Kernel body = nullptr;
@@ -67,23 +70,33 @@ class NativeEngine : public Engine {
 
   bool reads_decimal_words() const override { return true; }
 
+  std::vector<ColumnIndex> late_columns() const override {
+    const Manifest& manifest = session_.manifest;
+    if (!manifest.has_filter || manifest.scout) return {};
+    const Program& program = session_.machine.program();
+    std::vector<ColumnIndex> late = program.columns();
+    std::erase_if(late, [&](ColumnIndex column) {
+      return column == program.schema.key.front() ||
+             std::ranges::binary_search(manifest.filter.columns, column);
+    });
+    return !late.empty() && CW_OPTIMISE("late_columns") ? late : std::vector<ColumnIndex>();
+  }
+
   size_t run(const ColumnBatch& batch, size_t begin, size_t end) override {
-    try {
-      session_.dictionaries.begin_batch(batch, begin, end);
-    } catch (const Raised&) {
-      return begin;
-    }
+    if (!session_.dictionaries.begin_batch(batch, begin, end)) return begin;
     session_.lookahead.begin_batch(batch);
     for (size_t base = begin; base < end; base += kBlockRows) {
       session_.frame.base = static_cast<int64_t>(base);
       const size_t rows = std::min(kBlockRows, end - base);
+      session_.selection.select_all(session_.frame);
       // Where the body's own filter leaves few rows, a scout would cost more than it spares.
-      const RowBits* const only =
+      const RowBits* const scouted =
           busy_rows_ > rows / 8 ? scouting_.rows_needed(batch, base, rows) : nullptr;
-      const bool tallied = only == nullptr && rows >= kLeastTalliedRows &&
-                           session_.tallies->wanted(busy_rows_, rows);
-      const int64_t reached = tallied ? tally_block(rows) : run_block(rows, only);
-      if (reached < 0) return base + std::min<size_t>(session_.frame.selection[~reached], rows - 1);
+      const int64_t reached = run_block(rows, begin == 0 && end <= kBlockRows, scouted);
+      if (reached < 0) {
+        return base + session_.dictionaries.origin(
+                          std::min<size_t>(session_.frame.selection[~reached], rows - 1));
+      }
       settle();
       passing_.advance(batch, base + rows, session_.frame, session_.indexes);
     }
@@ -141,14 +154,71 @@ class NativeEngine : public Engine {
 
  private:
   // Like a Kernel, these return ~position for one that they cannot do.
-  int64_t run_block(size_t rows, const RowBits* only) {
+  int64_t run_block(size_t rows, bool is_whole_batch, const RowBits* scouted) {
+    const Manifest& manifest = session_.manifest;
+    const bool may_tally =
+        scouted == nullptr && rows >= kLeastTalliedRows && session_.tallies->is_worth_trying();
+    const auto goes_dense = [&] {
+      return may_tally && is_whole_batch && manifest.has_filter &&
+             passed_rows_ >= kLeastTalliedRows && DenseRows::pays(manifest, passed_rows_, rows) &&
+             CW_OPTIMISE("dense_rows");
+    };
+    if (may_tally && busy_rows_ * kLeastShareOfRows >= rows && !goes_dense()) {
+      const int64_t reached = tally_block(rows);
+      passed_rows_ = session_.tallies->rows_with_effects();
+      return reached;
+    }
     Selection& selection = session_.selection;
-    selection.begin_block(session_.frame, rows, session_.manifest.has_filter, only);
-    look_ahead(session_.manifest.filter_lines, rows);
-    // The first call runs the filter, which narrows the selection.
-    const int64_t reached = call(entries_.body, 0, selection.size());
-    busy_rows_ = selection.passed();
-    return run_positions(reached, selection.size());
+    RowBits& bits = session_.frame.filter_bits;
+    look_ahead(manifest.filter.lines, rows);
+    busy_rows_ = passed_rows_ = rows;
+    if (manifest.has_filter && rows >= kFilterLanes && selection.wants_filter()) {
+      if (const int64_t failure = run_filter(rows); failure < 0) return failure;
+      selection.note_filtered(busy_rows_ = passed_rows_ = bits.count(), rows);
+    } else if (scouted != nullptr) {
+      bits = {};
+      bits.set(0, rows);
+    } else {
+      return session_.dictionaries.read_late({}) ? run_positions(0, static_cast<int64_t>(rows))
+                                                 : ~0;
+    }
+    if (scouted != nullptr) bits &= *scouted;
+    const std::span<const uint16_t> passed = selection.narrow(session_.frame);
+    if (passed.empty()) return 0;
+    if (passed.size() < rows && goes_dense()) {
+      session_.dictionaries.keep_only(passed);
+      selection.select_all(session_.frame);
+      return tally_block(passed.size());
+    }
+    return session_.dictionaries.read_late(passed) ? run_positions(0, std::ssize(passed)) : ~0;
+  }
+
+  // The rows after the last whole group are taken as the end of one more group.
+  int64_t run_filter(size_t rows) {
+    Frame& frame = session_.frame;
+    const size_t groups = rows / kFilterLanes;
+    uint64_t last_bits = 0;
+    if (const size_t rest = rows % kFilterLanes; rest > 0) {
+      const int64_t base =
+          std::exchange(frame.base, frame.base + static_cast<int64_t>(rows) - kFilterLanes);
+      const int64_t failure = run_vector_loop(frame.filter_groups, 1);
+      frame.base = base;
+      if (failure < 0) return failure;
+      last_bits = frame.filter_bits.group(0) >> (kFilterLanes - rest);
+    }
+    const int64_t failure = run_vector_loop(frame.filter_groups, groups);
+    frame.filter_bits.clear_from(groups);
+    for (; last_bits != 0; last_bits &= last_bits - 1)
+      frame.filter_bits.set(groups * kFilterLanes + std::countr_zero(last_bits));
+    return failure;
+  }
+
+  // `request` is the member of the frame that asks for it.
+  int64_t run_vector_loop(int64_t& request, size_t groups) {
+    request = static_cast<int64_t>(groups);
+    const int64_t failure = call(entries_.body, 0, 0);
+    request = 0;
+    return failure;
   }
 
   int64_t run_positions(int64_t position, int64_t end) {
@@ -160,15 +230,16 @@ class NativeEngine : public Engine {
   int64_t tally_block(size_t rows) {
     Frame& frame = session_.frame;
     Tallies& tallies = *session_.tallies;
-    session_.selection.begin_block(frame, rows, false);
-    frame.tally_groups = static_cast<int64_t>(rows / kFilterLanes);
-    look_ahead(session_.manifest.tally_lines, rows);
-    const int64_t failure = call(entries_.body, 0, 0);
-    frame.tally_groups = 0;
+    if (!session_.dictionaries.read_late_whole(session_.manifest.tally_loop.columns)) return ~0;
+    look_ahead(session_.manifest.tally_loop.lines, rows);
+    const int64_t failure = run_vector_loop(frame.tally_groups, rows / kFilterLanes);
     if (failure < 0) return failure;
     const bool takes_turns = tallies.prepare(rows);
     busy_rows_ = tallies.calls();
-    const int64_t size = session_.selection.narrow(frame);
+    frame.filter_bits.set(rows - rows % kFilterLanes, rows);
+    const std::span<const uint16_t> for_body = session_.selection.narrow(frame);
+    const int64_t size = std::ssize(for_body);
+    if (size > 0 && !session_.dictionaries.read_late(for_body)) return ~0;
     if (!takes_turns) return run_positions(0, size);
     for (int64_t position = 0; position < size;) {
       const uint16_t* const selected = frame.selection;
@@ -211,7 +282,9 @@ class NativeEngine : public Engine {
   PassingKeys passing_;
   Scouting scouting_{session_, entries_.scout};
   bool runs_once_ = false;
-  size_t busy_rows_ = kBlockRows;  // How many of the last block's rows did anything.
+  // Of the last block: its rows that did anything, and the same with each tallied call counted.
+  size_t passed_rows_ = kBlockRows;
+  size_t busy_rows_ = kBlockRows;
 };
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "jobs/view_source.h"
 
-#include <map>
-
 #include "base/error.h"
 #include "rows/join.h"
 #include "rows/rename.h"
@@ -30,7 +28,7 @@ class JoinedViews final : public RecordSource {
   }
 
  private:
-  class Cursor final : public BatchCursor {
+  class Cursor final : public BatchCursor, LateColumns {
    public:
     Cursor(const JoinedViews& source, KeySet keys, std::span<const ColumnIndex> columns)
         : source_(source), keys_(std::move(keys)), columns_(columns.begin(), columns.end()) {}
@@ -44,35 +42,50 @@ class JoinedViews final : public RecordSource {
 
     void allow_decimal_words() override { decimal_words_ = true; }
 
+    void allow_late(std::span<const ColumnIndex> columns) override {
+      late_.assign(columns.begin(), columns.end());
+    }
+
     Key key_at(size_t row) override { return cursor_->key_at(row); }
 
    private:
     bool open_next_view() {
       cursor_.reset();
-      dictionary_ids_.clear();
       while (!cursor_ && next_view_ < source_.views_.size()) {
         const View& view = source_.views_[next_view_++];
         if (!keys_.overlaps(view.keys)) continue;
         scanner_ = std::make_unique<Scanner>(view, source_.bounds_);
         cursor_ = scanner_->scan(keys_.intersect(view.keys), columns_);
         if (decimal_words_) cursor_->allow_decimal_words();
+        cursor_->allow_late(late_);
       }
       return cursor_ != nullptr;
     }
 
     // Two scanners may use one id for different dictionaries.
+    ColumnView renumber(ColumnView column) const {
+      constexpr int kIdBits = 40;
+      if (column.dictionary_id != 0) column.dictionary_id += uint64_t{next_view_} << kIdBits;
+      return column;
+    }
+
     const ColumnBatch* renumber(const ColumnBatch& batch) {
       batch_.size = batch.size;
       batch_.ahead = batch.ahead;
+      scanners_late_ = batch.late;
+      batch_.late = batch.late != nullptr ? static_cast<LateColumns*>(this) : nullptr;
       batch_.columns.resize(batch.columns.size());
-      for (const ColumnIndex index : columns_) {
-        ColumnView& column = batch_.columns[index] = batch.columns[index];
-        if (column.dictionary_id == 0) continue;
-        uint64_t& id = dictionary_ids_[column.dictionary_id];
-        if (id == 0) id = ++last_dictionary_id_;
-        column.dictionary_id = id;
-      }
+      for (const ColumnIndex index : columns_)
+        batch_.columns[index] = renumber(batch.columns[index]);
       return &batch_;
+    }
+
+    std::span<const ColumnIndex> late_columns() const override {
+      return scanners_late_->late_columns();
+    }
+
+    ColumnView read_late(ColumnIndex column, std::span<const uint16_t> rows) override {
+      return renumber(scanners_late_->read_late(column, rows));
     }
 
     const JoinedViews& source_;
@@ -83,8 +96,8 @@ class JoinedViews final : public RecordSource {
     std::unique_ptr<Scanner> scanner_;
     std::unique_ptr<BatchCursor> cursor_;
     ColumnBatch batch_;
-    std::map<uint64_t, uint64_t> dictionary_ids_;
-    uint64_t last_dictionary_id_ = 0;
+    std::vector<ColumnIndex> late_;
+    LateColumns* scanners_late_ = nullptr;
   };
 
   std::vector<View> views_;

@@ -40,6 +40,9 @@ class Engine {
   // Whether run() takes ColumnView::decimal_words.
   virtual bool reads_decimal_words() const { return false; }
 
+  // Columns that run() may well need for few rows, and takes from a batch's LateColumns.
+  virtual std::vector<ColumnIndex> late_columns() const { return {}; }
+
   // Runs the body on rows [begin, end). Returns `end`, or the first row that it could not finish
   // exactly, for whatever reason; then only start() may follow. Throws FoldFailed.
   virtual size_t run(const ColumnBatch& batch, size_t begin, size_t end) = 0;

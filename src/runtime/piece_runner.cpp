@@ -242,6 +242,7 @@ class PieceRunner {
       rows_.emplace(program_, arguments_.outputs, arguments_.portion);
     }
     if (engine != nullptr && engine->reads_decimal_words()) cursor->allow_decimal_words();
+    if (engine != nullptr) cursor->allow_late(engine->late_columns());
     while (const ColumnBatch* batch = cursor->next()) {
       if (program_.current_key && progress.records == 0) {
         const ColumnIndex leading = program_.schema.key.front();

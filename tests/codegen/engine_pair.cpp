@@ -94,6 +94,50 @@ std::vector<size_t> order_of_sinks(const Stretch& stretch) {
   return {sinks.begin(), sinks.end()};
 }
 
+// Some rows of a table. Where a late column was not asked for, it has the table's first field.
+class LateBatch final : public LateColumns {
+ public:
+  LateBatch(const Schema& schema, const ColumnBatch& whole, size_t first, size_t size,
+            std::vector<ColumnIndex> late)
+      : batch{.size = size, .late = this},
+        schema_(schema),
+        whole_(whole),
+        first_(first),
+        late_(std::move(late)) {
+    for (const ColumnIndex column : schema.all_columns())
+      batch.columns.push_back(std::ranges::count(late_, column) > 0 ? ColumnView()
+                                                                    : read_late(column, {}));
+  }
+
+  std::span<const ColumnIndex> late_columns() const override { return late_; }
+
+  ColumnView read_late(ColumnIndex column, std::span<const uint16_t> rows) override {
+    ColumnView view = whole_.columns[column];
+    const auto copy = [&](const void* array, size_t width) {
+      std::vector<uint64_t>& out = arrays_.emplace_back(batch.size);
+      for (size_t row = 0; row < batch.size; ++row) {
+        const size_t from =
+            rows.empty() || std::ranges::binary_search(rows, row) ? first_ + row : 0;
+        std::memcpy(reinterpret_cast<char*>(out.data()) + row * width,
+                    static_cast<const char*>(array) + from * width, width);
+      }
+      return reinterpret_cast<const uint8_t*>(out.data());
+    };
+    view.values = copy(view.values, value_width(schema_.columns[column].type));
+    if (view.nulls != nullptr) view.nulls = copy(view.nulls, 1);
+    return view;
+  }
+
+  ColumnBatch batch;
+
+ private:
+  const Schema& schema_;
+  const ColumnBatch& whole_;
+  size_t first_;
+  std::vector<ColumnIndex> late_;
+  std::vector<std::vector<uint64_t>> arrays_;
+};
+
 }  // namespace
 
 TestTable::TestTable(const std::vector<std::string>& columns) {
@@ -234,6 +278,22 @@ size_t EnginePair::compare_prefix() {
 void EnginePair::compare_stretch(const TestTable* more) {
   const std::optional<Stretch> python = run(python_, 0, batch_.size, more);
   const std::optional<Stretch> native = run(*native_, 0, batch_.size, more);
+  expect_same(native, python);
+}
+
+void EnginePair::compare_batches() {
+  constexpr size_t kRows = 2045;
+  ASSERT_TRUE(start(*native_));
+  for (size_t first = 0; first < batch_.size; first += kRows) {
+    const size_t size = std::min(kRows, batch_.size - first);
+    LateBatch part(loop_.program.schema, batch_, first, size, native_->late_columns());
+    ASSERT_EQ(native_->run(part.batch, 0, size), size);
+  }
+  expect_same(native_->take(), run(python_, 0, batch_.size));
+}
+
+void EnginePair::expect_same(const std::optional<Stretch>& native,
+                             const std::optional<Stretch>& python) const {
   ASSERT_TRUE(python) << to_string(loop_.program);
   ASSERT_TRUE(native) << to_string(loop_.program);
   expect_same_carry(*native, *python, "after all rows");

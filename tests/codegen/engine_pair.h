@@ -47,6 +47,8 @@ class EnginePair {
   // All rows as one stretch, which native code must finish. Those of `more` follow as another
   // batch.
   void compare_stretch(const TestTable* more = nullptr);
+  // The same in batches of a scan's size, whose late columns are right only where asked for.
+  void compare_batches();
   // As many rows as native code can finish, and returns how many that is.
   size_t compare_prefix();
 
@@ -54,6 +56,8 @@ class EnginePair {
   bool start(Engine& engine) const;
   std::optional<Stretch> run(Engine& engine, size_t begin, size_t end,
                              const TestTable* more = nullptr);
+  void expect_same(const std::optional<Stretch>& native,
+                   const std::optional<Stretch>& python) const;
   std::string describe(size_t row) const;
 
   const TestLoop loop_;

@@ -148,6 +148,26 @@ TEST(NativeVectorLoops, HugePricesAsFloats) {
   }
 }
 
+TEST(NativeVectorLoops, RandomLoopsBehindAFilterReadOnlyItsRows) {
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 100;
+  const uint64_t dense_before = probe_counts()["codegen.dense_block"];
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed + 1'000'000);
+    std::string statements =
+        std::array{"\n        if t.x > 5: continue", "\n        if t.s != 'web' or t.b: continue",
+                   "\n        if not t.rare: continue",
+                   "\n        if t.user % 5 or t.k > 3: continue"}[seed % 4];
+    for (size_t count = 1 + random() % 4; count > 0; --count) {
+      statements += "\n        " + expand(kGrammar, 'X', 3, random);
+    }
+    SCOPED_TRACE(std::to_string(seed) + statements);
+    EnginePair(loop_with_sinks(statements, seed % 5 == 0), table(), host_cpu_level())
+        .compare_batches();
+  }
+  EXPECT_GT(probe_counts()["codegen.dense_block"] - dense_before, loops / 4);
+}
+
 TEST(NativeVectorLoops, EveryPickerTakesTheRowsThatAreSet) {
   using namespace codegen;  // NOLINT(google-build-using-namespace)
   std::mt19937_64 random(1);

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 
 #include "base/error.h"
 
 namespace chunkwise {
 namespace {
 
-class Cursor : public BatchCursor {
+class Cursor : public BatchCursor, LateColumns {
  public:
   Cursor(MemoryTable& table, std::vector<size_t> rows, std::span<const ColumnIndex> columns)
       : table_(table), rows_(std::move(rows)), columns_(columns.begin(), columns.end()) {}
@@ -20,7 +21,15 @@ class Cursor : public BatchCursor {
     if (view_.size == 0) return nullptr;
     batch_ = table_.copy(std::span(rows_).subspan(first_, view_.size), columns_);
     view_ = batch_.view(table_.schema());
+    late_batches_.clear();
+    for (const ColumnIndex column : late_)
+      view_.columns[column] = {};
+    view_.late = late_.empty() ? nullptr : static_cast<LateColumns*>(this);
     return &view_;
+  }
+
+  void allow_late(std::span<const ColumnIndex> columns) override {
+    late_.assign(columns.begin(), columns.end());
   }
 
   Key key_at(size_t row) override {
@@ -28,12 +37,26 @@ class Cursor : public BatchCursor {
   }
 
  private:
+  std::span<const ColumnIndex> late_columns() const override { return late_; }
+
+  // A row that is not asked for has another record's field.
+  ColumnView read_late(ColumnIndex column, std::span<const uint16_t> rows) override {
+    std::vector<size_t> given(view_.size);
+    for (size_t row = 0; row < given.size(); ++row) {
+      if (rows.empty() || std::ranges::binary_search(rows, row)) given[row] = rows_[first_ + row];
+    }
+    late_batches_.push_back(table_.copy(given, std::span(&column, 1)));
+    return late_batches_.back().view(table_.schema()).columns[column];
+  }
+
   MemoryTable& table_;
   std::vector<size_t> rows_;
   std::vector<ColumnIndex> columns_;
   size_t first_ = 0;
   RecordBatch batch_;
   ColumnBatch view_;
+  std::vector<ColumnIndex> late_;
+  std::deque<RecordBatch> late_batches_;
 };
 
 }  // namespace

@@ -125,21 +125,56 @@ uint32_t lines_needed(const Program& program) {
   return std::min((bytes * kFilterLanes + 63) / 64, kMostLinesPerGroup);
 }
 
-// A loop that asks for lines faster than memory gives them is slower than one that asks for none.
-uint32_t lines_affordable(BasicBlock& turn) {
-  constexpr size_t kInstructionsPerLine = 16;
-  constexpr size_t kLeastInstructions = 30;
-  llvm::SmallPtrSet<llvm::Value*, 32> needed;
-  size_t count = 0;
-  for (llvm::Instruction& instruction : llvm::reverse(turn)) {
-    if (!instruction.mayHaveSideEffects() && !needed.contains(&instruction)) continue;
-    needed.insert(instruction.op_begin(), instruction.op_end());
+// The instructions of a vector loop that will be left once dead code is gone.
+std::vector<llvm::Instruction*> live_instructions(BasicBlock& turn) {
+  std::vector<llvm::Instruction*> live;
+  for (llvm::Instruction& instruction : turn) {
+    if (instruction.mayHaveSideEffects()) live.push_back(&instruction);
+  }
+  llvm::SmallPtrSet<llvm::Value*, 32> seen(live.begin(), live.end());
+  for (size_t next = 0; next < live.size(); ++next) {
+    for (const Wire operand : live[next]->operands()) {
+      auto* const source = llvm::dyn_cast<llvm::Instruction>(operand);
+      if (source != nullptr && source->getParent() == &turn && seen.insert(source).second)
+        live.push_back(source);
+    }
+  }
+  return live;
+}
+
+std::vector<ColumnIndex> columns_read(const RowReads& reads,
+                                      std::span<llvm::Instruction* const> live) {
+  std::set<ColumnIndex> columns;
+  for (const auto& [place, array] : reads.arrays) {
+    const auto reads_it = [&](const llvm::Instruction* instruction) {
+      return llvm::is_contained(instruction->operands(), array);
+    };
+    if (std::ranges::any_of(live, reads_it)) columns.insert(place.first);
+  }
+  return {columns.begin(), columns.end()};
+}
+
+// A call's own cost is left out, since it is made only for the rows that get to it.
+uint32_t cost_of(std::span<llvm::Instruction* const> live) {
+  constexpr uint32_t kCostOfGather = 12;
+  uint32_t cost = 0;
+  for (const llvm::Instruction* instruction : live) {
     const bool is_free =
         llvm::isa<llvm::FreezeInst, llvm::GetElementPtrInst, llvm::InsertElementInst,
                   llvm::ShuffleVectorInst, llvm::BitCastInst, llvm::LoadInst>(instruction);
-    count += is_free ? 0 : 1;
+    const bool is_dear =
+        instruction->getOpcode() == llvm::Instruction::FDiv ||
+        (llvm::isa<llvm::CallInst>(instruction) && instruction->mayReadFromMemory());
+    cost += is_free ? 0 : is_dear ? kCostOfGather : 1;
   }
-  return count < kLeastInstructions ? 0 : count / kInstructionsPerLine;
+  return cost;
+}
+
+// A loop that asks for lines faster than memory gives them is slower than one that asks for none.
+uint32_t lines_affordable(uint32_t cost) {
+  constexpr uint32_t kCostPerLine = 16;
+  constexpr uint32_t kLeastCost = 30;
+  return cost < kLeastCost ? 0 : cost / kCostPerLine;
 }
 
 void emit_prefetch(Flow& f, Wire place) {
@@ -151,11 +186,10 @@ void emit_prefetch(Flow& f, Wire place) {
 }
 
 // A loop over as many groups of rows as the frame's member says, which sets the frame's
-// filter_bits to what `turn` returns. It ends with `finish`. If `turn` returns null, nothing leads
+// filter_bits to what `turn` returns, and then returns. If `turn` returns null, nothing leads
 // to its blocks, and they are removed.
-bool emit_vector_loop(Flow& f, size_t groups_member, uint32_t& lines,
-                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn,
-                      llvm::function_ref<void(BasicBlock* rest)> finish) {
+bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
+                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn) {
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
   BasicBlock* test = f.new_block();
   BasicBlock* preheader = f.new_block();
@@ -175,7 +209,10 @@ bool emit_vector_loop(Flow& f, size_t groups_member, uint32_t& lines,
   const Wire passes = turn({preheader, row}, group);
   if (passes != nullptr)
     store_bits(f, passes, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
-  lines = passes == nullptr ? 0 : std::min(lines_needed(f.program), lines_affordable(*scan));
+  const std::vector<llvm::Instruction*> live = live_instructions(*scan);
+  plan = {columns_read(f.reads, live), cost_of(live)};
+  const uint32_t lines = plan.lines =
+      passes == nullptr ? 0 : std::min(lines_needed(f.program), lines_affordable(plan.cost));
   const Wire first_line = f.CreateMul(group, f.word(lines));
   for (uint32_t line = 0; line < lines; ++line)
     emit_prefetch(f, f.CreateAdd(first_line, f.word(line)));
@@ -185,7 +222,7 @@ bool emit_vector_loop(Flow& f, size_t groups_member, uint32_t& lines,
   f.branch(f.CreateICmpULT(next, groups), scan, done, Odds::kLikely);
 
   f.SetInsertPoint(done);
-  finish(rest);
+  f.CreateRet(f.word(0));
   if (passes != nullptr) f.prologue()->getTerminator()->setSuccessor(0, test);
   return passes != nullptr;
 }
@@ -270,28 +307,24 @@ Wire write_tallies(Flow& f, RowSorter& sorter, VectorLoop vector_loop, Wire grou
 void emit_body_prefetch(Flow& f, const RowLoop& loop, Wire position) {
   f.SetInsertPoint(loop.latch->getTerminator());
   const Wire lines =
-      f.CreateMul(position, f.word(f.manifest.filter_lines = lines_needed(f.program)));
+      f.CreateMul(position, f.word(f.manifest.filter.lines = lines_needed(f.program)));
   emit_prefetch(f, f.CreateUDiv(lines, f.word(kFilterLanes)));
 }
 
 bool emit_filter(Flow& f, const RowLoop& loop) {
   RowSorter sorter(f, loop);
   const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
-  const auto select = [&](BasicBlock* rest) {
-    f.call("select_rows", {f.frame()});
-    f.CreateBr(rest);
-  };
   return sorter.could_spare() && CW_OPTIMISE("filter") &&
-         emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter_lines, turn, select);
+         emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter, turn);
 }
 
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines) {
   RowSorter sorter(f, loop);
   const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
-  const auto leave = [&](BasicBlock*) { f.CreateRet(f.word(0)); };
-  if (!sorter.could_spare() ||
-      !emit_vector_loop(f, offsetof(Frame, filter_groups), lines, turn, leave))
+  VectorLoopPlan plan;
+  if (!sorter.could_spare() || !emit_vector_loop(f, offsetof(Frame, filter_groups), plan, turn))
     return false;
+  lines = plan.lines;
   expand_text_reads(f);
   // It is never called without groups, so the body need not be compiled.
   auto* const test =
@@ -312,10 +345,8 @@ bool emit_tally_loop(Flow& f, const RowLoop& loop) {
   const auto turn = [&](VectorLoop vector_loop, Wire group) {
     return write_tallies(f, sorter, vector_loop, group);
   };
-  const auto leave = [&](BasicBlock*) { f.CreateRet(f.word(0)); };
-  const bool emitted =
-      sorter.could_spare() &&
-      emit_vector_loop(f, offsetof(Frame, tally_groups), f.manifest.tally_lines, turn, leave);
+  const bool emitted = sorter.could_spare() && emit_vector_loop(f, offsetof(Frame, tally_groups),
+                                                                f.manifest.tally_loop, turn);
   for (size_t i = 0; i < calls.size(); ++i) {
     f.tally_sites[i].entry->getTerminator()->setSuccessor(0, calls[i]);
   }

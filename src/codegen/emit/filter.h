@@ -24,7 +24,7 @@ struct RowLoop {
 // spare the body no row.
 bool emit_filter(Flow& f, const RowLoop& loop);
 bool emit_tally_loop(Flow& f, const RowLoop& loop);
-// The filter alone, which then returns.
+// The filter alone, with no body.
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines);
 // Without either, the body itself must prefetch what the next block needs.
 void emit_body_prefetch(Flow& f, const RowLoop& loop, Wire position);

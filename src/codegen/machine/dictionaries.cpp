@@ -4,6 +4,7 @@
 
 #include "base/decimal_word.h"
 #include "base/optimisation.h"
+#include "base/probe.h"
 #include "base/vector_clones.h"
 
 namespace chunkwise::codegen {
@@ -43,16 +44,19 @@ Dictionaries::Dictionaries(Machine& machine, const Manifest& manifest, Frame& fr
     : machine_(machine),
       manifest_(manifest),
       frame_(frame),
-      dictionaries_(machine.program().schema.columns.size()),
+      columns_(machine.program().columns()),
+      views_(machine.program().schema.columns.size()),
+      dictionaries_(views_.size()),
       word_arrays_(dictionaries_.size()),
       decimal_arrays_(dictionaries_.size()),
       tables_(manifest.entry_tables.size()) {
-  for (const ColumnIndex column : machine.program().columns()) {
+  for (const ColumnIndex column : columns_) {
     const ColumnType type = machine.program().schema.columns[column].type;
     if (is_text(type)) text_columns_.push_back(column);
     dictionaries_[column].tag = tag_of(type);
   }
   frame.characters = machine.heap().characters();
+  frame.columns = views_.data();
   frame.texts = word_arrays_.data();
   frame.decimals = decimal_arrays_.data();
 }
@@ -100,24 +104,84 @@ void Dictionaries::begin_cursor() {
     dictionaries_[column].id = 0;
 }
 
-void Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t end) {
-  frame_.columns = batch.columns.data();
-  for (const ColumnIndex column : text_columns_) {
-    const ColumnView& view = batch.columns[column];
-    if (view.decimal_words) {
-      decimal_arrays_[column] = static_cast<const int64_t*>(view.values);
-      continue;
-    }
-    if (view.dictionary_id == 0 || view.dictionary_id != dictionaries_[column].id) {
-      dictionaries_[column].id = view.dictionary_id;
-      // Compiled code reads a None as code 0, which an empty dictionary lacks.
-      reset(column, std::max(view.dictionary_size, 1U));
-      dictionaries_[column].repeats = has_repeats(view, batch.size);
-      if (dictionaries_[column].is_mostly_read && end - begin >= view.dictionary_size / 2)
-        read_all(column);
-    }
-    if (tag_of_column(column) == Tag::kDecimal) read_decimals(column, begin, end);
+bool Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t end) {
+  dense_.choose({});
+  late_ = batch.late;
+  batch_size_ = batch.size;
+  begin_ = begin;
+  end_ = end;
+  for (const ColumnIndex column : columns_)
+    dictionaries_[column].is_unread = false;
+  for (const ColumnIndex column :
+       late_ != nullptr ? late_->late_columns() : std::span<ColumnIndex>())
+    dictionaries_[column].is_unread = true;
+  return std::ranges::all_of(columns_, [&](ColumnIndex column) {
+    return dictionaries_[column].is_unread || take(column, batch.columns[column]);
+  });
+}
+
+bool Dictionaries::read_late(std::span<const uint16_t> rows) {
+  if (late_ == nullptr) return true;
+  if (dense_.is_chosen()) rows = dense_.origins(rows);
+  const bool is_only_block = begin_ == 0 && end_ <= kBlockRows;
+  return std::ranges::all_of(late_->late_columns(), [&](ColumnIndex column) {
+    return !dictionaries_[column].is_unread ||
+           take(column, late_->read_late(column, is_only_block ? rows : rows.first(0)));
+  });
+}
+
+bool Dictionaries::read_late_whole(std::span<const ColumnIndex> columns) {
+  return std::ranges::all_of(columns, [&](ColumnIndex column) {
+    return !dictionaries_[column].is_unread ||
+           take(column, late_->read_late(column, dense_.rows()));
+  });
+}
+
+void Dictionaries::keep_only(std::span<const uint16_t> rows) {
+  CW_PROBE("codegen.dense_block");
+  dense_.choose(rows);
+  for (const ColumnIndex column : columns_) {
+    if (!dictionaries_[column].is_unread) make_dense(column);
   }
+}
+
+void Dictionaries::make_dense(ColumnIndex column) {
+  ColumnView& view = views_[column];
+  const ColumnType type = machine_.program().schema.columns[column].type;
+  if (view.nulls != nullptr) view.nulls = static_cast<const uint8_t*>(dense_.gather(view.nulls, 1));
+  if (type == ColumnType::kDecimal) {
+    decimal_arrays_[column] =
+        static_cast<const int64_t*>(dense_.gather(decimal_arrays_[column], sizeof(int64_t)));
+  } else {
+    view.values = dense_.gather(view.values, value_width(type));
+  }
+}
+
+bool Dictionaries::take(ColumnIndex column, const ColumnView& view) try {
+  dictionaries_[column].is_unread = false;
+  views_[column] = view;
+  if (view.decimal_words) {
+    decimal_arrays_[column] = static_cast<const int64_t*>(view.values);
+  } else if (is_text(machine_.program().schema.columns[column].type)) {
+    take_entries(column);
+  }
+  if (dense_.is_chosen()) make_dense(column);
+  return true;
+} catch (const Raised&) {
+  return false;
+}
+
+void Dictionaries::take_entries(ColumnIndex column) {
+  Dictionary& dictionary = dictionaries_[column];
+  const ColumnView& view = views_[column];
+  if (view.dictionary_id == 0 || view.dictionary_id != dictionary.id) {
+    dictionary.id = view.dictionary_id;
+    // Compiled code reads a None as code 0, which an empty dictionary lacks.
+    reset(column, std::max(view.dictionary_size, 1U));
+    dictionary.repeats = has_repeats(view, batch_size_);
+    if (dictionary.is_mostly_read && end_ - begin_ >= view.dictionary_size / 2) read_all(column);
+  }
+  if (dictionary.tag == Tag::kDecimal) read_decimals(column, begin_, end_);
 }
 
 void Dictionaries::read_decimals(ColumnIndex column, size_t begin, size_t end) {
@@ -188,14 +252,16 @@ void Dictionaries::read_all(ColumnIndex column) {
 }
 
 void Dictionaries::intern_if_few(ColumnIndex column) {
-  if (dictionaries_[column].words.size() > kLargeDictionary) return;
+  if (dictionaries_[column].is_unread || dictionaries_[column].words.size() > kLargeDictionary)
+    return;
   for (uint32_t code = 0; code < dictionaries_[column].words.size(); ++code)
     read(column, code);
 }
 
 Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {
   Codes codes;
-  if (text.tag != tag_of_column(column)) return codes;
+  // The prologue asks for each vector loop, also for one that is not to run.
+  if (text.tag != tag_of_column(column) || dictionaries_[column].is_unread) return codes;
   auto& searches = dictionaries_[column].searches;
   for (const auto& [sought, found] : searches) {
     if (sought == text) return found;

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "codegen/machine/dense_rows.h"
 #include "codegen/machine/machine.h"
 
 namespace chunkwise::codegen {
@@ -23,8 +24,15 @@ class Dictionaries {
   Dictionaries(Machine& machine, const Manifest& manifest, Frame& frame);
 
   void begin_cursor();
-  // Only rows [begin, end) will be read.
-  void begin_batch(const ColumnBatch& batch, size_t begin, size_t end);
+  // Only rows [begin, end) will be read. This and the next two are false if a field cannot be held.
+  bool begin_batch(const ColumnBatch& batch, size_t begin, size_t end);
+  // Takes the batch's late columns that are still unread, for these rows of the block or else all.
+  bool read_late(std::span<const uint16_t> rows);
+  // Takes those that are among `columns`.
+  bool read_late_whole(std::span<const ColumnIndex> columns);
+  // Until the next batch, compiled code sees only these rows of it, and numbers them from zero.
+  void keep_only(std::span<const uint16_t> rows);
+  size_t origin(size_t row) const { return dense_.is_chosen() ? dense_.origin(row) : row; }
   void prepare_sweep();
 
   // Rises whenever the column's codes come to mean other text.
@@ -47,6 +55,7 @@ class Dictionaries {
     bool repeats = false;  // Each entry is likely to be used by several rows.
     size_t reads = 0;      // Of entries that had no atom.
     bool is_mostly_read = false;
+    bool is_unread = false;  // It is late, so all else here is of an earlier batch.
     uint64_t id = 0;
     uint64_t changes = 0;
     std::vector<int64_t> words;
@@ -54,6 +63,9 @@ class Dictionaries {
     std::vector<std::pair<Cell, Codes>> searches;
   };
 
+  bool take(ColumnIndex column, const ColumnView& view);
+  void take_entries(ColumnIndex column);
+  void make_dense(ColumnIndex column);
   void read_all(ColumnIndex column);
   void reset(ColumnIndex column, size_t entries);
   void read_decimals(ColumnIndex column, size_t begin, size_t end);
@@ -64,8 +76,15 @@ class Dictionaries {
   Machine& machine_;
   const Manifest& manifest_;
   Frame& frame_;
+  const std::vector<ColumnIndex> columns_;
   std::vector<ColumnIndex> text_columns_;
-  std::vector<Dictionary> dictionaries_;        // By column.
+  DenseRows dense_;
+  LateColumns* late_ = nullptr;
+  size_t batch_size_ = 0;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+  std::vector<ColumnView> views_;               // By column.
+  std::vector<Dictionary> dictionaries_;        // Likewise.
   std::vector<int64_t*> word_arrays_;           // Likewise.
   std::vector<const int64_t*> decimal_arrays_;  // Likewise.
   std::vector<std::vector<Cell>> tables_;

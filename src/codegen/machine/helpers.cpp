@@ -266,10 +266,6 @@ int64_t list_addend(Frame* frame, uint64_t sink, uint64_t group, Tag tag, int64_
   return guarded_word(frame, [&](Session& s) { s.sinks[sink].addends().list(group, {tag, word}); });
 }
 
-int64_t select_rows(Frame* frame) {
-  return frame->end = frame->session->selection.apply_filter(*frame);
-}
-
 int64_t intern_entries(Frame* frame, uint64_t column) {
   guarded_word(frame, [&](Session& s) { s.dictionaries.intern_if_few(column); });
   return reinterpret_cast<int64_t>(frame->texts[column]);
@@ -352,7 +348,6 @@ std::vector<Helper> all_helpers() {
       helper("flush_calls", flush_calls),
       helper("offer", offer),
       helper("list_addend", list_addend),
-      helper("select_rows", select_rows),
       helper("intern_entries", intern_entries),
       helper("grow_addends", grow_addends),
       helper("decide", decide, Effects::kReads),

@@ -51,12 +51,12 @@ Scouting::Scouting(Session& session, Kernel scout) : session_(session), scout_(s
   }
   Frame& frame = session_.frame;
   const int64_t base = std::exchange(frame.base, first);
-  frame.columns = columns_.data();
+  const ColumnView* const views = std::exchange(frame.columns, columns_.data());
   frame.filter_groups = static_cast<int64_t>(groups);
   frame.ahead = session_.lookahead.take(session_.manifest.scout->lines * groups);
   const bool ran = scout_(&frame, 0) == 0;
   frame.filter_groups = 0;
-  frame.columns = batch.columns.data();
+  frame.columns = views;
   frame.base = base;
   return ran;
 }

@@ -11,8 +11,6 @@
 namespace chunkwise::codegen {
 namespace {
 
-// With fewer rows than this passing the filter, the body is quicker than working out every row.
-constexpr size_t kLeastShareOfRows = 12;
 // Breaking off for the body costs about as much as this many calls gain.
 constexpr size_t kCallsPerBreak = 12;
 // Without breaks, a row of the body's costs only the work that was done on it in vain.
@@ -80,8 +78,8 @@ Tallies::Tallies(Session& session) : session_(session), bits_(session.manifest.t
   session.frame.tally_words = words_.data();
 }
 
-bool Tallies::wanted(size_t passed, size_t rows) {
-  if (tallies_.empty() || passed * kLeastShareOfRows < rows) return false;
+bool Tallies::is_worth_trying() {
+  if (tallies_.empty()) return false;
   if (blocks_to_skip_ == 0) return true;
   --blocks_to_skip_;
   return false;
@@ -249,10 +247,13 @@ bool Tallies::prepare(size_t rows) {
   const size_t groups = rows / kFilterLanes;
   for_body.clear_from(groups);
   calls_ = 0;
+  RowBits any = for_body;
   for (RowBits& bits : bits_) {
     bits.clear_from(groups);
     calls_ += bits.count();
+    any |= bits;
   }
+  rows_with_effects_ = any.count();
   const auto is_too_much = [&] {
     return for_body.count() * (queues_.empty() ? kCallsPerRow : kCallsPerBreak) > calls_;
   };

@@ -20,8 +20,8 @@ class Tallies {
   // Forgets all groups.
   void clear();
 
-  // Whether to ask for the tally loop, given how many of the last block's rows the filter passed.
-  bool wanted(size_t passed, size_t rows);
+  // Asked once for each block: false for a while after the body has had to take most rows.
+  bool is_worth_trying();
   // After the loop: leaves in the frame's filter_bits the rows that the body must run on, and makes
   // the other rows' calls. True if some must wait for their turn, as a float sum's do.
   bool prepare(size_t rows);
@@ -30,6 +30,7 @@ class Tallies {
 
   // How many calls the block has.
   size_t calls() const { return calls_; }
+  size_t rows_with_effects() const { return rows_with_effects_; }
 
  private:
   // Its groups and addends are by call.
@@ -78,6 +79,7 @@ class Tallies {
   std::vector<uint64_t> seen_;  // By group: the last `look_` that met it.
   uint64_t look_ = 0;
   size_t calls_ = 0;
+  size_t rows_with_effects_ = 0;
   int failures_ = 0;  // Blocks in a row that were left to the body.
   int blocks_to_skip_ = 0;
 };
