@@ -111,6 +111,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [One table of operations](table-of-operations.md)
 - [Many users on one node](many-users.md)
 - [Fewer messages on a busy cell](busy-cells.md)
+- [Reading less, and computing on fewer rows](late-columns.md)
 
 ## Bugs: lost data
 

@@ -1,0 +1,41 @@
+# Reading less, and computing on fewer rows
+
+**Problem.** A job with small state spent its time on rows that its filter drops: every column was checked and decoded for every row, and the tally loop computed on every
+row even where a third passed. 91e379a had late columns and dense rows, and had deleted three rewrites that served the fixed mix alone. Each part was measured again here.
+
+Figures are `native_bench`'s ns a record on one core, scan included, with and without a switch in turn, three runs each. The machine's load was 50 to 100 on 32 cores.
+
+## Dense rows
+
+The filter runs first if a count of the two loops' instructions says so, and the rows that pass are moved together. That needs no new compiled code, since those rows are just a
+shorter batch. The costly calls of a tally loop are then made for them alone.
+
+| job, on a million payments | without | with |
+|---|--:|--:|
+| `batch3.score_correlations` | 52.1-53.3 | 37.3-39.7 |
+| `tuning.repricing_impact` | 17.2-18.6 | 9.7-11.2 |
+| `tuning.fx_exposure` | 2.6-2.8 | 2.6-2.8 |
+
+91e379a measured 1.57 times on a sample of its 21 jobs, and nothing on the fixed mix.
+
+## Three rewrites for the fixed mix
+
+By the mix's weights its loops take about 4.9 ns a record, counting three passes for `reach` and four for `follow_the_money`.
+
+| without | lines | its job, with and without | cost to the mix's loops | verdict |
+|---|--:|---|--:|---|
+| preimages | 170 | `riskiest`: 4.2-4.7, 4.5-6.2 | 3% | deleted, in "Delete preimages" |
+| the scout | 290 | `velocity`: 3.5-5.4, 9.0-10.0 | 8% | kept |
+| the scout and lazy windows | 690 | `velocity`: 3.5-5.4, 9.3-15.9 | 14% | kept |
+
+`velocity` was timed at three windows and limits. Bounds already spare `riskiest` its calls of `exp` and `log`, and 91e379a found no gain from preimages on their 15 wide jobs.
+It deleted the other two as well, and `velocity` went from 11.4 to 19.3 ns in the whole cluster. Nothing general replaces them: the plain loop mispredicts its `popleft`, and
+the branch-free forms had [lost](cost-per-record.md). At 100 jobs a second the mix has about 8 ns a record for everything, so 0.7 ns is too much to give up.
+They serve one wide job, with no gain, so they should go as soon as a general mechanism runs that loop in 5 ns.
+
+A program with a scout has no late columns and no dense rows, since the scout reads the batch by position.
+
+## Tests
+
+`NativeVectorLoops.RandomLoopsBehindAFilterReadOnlyItsRows` draws loops behind four filters, and checks that enough blocks go dense. There, and in the differential tests' table,
+a late column has another record's field in every row that was not asked for.
