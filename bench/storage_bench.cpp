@@ -77,9 +77,10 @@ class Bench {
     simulator_.run_on(*node_, [&] { return load(); });
     fmt::print("\nnanoseconds a record; a batch arrives before each warm scan\n");
     fmt::print("{:>8} {:>7} {:>10} {:>10} {:>10} {:>10} {:>11} {:>9}\n", "written", "layers",
-               "2 columns", "5 columns", "5, cold", "raw", "us/account", "us/view");
+               "2 columns", "5 columns", "5, cold", "raw", "us/account", "us/write");
     for (const double share : {0.0, 0.001, 0.01, 0.05, 0.1, 0.5}) {
-      simulator_.run_on(*node_, [&] { return measure(share); });
+      simulator_.run_on(*node_, [&] { return grow(share); });
+      measure(share);
     }
     fmt::print("\nbytes written for each byte flushed: {:.1f}\n",
                1 + static_cast<double>(store().compacted_bytes()) /
@@ -112,6 +113,7 @@ class Bench {
   }
 
   void write(uint64_t records) {
+    if (records == 0) return;
     const Epoch after = replica_->complete();
     const uint64_t number = (written_ + records - 1) / records;  // The first with no old keys.
     const auto batch = std::make_shared<const WriteBatch>(
@@ -121,15 +123,25 @@ class Bench {
     written_ = (number + 1) * records;
   }
 
-  View latest() { return replica_->view({}, replica_->complete(), {.recurring = true}); }
+  View latest(std::span<const ColumnIndex> columns) {
+    ColumnsRead read{.columns = {}, .recurring = true};
+    for (const ColumnIndex index : columns) {
+      read.columns.set(index);
+    }
+    return simulator_.run_on(*node_, [&] {
+      return store().read(replica_, {}, replica_->complete(), read);
+    });
+  }
 
   // The median time of a scan, in nanoseconds a record.
   double time_scans(bool live, const KeySet& keys, std::span<const ColumnIndex> columns) {
     std::vector<double> times;
     for (int i = 0; i < kRepeats; ++i) {
-      if (live) write(10);
       View view;
-      view_seconds_ = seconds_of([&] { view = latest(); });
+      view_seconds_ = seconds_of([&] {
+        simulator_.run_on(*node_, [&]() -> Task<> { co_return write(live ? 10 : 0); });
+        view = latest(columns);
+      });
       uint64_t records = 0;
       const double seconds = seconds_of([&] { records = consume(view, keys, columns); });
       times.push_back(
@@ -148,24 +160,28 @@ class Bench {
     return KeySet(std::move(intervals));
   }
 
-  Task<> measure(double share) {
+  Task<> grow(double share) {
     while (static_cast<double>(written_) < share * static_cast<double>(records_)) {
       write(100);
       if (replica_->complete().value % kBatchesPerFlush == 0) co_await store().sync();
       co_await node_->env().sleep(10ms);
     }
+  }
+
+  void measure(double share) {
     const auto two = columns_named({"ts", "amount_usd"});
     const auto five = columns_named({"ts", "amount_usd", "channel", "declined", "mcc"});
     const bool live = share > 0;
     const double two_warm = time_scans(live, KeySet::all(), two);
     const double five_warm = time_scans(live, KeySet::all(), five);
     const double account = time_scans(live, some_accounts(), two) / 1000;
-    const View view = latest();
     const auto time_once = [&](std::span<const ColumnIndex> columns) {
+      const View view = latest(columns);
       return per_record(seconds_of([&] { consume(reopened(view), KeySet::all(), columns); }),
                         replica_->records());
     };
-    const auto newer = std::ranges::count_if(view.layers, [](const Layer& l) { return !l.bulk; });
+    const auto newer =
+        std::ranges::count_if(latest(all_).layers, [](const Layer& l) { return !l.bulk; });
     fmt::print("{:>7}% {:>7} {:>10.2f} {:>10.2f} {:>10.2f} {:>10.0f} {:>11.2f} {:>9.0f}\n",
                share * 100, newer, two_warm, five_warm, time_once(five),
                time_once(columns_named({"raw"})), account, view_seconds_ * 1e6);

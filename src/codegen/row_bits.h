@@ -9,7 +9,8 @@
 namespace chunkwise::codegen {
 
 // Rows are filtered and then run in blocks whose columns stay in the nearest caches.
-inline constexpr size_t kBlockRows = 2048;
+// It is as many as a scan gives at once (kBatchRecords).
+inline constexpr size_t kBlockRows = 2432;
 inline constexpr int kFilterLanes = 8;
 
 // A bit for each row. Compiled code writes the byte of a *group* of kFilterLanes rows at a time.

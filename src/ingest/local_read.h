@@ -8,7 +8,9 @@ namespace chunkwise {
 // What a reader will scan. Naming the columns spares the node from encoding the others.
 struct ReadPurpose {
   std::optional<std::vector<ColumnIndex>> columns;
-  bool recurring = false;  // See ColumnsRead.
+  // See ColumnsRead.
+  bool recurring = false;
+  bool only_scans = false;
 };
 
 struct LocalRead {

@@ -20,6 +20,7 @@ enum class Haste : uint8_t {
   kWrite,
   kJob,
   kUpkeep,  // Nobody, for now. It yields the core to the node's other threads.
+  kSpare,   // It yields to jobs too, and gets a tenth of a core that they want.
 };
 
 class Env : public Scheduler {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/disposal.h"
+#include "io/growing_image.h"
 #include "io/posix.h"
 
 namespace chunkwise {
@@ -100,6 +101,50 @@ class SharedImage final : public ReceivedImage {
   size_t size_;
 };
 
+class SharedGrowingImage final : public GrowingImage {
+ public:
+  explicit SharedGrowingImage(size_t most_bytes)
+      : file_(memfd_create("chunkwise-image", MFD_CLOEXEC | MFD_ALLOW_SEALING)),
+        mapped_(most_bytes) {
+    if (!file_) posix::fail("create", kName);
+    resize(most_bytes);
+    void* const start = mmap(nullptr, mapped_, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+    if (start == MAP_FAILED) posix::fail("map", kName);
+    data_ = static_cast<char*>(start);
+  }
+  ~SharedGrowingImage() override {
+    munmap(data_, mapped_);
+    shared_bytes -= used_;
+  }
+
+  std::string_view bytes() const override { return {data_, size_}; }
+  Descriptor open_descriptor() const override { return file_.duplicate(); }
+  char* data() override { return data_; }
+  void note_used(size_t bytes) override { shared_bytes += bytes - std::exchange(used_, bytes); }
+
+  // From then on only the mapping that is already here can write.
+  void seal(size_t size) override {
+    resize(size);
+    if (fcntl(file_.get(), F_ADD_SEALS,
+              F_SEAL_FUTURE_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+      posix::fail("seal", kName);
+    }
+    if (mremap(data_, mapped_, size, 0) != MAP_FAILED) mapped_ = size;
+  }
+
+ private:
+  void resize(size_t size) {
+    if (ftruncate(file_.get(), static_cast<off_t>(size)) != 0) posix::fail("resize", kName);
+    size_ = size;
+  }
+
+  Descriptor file_;
+  char* data_ = nullptr;
+  size_t mapped_;
+  size_t size_ = 0;
+  size_t used_ = 0;
+};
+
 std::atomic<uint64_t> last_image_id = 0;
 
 }  // namespace
@@ -122,6 +167,11 @@ ImagePtr make_image(std::string_view bytes) {
 
 ImagePtr make_shared_image(std::string_view bytes) {
   return share(std::make_unique<SharedImage>(bytes));
+}
+
+std::shared_ptr<GrowingImage> make_growing_image(size_t most_bytes) {
+  return {std::make_unique<SharedGrowingImage>(most_bytes).release(),
+          [](const Image* last) { dispose(last, delete_image); }};
 }
 
 uint64_t shared_image_bytes() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "storage/block_index.h"
 
 namespace chunkwise {
@@ -17,6 +18,7 @@ struct ChangedBlock {
 std::vector<ChangedBlock> changed_blocks(const View& view, const KeyInterval& keys, Epoch after) {
   std::vector<ChangedBlock> found;
   for (const Layer& layer : view.layers) {
+    CW_CHECK(!layer.segment->is_delta());
     const KeyInterval part = keys.intersect(layer.keys);
     if (layer.through <= after || part.empty()) continue;
     const std::vector<Block>& blocks = layer.segment->blocks();

@@ -1,45 +1,8 @@
 #include "storage/column_splicer.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace chunkwise {
-namespace {
-
-// Comparing dictionaries is worth it only while it costs little beside a batch.
-constexpr size_t kMaxComparedBytes = 16 << 10;
-
-std::span<const uint32_t> offsets_of(const ColumnView& view) {
-  return {view.offsets, view.dictionary_size + 1};
-}
-
-std::string_view text_of(const ColumnView& view) {
-  return {view.text, view.offsets[view.dictionary_size]};
-}
-
-bool is_small(const ColumnView& view) {
-  return offsets_of(view).size_bytes() + text_of(view).size() <= kMaxComparedBytes;
-}
-
-bool has_dictionary(const ColumnView& view, std::span<const uint32_t> offsets,
-                    std::string_view text) {
-  return std::ranges::equal(offsets_of(view), offsets) && text_of(view) == text;
-}
-
-std::optional<uint32_t> find_in_sorted(const ColumnView& view, std::string_view entry) {
-  const auto codes = std::views::iota(uint32_t{0}, view.dictionary_size);
-  const auto found =
-      std::ranges::partition_point(codes, [&](uint32_t code) { return view.entry(code) < entry; });
-  if (found == codes.end() || view.entry(*found) != entry) return std::nullopt;
-  return *found;
-}
-
-PackedArray from_row(PackedArray array, uint32_t row) {
-  array.data += size_t{row} * array.packing.width;
-  return array;
-}
-
-}  // namespace
 
 ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
   if (readers_.size() <= plan.stack.back().layer) readers_.resize(plan.stack.back().layer + 1);
@@ -64,15 +27,14 @@ ColumnView ColumnSplicer::assemble(const BatchPlan& plan) {
   } else {
     out = splice_as<int64_t>(plan, words);
   }
-  if (has_codes) name_dictionary(out);
+  if (has_codes) dictionary_.name(out, column_.type);
   return out;
 }
 
 ColumnSplicer::Source ColumnSplicer::source_at(const BatchPlan& plan, uint32_t depth, bool words) {
   ColumnReader& reader = reader_at(plan, depth);
   const BatchPlan::Part& part = plan.parts[depth];
-  Source source{
-      {}, from_row(reader.parts().values, part.begin), from_row(reader.parts().nulls, part.begin)};
+  Source source{{}, reader.parts().values.from(part.begin), reader.parts().nulls.from(part.begin)};
   if (reader.has_decimal_words()) {
     source.dictionary =
         words ? reader.read_decimal_words(part.begin, part.end) : reader.read(part.begin, part.end);
@@ -116,7 +78,7 @@ void ColumnSplicer::recode(const Source& source, std::span<const SingleMove> mov
   constexpr uint32_t kUnknown = UINT32_MAX;
   constexpr size_t kEntriesClearedInOneSearch = 64;
   const ColumnView& own = source.dictionary;
-  if (is_small(own) && has_dictionary(own, offsets_of(main), text_of(main))) return;
+  if (have_one_small_dictionary(own, main)) return;
   const bool remember = own.dictionary_size <= kEntriesClearedInOneSearch * moves.size();
   if (remember) new_codes_.assign(own.dictionary_size, kUnknown);
   for (const SingleMove move : moves) {
@@ -125,32 +87,10 @@ void ColumnSplicer::recode(const Source& source, std::span<const SingleMove> mov
     uint32_t& known = remember ? new_codes_[code] : once;
     if (known == kUnknown) {
       const auto found = is_sorted ? find_in_sorted(main, own.entry(code)) : std::nullopt;
-      known = found ? *found : add_entry(own.entry(code), out);
+      known = found ? *found : dictionary_.add(own.entry(code), out);
     }
     code = known;
   }
-}
-
-uint32_t ColumnSplicer::add_entry(std::string_view entry, ColumnView& out) {
-  if (out.offsets != offsets_.data()) {
-    offsets_.assign(offsets_of(out).begin(), offsets_of(out).end());
-    text_ = text_of(out);
-  }
-  text_ += entry;
-  offsets_.push_back(static_cast<uint32_t>(text_.size()));
-  out.offsets = offsets_.data();
-  out.text = text_.data();
-  return out.dictionary_size++;
-}
-
-void ColumnSplicer::name_dictionary(ColumnView& out) {
-  if (!is_small(out)) return;
-  if (!has_dictionary(out, named_offsets_, named_text_)) {
-    named_offsets_.assign(offsets_of(out).begin(), offsets_of(out).end());
-    named_text_ = text_of(out);
-    ++dictionary_id_;
-  }
-  out.dictionary_id = dictionary_id_;
 }
 
 }  // namespace chunkwise

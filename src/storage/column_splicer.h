@@ -1,6 +1,7 @@
 // Builds one column of each batch of a scan from runs of rows in several blocks. Not thread-safe.
 #pragma once
 
+#include "storage/batch_dictionary.h"
 #include "storage/splice.h"
 
 namespace chunkwise {
@@ -24,7 +25,8 @@ struct BatchPlan {
 
 class ColumnSplicer {
  public:
-  ColumnSplicer(ColumnIndex index, const Column& column) : index_(index), column_(column) {}
+  ColumnSplicer(ColumnIndex index, const Column& column, uint64_t last_dictionary_id)
+      : index_(index), column_(column), dictionary_(last_dictionary_id) {}
 
   ColumnIndex index() const { return index_; }
 
@@ -47,24 +49,14 @@ class ColumnSplicer {
   ColumnView splice_as(const BatchPlan& plan, bool words);
   void recode(const Source& source, std::span<const SingleMove> moves, const ColumnView& main,
               bool is_sorted, ColumnView& out, uint32_t* codes);
-  uint32_t add_entry(std::string_view entry, ColumnView& out);
-  void name_dictionary(ColumnView& out);
 
   ColumnIndex index_;
   Column column_;
   std::vector<ColumnReader> readers_;  // By layer.
   Scratch values_;
   Scratch nulls_;
-
-  // The main block's dictionary and then entries that only other blocks have, when there are any.
-  std::vector<uint32_t> offsets_;
-  Bytes text_;
+  BatchDictionary dictionary_;
   std::vector<uint32_t> new_codes_;
-
-  // A copy of the last small dictionary, to tell whether the next can have the same id.
-  std::vector<uint32_t> named_offsets_;
-  Bytes named_text_;
-  uint64_t dictionary_id_ = 0;
 };
 
 }  // namespace chunkwise

@@ -38,26 +38,6 @@ void for_each_block(const Layer& layer, Visit visit) {
   }
 }
 
-Extent total(std::span<const HeldLayer> layers) {
-  Extent sum;
-  for (const HeldLayer& held : layers) {
-    sum += held.extent;
-  }
-  return sum;
-}
-
-// The first layers, as long as they lie side by side: a load's segments, or merged ranges' bottoms.
-size_t count_bottom_layers(std::span<const HeldLayer> layers) {
-  for (size_t count = 1; count < layers.size(); ++count) {
-    const auto overlaps = [&](const HeldLayer& held) {
-      return held.layer.keys.overlaps(layers[count].layer.keys);
-    };
-    if (std::ranges::any_of(layers.first(count), overlaps) || count > kMaxBottomLayers)
-      return count;
-  }
-  return layers.size();
-}
-
 bool is_wasteful(const HeldLayer& held, Epoch horizon) {
   const Segment& segment = *held.layer.segment;
   if (held.extent.records < segment.records() / kWastefulShare) return true;
@@ -70,7 +50,7 @@ bool is_wasteful(const HeldLayer& held, Epoch horizon) {
 }
 
 struct Eagerness {
-  uint32_t percent = 0;
+  double percent = 0;
   uint64_t growth = 0;
   size_t free_layers = 0;  // This many may lie above the bottom, whatever their sizes.
 };
@@ -81,11 +61,13 @@ std::optional<LayerRange> plan(std::span<const HeldLayer> layers, Eagerness eage
   if (layers.empty()) return std::nullopt;
   const auto bottom = layers.first(count_bottom_layers(layers));
   const auto upper = layers.subspan(bottom.size());
-  const Extent below = total(bottom);
-  const Extent above = total(upper);
-  const bool outgrown =
-      !upper.empty() && (above.records * 100 >= below.records * eagerness.percent ||
-                         above.bytes * 100 >= below.bytes * eagerness.percent);
+  const Extent below = total_extent(bottom);
+  const Extent above = total_extent(upper);
+  const auto reaches = [&](uint64_t part, uint64_t whole) {
+    return static_cast<double>(part) * 100 >= static_cast<double>(whole) * eagerness.percent;
+  };
+  const bool outgrown = !upper.empty() && (reaches(above.records, below.records) ||
+                                           reaches(above.bytes, below.bytes));
   const auto wasteful = [&](const HeldLayer& held) { return is_wasteful(held, horizon); };
   if (outgrown || bottom.size() > kMaxBottomLayers || std::ranges::any_of(bottom, wasteful)) {
     return LayerRange{0, layers.size()};
@@ -106,7 +88,7 @@ struct Sample {
 };
 
 std::vector<Sample> sample_keys(std::span<const HeldLayer> layers) {
-  const double all_bytes = static_cast<double>(total(layers).bytes);
+  const double all_bytes = static_cast<double>(total_extent(layers).bytes);
   std::vector<Sample> samples;
   for (const HeldLayer& held : layers) {
     const double share = static_cast<double>(held.extent.bytes) / all_bytes;
@@ -144,7 +126,26 @@ size_t layers_to_absorb(std::span<const uint64_t> sizes, uint64_t records, uint6
   return absorbed;
 }
 
-std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
+Extent total_extent(std::span<const HeldLayer> layers) {
+  Extent sum;
+  for (const HeldLayer& held : layers) {
+    sum += held.extent;
+  }
+  return sum;
+}
+
+size_t count_bottom_layers(std::span<const HeldLayer> layers) {
+  for (size_t count = 1; count < layers.size(); ++count) {
+    const auto overlaps = [&](const HeldLayer& held) {
+      return held.layer.keys.overlaps(layers[count].layer.keys);
+    };
+    if (std::ranges::any_of(layers.first(count), overlaps) || count > kMaxBottomLayers)
+      return count;
+  }
+  return layers.size();
+}
+
+std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, double percent,
                                           Epoch horizon) {
   return plan(layers, {.percent = percent, .growth = 4}, horizon);
 }
@@ -194,7 +195,7 @@ std::optional<LayerRange> fit_in_memory(std::span<const HeldLayer> layers, Layer
 
 bool has_much_expired(std::span<const HeldLayer> layers, const Expiries& expiries) {
   constexpr uint64_t kSampledBlocks = 8;
-  const uint64_t records = total(layers).records;
+  const uint64_t records = total_extent(layers).records;
   uint64_t passed = 0;
   uint64_t samples = 0;
   double expired_samples = 0;
@@ -223,7 +224,7 @@ std::optional<Key> choose_cut(const Schema& schema, std::span<const HeldLayer> l
     }
   };
   const std::vector<Sample> samples = sample_keys(layers);
-  const double all_bytes = static_cast<double>(total(layers).bytes);
+  const double all_bytes = static_cast<double>(total_extent(layers).bytes);
   Choice between_leading_keys;
   Choice anywhere;
   double bytes_below = 0;

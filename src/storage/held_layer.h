@@ -42,6 +42,11 @@ struct LayerRange {
   size_t size() const { return end - begin; }
 };
 
+Extent total_extent(std::span<const HeldLayer> layers);
+
+// The first layers, as long as they lie side by side: a load's segments, or merged ranges' bottoms.
+size_t count_bottom_layers(std::span<const HeldLayer> layers);
+
 // How many of the top layers, given their `sizes`, to merge with `records` newer ones, so that each
 // layer stays `growth` times the size of all those above it. That bounds their number and the
 // rewriting.
@@ -49,7 +54,7 @@ size_t layers_to_absorb(std::span<const uint64_t> sizes, uint64_t records, uint6
 
 // The layers in files to compact next, if any. The bottom is rewritten once the layers above it
 // reach `percent` of its size, or when that frees much space.
-std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, uint32_t percent,
+std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, double percent,
                                           Epoch horizon);
 // The same, for when writes come too fast for that: only what bounds the layers and the space.
 std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon);

@@ -7,7 +7,7 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kUsualLines = 300;  // A batch of eight-byte values, with some room.
+constexpr size_t kUsualLines = 310;  // A batch of eight-byte values, with some room.
 constexpr size_t kMaxSpares = 128;
 
 uint8_t width_for(uint64_t span) {

@@ -82,6 +82,8 @@ struct PackedArray {
     return static_cast<int64_t>(static_cast<uint64_t>(packing.base) + distance(index));
   }
 
+  PackedArray from(size_t index) const { return {data + index * packing.width, packing}; }
+
   // Elements [begin, begin + count) as T: in place if they are stored so, else in `scratch`.
   template <class T>
   const T* read(size_t begin, size_t count, Scratch& scratch) const {

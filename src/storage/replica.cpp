@@ -62,9 +62,11 @@ void Replica::apply(Epoch after, Epoch through, std::span<const Change> changes)
       if (!change.touches(keys())) continue;
       seal();
       push_layer(bulk_layer(*segment, keys(), change.epoch), store_->files_.id_of(*segment));
+      store_->deltas_.feed(*this, change, 0);
       is_written = true;
-    } else {
-      is_written |= recent_.push(change, keys());
+    } else if (const size_t records = recent_.push(change, keys())) {
+      store_->deltas_.feed(*this, change, records);
+      is_written = true;
     }
   }
   complete_ = std::max(complete_, through);
@@ -84,6 +86,7 @@ void Replica::leave_step() {
 void Replica::retire() {
   leave_step();
   store_ = nullptr;
+  deltas_.clear();
 }
 
 void Replica::push_layer(Layer layer, FileId file) {
@@ -108,37 +111,28 @@ void Replica::set_schema(const Schema& schema) {
   label_.schema = retired() ? schema : store_->share(label_.table, schema);
 }
 
-View Replica::view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read) {
-  View view = view_of_layers(keys, snapshot);
-  if (!recent_.provide(read, now())) {
-    view.layers.push_back(plan_own_layer(keys, read.columns)());
-    return view;
+View Replica::view(const KeyInterval& keys, Epoch snapshot) const {
+  View view = view_without_layers(keys, snapshot);
+  add_layers(view);
+  if (recent_.has_any_through(snapshot)) {
+    view.layers.push_back(plan_own_layer(view, ColumnSet().set())());
   }
-  if (!recent_.covers(snapshot)) {
-    const RecentWrites::Step step = recent_.plan_encoding();
-    Layer layer = step.run(merge_rules(layers_.size()));
-    recent_.finish(step, retired() ? std::move(layer) : store_->upkeep_->count(std::move(layer)));
-    if (store_ != nullptr) store_->upkeep_->notice_writes(*this);
-  }
-  recent_.append_layers(view.layers, snapshot);
   return view;
 }
 
-std::function<Layer()> Replica::plan_own_layer(const KeyInterval& keys,
-                                               const ColumnSet& columns) const {
+std::function<Layer()> Replica::plan_own_layer(const View& view, const ColumnSet& columns) const {
   CW_PROBE("storage.layer_for_one_read");
-  MergeRules rules = merge_rules(layers_.size());
-  rules.keys = keys;
-  return [rules, step = RecentWrites::Step{.columns = columns, .batches = recent_.batches()}] {
-    return step.run(rules);
+  MergeRules rules{label_.table, *label_.schema, view.keys, merge_rules(0).options};
+  rules.options.columns = columns;
+  const std::vector<Change>& all = recent_.batches();
+  std::vector batches(all.begin(),
+                      std::ranges::upper_bound(all, view.snapshot, {}, &Change::epoch));
+  return [rules = std::move(rules), batches = std::move(batches)] {
+    return merge_versions(rules, {}, batches).in_memory();
   };
 }
 
-Time Replica::now() const {
-  return store_ != nullptr ? store_->env_.now() : Time();
-}
-
-View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
+View Replica::view_without_layers(const KeyInterval& keys, Epoch snapshot) const {
   check_sound();
   View view{label_.table, *label_.schema, label_.keys, snapshot};
   view.require(keys);
@@ -151,13 +145,16 @@ View Replica::view_of_layers(const KeyInterval& keys, Epoch snapshot) const {
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
                 snapshot, oldest_snapshot_);
   }
+  return view;
+}
+
+void Replica::add_layers(View& view) const {
   view.layers.reserve(layers_.size());
   for (const HeldLayer& held : layers_) {
-    if (held.layer.after < snapshot && held.layer.keys.overlaps(keys)) {
+    if (held.layer.after < view.snapshot && held.layer.keys.overlaps(view.keys)) {
       view.layers.push_back(held.layer);
     }
   }
-  return view;
 }
 
 ReplicaState Replica::export_state() {
@@ -187,6 +184,7 @@ void Replica::mark_damaged(const Error& cause) {
   if (!damaged_) spdlog::warn("the copy of range {} is lost: {}", label_.range, cause.what());
   flushed_before_damage_ = flushed();
   damaged_ = true;
+  deltas_.clear();
   leave_step();
   // They will never be flushed, and would count against the node's memory.
   ++seals_;
@@ -236,6 +234,10 @@ void Replica::replace(std::span<const Layer> inputs, size_t batches, const Layer
   if (!inputs.empty()) {
     const auto found = std::ranges::search(layers_, inputs, is_same);
     CW_CHECK(!found.empty());
+    // They hold on to bottom layers that it no longer needs.
+    for (const KeptDeltaPtr& delta : deltas_) {
+      delta->is_worn |= found.begin() == layers_.begin();
+    }
     place = layers_.erase(found.begin(), found.end());
   }
   if (merged.extent.records > 0) layers_.insert(place, std::move(merged));

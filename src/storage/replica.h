@@ -8,6 +8,7 @@
 #include "io/sync.h"
 #include "storage/recent_writes.h"
 #include "storage/shared_schema.h"
+#include "storage/version_merge.h"
 
 namespace chunkwise {
 
@@ -30,6 +31,15 @@ struct ReplicaState {
   CW_FIELDS(label, complete, oldest_snapshot, layers)
 };
 
+// What a reader will scan, besides the key.
+struct ColumnsRead {
+  ColumnSet columns = ColumnSet().set();
+  bool recurring = false;   // As a job's are, and a get's are not: they are worth a delta.
+  bool only_scans = false;  // It needs no record's epoch, so a delta will do. Implied by the above.
+  Expiries expiries;        // Those that count at the snapshot.
+};
+
+struct KeptDelta;
 class ReplicaStore;
 
 class Replica : public std::enable_shared_from_this<Replica> {
@@ -72,7 +82,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Throws kStale if `keys` reach outside it or `snapshot` is above `complete()`, kSnapshotExpired
   // below `oldest_snapshot()`, and kCorrupt if it is damaged.
   // It encodes recent writes on the spot, however many; ReplicaStore::read does not.
-  View view(const KeyInterval& keys, Epoch snapshot, const ColumnsRead& read = {});
+  View view(const KeyInterval& keys, Epoch snapshot) const;
 
   // For a peer's ReplicaStore::install. Serve it pieces of `layers[i].segment->image()->bytes()`.
   ReplicaState export_state();
@@ -83,6 +93,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::optional<Key> choose_cut();
 
  private:
+  friend class DeltaKeeper;
   friend class ReplicaStore;
   friend class Upkeep;
 
@@ -91,11 +102,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void mark_damaged(const Error& cause);
   // It takes only what is inside its keys.
   void push_layer(Layer layer, FileId file);
-  // A view that lacks the recent writes.
-  View view_of_layers(const KeyInterval& keys, Epoch snapshot) const;
-  // The making of a layer of recent writes for one read alone.
-  std::function<Layer()> plan_own_layer(const KeyInterval& keys, const ColumnSet& columns) const;
-  Time now() const;
+  // Throws as `view` does.
+  View view_without_layers(const KeyInterval& keys, Epoch snapshot) const;
+  // Those that it has, which lack the recent writes.
+  void add_layers(View& view) const;
+  // The making of a layer of recent writes for one view alone. It may run on any thread.
+  std::function<Layer()> plan_own_layer(const View& view, const ColumnSet& columns) const;
 
   std::vector<Layer> layers_in(LayerRange range) const;
   // For a merge whose oldest input is the layer at `first`.
@@ -124,10 +136,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   RecentWrites recent_;  // Above the layers.
   uint64_t seals_ = 0;   // How often batches have left it.
   Semaphore flush_turn_{1};
-  Semaphore encode_turn_{1};
+  Semaphore seal_turn_{1};  // Among readers.
+  std::vector<std::shared_ptr<KeptDelta>> deltas_;  // Oldest first.
   bool flush_wanted_ = false;  // By a reader.
-  bool tidying_ = false;
   bool compacting_ = false;
+  double rewrite_share_ = 0;  // Of compaction_percent, at which it is rewritten.
   Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.
 };
 

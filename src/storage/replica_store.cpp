@@ -26,7 +26,7 @@ void StorageSettings::declare(Settings& settings) {
   settings.add("write_buffer_bytes", memory_bytes,
                "A node flushes when its replicas have this much in memory.", 1);
   settings.add("compaction_percent", compaction_percent,
-               "A range is rewritten once its newer segments reach this share of its oldest.", 1);
+               "A range is rewritten before its newer segments pass this share of its oldest.", 1);
   settings.add("compaction_bytes_per_second", compaction_bytes_per_second,
                "Above this rate, before encoding, a node compacts only as much as it must.", 1);
   settings.add("compaction_threads", compaction_threads, "Compactions at once on a node.", 1);
@@ -118,7 +118,7 @@ void ReplicaStore::keep_remnants_of(const std::map<TableId, KeySet>& lacking) {
 
 Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
                               ColumnsRead columns) {
-  return upkeep_->read(std::move(replica), std::move(keys), snapshot, columns);
+  return upkeep_->read(std::move(replica), std::move(keys), snapshot, std::move(columns));
 }
 
 Task<> ReplicaStore::seal(ReplicaPtr replica) {
@@ -126,11 +126,8 @@ Task<> ReplicaStore::seal(ReplicaPtr replica) {
 }
 
 std::shared_ptr<const WriteBatch> ReplicaStore::count(std::shared_ptr<const WriteBatch> batch) {
-  const WriteBatch* pointer = batch.get();
-  *counted_bytes_ += batch->byte_size();
-  return {pointer, [batch = std::move(batch), total = counted_bytes_](const WriteBatch*) {
-            *total -= batch->byte_size();
-          }};
+  auto charge = counted_bytes_.charge(batch->byte_size());
+  return holding(std::move(batch), std::move(charge));
 }
 
 SharedSchema ReplicaStore::share(TableId table, const Schema& schema) {
@@ -367,6 +364,7 @@ Task<> ReplicaStore::sync() {
 }
 
 Task<bool> ReplicaStore::scrub(ReplicaPtr replica) {
+  replica->deltas_.clear();
   for (const HeldLayer& held : std::vector(replica->layers_)) {
     const SegmentPtr& segment = held.layer.segment;
     const Result<> result = co_await attempt([&]() -> Task<> {
@@ -499,7 +497,7 @@ uint64_t ReplicaStore::memory_bytes() const {
     sum += bytes;
     return bytes == 0;
   });
-  return std::max(sum, counted_bytes_->load());
+  return std::max(sum, counted_bytes_.total());
 }
 
 uint64_t ReplicaStore::flushed_bytes() const {

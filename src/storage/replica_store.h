@@ -12,11 +12,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <atomic>
 #include <map>
 
 #include "io/env.h"
 #include "io/settings.h"
+#include "storage/delta_keeper.h"
 #include "storage/manifest_file.h"
 #include "storage/remnants.h"
 #include "storage/segment_files.h"
@@ -64,7 +64,7 @@ class ReplicaStore {
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
 
-  // As Replica::view, but any heavy encoding runs on another thread. Throws kOverloaded while it
+  // As Replica::view, but with a delta if one serves, and any heavy encoding runs on another thread. Throws kOverloaded while it
   // has too many parts of a load to map at once.
   Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
   // Encodes its recent writes on another thread, ahead of export_state or choose_cut.
@@ -122,7 +122,7 @@ class ReplicaStore {
 
   // Checks every byte of the replica's segments and of their files, and mends a file where it can.
   // False, and the replica is damaged, if that fails. Call it now and then, and when a scan reports
-  // kCorrupt.
+  // kCorrupt. Deltas are simply dropped.
   Task<bool> scrub(ReplicaPtr replica);
   // The same for the staged segments.
   Task<bool> scrub_staged();
@@ -166,6 +166,7 @@ class ReplicaStore {
   ManifestFile manifest_{env_};
   SegmentFiles files_;
   Remnants remnants_;
+  DeltaKeeper deltas_{env_};
   std::vector<Stamp> histories_;
   std::function<Stamp()> newest_stamp_;
   std::function<Task<>(Stamp)> check_history_;
@@ -176,8 +177,7 @@ class ReplicaStore {
   std::map<FileId, SegmentPtr> staged_;
   std::set<FileId> doubted_;
   std::vector<FoundPart> found_parts_;
-  // Other threads may be the last to hold a batch.
-  std::shared_ptr<std::atomic<uint64_t>> counted_bytes_ = std::make_shared<std::atomic<uint64_t>>();
+  ByteCount counted_bytes_;
   Epoch retention_;
   std::map<TableId, Expiries> expiries_;
 

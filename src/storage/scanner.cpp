@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "storage/column_splicer.h"
+#include "storage/delta_cursor.h"
 #include "storage/stripe_walker.h"
 
 namespace chunkwise {
@@ -15,16 +16,13 @@ constexpr uint32_t kMaxGapRows = 256;
 class ViewCursor final : public BatchCursor, BytesAhead {
  public:
   ViewCursor(const View& view, const KeySet& keys, std::span<const ColumnIndex> columns,
-             std::span<const ColumnBounds> bounds, size_t batch_records)
+             std::span<const ColumnBounds> bounds, size_t batch_records, uint64_t last_id)
       : walker_(view, keys, bounds), batch_records_(batch_records) {
     batch_.columns.resize(view.schema.columns.size());
     batch_.ahead = this;
     splicers_.reserve(columns.size());
     for (const ColumnIndex index : columns) {
-      if (index >= view.schema.columns.size()) {
-        throw Error(ErrorCode::kInvalidInput, "a scan asks for a column that the table lacks");
-      }
-      splicers_.emplace_back(index, view.schema.columns[index]);
+      splicers_.emplace_back(index, view.schema.columns[index], last_id);
     }
   }
 
@@ -155,6 +153,71 @@ class ViewCursor final : public BatchCursor, BytesAhead {
   ColumnBatch batch_;
 };
 
+bool is_delta(const Layer& layer) {
+  return layer.segment->is_delta();
+}
+
+// Reads the keys of each delta with it, and those between them from the layers.
+class StretchCursor final : public BatchCursor {
+ public:
+  StretchCursor(const View& view, KeySet keys, std::span<const ColumnIndex> columns,
+                std::span<const ColumnBounds> bounds, size_t batch_records)
+      : view_(view),
+        keys_(std::move(keys)),
+        columns_(columns.begin(), columns.end()),
+        bounds_(bounds),
+        batch_records_(batch_records),
+        delta_(std::ranges::find_if(view.layers, is_delta)) {}
+
+  const ColumnBatch* next() override {
+    do {
+      if (const ColumnBatch* batch = cursor_ ? cursor_->next() : nullptr) return batch;
+    } while (open_next());
+    return nullptr;
+  }
+
+  void allow_decimal_words() override {
+    decimal_words_ = true;
+    if (cursor_) cursor_->allow_decimal_words();
+  }
+
+  Key key_at(size_t row) override { return cursor_->key_at(row); }
+
+ private:
+  bool open_next() {
+    constexpr int kIdBits = 24;
+    cursor_.reset();
+    if (!position_) return false;
+    const bool is_past_deltas = delta_ == view_.layers.end();
+    const Layer* delta = !is_past_deltas && delta_->keys.begin <= *position_ ? &*delta_ : nullptr;
+    KeyInterval stretch{std::move(*position_)};
+    if (!is_past_deltas) stretch.end = delta != nullptr ? delta->keys.end : delta_->keys.begin;
+    if (delta != nullptr) delta_ = std::find_if(delta_ + 1, view_.layers.end(), is_delta);
+    position_ = stretch.end;
+    KeySet keys = keys_.intersect(stretch);
+    if (keys.empty()) return true;
+    const uint64_t last_id = stretches_++ << kIdBits;
+    cursor_ =
+        delta != nullptr
+            ? scan_delta(view_, *delta, std::move(keys), columns_, bounds_, batch_records_, last_id)
+            : std::make_unique<ViewCursor>(view_, keys, columns_, bounds_, batch_records_, last_id);
+    if (decimal_words_) cursor_->allow_decimal_words();
+    return true;
+  }
+
+  const View& view_;
+  KeySet keys_;
+  std::vector<ColumnIndex> columns_;
+  std::span<const ColumnBounds> bounds_;
+  size_t batch_records_;
+  bool decimal_words_ = false;
+
+  std::vector<Layer>::const_iterator delta_;  // The next one. They are in key order.
+  std::optional<Key> position_ = Key();
+  uint64_t stretches_ = 0;
+  std::unique_ptr<BatchCursor> cursor_;
+};
+
 }  // namespace
 
 Scanner::Scanner(View view, std::vector<ColumnBounds> bounds, size_t batch_records)
@@ -165,9 +228,16 @@ Scanner::Scanner(View view, std::vector<ColumnBounds> bounds, size_t batch_recor
 std::unique_ptr<BatchCursor> Scanner::scan(const KeySet& keys,
                                            std::span<const ColumnIndex> columns) {
   view_.require(columns);
+  const auto is_lacking = [&](ColumnIndex index) { return index >= view_.schema.columns.size(); };
+  if (std::ranges::any_of(columns, is_lacking)) {
+    throw Error(ErrorCode::kInvalidInput, "a scan asks for a column that the table lacks");
+  }
   if (!keys.empty())
     view_.require(KeyInterval{keys.intervals().front().begin, keys.intervals().back().end});
-  return std::make_unique<ViewCursor>(view_, keys, columns, bounds_, batch_records_);
+  if (std::ranges::any_of(view_.layers, is_delta)) {
+    return std::make_unique<StretchCursor>(view_, keys, columns, bounds_, batch_records_);
+  }
+  return std::make_unique<ViewCursor>(view_, keys, columns, bounds_, batch_records_, 0);
 }
 
 Page read_page(RecordSource& source, const Schema& schema, const PageRequest& request,

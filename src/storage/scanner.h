@@ -7,7 +7,9 @@
 
 namespace chunkwise {
 
-inline constexpr size_t kBatchRecords = 2048;  // A few columns of these fit the first-level cache.
+// A few columns of these fit the first-level cache. It is a little over half a block, so that half
+// a block with its newer records is still one batch.
+inline constexpr size_t kBatchRecords = 2432;
 inline constexpr size_t kPageBytes = size_t{8} << 20;
 
 class Scanner final : public RecordSource {

@@ -15,8 +15,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
-
 void require(bool condition, std::string_view fault) {
   if (!condition) throw Error(ErrorCode::kCorrupt, "a segment is damaged: {}", fault);
 }
@@ -28,14 +26,20 @@ void prefetch(const T& object) {
   }
 }
 
-std::string_view checked_footer(const Image& image) {
+SegmentTrailer trailer_of(const Image& image) {
   size_t size = image.size();
   SegmentTrailer trailer;
   require(size >= sizeof trailer, "it is too short");
   size -= sizeof trailer;
   will_read(image.bytes().substr(size));
   std::memcpy(&trailer, image.read(size, sizeof trailer).data(), sizeof trailer);
-  require(trailer.magic == kSegmentMagic && trailer.footer_size <= size, "no trailer");
+  const bool is_known = trailer.magic == kSegmentMagic || trailer.magic == kDeltaMagic;
+  require(is_known && trailer.footer_size <= size, "no trailer");
+  return trailer;
+}
+
+std::string_view checked_footer(const Image& image, const SegmentTrailer& trailer) {
+  const size_t size = image.size() - sizeof trailer;
   will_read(image.bytes().substr(size - trailer.footer_size));
   const std::string_view footer = image.read(size - trailer.footer_size, trailer.footer_size);
   require(checksum(footer, trailer.format) == trailer.footer_checksum, "its footer's checksum");
@@ -115,11 +119,19 @@ bool Block::may_match(std::span<const ColumnBounds> bounds) const {
 }
 
 Segment::Segment(ImagePtr image)
-    : image_(std::move(image)),
-      footer_(decode<SegmentFooter>(checked_footer(*image_))),
-      splices_(std::make_unique<SpliceCache>(blocks().size())) {
+    : image_(std::move(image)) {
+  const SegmentTrailer trailer = trailer_of(*image_);
+  const std::string_view footer = checked_footer(*image_, trailer);
+  if (trailer.magic == kDeltaMagic) {
+    auto whole = decode<DeltaFooter>(footer);
+    footer_ = std::move(whole.segment);
+    delta_shape_ = std::make_unique<DeltaShape>(std::move(whole.shape));
+  } else {
+    footer_ = decode<SegmentFooter>(footer);
+  }
+  splices_ = std::make_unique<SpliceCache>(blocks().size());
   for (const Block& block : blocks()) {
-    check_layout(block, label().schema, image_->size());
+    if (!is_delta()) check_layout(block, label().schema, image_->size());
     records_ += block.records;
     most_block_bytes_ = std::max(most_block_bytes_, block.plain_bytes);
     most_block_records_ = std::max(most_block_records_, block.records);
@@ -162,7 +174,9 @@ std::string_view Segment::next_bytes(size_t block, size_t column) const {
 }
 
 void Segment::verify() const {
-  checked_footer(*image_);
+  const SegmentTrailer trailer = trailer_of(*image_);
+  require(trailer.magic == kSegmentMagic, "no trailer");
+  checked_footer(*image_, trailer);
   const std::vector<Column>& columns = label().schema.columns;
   for (size_t block = 0; block < blocks().size(); ++block) {
     for (size_t column = 0; column < blocks()[block].columns.size(); ++column) {

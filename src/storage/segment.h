@@ -23,6 +23,9 @@ class Segment {
   const SegmentLabel& label() const { return footer_.label; }
   const std::vector<Block>& blocks() const { return footer_.blocks; }
   uint64_t records() const { return records_; }
+  // Then its blocks are only an estimate for planning, and cannot be read (delta_format.h).
+  bool is_delta() const { return delta_shape_ != nullptr; }
+  const DeltaShape& delta_shape() const { return *delta_shape_; }
 
   // The most that any one block has, before encoding. All versions of a key are within that.
   uint64_t most_block_bytes() const { return most_block_bytes_; }
@@ -50,6 +53,7 @@ class Segment {
  private:
   ImagePtr image_;
   SegmentFooter footer_;
+  std::unique_ptr<const DeltaShape> delta_shape_;
   uint64_t records_ = 0;
   uint64_t most_block_bytes_ = 0;
   uint32_t most_block_records_ = 0;

@@ -39,7 +39,11 @@ Task<std::set<FileId>> SegmentFiles::find_new() {
 
 Task<> SegmentFiles::open(FileId id) {
   Result<ImagePtr> image = co_await reread(env_, [&] { return env_.disk().map(file_name(id)); });
-  Result<SegmentPtr> segment = capture([&] { return open_segment(image.take()); });
+  Result<SegmentPtr> segment = capture([&] {
+    SegmentPtr opened = open_segment(image.take());
+    if (opened->is_delta()) throw Error(ErrorCode::kCorrupt, "it is no segment");
+    return opened;
+  });
   if (segment || segment.error().code() == ErrorCode::kInvalidInput) {
     co_return adopt(id, segment.take());
   }

@@ -19,7 +19,9 @@ namespace chunkwise {
 
 inline constexpr uint32_t kSegmentFormat = 1;
 inline constexpr uint32_t kSegmentMagic = 0x47535743;  // "CWSG"
+inline constexpr uint32_t kDeltaMagic = 0x4c445743;    // "CWDL"; see delta_format.h.
 inline constexpr size_t kMostBlockRecords = 1 << 20;
+inline constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
 
 // Numbers stored as their distance from `base`, in `width` bytes each: 0, 1, 2, 4 or 8.
 struct NumberPacking {
@@ -88,6 +90,33 @@ struct SegmentFooter {
   std::vector<Block> blocks;
 
   CW_FIELDS(label, blocks)
+};
+
+// Where a column's arrays are in the rows of any leaf of a delta, in units of their capacity.
+struct DeltaColumn {
+  uint32_t values = 0;  // Or codes. 0 if the delta lacks the column.
+  uint32_t nulls = 0;
+  uint32_t entries = 0;  // A Text for each.
+  uint32_t words = 0;    // Of decimals, or 0 for one that has none.
+  uint32_t value_bytes = 0;
+  uint32_t number = 0;  // Among those that the delta has.
+
+  CW_FIELDS(values, nulls, entries, words, value_bytes, number)
+};
+
+struct DeltaShape {
+  uint32_t bottom_layers = 0;  // They come just before it in a view.
+  Epoch last_expiry;           // The records that expiries through this one delete are left out.
+  std::vector<DeltaColumn> columns;
+
+  CW_FIELDS(bottom_layers, last_expiry, columns)
+};
+
+struct DeltaFooter {
+  SegmentFooter segment;
+  DeltaShape shape;
+
+  CW_FIELDS(segment, shape)
 };
 
 struct SegmentTrailer {

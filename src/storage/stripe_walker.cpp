@@ -25,7 +25,9 @@ StripeWalker::StripeWalker(const View& view, KeySet keys, std::span<const Column
   }
   places_.reserve(view.layers.size());
   for (const Layer& layer : view.layers) {
-    if (layer.after >= view.snapshot || layer.segment->blocks().empty()) continue;
+    if (layer.after >= view.snapshot || layer.segment->blocks().empty() ||
+        layer.segment->is_delta())
+      continue;
     places_.push_back({&layer, layer.segment->records() <= kSparseRecords * blocks});
   }
 }

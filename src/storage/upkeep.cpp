@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/optimisation.h"
 #include "base/probe.h"
@@ -12,6 +13,8 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kManyReplicas = 64;
+constexpr double kEarliestShare = 0.6;  // Of compaction_percent.
+constexpr Duration kCatchingUp = 30s;
 constexpr size_t kPlansInOneTurn = 1024;
 constexpr Duration kPauseAfterFailure = 1s;
 constexpr uint64_t kLeastMergeBytes = uint64_t{32} << 20;
@@ -46,6 +49,14 @@ constexpr Duration kReadersRecheck = 500ms;
 // A repair gives up on a seal that waits. That one goes on, and leaves little for the next attempt.
 constexpr uint64_t kMemoryPerSealedByte = 32;
 
+bool is_far_behind(std::span<const HeldLayer> layers, uint32_t percent) {
+  constexpr size_t kManyLayers = 12;
+  const size_t bottom = count_bottom_layers(layers);
+  return layers.size() > bottom + kManyLayers ||
+         total_extent(layers.subspan(bottom)).bytes * 100 >
+             total_extent(layers.first(bottom)).bytes * 2 * percent;
+}
+
 uint64_t memory_to_merge(std::span<const HeldLayer> layers, uint64_t piece_bytes) {
   uint64_t all = 0;
   uint64_t open = 0;
@@ -79,12 +90,6 @@ void Upkeep::notice_writes(Replica& replica) {
   if (replica.memory_bytes() > 0) {
     store_.unflushed_.insert(&replica);
     memory_wanted_.notify();
-  }
-  const RecentWrites& recent = replica.recent_;
-  if (!replica.tidying_ && recent.is_being_read(store_.env_.now()) &&
-      (recent.is_far_behind() || recent.plan_merge()) && has_room_to_encode(replica)) {
-    replica.tidying_ = true;
-    tasks_.spawn(tidy(replica.shared_from_this()));
   }
   if (!replica.layers_.empty() && replica.layers_.back().layer.bulk) notice_files();
 }
@@ -163,7 +168,12 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const StorageSettings& settings = store_.settings_;
   const Time now = store_.env_.now();
   const Epoch horizon = std::min(store_.retention_, replica.complete());
-  auto range = plan_compaction(replica.layers_, settings.compaction_percent, horizon);
+  // Ranges grow alike, so with one threshold all would be rewritten at the same time.
+  if (replica.rewrite_share_ == 0) {
+    replica.rewrite_share_ = std::lerp(kEarliestShare, 1, store_.env_.random().fraction());
+  }
+  auto range = plan_compaction(replica.layers_,
+                               settings.compaction_percent * replica.rewrite_share_, horizon);
   if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
     range = plan_least_compaction(replica.layers_, horizon);
@@ -177,6 +187,16 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
     store_.budget().charge(replica.layers_[index].extent.bytes);
   }
   return range;
+}
+
+// Flushes, and so writes, must not wait for the memory of a merge that gives way to jobs.
+Haste Upkeep::haste_of_compaction(const Replica& replica) const {
+  const StorageSettings& settings = store_.settings_;
+  const bool is_pressing = store_.env_.now() < behind_until_ ||
+                           is_far_behind(replica.layers_, settings.compaction_percent) ||
+                           merge_memory_.waiting() > 0 ||
+                           merge_memory_.available() < kCopiesInMerge * settings.memory_bytes / 2;
+  return is_pressing ? Haste::kUpkeep : Haste::kSpare;
 }
 
 Task<> Upkeep::look_again() {
@@ -207,57 +227,93 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
     throw Error(ErrorCode::kOverloaded, "range {} is still merging the parts of a load",
                 replica->label_.range);
   }
-  RecentWrites& recent = replica->recent_;
-  const auto shares_layers = [&] {
-    if (recent.provide(columns, store_.env_.now())) return true;
-    // Each read of a burst would hold a large copy of its own.
-    columns.recurring = recent.has_much_in(keys, columns.columns);
-    return columns.recurring && recent.provide(columns, store_.env_.now());
-  };
-  while (shares_layers()) {
-    if (!recent.covers(snapshot) && !has_room_to_encode(*replica)) {
-      co_await within(kReadersRecheck, flush_for_reader(*replica, snapshot));
+  const RecentWrites& recent = replica->recent_;
+  // A delta's layers stay mapped.
+  const bool takes_delta = (columns.recurring || columns.only_scans) && !store_.files_.has_many();
+  // The delta that is being made may lack the columns, but the next will not.
+  constexpr int kMostMakings = 2;
+  for (int makings = 0;;) {
+    View view = replica->view_without_layers(keys, snapshot);
+    if (const auto delta = takes_delta ? store_.deltas_.find(*replica, snapshot, columns) : nullptr) {
+      if (delta->lags(snapshot)) {
+        co_await store_.deltas_.progress();
+        continue;
+      }
+      view.layers = delta->layers;
+      co_return view;
+    }
+    if (!recent.has_any_through(snapshot)) {
+      replica->add_layers(view);
+      co_return view;
+    }
+    // A layer of recent writes for each waiting job would cost far more than the delta.
+    if (const auto coming = DeltaKeeper::being_made(*replica);
+        coming && columns.recurring && makings++ < kMostMakings) {
+      while (coming->is_being_made) {
+        co_await store_.deltas_.progress();
+      }
       continue;
     }
-    if (recent.covers(snapshot) || !encodes_aside(*replica)) {
-      co_return replica->view(keys, snapshot, columns);
+    const uint64_t bytes = recent.bytes_in(
+ keys, SegmentOptions{.columns = columns.columns}.stored_columns(view.schema));
+    if (has_room_to_encode(*replica, bytes)) {
+      // So that the next reader need not do the same.
+      if (bytes > RecentWrites::kMuchBytes && is_active(*replica)) {
+        replica->flush_wanted_ = true;
+        memory_wanted_.notify();
+      }
+      replica->add_layers(view);
+      view.layers.push_back(
+          co_await encode_own_layer(replica->plan_own_layer(view, columns.columns), bytes));
+      co_return view;
     }
-    co_await encode_recent(*replica, snapshot);
+    if (can_flush()) {
+      co_await within(kReadersRecheck, flush_for_reader(*replica, snapshot));
+    } else {
+      co_await seal_for_reader(replica, snapshot);
+    }
   }
-  View view = replica->view_of_layers(keys, snapshot);
-  view.layers.push_back(
-      co_await store_.env_.offload(replica->plan_own_layer(keys, columns.columns)));
-  co_return view;
 }
 
-// Keeps the layers of a replica that jobs are reading ready for the next one.
-Task<> Upkeep::tidy(ReplicaPtr replica) {
-  co_await encode_recent(*replica, replica->complete());
-  if (auto step = replica->recent_.plan_merge(); step && has_room_to_encode(*replica)) {
-    co_await take_step(*replica, std::move(*step));
+bool Upkeep::has_room_to_encode(const Replica& replica, uint64_t bytes) const {
+  return bytes <= kFewWrittenBytes || !is_active(replica) ||
+         readers_bytes_.total() + bytes <= store_.env_.memory().limit() / kMemoryPerReadersByte;
+}
+
+bool Upkeep::can_flush() const {
+  return !flush_failed_ && store_.env_.disk().longest_running() <= kReadersPatience;
+}
+
+// A job may hold the layer long after the writes have been flushed.
+Task<Layer> Upkeep::encode_own_layer(std::function<Layer()> encode, uint64_t bytes) {
+  const auto charge = readers_bytes_.charge(bytes);
+  // On a large node one thread could not keep up even with small ones.
+  const bool is_aside = bytes > kFewWrittenBytes || (store_.replicas_.size() > kManyReplicas &&
+                                                     CW_OPTIMISE("encoding_aside"));
+  // It ends the way of a write, and must not wait behind a job's sorting.
+  Layer layer = is_aside ? co_await store_.env_.offload(std::move(encode), Haste::kWrite) : encode();
+  charge->set(layer.segment->image()->size());
+  layer.segment = holding(std::move(layer.segment), charge);
+  co_return layer;
+}
+
+// Deliveries stop while nothing can be flushed, and so do new layers.
+Task<> Upkeep::seal_for_reader(ReplicaPtr replica, Epoch snapshot) {
+  CW_PROBE("storage.sealed_for_reader");
+  const auto turn = co_await replica->seal_turn_.acquire();
+  if (!replica->recent_.has_any_through(snapshot)) co_return;
+  // A flush that hangs keeps the merges' memory.
+  std::optional<Semaphore::Permit> room;
+  if (const uint64_t bytes = replica->recent_.extent().bytes;
+      bytes > store_.env_.memory().limit() / kMemoryPerReadersByte) {
+    room = co_await within(kReadersPatience, merge_memory_.acquire(kCopiesInMerge * bytes));
   }
-  replica->tidying_ = false;
-  if (is_active(*replica)) notice_writes(*replica);
-}
-
-// On a large node each job finds a few new records in each of many replicas, and one thread could
-// not keep up with that.
-bool Upkeep::encodes_aside(const Replica& replica) const {
-  return replica.recent_.is_far_behind() ||
-         (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
-}
-
-bool Upkeep::has_room_to_encode(const Replica& replica) const {
-  const uint64_t bytes = replica.recent_.extent().bytes;
-  // Deliveries stop while nothing can be flushed, and so do new layers.
-  return bytes <= kFewWrittenBytes || replica.retired() || replica.damaged() || flush_failed_ ||
-         store_.env_.disk().longest_running() > kReadersPatience ||
-         *readers_bytes_ + bytes <= store_.env_.memory().limit() / kMemoryPerReadersByte;
+  co_await encode_as_layer(std::move(replica));
 }
 
 Task<> Upkeep::flush_for_reader(Replica& replica, Epoch snapshot) {
   CW_PROBE("storage.flushed_for_reader");
-  while (is_active(replica) && !replica.recent_.covers(snapshot)) {
+  while (is_active(replica) && replica.recent_.has_any_through(snapshot)) {
     replica.flush_wanted_ = true;
     memory_wanted_.notify();
     const uint64_t seals = replica.seals_;
@@ -266,45 +322,6 @@ Task<> Upkeep::flush_for_reader(Replica& replica, Epoch snapshot) {
       if (flush_failed_) co_return;
     }
   }
-}
-
-Layer Upkeep::count(Layer layer) {
-  const Segment* pointer = layer.segment.get();
-  *readers_bytes_ += pointer->image()->size();
-  layer.segment = {pointer, [kept = std::move(layer.segment), total = readers_bytes_](
-                                const Segment*) { *total -= kept->image()->size(); }};
-  return layer;
-}
-
-// It does nothing while there is no room.
-Task<> Upkeep::encode_recent(Replica& replica, Epoch through) {
-  if (!encodes_aside(replica)) co_return;
-  const auto turn = co_await replica.encode_turn_.acquire();
-  const auto is_due = [&] {
-    return !replica.recent_.covers(through) && encodes_aside(replica) &&
-           has_room_to_encode(replica);
-  };
-  if (!is_due()) co_return;
-  // One that could not wait for a flush may be large. A flush that hangs keeps the merges' memory.
-  std::optional<Semaphore::Permit> room;
-  if (const uint64_t bytes = replica.recent_.extent().bytes;
-      bytes > store_.env_.memory().limit() / kMemoryPerReadersByte) {
-    room = co_await within(kReadersPatience, merge_memory_.acquire(kCopiesInMerge * bytes));
-    if (!is_due()) co_return;
-  }
-  co_await take_step(replica, replica.recent_.plan_encoding());
-}
-
-Task<> Upkeep::take_step(Replica& replica, RecentWrites::Step step) {
-  const auto shared = std::make_shared<const RecentWrites::Step>(std::move(step));
-  const uint64_t bytes = replica.recent_.extent().bytes;
-  *readers_bytes_ += bytes;
-  const absl::Cleanup made = [&] { *readers_bytes_ -= bytes; };
-  // It ends the way of a write, and must not wait behind a job's sorting.
-  Layer layer = co_await store_.env_.offload(
-      [shared, rules = replica.merge_rules(replica.layers_.size())] { return shared->run(rules); },
-      Haste::kWrite);
-  replica.recent_.finish(*shared, count(std::move(layer)));
 }
 
 Task<> Upkeep::flush(ReplicaPtr replica) {
@@ -318,6 +335,9 @@ Task<> Upkeep::flush(ReplicaPtr replica) {
         co_await attempt(write_file(*replica, unflushed_layers(replica->layers_, epoch)));
     flush_failed_ = !bytes.ok();
     flushed_bytes_ += bytes.take();
+    if (is_far_behind(replica->layers_, store_.settings_.compaction_percent)) {
+      behind_until_ = store_.env_.now() + kCatchingUp;
+    }
     notice_files();
   }
 }
@@ -328,6 +348,10 @@ Task<> Upkeep::seal(ReplicaPtr replica) {
       bytes > store_.env_.memory().limit() / kMemoryPerSealedByte) {
     room = co_await merge_memory_.acquire(bytes);
   }
+  co_await encode_as_layer(std::move(replica));
+}
+
+Task<> Upkeep::encode_as_layer(ReplicaPtr replica) {
   if (!is_active(*replica) || replica->recent_.empty()) co_return;
   const uint64_t seals = replica->seals_;
   const size_t count = replica->recent_.batches().size();
@@ -343,6 +367,7 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
   std::vector<Change> batches;
   if (inputs.empty()) batches = replica.recent_.batches();
   const size_t count = batches.size();
+  const bool is_flush = inputs.empty() || replica.layers_[range.begin].in_memory();
   const auto is_overtaken = [&, seals = replica.seals_] {
     return !is_active(replica) || (count > 0 && replica.seals_ != seals);
   };
@@ -363,7 +388,7 @@ Task<uint64_t> Upkeep::write_file(Replica& replica, LayerRange range) {
           if (!*merge) merge->emplace(rules, with_own_mappings(inputs), std::move(batches));
           return (*merge)->next_piece(piece_bytes);
         },
-        Haste::kUpkeep));
+        is_flush ? Haste::kUpkeep : haste_of_compaction(replica)));
     if (!piece && piece.error().code() == ErrorCode::kCorrupt) replica.mark_damaged(piece.error());
     if (is_overtaken()) throw Error(ErrorCode::kStale, "the merge is no longer wanted");
     bytes += piece->size();

@@ -1,4 +1,4 @@
-// A store's background work: encoding recent writes, flushing them, and compacting files. The heavy
+// A store's background work: encoding recent writes for readers, flushing them, and compacting files. The heavy
 // part of each runs on another thread, and its result is put in place only if the replica still
 // exists. For the node's thread only.
 #pragma once
@@ -22,9 +22,6 @@ class Upkeep {
   // See ReplicaStore.
   Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
   Task<> seal(ReplicaPtr replica);
-  // Returns a layer of recent writes, which counts toward the readers' share of memory until its
-  // last view has gone. A job may hold it long after the writes have been flushed.
-  Layer count(Layer layer);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
   uint64_t compacted_bytes() const { return compacted_bytes_; }
@@ -39,12 +36,13 @@ class Upkeep {
   std::optional<LayerRange> plan(Replica& replica);
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);
-  Task<> tidy(ReplicaPtr replica);
-  bool encodes_aside(const Replica& replica) const;
-  bool has_room_to_encode(const Replica& replica) const;
+  Haste haste_of_compaction(const Replica& replica) const;
+  bool has_room_to_encode(const Replica& replica, uint64_t bytes) const;
+  bool can_flush() const;
   Task<> flush_for_reader(Replica& replica, Epoch snapshot);
-  Task<> encode_recent(Replica& replica, Epoch through);
-  Task<> take_step(Replica& replica, RecentWrites::Step step);
+  Task<> seal_for_reader(ReplicaPtr replica, Epoch snapshot);
+  Task<> encode_as_layer(ReplicaPtr replica);
+  Task<Layer> encode_own_layer(std::function<Layer()> encode, uint64_t bytes);
   // Merges the layers, or with none the recent writes, into a file. Gives the bytes written.
   Task<uint64_t> write_file(Replica& replica, LayerRange range);
 
@@ -54,8 +52,7 @@ class Upkeep {
   Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
   Semaphore merge_memory_;  // In bytes.
-  // Of layers that are made, or being made, for readers. Other threads may be the last to hold one.
-  std::shared_ptr<std::atomic<uint64_t>> readers_bytes_ = std::make_shared<std::atomic<uint64_t>>();
+  ByteCount readers_bytes_;  // Of layers that are made, or being made, for one reader.
   WaitList flush_ended_;
   bool flush_failed_ = false;
   uint64_t flushed_bytes_ = 0;
@@ -63,6 +60,7 @@ class Upkeep {
   uint64_t unsaved_bytes_ = 0;
 
   bool deferred_ = false;
+  Time behind_until_;  // Until then, compactions do not give way to jobs.
   TaskGroup tasks_;
 };
 

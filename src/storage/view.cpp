@@ -31,8 +31,15 @@ void View::require(std::span<const ColumnIndex> columns) const {
 View View::narrow(const KeyInterval& part) const {
   require(part);
   View narrowed{table, schema, part, snapshot, {}, expiries, only};
-  for (const Layer& layer : layers) {
-    if (layer.keys.overlaps(part)) narrowed.layers.push_back(layer);
+  std::vector<uint8_t> is_kept(layers.size());
+  for (size_t i = 0; i < layers.size(); ++i) {
+    if (!layers[i].keys.overlaps(part)) continue;
+    const Segment& segment = *layers[i].segment;
+    const size_t under = segment.is_delta() ? segment.delta_shape().bottom_layers : 0;
+    std::fill_n(&is_kept[i - under], under + 1, 1);
+  }
+  for (size_t i = 0; i < layers.size(); ++i) {
+    if (is_kept[i] != 0) narrowed.layers.push_back(layers[i]);
   }
   return narrowed;
 }

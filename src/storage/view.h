@@ -45,6 +45,7 @@ struct View {
   Schema schema;
   KeyInterval keys;
   Epoch snapshot;
+  // A delta comes just after the layers that it was made over, and no others reach its keys.
   std::vector<Layer> layers;  // Where two have a version of one key, the later layer's is newer.
   Expiries expiries;          // Those that count at the snapshot.
   std::optional<std::vector<ColumnIndex>> only;  // If set, other columns may be blank.

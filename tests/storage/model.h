@@ -29,7 +29,9 @@ inline std::string show(const Field& field) {
 inline ModelRecord record_at(const Schema& schema, const ColumnBatch& batch, size_t row) {
   ModelRecord record;
   for (const ColumnIndex i : schema.all_columns()) {
-    record.push_back(show(batch.columns[i].field(schema.columns[i].type, row)));
+    const ColumnView& column = batch.columns[i];
+    record.push_back(column.values != nullptr ? show(column.field(schema.columns[i].type, row))
+                                              : "unread");
   }
   return record;
 }
@@ -66,6 +68,10 @@ inline ModelRecords scan_records(Scanner& scanner, const Schema& schema, const K
 inline ModelRecords scan_records(const View& view) {
   Scanner scanner(view);
   return scan_records(scanner, view.schema, KeySet(view.keys));
+}
+
+inline bool has_delta(const View& view) {
+  return std::ranges::any_of(view.layers, [](const Layer& l) { return l.segment->is_delta(); });
 }
 
 class TableModel {

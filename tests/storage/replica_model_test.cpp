@@ -122,10 +122,14 @@ class Trial {
     const Epoch snapshot = std::min(wanted, replica->complete());
     if (snapshot < replica->oldest_snapshot()) return;
     View view;
-    on_node([&] {
-      replica->set_schema(model_.schema);
-      view = replica->view(replica->keys(), snapshot);
-    });
+    on_node([&] { replica->set_schema(model_.schema); });
+    if (random_.chance(0.3)) {
+      on_node([&] { view = replica->view(replica->keys(), snapshot); });
+    } else {
+      view = read_from(replica, snapshot, {.recurring = random_.chance(0.7), .only_scans = true});
+    }
+    if (has_delta(view)) CW_PROBE("test.read_a_delta");
+    if (random_.chance(0.2)) write();
     if (random_.chance(0.2)) view = through_another_process(view);
     if (random_.chance(0.2)) simulator_.run_for(20ms);
     const KeySet keys = model_.draw_keys().intersect(view.keys);
@@ -136,18 +140,33 @@ class Trial {
     check_pages(view, keys, expected);
   }
 
+  // With any later replicas that can serve the snapshot too.
+  View read_from(const ReplicaPtr& first, Epoch snapshot, const ColumnsRead& read) {
+    View whole = run([&] { return store().read(first, first->keys(), snapshot, read); });
+    for (const ReplicaPtr& next : std::vector(store().replicas())) {
+      if (whole.keys.end != next->keys().begin || snapshot > next->complete()) continue;
+      next->set_schema(model_.schema);
+      auto part = run([&] { return attempt(store().read(next, next->keys(), snapshot, read)); });
+      if (!part && part.error().code() == ErrorCode::kSnapshotExpired) continue;
+      std::ranges::copy(part.take().layers, std::back_inserter(whole.layers));
+      whole.keys.end = next->keys().end;
+    }
+    const KeyInterval part = whole.keys.intersect(KeyInterval{model_.draw_key()});
+    return part.empty() || random_.chance(0.7) ? whole : whole.narrow(part);
+  }
+
   void check_one_column() {
     catch_up();
     const ReplicaPtr replica = any_replica();
     const auto column = static_cast<ColumnIndex>(random_.below(model_.schema.columns.size()));
     const ColumnsRead read{ColumnSet().set(column), /*recurring=*/random_.chance(0.7)};
-    const View view = run([&] { return store().read(replica, replica->keys(), epoch_, read); });
-    Scanner scanner(view);
-    const ModelRecords found = scan_records(scanner, model_.schema, KeySet(view.keys));
+    const View view = read_from(replica, epoch_, read);
+    const Page page = read_page(view, {KeySet(view.keys), {column}, UINT32_MAX});
+    const ColumnBatch found = page.records.view(model_.schema);
     const ModelRecords expected = model_.records(KeySet(view.keys), epoch_);
-    ASSERT_EQ(found.size(), expected.size());
-    for (const auto& [key, record] : expected) {
-      ASSERT_EQ(found.at(key)[column], record[column]);
+    ASSERT_EQ(found.size, expected.size());
+    for (size_t row = 0; const auto& [key, record] : expected) {
+      ASSERT_EQ(record_at(model_.schema, found, row++)[column], record[column]);
     }
   }
 
@@ -287,7 +306,7 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
     if (!HasFailure()) trial.finish();
     if (HasFailure()) return;
   }
-  for (const char* probe : {"storage.layer_for_one_read", "storage.merge_overtaken",
+  for (const char* probe : {"storage.layer_for_one_read", "storage.block_skipped_under_delta", "test.read_a_delta", "storage.merge_overtaken",
                             "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }

@@ -125,7 +125,7 @@ TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
   for (int64_t count = kRecords; count <= 40 * kRecords; count += kRecords) {
     write(count - kRecords, count);
     const View view = run([&] {
-      return store().read(replica_, {}, replica_->complete(), {ColumnSet(), /*recurring=*/true});
+      return store().read(replica_, {}, replica_->complete(), {ColumnSet()});
     });
     uint64_t records = 0;
     for (const Layer& layer : view.layers) {
@@ -142,6 +142,22 @@ TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
   }
   EXPECT_GT(bytes, 0);
   EXPECT_LE(bytes, kShare);
+}
+
+TEST_F(ReplicaTest, JobsThatStayHoldOnlyTheirShareOfMemoryInDeltas) {
+  constexpr uint64_t kShare = 4 << 20;
+  node_.env().memory().set_limit(8 * kShare);
+  const uint64_t before = shared_image_bytes();
+  std::vector<View> held;
+  for (int64_t count = 3000; count <= 240'000; count += 3000) {
+    write(count - 3000, count);
+    held.push_back(
+        run([&] { return store().read(replica_, {}, replica_->complete(), {.recurring = true}); }));
+  }
+  EXPECT_TRUE(has_delta(held.front()));
+  EXPECT_EQ(scan_records(held.back()).size(), 240'000);
+  // The batch that fills the share goes in whole.
+  EXPECT_LE(shared_image_bytes() - before, kShare + kShare / 4);
 }
 
 TEST_F(ReplicaTest, ReadersDoNotWaitForADiskThatIsFull) {

@@ -35,6 +35,7 @@ uint32_t usable_cores() {
 namespace {
 
 constexpr int kUpkeepNiceness = 3;  // Between the node's own and its workers'.
+constexpr int kSpareNiceness = 16;  // Ten steps below its workers.
 
 size_t cpu_threads(const IoSettings& settings) {
   return settings.cpu_threads != 0 ? settings.cpu_threads : std::max(2U, usable_cores());
@@ -53,7 +54,8 @@ RealEnv::RealEnv(Address address, Descriptor socket, const posix::Path& folder,
       marks_(cluster_id_, address),
       cpu_pools_{{{reactor_, cpu_threads(settings)},
                   {reactor_, cpu_threads(settings)},
-                  {reactor_, cpu_threads(settings), kUpkeepNiceness}}},
+                  {reactor_, cpu_threads(settings), kUpkeepNiceness},
+                  {reactor_, cpu_threads(settings), kSpareNiceness}}},
       network_(reactor_, std::move(address), credentials_, settings.peer_idle_time),
       rpc_(*this, network_, random_.next() >> 1),
       new_clients_(settings.max_client_connections) {

@@ -61,7 +61,7 @@ class RealEnv final : public Env {
   Listener listener_;
   RealDisk disk_;
   RealMarks marks_;
-  std::array<ThreadPool, 3> cpu_pools_;  // By Haste.
+  std::array<ThreadPool, 4> cpu_pools_;  // By Haste.
   TcpNetwork network_;
   Rpc rpc_;
   Channel<Stream> new_clients_;
