@@ -128,9 +128,8 @@ class Bench {
     for (const ColumnIndex index : columns) {
       read.columns.set(index);
     }
-    return simulator_.run_on(*node_, [&] {
-      return store().read(replica_, {}, replica_->complete(), read);
-    });
+    return simulator_.run_on(
+        *node_, [&] { return store().read(replica_, {}, replica_->complete(), read); });
   }
 
   // The median time of a scan, in nanoseconds a record.

@@ -112,6 +112,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Many users on one node](many-users.md)
 - [Fewer messages on a busy cell](busy-cells.md)
 - [Reading less, and computing on fewer rows](late-columns.md)
+- [One append-only delta for each replica](deltas.md)
 
 ## Bugs: lost data
 

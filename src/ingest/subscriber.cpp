@@ -379,7 +379,8 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
              {},
              expiries_at(info->expiries, snapshot),
              std::move(purpose.columns)};
-  const ColumnsRead columns{columns_needed(whole), purpose.recurring, purpose.only_scans, whole.expiries};
+  const ColumnsRead columns{columns_needed(whole), purpose.recurring, purpose.only_scans,
+                            whole.expiries};
   for (const ReplicaPtr& replica : replicas) {
     View part =
         co_await node_.store.read(replica, keys.intersect(replica->keys()), snapshot, columns);

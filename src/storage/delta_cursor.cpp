@@ -234,8 +234,8 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
 
   // From the current one on. It is often that one.
   size_t leaf_of(std::string_view key) const {
-    const bool is_here = number_ + 1 == leaves_.size() ||
-                         key < first_key_at(image_, leaves_[number_ + 1]);
+    const bool is_here =
+        number_ + 1 == leaves_.size() || key < first_key_at(image_, leaves_[number_ + 1]);
     return number_ + (is_here ? 0 : find_leaf(image_, leaves_.subspan(number_), key));
   }
 
@@ -262,7 +262,8 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
 
   // A job has pushed all of this out of the processor's caches since it was last here.
   void prefetch_next_leaf() const {
-    if (number_ + 2 < leaves_.size()) prefetch(image_.data() + leaves_[number_ + 2], 2 * kLineBytes);
+    if (number_ + 2 < leaves_.size())
+      prefetch(image_.data() + leaves_[number_ + 2], 2 * kLineBytes);
     const LeafView next = LeafView::unchecked(image_, leaves_[number_ + 1]);
     prefetch(next.moves.data(), next.moves.size_bytes() + next.own.size_bytes() + kLineBytes);
     for (const LeafColumn& column : columns_) {

@@ -54,7 +54,7 @@ struct OwnRow {
 // two rise by place.
 struct Leaf {
   uint32_t checksum = 0;  // Of the rest of it, with all that follows.
-  Text first_key;  // It has the keys from here to the next leaf's.
+  Text first_key;         // It has the keys from here to the next leaf's.
   uint32_t layer = kNoLayer;
   uint32_t block = 0;
   uint32_t begin = 0;

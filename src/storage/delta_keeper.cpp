@@ -135,18 +135,18 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
     return;
   }
   if (!CW_OPTIMISE("deltas")) return;
-  const auto delta = std::make_shared<KeptDelta>(KeptDelta{
-      .columns = columns, .last_expiry = last_of(expiries), .bytes = bytes_.charge(bytes), .read_at = env_.now()});
+  const auto delta = std::make_shared<KeptDelta>(KeptDelta{.columns = columns,
+                                                           .last_expiry = last_of(expiries),
+                                                           .bytes = bytes_.charge(bytes),
+                                                           .read_at = env_.now()});
   replicas_.insert(replica.weak_from_this());
   replica.deltas_.push_back(delta);
 
   const auto later = batches.begin() + first_to_replay(batches, snapshot, last_of(expiries));
-  DeltaSource source{replica.merge_rules(bottom),
-                     later == batches.begin() ? Epoch() : std::prev(later)->epoch,
-                     replica.layers_in({0, bottom}),
-                     replica.layers_in({bottom, layers.size()}),
-                     {batches.begin(), later},
- {later, batches.end()}};
+  DeltaSource source{
+      replica.merge_rules(bottom),    later == batches.begin() ? Epoch() : std::prev(later)->epoch,
+      replica.layers_in({0, bottom}), replica.layers_in({bottom, layers.size()}),
+      {batches.begin(), later},       {later, batches.end()}};
   for (const HeldLayer& held : layers) {
     source.last_write = std::max(source.last_write, held.layer.through);
   }

@@ -333,8 +333,9 @@ void DeltaWriter::sum_new_rows(Draft& draft) const {
   if (begin == draft.leaf.used) return;
   const LeafView leaf = view_of(draft);
   for (const Kept& kept : kept_) {
-    draft.checksums[kept.places.number] ^= leaf.checksum_of_rows(kept.places, begin, begin) ^
-                                           leaf.checksum_of_rows(kept.places, begin, draft.leaf.used);
+    draft.checksums[kept.places.number] ^=
+        leaf.checksum_of_rows(kept.places, begin, begin) ^
+        leaf.checksum_of_rows(kept.places, begin, draft.leaf.used);
   }
 }
 

@@ -11,8 +11,8 @@ namespace chunkwise {
 
 // All that a replica holds.
 struct DeltaSource {
-  MergeRules rules;  // Its horizon is at or past the last write.
-  Epoch last_write;  // Of all but `later`.
+  MergeRules rules;           // Its horizon is at or past the last write.
+  Epoch last_write;           // Of all but `later`.
   std::vector<Layer> bottom;  // They lie side by side.
   std::vector<Layer> upper;
   std::vector<Change> batches;
@@ -32,8 +32,8 @@ class DeltaWriter {
   void add(std::span<const Change> batches);
 
   size_t bytes() const { return used_; }
-  // Whether it should be made afresh: much of it is old versions of leaves, or its footer has fallen
-  // far behind it.
+  // Whether it should be made afresh: much of it is old versions of leaves, or its footer has
+  // fallen far behind it.
   bool is_worn() const { return used_ > worn_at_ || written_ > most_written_; }
 
  private:

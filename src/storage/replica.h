@@ -136,12 +136,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   RecentWrites recent_;  // Above the layers.
   uint64_t seals_ = 0;   // How often batches have left it.
   Semaphore flush_turn_{1};
-  Semaphore seal_turn_{1};  // Among readers.
+  Semaphore seal_turn_{1};                          // Among readers.
   std::vector<std::shared_ptr<KeptDelta>> deltas_;  // Oldest first.
-  bool flush_wanted_ = false;  // By a reader.
+  bool flush_wanted_ = false;                       // By a reader.
   bool compacting_ = false;
   double rewrite_share_ = 0;  // Of compaction_percent, at which it is rewritten.
-  Epoch weighed_expiry_;  // The last one that was found to free too little for a compaction.
+  Epoch weighed_expiry_;      // The last one that was found to free too little for a compaction.
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;

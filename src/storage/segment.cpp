@@ -118,8 +118,7 @@ bool Block::may_match(std::span<const ColumnBounds> bounds) const {
   });
 }
 
-Segment::Segment(ImagePtr image)
-    : image_(std::move(image)) {
+Segment::Segment(ImagePtr image) : image_(std::move(image)) {
   const SegmentTrailer trailer = trailer_of(*image_);
   const std::string_view footer = checked_footer(*image_, trailer);
   if (trailer.magic == kDeltaMagic) {

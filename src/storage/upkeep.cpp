@@ -44,6 +44,7 @@ constexpr uint64_t kCopiesInMerge = 3;
 // writes, or while the disk fails or hangs.
 constexpr uint64_t kMemoryPerReadersByte = 24;
 constexpr uint64_t kFewWrittenBytes = 64 << 10;
+constexpr uint64_t kFewReadBytes = 8 << 10;
 constexpr Duration kReadersPatience = 5s;
 constexpr Duration kReadersRecheck = 500ms;
 // A repair gives up on a seal that waits. That one goes on, and leaves little for the next attempt.
@@ -234,7 +235,8 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
   constexpr int kMostMakings = 2;
   for (int makings = 0;;) {
     View view = replica->view_without_layers(keys, snapshot);
-    if (const auto delta = takes_delta ? store_.deltas_.find(*replica, snapshot, columns) : nullptr) {
+    if (const auto delta =
+            takes_delta ? store_.deltas_.find(*replica, snapshot, columns) : nullptr) {
       if (delta->lags(snapshot)) {
         co_await store_.deltas_.progress();
         continue;
@@ -255,7 +257,7 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
       continue;
     }
     const uint64_t bytes = recent.bytes_in(
- keys, SegmentOptions{.columns = columns.columns}.stored_columns(view.schema));
+        keys, SegmentOptions{.columns = columns.columns}.stored_columns(view.schema));
     if (has_room_to_encode(*replica, bytes)) {
       // So that the next reader need not do the same.
       if (bytes > RecentWrites::kMuchBytes && is_active(*replica)) {
@@ -276,7 +278,8 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
 }
 
 bool Upkeep::has_room_to_encode(const Replica& replica, uint64_t bytes) const {
-  return bytes <= kFewWrittenBytes || !is_active(replica) ||
+  return replica.recent_.extent().bytes <= kFewWrittenBytes || bytes <= kFewReadBytes ||
+         !is_active(replica) ||
          readers_bytes_.total() + bytes <= store_.env_.memory().limit() / kMemoryPerReadersByte;
 }
 
@@ -288,10 +291,11 @@ bool Upkeep::can_flush() const {
 Task<Layer> Upkeep::encode_own_layer(std::function<Layer()> encode, uint64_t bytes) {
   const auto charge = readers_bytes_.charge(bytes);
   // On a large node one thread could not keep up even with small ones.
-  const bool is_aside = bytes > kFewWrittenBytes || (store_.replicas_.size() > kManyReplicas &&
-                                                     CW_OPTIMISE("encoding_aside"));
+  const bool is_aside = bytes > kFewWrittenBytes ||
+                        (store_.replicas_.size() > kManyReplicas && CW_OPTIMISE("encoding_aside"));
   // It ends the way of a write, and must not wait behind a job's sorting.
-  Layer layer = is_aside ? co_await store_.env_.offload(std::move(encode), Haste::kWrite) : encode();
+  Layer layer =
+      is_aside ? co_await store_.env_.offload(std::move(encode), Haste::kWrite) : encode();
   charge->set(layer.segment->image()->size());
   layer.segment = holding(std::move(layer.segment), charge);
   co_return layer;

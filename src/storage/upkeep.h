@@ -1,6 +1,6 @@
-// A store's background work: encoding recent writes for readers, flushing them, and compacting files. The heavy
-// part of each runs on another thread, and its result is put in place only if the replica still
-// exists. For the node's thread only.
+// A store's background work: encoding recent writes for readers, flushing them, and compacting
+// files. The heavy part of each runs on another thread, and its result is put in place only if the
+// replica still exists. For the node's thread only.
 #pragma once
 
 #include "storage/replica_store.h"
@@ -51,7 +51,7 @@ class Upkeep {
   Signal compaction_wanted_;
   Signal unmapping_wanted_;
   Semaphore flush_slots_{4};
-  Semaphore merge_memory_;  // In bytes.
+  Semaphore merge_memory_;   // In bytes.
   ByteCount readers_bytes_;  // Of layers that are made, or being made, for one reader.
   WaitList flush_ended_;
   bool flush_failed_ = false;

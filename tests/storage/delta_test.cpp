@@ -75,7 +75,8 @@ class DeltaTest : public testing::TestWithParam<uint64_t> {
 
   View read(Epoch snapshot) {
     const ColumnsRead read{.recurring = true, .expiries = expiries_at(expiries_, snapshot)};
-    View view = simulator_.run_on(node_, [&] { return store().read(replica_, {}, snapshot, read); });
+    View view =
+        simulator_.run_on(node_, [&] { return store().read(replica_, {}, snapshot, read); });
     view.expiries = read.expiries;
     return view;
   }

@@ -306,8 +306,9 @@ TEST(ReplicaModel, EverySnapshotMatchesThroughChangesAndCrashes) {
     if (!HasFailure()) trial.finish();
     if (HasFailure()) return;
   }
-  for (const char* probe : {"storage.layer_for_one_read", "storage.block_skipped_under_delta", "test.read_a_delta", "storage.merge_overtaken",
-                            "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
+  for (const char* probe :
+       {"storage.layer_for_one_read", "storage.block_skipped_under_delta", "test.read_a_delta",
+        "storage.merge_overtaken", "storage.upkeep_failed", "storage.block_skipped_in_stack"}) {
     EXPECT_GT(probe_counts()[probe], 0) << probe;
   }
 }

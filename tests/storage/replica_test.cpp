@@ -124,9 +124,8 @@ TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
   std::set<SegmentPtr> held;
   for (int64_t count = kRecords; count <= 40 * kRecords; count += kRecords) {
     write(count - kRecords, count);
-    const View view = run([&] {
-      return store().read(replica_, {}, replica_->complete(), {ColumnSet()});
-    });
+    const View view =
+        run([&] { return store().read(replica_, {}, replica_->complete(), {ColumnSet()}); });
     uint64_t records = 0;
     for (const Layer& layer : view.layers) {
       records += layer.segment->records();
