@@ -20,6 +20,7 @@ namespace chunkwise {
 namespace {
 
 constexpr Duration kHandOverTimeout = 200ms;
+constexpr Duration kAuditTimeout = 2s;
 constexpr Duration kFoundingTimeout = 5s;
 
 Descriptor open_socket(const NodeOptions& options, const Credentials& credentials) {
@@ -105,7 +106,7 @@ class Node {
     // The next start may lack --found.
     if (found) co_await within(kFoundingTimeout, store_.ready());
     co_await attempt(with_timeout(kHandOverTimeout, store_.member().hand_over()));
-    co_await within(kHandOverTimeout, api_.flush_audit());
+    co_await within(kAuditTimeout, api_.flush_audit());
   }
 
  private:
