@@ -33,7 +33,9 @@ def unsynced_names(root, *lines):
             assert paths[0] in synced, f"{paths[-1]} got its name before it was synced"
             made.add(paths[-1])
             unsynced.add(paths[-1])
-        elif call.startswith(("mkdir", "link")) or ("O_CREAT" in arguments and paths[0] not in made):
+        elif call.startswith(("mkdir", "link")) or (
+            "O_CREAT" in arguments and paths[0] not in made
+        ):
             made.update(paths)
             unsynced.update(paths)
     left = {name for name in root.rglob("*") if not EXPENDABLE.search(str(name))}
