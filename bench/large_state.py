@@ -23,13 +23,14 @@ from rig import narrow  # noqa: E402
 from rig.dataset import Dataset  # noqa: E402
 from rig.processes import cluster_cpu_seconds, family_of, kibibytes_of, nodes_of  # noqa: E402
 from rig.reference import identical  # noqa: E402
-from workload import jobs, large_jobs  # noqa: E402
+from workload import jobs, large_jobs, shapes  # noqa: E402
 
 Job = tuple[Callable[..., Any], Callable[[int], dict[str, Any]]]
 JOBS: list[Any] = [
     (jobs.follow_the_money, lambda n: dict(source=n // 2, floor=150.0, depth=3)),
     (jobs.account_rank, lambda n: dict(rounds=3, floor=300.0, k=20)),
     *large_jobs.LARGE,
+    *shapes.SHAPES,
 ]
 
 
@@ -102,6 +103,7 @@ def measure(folder: Path, table: chunkwise.Table, job: Job, options: argparse.Na
     print(
         f"{function.__name__:22} {statistics.median(seconds[1:] or seconds):8.3f} s"
         f" {seconds[0]:8.3f} s first {cpu:7.2f} CPU s"
+        f" {cpu / options.records * 1e9:6.0f} ns a record"
         f" {peaks.memory:6} MiB {peaks.disk:6} MiB spilled "
         f" {'/'.join(sorted({each['mode'] for each in passes}))}",
         flush=True,

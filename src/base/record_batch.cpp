@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/choose.h"
 #include "base/decimal_word.h"
 #include "base/error.h"
 #include "base/text.h"
@@ -78,11 +79,11 @@ class TextAppender {
     for (uint32_t* to = std::exchange(codes_, codes_ + count); const size_t row : rows) {
       const uint32_t code = codes[row];
       const Recent known = recent[code & mask];
-      const bool is_new = known.code != code;
-      const uint32_t own = is_new ? first + added : known.own;
+      const uint32_t is_new = known.code != code ? 1 : 0;
+      const uint32_t own = choose(is_new, first + added, known.own);
       recent[code & mask] = {code, own};
       entries[added] = code;
-      added += is_new ? 1 : 0;
+      added += is_new;
       *to++ = own;
     }
     copy_entries(from, {entries, added});

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/scratch.h"
-#include "rows/scatter.h"
 #include "rows/sort.h"
 #include "storage/segment_writer.h"
 
@@ -22,11 +21,12 @@ constexpr uint64_t kSmallHandBytes = 16 << 10;
 // A step has its input, its output and its working arrays at once.
 constexpr uint64_t kMemoryPerStepByte = 4;
 
-std::vector<RecordBatch> open(const Schema& schema, std::span<Bundle> bundles) {
-  std::vector<RecordBatch> batches;
+std::vector<PackedRows> open(const Schema& schema, std::span<Bundle> bundles) {
+  std::vector<PackedRows> batches;
+  batches.reserve(bundles.size());
   for (Bundle& bundle : bundles) {
-    RecordBatch& rows = batches.emplace_back(std::move(bundle.parcel).take().unpack(schema));
-    if (bundle.move) move_positions(rows, bundle.move->first, bundle.move->second);
+    PackedRows& rows = batches.emplace_back(std::move(bundle.parcel).take());
+    if (bundle.move) rows.move_positions(schema, bundle.move->first, bundle.move->second);
   }
   return batches;
 }
@@ -34,15 +34,10 @@ std::vector<RecordBatch> open(const Schema& schema, std::span<Bundle> bundles) {
 std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, std::span<Bundle> wave,
                                                std::span<const Key> cuts, bool with_samples) {
   std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
-  if (cuts.empty()) {
-    for (Bundle& bundle : wave) {
-      PackedRows& rows = hands[0].emplace_back(std::move(bundle.parcel).take());
-      if (bundle.move) rows.move_positions(schema, bundle.move->first, bundle.move->second);
-    }
-    return hands;
-  }
-  for (size_t i = 0; const RecordBatch& hand : rows::deal(schema, open(schema, wave), cuts)) {
-    if (hand.size > 0) hands[i].push_back(PackedRows::of(schema, hand, with_samples));
+  if (cuts.empty()) return hands[0] = open(schema, wave), std::move(hands);
+  for (size_t i = 0;
+       PackedRows & hand : rows::deal(schema, open(schema, wave), cuts, with_samples)) {
+    if (hand.size > 0) hands[i].push_back(std::move(hand));
     ++i;
   }
   return hands;
@@ -74,17 +69,10 @@ std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t 
   return waves;
 }
 
-RecordBatch open_all(const Schema& schema, std::span<Bundle> bundles) {
-  std::vector<RecordBatch> batches = open(schema, bundles);
-  return batches.size() == 1 ? std::move(batches.front()) : rows::concatenate(schema, batches);
-}
-
 Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys,
                         uint64_t joined_bytes) {
-  const RecordBatch rows = open_all(schema, bundles);
-  rows.validate(schema);
+  const auto [rows, order] = rows::sort(schema, open(schema, bundles));
   const ColumnBatch view = rows.view(schema);
-  const std::vector<uint32_t> order = rows::key_order(schema, view);
   const auto belongs = [&](uint32_t row) {
     Key key;
     append_key(key.bytes, schema, view, row);
@@ -232,7 +220,8 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
                     for (size_t i = 0; i < hands.size(); ++i) {
                       if (!hands[i].empty()) all[i] = std::move(hands[i].front());
                     }
-                    std::vector<Parcel> parcels = co_await shelf_.keep(job, std::move(all));
+                    std::vector<Parcel> parcels =
+                        co_await shelf_.keep(job, std::move(all));
                     by_wave[wave] = std::move(parcels);
                   });
     for (; !by_wave.empty(); by_wave.erase(by_wave.begin())) {

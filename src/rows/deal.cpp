@@ -8,8 +8,10 @@
 #include <ranges>
 #include <utility>
 
+#include "base/packed_columns.h"
 #include "base/vector_clones.h"
 #include "rows/scatter.h"
+#include "rows/text_head.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -19,19 +21,6 @@ constexpr uint64_t kSignBit = uint64_t{1} << 63;
 double weight_of(std::span<const SampledKey> sample) {
   return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
                                [](const SampledKey& each) { return each.weight; });
-}
-
-// A key's first eight bytes. Where two keys' heads differ, they compare as the keys do.
-uint64_t head_of(std::string_view key) {
-  uint64_t head = 0;
-  if (key.size() >= sizeof head) {
-    std::memcpy(&head, key.data(), sizeof head);
-  } else {
-    for (size_t i = 0; i < key.size(); ++i) {
-      head |= uint64_t{static_cast<uint8_t>(key[i])} << 8 * i;
-    }
-  }
-  return __builtin_bswap64(head);
 }
 
 // The str or bytes that `key` starts with, as it was before it was encoded.
@@ -310,30 +299,20 @@ std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, 
   return cuts;
 }
 
-std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
-                              std::span<const Key> cuts) {
-  size_t rows = 0;
-  for (const RecordBatch& batch : batches) {
-    rows += batch.size;
+std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedRows> batches,
+                             std::span<const Key> cuts, bool with_samples) {
+  std::optional<Router> router;
+  if (!cuts.empty()) router.emplace(schema, cuts);
+  RecordBatch keys = RecordBatch::with_columns(schema, schema.key);
+  std::vector<uint32_t> routes;
+  routes.reserve(std::transform_reduce(batches.begin(), batches.end(), size_t{0}, std::plus(),
+                                       [](const PackedRows& rows) { return uint32_t(rows.size); }));
+  for (const PackedRows& batch : batches) {
+    packed::unpack_into(keys, schema, {&batch, 1});
+    routes.resize(routes.size() + keys.size);
+    if (router) router->route_all(keys.view(schema), std::span(routes).last(keys.size));
   }
-  std::vector<uint32_t> routes(rows);
-  if (!cuts.empty()) {
-    Router router(schema, cuts);
-    for (uint32_t* next = routes.data(); const RecordBatch& batch : batches) {
-      router.route_all(batch.view(schema), {std::exchange(next, next + batch.size), batch.size});
-    }
-  }
-  if (!std::ranges::is_sorted(routes)) return scatter(schema, batches, routes, cuts.size() + 1);
-  std::vector hands(cuts.size() + 1, RecordBatch::with_all_columns(schema));
-  for (auto first = routes.begin(); const RecordBatch& batch : batches) {
-    const auto last = first + static_cast<ptrdiff_t>(batch.size);
-    for (auto begin = first, end = first; begin != last; begin = end) {
-      end = std::upper_bound(begin, last, *begin);
-      hands[*begin].append(batch.view(schema), begin - first, end - first);
-    }
-    first = last;
-  }
-  return hands;
+  return scatter(schema, batches, routes, cuts.size() + 1, with_samples);
 }
 
 }  // namespace chunkwise::rows

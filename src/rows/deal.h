@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/key.h"
-#include "base/record_batch.h"
+#include "base/packed_rows.h"
 
 namespace chunkwise::rows {
 
@@ -28,8 +28,9 @@ Sample thin(Sample sample, size_t most, double phase = 0.5);
 // leading key only if that value is over half a part, and never if `whole_keys`.
 std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, bool whole_keys);
 
-// Hand i has the rows with i cuts at or below their keys, in their order. Batches have all columns.
-std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
-                              std::span<const Key> cuts);
+// Hand i has the rows with i cuts at or below their keys, in their order. It may have none. Throws
+// kInvalidInput if a batch is unsound.
+std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedRows> batches,
+                             std::span<const Key> cuts, bool with_samples);
 
 }  // namespace chunkwise::rows

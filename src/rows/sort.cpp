@@ -12,7 +12,11 @@
 
 #include "base/error.h"
 #include "base/key.h"
+#include "base/optimisation.h"
+#include "base/packed_columns.h"
 #include "base/vector_clones.h"
+#include "rows/text_head.h"
+#include "rows/text_index.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -32,15 +36,7 @@ uint64_t word_of_float(double value) {
 }
 
 uint64_t word_of_text(std::string_view text) {
-  uint64_t word = 0;
-  if (text.size() > kTextBytesInWord) {
-    std::memcpy(&word, text.data(), sizeof word);
-    return (__builtin_bswap64(word) & ~uint64_t{0xff}) | (kTextBytesInWord + 1);
-  }
-  for (size_t i = 0; i < text.size(); ++i) {
-    word |= uint64_t{static_cast<uint8_t>(text[i])} << 8 * i;
-  }
-  return __builtin_bswap64(word) | text.size();
+  return (head_of(text) & ~uint64_t{0xff}) | std::min(text.size(), kTextBytesInWord + 1);
 }
 
 // Lets a more significant column overrule what is known of each pair of neighbours.
@@ -65,6 +61,22 @@ std::array<uint64_t, 2> extremes_of(std::span<const uint64_t> words) {
   std::array<uint64_t, 2> extremes = {UINT64_MAX, 0};
   widen_extremes(words.data(), words.size(), extremes.data());
   return extremes;
+}
+
+// Takes out the bytes that all the words share, apart from the lowest, so that more of their high
+// bits tell them apart. The tags inside a tuple's identity are such bytes.
+void drop_shared_bytes(std::span<uint64_t> words) {
+  uint64_t differences = 0;
+  for (const uint64_t word : words) {
+    differences |= word ^ words[0];
+  }
+  for (int shift = (std::bit_width(differences) - 1) / 8 * 8; shift > 0; shift -= 8) {
+    if ((differences >> shift & 0xff) != 0) continue;
+    const uint64_t below = (uint64_t{1} << shift) - 1;
+    for (uint64_t& word : words) {
+      word = (word >> 8 & ~below) | (word & below);
+    }
+  }
 }
 
 bool words_rise(const Schema& schema, const ColumnBatch& rows) {
@@ -341,6 +353,9 @@ class Sorter {
 
   // An item is those bits above a row's number.
   void sort_by_high_bits(const Ties& ties, std::span<uint64_t> words) {
+    if (columns_[ties.column].has_texts() && words.size() >= kLeastForRadix) {
+      drop_shared_bytes(words);
+    }
     const auto [least, greatest] = extremes_of(words);
     const int differing = std::bit_width(greatest - least);
     const int bits = std::min(differing, words.size() < kLeastForRadix ? 32 : 2 * kDigitBits);
@@ -401,6 +416,19 @@ class Sorter {
 std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows) {
   std::optional<std::vector<uint32_t>> order = merge_rises(schema, rows);
   return order ? std::move(*order) : Sorter(schema, rows).sort();
+}
+
+SortedRows sort(const Schema& schema, std::span<const PackedRows> batches) {
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  packed::unpack_into(rows, schema, batches);
+  // Its few distinct texts can then be sorted in the rows' place.
+  ColumnData& leading = rows.columns[schema.key.front()];
+  if (schema.key.size() > 1 && is_text(leading.type) && CW_OPTIMISE("merged_key_texts")) {
+    merge_repeats(leading);
+  }
+  rows.validate(schema);
+  std::vector<uint32_t> order = key_order(schema, rows.view(schema));
+  return {std::move(rows), std::move(order)};
 }
 
 std::optional<std::pair<Key, Key>> ends_if_sorted(const Schema& schema, const ColumnBatch& rows) {

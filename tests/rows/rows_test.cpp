@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <map>
 #include <random>
 
@@ -71,6 +72,20 @@ struct RandomRows {
   std::map<Key, uint32_t> by_key;
   std::map<std::pair<ColumnIndex, std::string>, uint32_t> codes;
 };
+
+std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
+                              std::span<const Key> cuts) {
+  std::vector<PackedRows> packed;
+  for (const RecordBatch& batch : batches) {
+    packed.push_back(PackedRows::of(schema, batch));
+  }
+  std::vector<RecordBatch> hands;
+  for (const PackedRows& hand : rows::deal(schema, packed, cuts, true)) {
+    hands.push_back(hand.size > 0 ? hand.unpack(schema) : RecordBatch::with_all_columns(schema));
+    EXPECT_EQ(hand.unpack_sample(schema).size > 0, hand.size > 0);
+  }
+  return hands;
+}
 
 TEST(Rows, SortAsTheirEncodedKeysDo) {
   for (uint64_t seed = 0; seed < 600; ++seed) {
@@ -188,6 +203,77 @@ TEST(Rows, KeepTheirFieldsWhenTheyAreDealt) {
     }
     EXPECT_EQ(rows, 3000);
   }
+}
+
+TEST(Rows, KeepTheBitsOfTheirFloats) {
+  const Schema schema{.columns = {{}, {"", ColumnType::kFloat}}, .key = {0}};
+  const std::vector cuts{make_key(schema, std::vector<Field>{int64_t{150}})};
+  for (const double odd : {19.99, -0.0, 0.1 + 0.2, 1e300, 21474836.48, -21474836.48, 5e-324}) {
+    const auto float_at = [&](int64_t key) {
+      return key == 201 ? odd : double(key * 37 - 900) / 100;
+    };
+    std::vector batches(3, RecordBatch::with_all_columns(schema));
+    for (int64_t key = 0; key < 300; ++batches[key++ % 3].size) {
+      batches[key % 3].columns[0].append(key);
+      batches[key % 3].columns[1].append(float_at(key));
+    }
+    EXPECT_LT(PackedRows::of(schema, batches[1]).bytes.size(), 6 * batches[1].size);
+    for (const RecordBatch& hand : deal(schema, batches, cuts)) {
+      ASSERT_EQ(hand.size, 150);
+      const auto* const keys = static_cast<const int64_t*>(hand.columns[0].view().values);
+      const auto* const bits = static_cast<const uint64_t*>(hand.columns[1].view().values);
+      for (size_t row = 0; row < hand.size; ++row) {
+        ASSERT_EQ(bits[row], std::bit_cast<uint64_t>(float_at(keys[row]))) << odd;
+      }
+    }
+  }
+}
+
+TEST(Rows, WithRepeatedTextsAreSortedFromTheirBatches) {
+  const Schema schema{.columns = {{"", ColumnType::kStr}, {}}, .key = {0, 1}};
+  for (const int64_t texts : {1, 40, 900, 100'000}) {
+    std::mt19937_64 random(texts);
+    std::vector<std::pair<std::string, int64_t>> expected;
+    std::vector<PackedRows> batches;
+    while (batches.size() < 5) {
+      RecordBatch batch = RecordBatch::with_all_columns(schema);
+      for (; batch.size < 700; ++batch.size) {
+        expected.emplace_back(std::to_string(random() % texts), expected.size() * 11 % 3500);
+        batch.columns[0].append(std::string_view(expected.back().first));
+        batch.columns[1].append(expected.back().second);
+      }
+      batches.push_back(PackedRows::of(schema, batch));
+    }
+    std::ranges::sort(expected);
+    const auto [rows, order] = sort(schema, batches);
+    for (size_t i = 0; const auto& [text, position] : expected) {
+      ASSERT_EQ(rows.columns[0].view().field(ColumnType::kStr, order[i]), Field(text));
+      ASSERT_EQ(rows.columns[1].view().field(ColumnType::kInt, order[i++]), Field(position));
+    }
+  }
+}
+
+TEST(Rows, DamagedOnesAreRefusedOrDealtWithinTheirBuffers) {
+  size_t refused = 0;
+  std::vector<RandomRows> tables;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const size_t size = tables.emplace_back(seed).rows.size;
+    if (size < 2 || size > 300) tables.pop_back();
+  }
+  for (size_t trial = 0; trial < 1000; ++trial) {
+    RandomRows& made = tables[trial % tables.size()];
+    PackedRows packed = PackedRows::of(made.schema, made.rows);
+    packed.bytes[made.random() % packed.bytes.size()] = static_cast<char>(made.random());
+    const std::vector cuts = {std::next(made.by_key.begin(), made.rows.size / 2)->first};
+    try {
+      const auto hands = rows::deal(made.schema, {&packed, 1}, cuts, true);
+      ASSERT_EQ(hands[0].size + hands[1].size, made.rows.size);
+    } catch (const Error& error) {
+      ASSERT_EQ(error.code(), ErrorCode::kInvalidInput);
+      ++refused;
+    }
+  }
+  EXPECT_GT(refused, 20U);
 }
 
 TEST(Rows, OnlyAHotKeyIsCut) {
