@@ -1,4 +1,4 @@
-// What nodes ask of each other to gather and read scratch tables. Plain values.
+// What nodes ask of each other to make and read scratch tables and broadcasts. Plain values.
 #pragma once
 
 #include "exchange/placement.h"
@@ -7,9 +7,9 @@
 
 namespace chunkwise::exchange {
 
-// A call for the node `to`. Any other node that gets it passes it on (courier.h).
+// A call for the node `to`. Any other node that gets it passes it on (router.h).
 template <class Body>
-struct Letter {
+struct Routed {
   static constexpr std::string_view kMethod = Body::kMethod;
   static constexpr bool kCancellable = true;
   using Reply = typename Body::Reply;
@@ -20,70 +20,91 @@ struct Letter {
   CW_FIELDS(to, body)
 };
 
-// Calls for several nodes of one cell, which the first of them makes.
+// Calls for several nodes of one cell, which one of them makes.
 template <class Body>
-struct Mail {
-  static constexpr std::string_view kMethod = Body::kMailMethod;
+struct RoutedBatch {
+  static constexpr std::string_view kMethod = Body::kBatchMethod;
   using Reply = std::vector<typename Body::Reply>;
 
-  std::vector<Letter<Body>> letters;
+  std::vector<Routed<Body>> calls;
 
-  CW_FIELDS(letters)
+  CW_FIELDS(calls)
 };
 
-// One step of gathering a table. A node takes each step once, however often it is asked.
+// Some work on a table. A node takes each step once, however often it is asked.
 struct Step {
   Inventory inventory;
   ScratchId table;
   Schema schema;
-  uint64_t id = 0;  // Drawn by the sender, but zero for the sort.
+  uint64_t id = 0;
 
   CW_FIELDS(inventory, table, schema, id)
 };
 
-// A node keeps the rows that it is sent in numbered inboxes: one for its own keys, one for those of
-// its whole cell, and one for any keys from its neighbours.
-inline constexpr uint32_t kOwnInbox = 0;
-inline constexpr uint32_t kRelayInbox = 1;
-inline constexpr uint32_t kCollectorInbox = 2;
+// Each table has one step of these two. Deliveries draw their ids.
+inline constexpr uint64_t kSortStep = 0;
+inline constexpr uint64_t kShuffleStep = 1;
 
-// The rows that a step reads.
+// A node's runs of one table.
 struct Input {
   std::vector<RowRun> runs;
   std::optional<ColumnIndex> position;
-  std::optional<uint32_t> inbox;
 
-  CW_FIELDS(runs, position, inbox)
+  CW_FIELDS(runs, position)
+};
+
+// Up to `keys` keys that stand for the input's rows.
+struct SampleRuns {
+  static constexpr std::string_view kMethod = "exchange.sample";
+  static constexpr std::string_view kBatchMethod = "exchange.sample_in_cell";
+  using Reply = rows::Sample;
+
+  Step step;
+  Input input;
+  uint32_t keys = 0;
+
+  CW_FIELDS(step, input, keys)
 };
 
 struct Target {
   NodeId node;
-  uint32_t inbox = kOwnInbox;
+  bool is_owner = true;  // Otherwise it is to pass the rows on.
 
-  CW_FIELDS(node, inbox)
+  auto operator<=>(const Target&) const = default;
+  CW_FIELDS(node, is_owner)
 };
 
-struct Dealt {
-  rows::Sample sample;
-  std::map<NodeId, uint64_t> rows;  // By the target that got them.
+struct Route {
+  std::vector<Key> cuts;
+  std::vector<Target> targets;  // One more, or none.
 
-  CW_FIELDS(sample, rows)
+  // Sends the keys from `begin` on to `target`. The first call's `begin` is not used.
+  void append(const Key& begin, Target target) {
+    if (!targets.empty() && targets.back() == target) return;
+    if (!targets.empty()) cuts.push_back(begin);
+    targets.push_back(target);
+  }
+
+  CW_FIELDS(cuts, targets)
 };
 
-// Samples the input. If there are targets it then uses it up, and sends each row to the one for its
-// keys.
-struct Deal {
-  static constexpr std::string_view kMethod = "exchange.deal";
-  static constexpr std::string_view kMailMethod = "exchange.deal_in_cell";
-  using Reply = Dealt;
+using RowCounts = std::map<NodeId, uint64_t>;  // By owner.
+
+// Sends each row of the input to the target for its key. Meanwhile it passes on what the
+// `upstream` senders give it.
+struct Shuffle {
+  static constexpr std::string_view kMethod = "exchange.shuffle";
+  static constexpr std::string_view kBatchMethod = "exchange.shuffle_in_cell";
+  using Reply = RowCounts;
 
   Step step;
   Input input;
-  std::vector<Key> cuts;
-  std::vector<Target> targets;  // One more.
-  uint32_t sampled_keys = 0;    // At most.
+  Route route;
+  std::vector<NodeId> upstream;
+  Route onward;
+  uint32_t senders = 1;  // That a target may have at once.
 
-  CW_FIELDS(step, input, cuts, targets, sampled_keys)
+  CW_FIELDS(step, input, route, upstream, onward, senders)
 };
 
 struct Deliver {
@@ -91,17 +112,29 @@ struct Deliver {
   using Reply = Empty;
 
   Step step;
-  uint32_t inbox = kOwnInbox;
+  bool is_for_owner = true;
   std::vector<PackedRows> rows;
+  bool is_last = false;  // All else from this sender has arrived.
 
-  CW_FIELDS(step, inbox, rows)
+  CW_FIELDS(step, is_for_owner, rows, is_last)
 };
 
-// Makes the node's parts of the table, unless it has.
+// Whether the node's own rows of the table have all been delivered.
+struct HasSent {
+  static constexpr std::string_view kMethod = "exchange.has_sent";
+  using Reply = bool;
+
+  Inventory inventory;
+  ScratchId table;
+
+  CW_FIELDS(inventory, table)
+};
+
+// Makes the node's parts of a table, unless it has.
 struct Sort {
   static constexpr std::string_view kMethod = "exchange.sort";
-  static constexpr std::string_view kMailMethod = "exchange.sort_in_cell";
-  using Reply = uint64_t;  // Rows.
+  static constexpr std::string_view kBatchMethod = "exchange.sort_in_cell";
+  using Reply = RowCounts;
 
   Step step;
   Unsorted unsorted;
@@ -112,38 +145,39 @@ struct Sort {
   static std::optional<Sort> on(NodeId node, const Inventory& inventory, const Placement& table) {
     const auto found = table.unsorted.find(node);
     if (found == table.unsorted.end()) return std::nullopt;
-    return Sort{
-        {inventory, table.table, table.schema}, found->second, table.position, table.joined_bytes};
+    return Sort{{inventory, table.table, table.schema, kSortStep},
+                found->second,
+                table.position,
+                table.joined_bytes};
   }
 
   CW_FIELDS(step, unsorted, position, joined_bytes)
 };
 
-// The segment of the part that has `key`. A node other than its owner fetches and keeps a copy.
+// A segment with the rows of the part that has `key`, or at least those in `within`.
 struct FetchPart {
   static constexpr std::string_view kMethod = "exchange.fetch_part";
   using Reply = Bytes;
 
   Inventory inventory;
   ScratchId table;
-  NodeId owner;
   Key key;
-  std::optional<Sort> sort;  // The owner's.
+  KeyInterval within;
+  std::optional<Sort> sort;
 
-  CW_FIELDS(inventory, table, owner, key, sort)
+  CW_FIELDS(inventory, table, key, within, sort)
 };
 
-// A node other than the driver's fetches and keeps all of it.
-struct FetchAnnex {
-  static constexpr std::string_view kMethod = "exchange.fetch_annex";
-  static constexpr uint64_t kSliceBytes = 1 << 20;
+struct FetchSlice {
+  static constexpr std::string_view kMethod = "exchange.fetch_slice";
   using Reply = Bytes;
 
   Inventory inventory;
-  Annex annex;
-  uint64_t offset = 0;
+  Broadcast broadcast;
+  uint64_t slice = 0;
+  bool is_mirror = false;  // The node that is asked keeps this slice for its cell.
 
-  CW_FIELDS(inventory, annex, offset)
+  CW_FIELDS(inventory, broadcast, slice, is_mirror)
 };
 
 // For the driver's node.
@@ -158,7 +192,7 @@ struct TakeInventory {
 
 struct FreeSpace {
   static constexpr std::string_view kMethod = "exchange.free_space";
-  static constexpr std::string_view kMailMethod = "exchange.free_space_in_cell";
+  static constexpr std::string_view kBatchMethod = "exchange.free_space_in_cell";
   using Reply = bool;  // Whether the node had anything.
 
   SpaceId space;

@@ -14,15 +14,6 @@ constexpr size_t kMostScatter = 16;
 // At most one part in this many of the table may have to move.
 constexpr uint64_t kLeastStayingPerMoved = 4;
 
-Key moved(const GatherRequest& request, Key key, int64_t distance) {
-  if (request.position != request.schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
-  const size_t stem = key.bytes.size() - kIntKeyBytes;
-  const uint64_t position = read_key_int(std::string_view(key.bytes).substr(stem));
-  key.bytes.resize(stem);
-  append_key_field(key.bytes, {}, static_cast<int64_t>(position + distance));
-  return key;
-}
-
 Key leading_of(const GatherRequest& request, const Key& key) {
   return {Bytes(leading_prefix(request.schema, key.bytes))};
 }
@@ -91,6 +82,15 @@ class Claims {
 };
 
 }  // namespace
+
+Key moved(const GatherRequest& request, Key key, int64_t distance) {
+  if (request.position != request.schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
+  const size_t stem = key.bytes.size() - kIntKeyBytes;
+  const uint64_t position = read_key_int(std::string_view(key.bytes).substr(stem));
+  key.bytes.resize(stem);
+  append_key_field(key.bytes, {}, static_cast<int64_t>(position + distance));
+  return key;
+}
 
 std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted,
                                      std::span<const Placement* const> others) {

@@ -19,4 +19,7 @@ struct InPlace {
 std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted,
                                      std::span<const Placement* const> others = {});
 
+// A key of one of the request's runs, once `distance` is added to its position.
+Key moved(const GatherRequest& request, Key key, int64_t distance);
+
 }  // namespace chunkwise::exchange

@@ -37,14 +37,18 @@ struct Inventory {
   CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds, avoided)
 };
 
-// Names a round's large arguments (annex.h).
-struct Annex {
+// Names a round's large arguments (broadcast.h).
+struct Broadcast {
   uint64_t checksum = 0;
   uint64_t bytes = 0;
+  uint64_t slice_bytes = 0;
+  bool is_mirrored = false;  // Otherwise each node fetches it plain from the driver's.
 
-  bool operator==(const Annex&) const = default;
-  CW_FIELDS(checksum, bytes)
+  bool operator==(const Broadcast&) const = default;
+  CW_FIELDS(checksum, bytes, slice_bytes, is_mirrored)
 };
+
+using Annex = Broadcast;
 
 // What a node has yet to sort into its parts of a table, along with the rows that it was sent.
 struct Unsorted {

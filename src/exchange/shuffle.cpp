@@ -25,7 +25,7 @@ std::vector<PackedRows> open(const Schema& schema, std::span<Bundle> bundles) {
   std::vector<PackedRows> batches;
   batches.reserve(bundles.size());
   for (Bundle& bundle : bundles) {
-    PackedRows& rows = batches.emplace_back(std::move(bundle.parcel).take());
+    PackedRows& rows = batches.emplace_back(std::move(bundle.stored).take());
     if (bundle.move) rows.move_positions(schema, bundle.move->first, bundle.move->second);
   }
   return batches;
@@ -50,7 +50,7 @@ void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
   if (schema.columns[last].type != ColumnType::kInt || schema.key.size() > 2) return;
   const auto start_of = [&](const Bundle& bundle) -> __int128 {
     const bool moves = bundle.move && bundle.move->first == last;
-    return __int128{bundle.parcel.rows().start} + (moves ? bundle.move->second : 0);
+    return __int128{bundle.stored.rows().start} + (moves ? bundle.move->second : 0);
   };
   std::ranges::sort(bundles, {}, start_of);
 }
@@ -63,7 +63,7 @@ std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t 
       waves.emplace_back();
       room = wave_bytes;
     }
-    room -= std::min(room, bundle.parcel.bytes());
+    room -= std::min(room, bundle.stored.bytes());
     waves.back().push_back(std::move(bundle));
   }
   return waves;
@@ -106,7 +106,7 @@ std::vector<KeyInterval> cut_up(std::span<const KeyInterval> keys, std::span<con
 uint64_t bytes_of(std::span<const Bundle> bundles) {
   uint64_t bytes = 0;
   for (const Bundle& bundle : bundles) {
-    bytes += bundle.parcel.bytes();
+    bytes += bundle.stored.bytes();
   }
   return bytes;
 }
@@ -143,8 +143,8 @@ uint64_t Shuffler::step_bytes(uint64_t total, uint64_t wanted) const {
 
 Task<std::vector<Bundle>> Shuffler::bundle(Account job, std::vector<PackedRows> batches) {
   std::vector<Bundle> bundles;
-  for (Parcel& parcel : co_await shelf_.keep(std::move(job), std::move(batches))) {
-    bundles.push_back({std::move(parcel)});
+  for (StoredRows& stored : co_await spill_store_.keep(std::move(job), std::move(batches))) {
+    bundles.push_back({std::move(stored)});
   }
   co_return bundles;
 }
@@ -154,7 +154,7 @@ Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const
   std::vector<PackedRows> sampled;
   uint64_t keys = 0;
   for (const Bundle* bundle : bundles) {
-    const PackedRows& all = bundle->parcel.rows();
+    const PackedRows& all = bundle->stored.rows();
     PackedRows& rows =
         sampled.emplace_back(PackedRows{all.size, all.plain_bytes, {}, all.sampled, all.sample});
     if (bundle->move) rows.move_positions(schema, bundle->move->first, bundle->move->second);
@@ -213,21 +213,20 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
     order_by_last_key(schema, bundles);
     piles.front() = std::move(bundles);
   } else {
-    std::map<size_t, std::vector<Parcel>> by_wave;
+    std::map<size_t, std::vector<StoredRows>> by_wave;
     co_await deal(schema, std::move(bundles), cuts, /*with_samples=*/false,
                   [&](size_t wave, std::vector<std::vector<PackedRows>> hands) -> Task<> {
                     std::vector<PackedRows> all(hands.size());
                     for (size_t i = 0; i < hands.size(); ++i) {
                       if (!hands[i].empty()) all[i] = std::move(hands[i].front());
                     }
-                    std::vector<Parcel> parcels =
-                        co_await shelf_.keep(job, std::move(all));
-                    by_wave[wave] = std::move(parcels);
+                    std::vector<StoredRows> kept = co_await spill_store_.keep(job, std::move(all));
+                    by_wave[wave] = std::move(kept);
                   });
     for (; !by_wave.empty(); by_wave.erase(by_wave.begin())) {
-      std::vector<Parcel>& parcels = by_wave.begin()->second;
-      for (size_t i = 0; i < parcels.size(); ++i) {
-        if (parcels[i].bytes() > 0) piles[i].push_back({std::move(parcels[i])});
+      std::vector<StoredRows>& kept = by_wave.begin()->second;
+      for (size_t i = 0; i < kept.size(); ++i) {
+        if (kept[i].bytes() > 0) piles[i].push_back({std::move(kept[i])});
       }
     }
   }
@@ -238,7 +237,7 @@ Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
         pile_bytes, [schema, joined_bytes, part = parts[i], pile = std::move(piles[i])]() mutable {
           return sort_into_segment(schema, pile, part, joined_bytes);
         });
-    segments[i] = open_part(co_await shelf_.keep(job, std::move(segment)));
+    segments[i] = open_part(co_await spill_store_.keep(job, std::move(segment)));
   });
   co_return segments;
 }

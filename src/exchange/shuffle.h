@@ -5,7 +5,7 @@
 
 #include <functional>
 
-#include "exchange/shelf.h"
+#include "exchange/spill_store.h"
 #include "rows/deal.h"
 #include "storage/segment.h"
 
@@ -13,7 +13,7 @@ namespace chunkwise::exchange {
 
 // Rows in no order.
 struct Bundle {
-  Parcel parcel;
+  StoredRows stored;
   // Their position column is yet to be moved by this much.
   std::optional<std::pair<ColumnIndex, int64_t>> move;
 };
@@ -30,8 +30,8 @@ class Shuffler {
 
   // One call uses about `working_bytes` of memory at most, and all calls together `threads` and an
   // eighth of the node's memory.
-  Shuffler(Env& env, Shelf& shelf, size_t threads, uint64_t working_bytes)
-      : env_(env), shelf_(shelf), threads_(threads), working_bytes_(working_bytes) {}
+  Shuffler(Env& env, SpillStore& spill_store, size_t threads, uint64_t working_bytes)
+      : env_(env), spill_store_(spill_store), threads_(threads), working_bytes_(working_bytes) {}
 
   Task<std::vector<Bundle>> bundle(Account job, std::vector<PackedRows> batches);
 
@@ -53,7 +53,7 @@ class Shuffler {
   uint64_t step_bytes(uint64_t total, uint64_t wanted) const;
 
   Env& env_;
-  Shelf& shelf_;
+  SpillStore& spill_store_;
   size_t threads_;
   uint64_t working_bytes_;
   Semaphore turns_{threads_};

@@ -2,7 +2,9 @@
 
 #include <ranges>
 
-#include "exchange/gathering.h"
+#include "base/probe.h"
+#include "exchange/in_place.h"
+#include "exchange/routes.h"
 #include "rows/rename.h"
 
 namespace chunkwise::exchange {
@@ -12,6 +14,12 @@ constexpr size_t kMostTables = 4096;
 constexpr size_t kMostSides = 64;
 constexpr size_t kMostNeighbours = 3;
 
+// A table gets another node for this much, which is some 10 ms of work for each of its workers.
+// Nodes with little memory share sooner.
+constexpr uint64_t kBytesPerWorker = 2 << 20;
+constexpr uint64_t kLeastBytesPerNode = 256 << 10;
+constexpr uint64_t kMemoryPerShareByte = 256;
+
 std::vector<ScratchId> tables_of(const Source& source) {
   std::vector<ScratchId> tables;
   if (source.table) tables.push_back(source.table);
@@ -19,28 +27,32 @@ std::vector<ScratchId> tables_of(const Source& source) {
   return tables;
 }
 
+NodeShare share_for(const ScratchOptions& options) {
+  const uint64_t roomy = options.job_memory_bytes / kMemoryPerShareByte;
+  return {std::clamp(roomy, kLeastBytesPerNode, options.threads * kBytesPerWorker), 2 * roomy};
+}
+
 }  // namespace
 
-Space::Space(Depot& depot, std::set<NodeId> avoided)
-    : depot_(depot), view_(depot.view_), inventory_{{view_.self(), depot.env_.random().next()}} {
+Space::Space(ScratchStore& store, std::set<NodeId> avoided)
+    : store_(store), inventory_{{view_.self(), store.env_.random().next()}} {
   inventory_.avoided = std::move(avoided);
-  depot_.driven_[inventory_.space] = &inventory_;
+  store_.driven_[inventory_.space] = &inventory_;
 }
 
 Space::~Space() {
   const SpaceId space = inventory_.space;
-  depot_.driven_.erase(space);
-  depot_.stocks_.erase(space);
+  store_.driven_.erase(space);
+  store_.jobs_.erase(space);
   if (involved_.empty()) return;
-  depot_.shelf_.sweep();
+  store_.spill_store_.sweep();
   // Any other node, and any that misses this, finds out when it next asks.
-  std::vector<Letter<FreeSpace>> letters;
+  std::vector<Routed<FreeSpace>> calls;
   for (const NodeId node : involved_) {
-    if (node != view_.self() && !depot_.courier_.seems_down(node))
-      letters.push_back({node, {space}});
+    if (node != view_.self() && !router_.seems_down(node)) calls.push_back({node, {space}});
   }
-  depot_.tasks_.spawn([&courier = depot_.courier_, letters = std::move(letters)]() -> Task<> {
-    co_await attempt(courier.call_all(letters));
+  store_.tasks_.spawn([&router = router_, calls = std::move(calls)]() -> Task<> {
+    co_await attempt(router.call_all(calls));
   });
 }
 
@@ -51,12 +63,12 @@ void Space::announce() {
     if (!table.placement.unsorted.empty()) waiting.insert(table.run_generation);
   }
   inventory_.waiting_generations.assign(waiting.begin(), waiting.end());
-  depot_.follow(inventory_);
+  store_.follow(inventory_);
 }
 
 Inventory Space::dated_inventory() const {
   Inventory inventory = inventory_;
-  inventory.age_nanoseconds = (depot_.env_.now() - started_).count();
+  inventory.age_nanoseconds = (store_.env_.now() - started_).count();
   return inventory;
 }
 
@@ -72,22 +84,22 @@ void Space::drop_runs() {
 }
 
 Task<RowRun> Space::write(RunRows rows) {
-  const RowRun run = rows.describe(depot_.name_piece());
-  co_await depot_.keep_rows(inventory_, run.id, std::move(rows));
+  const RowRun run = rows.describe(store_.name_piece());
+  co_await store_.keep_rows(inventory_, run.id, std::move(rows));
   co_return run;
 }
 
-Task<Annex> Space::annex(Bytes arguments) {
-  const std::shared_ptr<Stock> stock = depot_.stock_of(inventory_);
-  co_return co_await stock->annexes().add(std::move(arguments));
+Task<Broadcast> Space::broadcast(Bytes arguments) {
+  const std::shared_ptr<JobScratch> job = store_.scratch_of(inventory_);
+  co_return co_await job->broadcasts().add(std::move(arguments));
 }
 
-const Placement& Space::placement_of(ScratchId table) const {
-  const auto found = tables_.find(table);
+const Space::Table& Space::table_of(ScratchId id) const {
+  const auto found = tables_.find(id);
   if (found == tables_.end()) {
-    throw Error(ErrorCode::kInvalidInput, "the job has no scratch table {}", table);
+    throw Error(ErrorCode::kInvalidInput, "the job has no scratch table {}", id);
   }
-  return found->second.placement;
+  return found->second;
 }
 
 PlacedSource Space::place(const Source& source, const Schema& stored) const {
@@ -95,11 +107,11 @@ PlacedSource Space::place(const Source& source, const Schema& stored) const {
     throw Error(ErrorCode::kLimitExceeded, "a loop joins over {} collections", kMostSides);
   }
   PlacedSource placed{dated_inventory()};
-  if (source.table) placed.table = placement_of(source.table);
+  if (source.table) placed.table = table_of(source.table).placement;
   if (source.table) placed.places = source.places;
   placed.own_columns = schema_of(placed, stored).columns.size();
   for (const Side& side : source.sides) {
-    placed.sides.push_back({placement_of(side.table), side.columns});
+    placed.sides.push_back({table_of(side.table).placement, side.columns});
   }
   return placed;
 }
@@ -114,8 +126,8 @@ Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
 }
 
 Task<> Space::watch(const PlacedSource& source) {
-  return depot_.courier_.watch(source.table ? source.table->nodes : std::vector<NodeId>(),
-                               source.inventory);
+  return router_.watch(source.table ? source.table->nodes : std::vector<NodeId>(),
+                       source.inventory);
 }
 
 Task<ScratchTable> Space::gather(GatherRequest request) {
@@ -131,29 +143,81 @@ Task<ScratchTable> Space::gather(GatherRequest request) {
   for (const RowRun& run : request.runs) {
     made.rows += run.rows;
   }
-  Step step{dated_inventory(), made.id, request.schema};
-  std::vector<const Placement*> others = neighbours_of(request);
-  Gathering gathering(depot_.env_, view_, depot_.courier_, std::move(step), std::move(request),
-                      std::move(others), involved_, depot_.least_bytes_per_node_);
-  Placement placement = co_await gathering.run();
+  Placement placement = co_await make_table(made.id, request);
   const bool is_local = placement.nodes == std::vector{view_.self()};
-  tables_[made.id] = {std::move(placement), inventory_.run_generation};
+  tables_[made.id] = {std::move(placement), made.bytes, inventory_.run_generation};
   if (is_local) co_await prepare({made.id}, /*for_round=*/false);
   co_return made;
 }
 
+Task<Placement> Space::make_table(ScratchId id, const GatherRequest& request) {
+  const Step step{dated_inventory(), id, request.schema, kShuffleStep};
+  const std::vector<Neighbour> others = neighbours_of(request);
+  auto [placement, stays] =
+      co_await choose_placement(router_, step, request, others, share_for(store_.options_));
+  for (size_t i = 0; i < placement.nodes.size(); ++i) {
+    placement.unsorted[placement.nodes[i]].keys.push_back(placement.interval(i));
+    involved_.insert(placement.nodes[i]);
+  }
+  std::map<NodeId, Input> inputs;
+  for (size_t i = 0; i < request.runs.size(); ++i) {
+    RowRun run = request.runs[i];
+    const auto ends = std::exchange(run.ends, std::nullopt);
+    if (stays[i]) {
+      Unsorted& own = placement.unsorted[run.id.node];
+      own.rows += own.runs.emplace_back(run).rows;
+      continue;
+    }
+    if (ends) {
+      run.ends = {moved(request, ends->first, run.first_position),
+                  moved(request, ends->second, run.first_position)};
+    }
+    inputs[run.id.node].runs.push_back(std::move(run));
+  }
+  co_await shuffle(step, placement, std::move(inputs));
+  co_return std::move(placement);
+}
+
+Task<> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs) {
+  if (inputs.empty()) co_return;
+  uint64_t missing = 0;
+  for (Input& input : std::views::values(inputs)) {
+    input.position = table.position;
+    for (const RowRun& run : input.runs) {
+      missing += run.rows;
+    }
+  }
+  std::vector<Routed<Shuffle>> calls = plan_shuffle(router_, step, table, std::move(inputs));
+  for (const Routed<Shuffle>& call : calls) {
+    involved_.insert(call.to);
+  }
+  for (const RowCounts& counts : co_await router_.call_all(std::move(calls))) {
+    for (const auto& [owner, rows] : counts) {
+      table.unsorted[owner].rows += rows;
+      missing -= rows;
+    }
+  }
+  if (missing != 0) {
+    CW_PROBE("exchange.rows_missing");
+    throw Error(ErrorCode::kScratchLost, "{} rows of the job's state did not arrive", missing);
+  }
+}
+
 // An iteration makes tables with the same keys again and again, and joins them.
-std::vector<const Placement*> Space::neighbours_of(const GatherRequest& request) const {
+std::vector<Neighbour> Space::neighbours_of(const GatherRequest& request) const {
   const auto leading_type = [](const Schema& schema) { return schema.columns[schema.key[0]].type; };
-  std::vector<const Placement*> others;
-  if (request.beside && *request.beside) others.push_back(&placement_of(*request.beside));
+  std::vector<Neighbour> others;
+  const auto add = [&](const Table& table) { others.push_back({&table.placement, table.bytes}); };
+  if (request.beside && *request.beside) add(table_of(*request.beside));
   for (const Table& table : std::views::values(tables_) | std::views::reverse) {
     if (others.size() == kMostNeighbours) break;
     const Placement& other = table.placement;
-    const auto is_same = [&](const Placement* known) { return known->cuts == other.cuts; };
+    const auto is_same = [&](const Neighbour& known) {
+      return known.placement->cuts == other.cuts;
+    };
     if (!other.cuts.empty() && leading_type(other.schema) == leading_type(request.schema) &&
         std::ranges::none_of(others, is_same)) {
-      others.push_back(&other);
+      add(table);
     }
   }
   return others;
@@ -163,21 +227,21 @@ Task<> Space::prepare(Source source, bool for_round) {
   std::set<NodeId> readers;
   if (for_round && source.table) {
     if (source.sides.empty()) co_return;
-    const std::vector<NodeId>& nodes = placement_of(source.table).nodes;
+    const std::vector<NodeId>& nodes = table_of(source.table).placement.nodes;
     readers.insert(nodes.begin(), nodes.end());
   }
-  std::vector<Letter<Sort>> letters;
+  std::vector<Routed<Sort>> calls;
   std::vector<std::pair<ScratchId, NodeId>> asked;
   for (const ScratchId id : tables_of(source)) {
-    const Placement& table = placement_of(id);
+    const Placement& table = table_of(id).placement;
     for (const NodeId node : std::views::keys(table.unsorted)) {
       if (readers.contains(node)) continue;
-      letters.push_back({node, *Sort::on(node, dated_inventory(), table)});
+      calls.push_back({node, *Sort::on(node, dated_inventory(), table)});
       asked.emplace_back(id, node);
     }
   }
-  if (letters.empty()) co_return;
-  co_await depot_.courier_.call_all(std::move(letters));
+  if (calls.empty()) co_return;
+  co_await router_.call_all(std::move(calls));
   for (const auto& [id, node] : asked) {
     if (tables_.contains(id)) tables_.at(id).placement.unsorted.erase(node);
   }

@@ -5,13 +5,14 @@
 
 #include <set>
 
-#include "exchange/depot.h"
+#include "exchange/choose_placement.h"
+#include "exchange/scratch_store.h"
 
 namespace chunkwise::exchange {
 
 class Space {
  public:
-  Space(Depot& depot, std::set<NodeId> avoided);
+  Space(ScratchStore& store, std::set<NodeId> avoided);
   Space(const Space&) = delete;
   ~Space();
 
@@ -19,7 +20,7 @@ class Space {
 
   Task<RowRun> write(RunRows rows);
   // For the next round.
-  Task<Annex> annex(Bytes arguments);
+  Task<Broadcast> broadcast(Bytes arguments);
   // Throws kScratchLost if a node that it needs is lost.
   Task<ScratchTable> gather(GatherRequest request);
   void drop(ScratchId table);
@@ -41,18 +42,22 @@ class Space {
  private:
   struct Table {
     Placement placement;
+    uint64_t bytes = 0;
     uint64_t run_generation = 0;
   };
 
-  const Placement& placement_of(ScratchId table) const;
-  std::vector<const Placement*> neighbours_of(const GatherRequest& request) const;
+  Task<Placement> make_table(ScratchId id, const GatherRequest& request);
+  Task<> shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs);
+  const Table& table_of(ScratchId id) const;
+  std::vector<Neighbour> neighbours_of(const GatherRequest& request) const;
   void announce();
   Inventory dated_inventory() const;
 
-  Depot& depot_;
-  const ClusterView& view_;
+  ScratchStore& store_;
+  Router& router_ = store_.router_;
+  const ClusterView& view_ = store_.view_;
   Inventory inventory_;
-  Time started_ = depot_.env_.now();
+  Time started_ = store_.env_.now();
   ScratchId last_table_;
   std::map<ScratchId, Table> tables_;
   std::set<NodeId> involved_;

@@ -231,8 +231,8 @@ JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettin
 
 JobService::~JobService() = default;
 
-const exchange::Shelf& JobService::shelf() const {
-  return parts_->context.depot.shelf();
+const exchange::SpillStore& JobService::spill_store() const {
+  return parts_->context.depot.spill_store();
 }
 
 const jobs::Traces& JobService::traces() const {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "exchange/shelf.h"
+#include "exchange/spill_store.h"
 #include "ingest/store_node.h"
 #include "jobs/executor.h"
 #include "jobs/settings.h"
@@ -77,7 +77,7 @@ class JobService {
   Task<RecordBatch> get(ReadPoint point, Key key);
 
   const jobs::Traces& traces() const;
-  const exchange::Shelf& shelf() const;
+  const exchange::SpillStore& spill_store() const;
 
  private:
   struct Parts;

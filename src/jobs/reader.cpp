@@ -127,13 +127,14 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
-  const std::optional<exchange::Annex> annex = co_await annex_if_large(request.code.arguments);
+  const std::optional<exchange::Broadcast> broadcast =
+      co_await broadcast_if_large(request.code.arguments);
 
   point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
   Order order = order_for({.table = table.id,
                            .code = std::move(request.code),
-                           .annex = annex,
+                           .annex = broadcast,
                            .machine_code = std::move(machine_code),
                            .libraries = libraries_,
                            .bounds = std::move(request.bounds),
@@ -165,13 +166,13 @@ Costs Reader::costs_so_far() const {
   return costs;
 }
 
-Task<std::optional<exchange::Annex>> Reader::annex_if_large(Bytes& arguments) {
+Task<std::optional<exchange::Broadcast>> Reader::broadcast_if_large(Bytes& arguments) {
   constexpr size_t kMostInOrders = 256 << 10;
   if (arguments.size() <= kMostInOrders) co_return std::nullopt;
   Bytes start = arguments.substr(0, Executor::kArgumentBytesForMerges);
-  const exchange::Annex annex = co_await space_->annex(std::move(arguments));
-  arguments = std::move(start) + encode(annex);
-  co_return annex;
+  const exchange::Broadcast broadcast = co_await space_->broadcast(std::move(arguments));
+  arguments = std::move(start) + encode(broadcast);
+  co_return broadcast;
 }
 
 Route Reader::route_to_heads(const Order& order) {

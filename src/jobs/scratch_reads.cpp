@@ -50,8 +50,9 @@ double mean_record_bytes(std::span<const LocalPart> parts) {
 Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {
   std::vector<SideViews> sides;
   for (const exchange::PlacedSide& side : round.source.sides) {
-    sides.push_back({co_await context.depot.open_side(round.source.inventory, side.placement, keys),
-                     side.columns});
+    sides.push_back(
+        {co_await context.depot.open_side(round.source.inventory, side.placement, keys, {}),
+         side.columns});
   }
   co_return sides;
 }

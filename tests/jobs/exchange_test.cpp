@@ -62,7 +62,7 @@ TEST(Exchange, SpillsPastItsAllowance) {
   const ProbeCount spills("exchange.spilled");
   job.at = [&](std::string_view) -> Task<> {
     for (size_t i = 0; i < job.cluster.size; ++i) {
-      EXPECT_LE(job.cluster.node(i).jobs.shelf().resident_bytes(), kLittleMemory / 4);
+      EXPECT_LE(job.cluster.node(i).jobs.spill_store().resident_bytes(), kLittleMemory / 4);
     }
     co_return;
   };
@@ -88,26 +88,45 @@ TEST(Exchange, AFullDiskFailsOnlyTheJob) {
   job.cluster.write(0, 1, 1);
 }
 
-TEST(Exchange, GoesThroughCellsInTwoHops) {
-  Regrouping job({.nodes = 16, .cell_size = 4, .ranges = 32});
-  ASSERT_GT(job.cluster.layout().cells().size(), 2);
-  const ProbeCount two_hops("exchange.two_hops");
-  // A node may reach another cell only through its counterpart there. So cut all other links
-  // while the rows move.
-  job.at = [&](std::string_view stage) -> Task<> {
-    job.cluster.simulator.heal();
-    if (stage != "written") co_return;
-    for (const auto& [from_cell, senders] : job.cluster.layout().cells()) {
-      for (const auto& [to_cell, receivers] : job.cluster.layout().cells()) {
-        for (size_t i = 0; from_cell != to_cell && i < senders.size(); ++i) {
-          for (size_t j = 0; j < receivers.size(); ++j) {
-            if (j == i % receivers.size() || i == j % senders.size()) continue;
-            job.cluster.simulator.cut(job.cluster.layout().node(senders[i])->address,
-                                      job.cluster.layout().node(receivers[j])->address);
-          }
+// Leaves a node only its own cell, and its counterpart in each other one.
+void cut_other_links(JobCluster& cluster) {
+  const Layout& layout = cluster.layout();
+  for (const auto& [from_cell, senders] : layout.cells()) {
+    for (const auto& [to_cell, receivers] : layout.cells()) {
+      for (size_t i = 0; from_cell != to_cell && i < senders.size(); ++i) {
+        for (size_t j = 0; j < receivers.size(); ++j) {
+          if (j == i % receivers.size() || i == j % senders.size()) continue;
+          cluster.simulator.cut(layout.node(senders[i])->address,
+                                layout.node(receivers[j])->address);
         }
       }
     }
+  }
+}
+
+MethodStatistics deliveries_of(JobCluster& cluster, size_t node) {
+  const auto& methods = cluster.machine(node).env().rpc().statistics().methods;
+  const auto found = methods.find("exchange.deliver");
+  return found == methods.end() ? MethodStatistics() : found->second;
+}
+
+size_t cells_of(JobCluster& cluster, const exchange::Placement& table) {
+  std::set<CellId> cells;
+  for (const NodeId node : table.nodes) {
+    cells.insert(cluster.layout().node(node)->cell);
+  }
+  return cells.size();
+}
+
+TEST(Exchange, GoesThroughCellsInTwoHops) {
+  Regrouping job(
+      {.nodes = 28, .cell_size = 4, .ranges = 56, .jobs = {.job_memory_bytes = 16 << 20}});
+  ASSERT_GT(job.cluster.layout().cells().size(), 5);
+  const ProbeCount two_hops("exchange.two_hops");
+  job.at = [&](std::string_view stage) -> Task<> {
+    job.cluster.simulator.heal();
+    if (stage == "written") cut_other_links(job.cluster);
+    co_return;
   };
   run_and_check(job);
   EXPECT_EQ(job.attempts, 1);
@@ -116,12 +135,77 @@ TEST(Exchange, GoesThroughCellsInTwoHops) {
   expect_all_freed(job);
 }
 
-TEST(Exchange, AFewNodesCollectSmallRuns) {
-  Regrouping job({.nodes = 16, .ranges = 32});
-  const ProbeCount collected("exchange.collected");
+TEST(Exchange, SpillsAndKeepsToItsCounterpartsInThirtyTwoCells) {
+  Regrouping job({.nodes = 96,
+                  .cell_size = 3,
+                  .ranges = 192,
+                  .jobs = {.least_piece_time = 40us, .job_memory_bytes = kLittleMemory}});
+  ASSERT_EQ(job.cluster.layout().cells().size(), 32);
+  job.note = std::string(400, 'n');
+  const ProbeCount spills("exchange.spilled");
+  job.at = [&](std::string_view stage) -> Task<> {
+    job.cluster.simulator.heal();
+    if (stage == "written") cut_other_links(job.cluster);
+    for (size_t i = 0; i < job.cluster.size; ++i) {
+      EXPECT_LE(job.cluster.node(i).jobs.spill_store().resident_bytes(), kLittleMemory / 4);
+    }
+    co_return;
+  };
   run_and_check(job);
   EXPECT_EQ(job.attempts, 1);
-  EXPECT_GT(collected(), 0);
+  EXPECT_EQ(cells_of(job.cluster, job.placement), 32);
+  EXPECT_GT(spills(), 0);
+  expect_all_freed(job);
+}
+
+TEST(Exchange, SendsLargeMessagesThroughThirtyTwoCells) {
+  JobCluster cluster({.nodes = 96, .cell_size = 3, .jobs = {.job_memory_bytes = 512 << 20}});
+  const Schema schema{.columns = {{"key"}, {"text", ColumnType::kBytes}}, .key = {0}};
+  const Bytes text(1000, 't');
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    GatherRequest request{schema};
+    for (int64_t row = 0; row < 200'000;) {
+      RecordBatch rows = RecordBatch::with_all_columns(schema);
+      for (; rows.size < 1000; ++rows.size, ++row) {
+        rows.columns[0].append(row * 7919 % 200'003);
+        rows.columns[1].append(std::string_view(text));
+      }
+      request.runs.push_back(co_await link.space().write(RunRows::of(schema, rows)));
+    }
+    cut_other_links(cluster);
+    const ScratchTable table = co_await link.space().gather(request);
+    cluster.simulator.heal();
+    EXPECT_GE(cells_of(cluster, *link.space().place({table.id}, link.schema()).table), 30);
+  };
+  EXPECT_FALSE(cluster.wait(cluster.start(0, {}, {.timeout = 5min})).report.outcome.failure);
+  MethodStatistics all;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    all.bytes_sent += deliveries_of(cluster, i).bytes_sent;
+    all.messages_sent += deliveries_of(cluster, i).messages_sent;
+  }
+  // Half of the messages are replies.
+  const uint64_t mean = all.bytes_sent / (all.messages_sent / 2);
+  EXPECT_GT(mean, 200'000);
+  EXPECT_LT(mean, 400'000);
+}
+
+TEST(Exchange, AFewNodesForwardSmallRuns) {
+  // The round is so little work that it would otherwise leave runs on only a few nodes.
+  Regrouping job(
+      {.nodes = 16, .ranges = 32, .jobs = {.least_piece_time = 40us, .job_memory_bytes = 8 << 20}});
+  const ProbeCount two_hops("exchange.two_hops");
+  job.at = [&](std::string_view stage) -> Task<> {
+    if (stage != "gathered") co_return;
+    const size_t all_pairs = job.cluster.size * job.placement.nodes.size();
+    uint64_t messages = 0;  // With their replies.
+    for (size_t i = 0; i < job.cluster.size; ++i) {
+      messages += deliveries_of(job.cluster, i).messages_sent;
+    }
+    EXPECT_LT(messages / 2, all_pairs / 2);
+  };
+  run_and_check(job);
+  EXPECT_EQ(job.attempts, 1);
+  EXPECT_GT(two_hops(), 0);
   expect_all_freed(job);
 }
 
@@ -269,7 +353,7 @@ TEST(Exchange, FreesTheStateOfAJobThatLostItsDriver) {
   expect_all_freed(job);
 }
 
-constexpr size_t kAnnexed = 300'000;
+constexpr size_t kBroadcastBytes = 300'000;
 
 RoundRequest round_with(Bytes arguments) {
   return {.code = {"", std::move(arguments)}, .keys = KeySet::all(), .merge = false};
@@ -288,7 +372,7 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
       co_return {};
     };
   }
-  const ProbeCount fetches("exchange.annex_fetched");
+  const ProbeCount fetches("exchange.broadcast_fetched");
   cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
     for (int round = 0; round < 3; ++round) {
       co_await link.run_round(round_with(arguments));
@@ -297,6 +381,49 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   EXPECT_FALSE(cluster.wait(cluster.start(0, {})).report.outcome.failure);
   EXPECT_GT(given.size(), 2);
   EXPECT_LT(fetches(), cluster.size);
+}
+
+Bytes noise(Random& random, size_t size) {
+  Bytes bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random.next()); });
+  return bytes;
+}
+
+TEST(Exchange, NoNodeSendsManyCopiesOfABroadcast) {
+  for (const uint32_t cell_size : {4U, 12U, 32U}) {
+    JobCluster cluster({.nodes = 24, .cell_size = cell_size, .ranges = 48});
+    cluster.set_time_per_record(1ms);
+    const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
+    for (size_t i = 0; i < cluster.size; ++i) {
+      cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+        EXPECT_TRUE(task.round->annex->bytes() == arguments);
+        co_return {};
+      };
+    }
+    EXPECT_FALSE(cluster.wait(cluster.start(0, {round_with(arguments)})).report.outcome.failure);
+    for (size_t i = 0; i < cluster.size; ++i) {
+      const auto& methods = cluster.machine(i).env().rpc().statistics().methods;
+      if (!methods.contains("exchange.fetch_slice")) continue;
+      EXPECT_LT(methods.at("exchange.fetch_slice").bytes_sent, 5 * arguments.size()) << i;
+    }
+  }
+}
+
+TEST(Exchange, ABroadcastPassesOverASilentMirror) {
+  JobCluster cluster({.nodes = 12, .cell_size = 6, .ranges = 24});
+  const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
+      EXPECT_TRUE(task.round->annex->bytes() == arguments);
+      co_return {};
+    };
+  }
+  const ProbeCount passed_over("exchange.mirror_passed_over");
+  cluster.machine(4).pause();
+  const auto job = cluster.wait(cluster.start(0, {round_with(arguments)}));
+  EXPECT_FALSE(job.report.outcome.failure);
+  EXPECT_GT(passed_over(), 0);
+  EXPECT_LT(job.time, 1500ms);
 }
 
 TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
@@ -313,7 +440,7 @@ TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
       co_return {};
     };
   }
-  const Bytes arguments(kAnnexed, 'a');
+  const Bytes arguments(kBroadcastBytes, 'a');
   const auto owners = cluster.start(0, {round_with(arguments)}, {.timeout = 5min}, "owner");
   cluster.simulator.run_for(1s);
   for (const auto& [user, own] : {std::pair("names it", stand_in), {"has the same", arguments}}) {
@@ -330,7 +457,7 @@ TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
 
 TEST(Exchange, LargeArgumentsThatGoBadOnDiskReachNoPiece) {
   JobCluster cluster({.jobs = {.job_memory_bytes = kLittleMemory}});
-  const Bytes arguments(kAnnexed, 'a');
+  const Bytes arguments(kBroadcastBytes, 'a');
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
       EXPECT_TRUE(task.round->annex->bytes() == arguments);
@@ -349,15 +476,17 @@ TEST(Exchange, LateCallsForEarlierArgumentsLeaveThePresentOnes) {
   JobCluster cluster({});
   Env& env = cluster.machine(0).env();
   const auto ask = [&]() -> Task<> {
-    exchange::Shelf shelf(env, kLittleMemory, kLittleMemory);
-    exchange::Courier courier(env, cluster.node(0).store.view(), nullptr, 1s);
-    exchange::Annexes annexes(env, shelf, courier, std::make_shared<std::atomic<uint64_t>>());
-    const exchange::Annex first = co_await annexes.add("first");
-    const exchange::Annex second = co_await annexes.add("second");
-    const exchange::Annex present = co_await annexes.add("present");
-    EXPECT_TRUE(co_await attempt(annexes.fetch({}, second, {})));
-    EXPECT_FALSE(co_await attempt(annexes.fetch({}, first, {})));
-    EXPECT_TRUE(co_await attempt(annexes.fetch({}, present, {})));
+    exchange::SpillStore spill_store(env, kLittleMemory, kLittleMemory);
+    exchange::Router router(env, cluster.node(0).store.view(), nullptr, 1s);
+    exchange::Broadcasts broadcasts(env, spill_store, router,
+                                    std::make_shared<std::atomic<uint64_t>>());
+    const exchange::Inventory job{{router.view().self()}};
+    const exchange::Broadcast first = co_await broadcasts.add("first");
+    const exchange::Broadcast second = co_await broadcasts.add("second");
+    const exchange::Broadcast present = co_await broadcasts.add("present");
+    EXPECT_TRUE(co_await attempt(broadcasts.serve({job, second})));
+    EXPECT_FALSE(co_await attempt(broadcasts.serve({job, first})));
+    EXPECT_TRUE(co_await attempt(broadcasts.serve({job, present})));
   };
   cluster.simulator.run_on(cluster.machine(0), ask());
 }

@@ -56,7 +56,7 @@ class Regrouping {
     uint64_t bytes = 0;
     for (size_t i = 0; i < cluster.size; ++i) {
       if (!cluster.machine(i).running()) continue;
-      bytes += cluster.node(i).jobs.shelf().resident_bytes();
+      bytes += cluster.node(i).jobs.spill_store().resident_bytes();
       for (const auto& [name, contents] : cluster.machine(i).copy_disk()) {
         if (name.starts_with("scratch/")) bytes += 1 + contents.size();
       }
@@ -67,6 +67,7 @@ class Regrouping {
   JobCluster cluster;
   bool whole_keys = false;
   bool one_part = false;
+  std::string note = "a note of some length";  // In each row.
   bool copies = false;  // The regrouped records are written and gathered once more.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
@@ -128,10 +129,10 @@ class Regrouping {
         if (code.program == "regroup") {
           const int64_t n = number(*batch, 1, row);
           add(rows, {group_of(first, n), static_cast<int64_t>(rows.size),
-                     first * kRecordsPerAccount + n, std::string_view("a note of some length")});
+                     first * kRecordsPerAccount + n, std::string_view(note)});
         } else if (code.program == "copy") {
           add(rows, {first, static_cast<int64_t>(rows.size), number(*batch, 2, row),
-                     std::string_view("a note of some length")});
+                     std::string_view(note)});
         } else if (code.program == "count") {
           ++counts[first];
         } else {

@@ -138,9 +138,9 @@ def rates_by_remainder(entries, rates):
 
 def test_each_job_computes_with_its_own_large_parameter(cluster):
     """They differ only far beyond the part that rides on a round's orders."""
-    before = probe(cluster, "exchange.annex_fetched")
+    before = probe(cluster, "exchange.broadcast_fetched")
     table = cluster.connect().table("hot")
     lists = [[n / 7 for n in range(60_000)] + [last] for last in (1e6, 2e6, 3e6, 4e6)]
     jobs = [table.submit(rates_by_remainder, {"rates": rates}, timeout=120) for rates in lists]
     assert [job.result() for job in jobs] == [rates_by_remainder(ENTRIES, each) for each in lists]
-    assert probe(cluster, "exchange.annex_fetched") > before
+    assert probe(cluster, "exchange.broadcast_fetched") > before

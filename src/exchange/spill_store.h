@@ -1,6 +1,6 @@
 // Where a node keeps jobs' rows: in memory up to an allowance for each job and one for all of them
 // while the node has room, and beyond that in files, which are never synced. What it hands out may
-// be used and destroyed on any thread. The shelf itself is for the node's thread only.
+// be used and destroyed on any thread. The store itself is for the node's thread only.
 #pragma once
 
 #include <atomic>
@@ -14,8 +14,7 @@ namespace chunkwise::exchange {
 // Bytes in memory.
 using Account = std::shared_ptr<std::atomic<uint64_t>>;
 
-// Rows on the shelf.
-class Parcel {
+class StoredRows {
  public:
   // Without its bytes, if they were spilled.
   const PackedRows& rows() const { return rows_; }
@@ -24,7 +23,7 @@ class Parcel {
   PackedRows take() &&;
 
  private:
-  friend class Shelf;
+  friend class SpillStore;
 
   PackedRows rows_;
   std::shared_ptr<void> charge_;
@@ -35,15 +34,15 @@ class Parcel {
   uint64_t checksum_ = 0;
 };
 
-class Shelf {
+class SpillStore {
  public:
-  Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance);
+  SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance);
 
   // In memory.
   bool has_room(const Account& job, uint64_t bytes) const;
 
   // These throw kLimitExceeded if the disk has no room, or kCrowdedOut if other jobs have it.
-  Task<std::vector<Parcel>> keep(Account job, std::vector<PackedRows> batches);
+  Task<std::vector<StoredRows>> keep(Account job, std::vector<PackedRows> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);
 

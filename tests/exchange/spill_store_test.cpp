@@ -1,4 +1,4 @@
-#include "exchange/shelf.h"
+#include "exchange/spill_store.h"
 
 #include <gtest/gtest.h>
 
@@ -23,8 +23,9 @@ class SpilledRows : public testing::Test {
       rows.columns[0].append(Field(static_cast<int64_t>(row * row)));
     }
     env->run(as_task([this]() -> Task<> {
-      Shelf shelf(*env, /*job_allowance=*/0, /*node_allowance=*/0);
-      parcels = co_await shelf.keep(std::make_shared<std::atomic<uint64_t>>(),
+      SpillStore spill_store(*env, /*job_allowance=*/0, /*node_allowance=*/0);
+      parcels =
+          co_await spill_store.keep(std::make_shared<std::atomic<uint64_t>>(),
                                     {PackedRows::of(schema, rows), PackedRows::of(schema, rows)});
     }));
     file = fs::directory_iterator(root / "node" / kScratchFolder)->path();
@@ -44,7 +45,7 @@ class SpilledRows : public testing::Test {
   std::unique_ptr<RealEnv> env;
   const Schema schema{.columns = {{"n"}}, .key = {0}};
   RecordBatch rows{.size = 10'000, .columns = {{}}};
-  std::vector<Parcel> parcels;
+  std::vector<StoredRows> parcels;
   fs::path file;
 };
 

@@ -1,16 +1,22 @@
-#include "exchange/courier.h"
+#include "exchange/router.h"
 
 #include "base/probe.h"
 #include "cluster/seats.h"
 
 namespace chunkwise::exchange {
+namespace {
+
+// Each node can afford a connection to every node of this many cells.
+constexpr size_t kMostMeshedCells = 5;
+
+}  // namespace
 
 Error lost_on(NodeId node, std::string_view how) {
   return Error(ErrorCode::kScratchLost, "the job's state on node {} was lost: {}", node, how)
       .blaming(node);
 }
 
-NodeId Courier::counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided) const {
+NodeId Router::counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided) const {
   const Layout& layout = view_.layout();
   const NodeInfo* info = layout.node(node);
   if (info == nullptr || info->cell == cell) return node;
@@ -27,25 +33,38 @@ NodeId Courier::counterpart(NodeId node, CellId cell, const std::set<NodeId>& av
   return last_resort;
 }
 
-bool Courier::may_keep_rows(NodeId node, const Inventory& job) const {
+bool Router::may_keep_rows(NodeId node, const Inventory& job) const {
   const NodeInfo* info = view_.layout().node(node);
   return info != nullptr && !info->draining && !view_.is_spared(*info) && !seems_down(node) &&
          !job.avoided.contains(node);
 }
 
-NodeId Courier::hop_to(NodeId to) const {
+bool Router::is_meshed() const {
+  return view_.layout().cells().size() <= kMostMeshedCells;
+}
+
+CellId Router::cell_of(NodeId node) const {
+  const NodeInfo* info = view_.layout().node(node);
+  if (info == nullptr) throw lost_on(node, "it is not in the cluster");
+  return info->cell;
+}
+
+NodeId Router::hop_to(NodeId to, const Inventory* job) const {
+  if (is_meshed()) return to;
   const NodeInfo* info = view_.layout().node(to);
-  const NodeId hop = info == nullptr ? to : counterpart(view_.self(), info->cell);
+  if (info == nullptr) return to;
+  const NodeId hop = job != nullptr ? counterpart(view_.self(), info->cell, job->avoided)
+                                    : counterpart(view_.self(), info->cell);
   return hop && hop != view_.self() ? hop : to;
 }
 
-const Address& Courier::address_of(NodeId node) const {
+const Address& Router::address_of(NodeId node) const {
   const NodeInfo* info = view_.layout().node(node);
   if (info == nullptr) throw lost_on(node, "it is not in the cluster");
   return info->address;
 }
 
-bool Courier::is_lost(Watch& watch) const {
+bool Router::is_lost(Watch& watch) const {
   const NodeInfo* info = view_.layout().node(watch.node);
   if (view_.is_suspect(watch.node)) return true;  // It has been silent for seconds already.
   if (info != nullptr && !is_down_(watch.node, watch.since)) {
@@ -56,11 +75,12 @@ bool Courier::is_lost(Watch& watch) const {
   return env_.now() - *watch.down_since >= watch.patience;
 }
 
-Error Courier::silent(NodeId node) {
+Error Router::silent(NodeId node) {
   return {ErrorCode::kUnreachable, "node {} is silent", node};
 }
 
-Task<> Courier::pause(NodeId to, NodeId culprit, Tries& tries, Duration patience, Error error) {
+Task<> Router::pause(NodeId to, NodeId hop, NodeId culprit, Tries& tries, Duration patience,
+                     Error error) {
   const ErrorCode code = error.code();
   if (code < ErrorCode::kTimeout) throw error;
   CW_PROBE("exchange.call_retried");
@@ -72,12 +92,12 @@ Task<> Courier::pause(NodeId to, NodeId culprit, Tries& tries, Duration patience
   if (!tries.failing_since || code == ErrorCode::kOverloaded) tries.failing_since = env_.now();
   if (env_.now() - *tries.failing_since >= (seems_down(to) ? patience : patience_))
     throw lost_on(to, error.what()).blaming(culprit);
-  if (code == ErrorCode::kUnreachable) is_down_(hop_to(to), Time{});
+  if (code == ErrorCode::kUnreachable) is_down_(hop, Time{});
   co_await env_.sleep(tries.backoff);
   tries.backoff = std::min(2 * tries.backoff, 4 * check_interval());
 }
 
-Task<> Courier::watch(std::vector<NodeId> nodes, Inventory job) {
+Task<> Router::watch(std::vector<NodeId> nodes, Inventory job) {
   std::vector<Watch> watches;
   for (const NodeId node : nodes) {
     watches.push_back({node, env_.now(), patience_for(job)});

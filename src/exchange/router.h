@@ -1,6 +1,7 @@
-// Takes a call to any node in at most two hops, so that no node talks to all the others: directly
-// inside the cell, and otherwise through this node's counterpart in the other cell. It waits for as
-// long as the next node answers pings. For the node's thread only.
+// Takes a call to any node in at most two hops: directly inside the cell or in a cluster of a few
+// cells, and otherwise through this node's counterpart in the other cell. So no node has more peers
+// than a few cells have nodes. It waits for as long as the next node answers pings. For the node's
+// thread only.
 #pragma once
 
 #include <functional>
@@ -11,32 +12,32 @@
 
 namespace chunkwise::exchange {
 
-// Whether a node seems to be down. If nothing has come from it `since`, it is pinged.
-using IsDown = std::function<bool(NodeId node, Time since)>;
-
 // kScratchLost: what the job kept on `node` is gone, or out of reach.
 Error lost_on(NodeId node, std::string_view how);
 
-class Courier {
+// Whether a node seems to be down. If nothing has come from it `since`, it is pinged.
+using IsDown = std::function<bool(NodeId node, Time since)>;
+
+class Router {
  public:
-  // A node is given up on once it has been down for `patience`, or for as long as the job had run:
-  // waiting any longer for it costs more than starting again without it.
-  Courier(Env& env, const ClusterView& view, IsDown is_down, Duration patience)
+  // A node is given up on once it has been down for `patience`, or for as long as
+  // the job had run: waiting any longer for it costs more than starting again without it.
+  Router(Env& env, const ClusterView& view, IsDown is_down, Duration patience)
       : env_(env), view_(view), is_down_(std::move(is_down)), patience_(patience) {}
 
   // Throws the handler's error, or kScratchLost.
   template <class Body>
   Task<typename Body::Reply> call(NodeId to, Body body) {
-    const Letter<Body> letter{to, std::move(body)};
-    const Inventory* job = job_of(letter.body);
+    const Routed<Body> routed{to, std::move(body)};
+    const Inventory* job = job_of(routed.body);
     const Duration patience = job != nullptr ? patience_for(*job) : patience_;
     // A job cannot do without its driver's node, but it can without one that does not reach it.
     const NodeId culprit = job != nullptr && job->space.driver == to ? view_.self() : to;
     Watch watch;
     for (Tries tries; true;) {
-      const NodeId hop = hop_to(to);
+      const NodeId hop = hop_to(to, job);
       Completions<typename Body::Reply> reply;
-      reply.add(env_.rpc().call(address_of(hop), letter, tries.timeout));
+      reply.add(env_.rpc().call(address_of(hop), routed, tries.timeout));
       if (watch.node != hop) watch = {hop, env_.now(), patience};
       auto done = co_await reply.next_within(check_interval());
       while (!done && (hop == to ? !is_lost(watch) : !is_down_(hop, watch.since))) {
@@ -44,23 +45,29 @@ class Courier {
       }
       if (done && done->result.ok()) co_return done->result.take();
       if (!done && hop == to) throw lost_on(to, "it is silent").blaming(culprit);
-      co_await pause(to, culprit, tries, patience, done ? done->result.error() : silent(hop));
+      co_await pause(to, hop, culprit, tries, patience, done ? done->result.error() : silent(hop));
     }
   }
 
   // Sends one message to each other cell. The replies are in no particular order.
   template <class Body>
-  Task<std::vector<typename Body::Reply>> call_all(std::vector<Letter<Body>> letters) {
-    std::map<CellId, Mail<Body>> by_cell;
-    for (Letter<Body>& letter : letters) {
-      const NodeInfo* info = view_.layout().node(letter.to);
-      by_cell[info != nullptr ? info->cell : view_.cell()].letters.push_back(std::move(letter));
+  Task<std::vector<typename Body::Reply>> call_all(std::vector<Routed<Body>> all) {
+    std::map<CellId, RoutedBatch<Body>> by_cell;
+    for (Routed<Body>& routed : all) {
+      const NodeInfo* info = view_.layout().node(routed.to);
+      by_cell[info != nullptr ? info->cell : view_.cell()].calls.push_back(std::move(routed));
     }
-    std::vector<Task<typename Mail<Body>::Reply>> calls;
-    for (auto& [cell, mail] : by_cell) {
-      const NodeId first = mail.letters.front().to;
-      calls.push_back(cell == view_.cell() ? call_each(std::move(mail))
-                                           : call(first, std::move(mail)));
+    std::vector<Task<typename RoutedBatch<Body>::Reply>> calls;
+    for (auto& [cell, batch] : by_cell) {
+      if (cell == view_.cell()) {
+        calls.push_back(call_each(std::move(batch)));
+        continue;
+      }
+      NodeId first = counterpart(view_.self(), cell);
+      if (std::ranges::count(batch.calls, first, &Routed<Body>::to) == 0) {
+        first = batch.calls[view_.self().value % batch.calls.size()].to;
+      }
+      calls.push_back(call(first, std::move(batch)));
     }
     std::vector<typename Body::Reply> replies;
     for (auto& some : co_await when_all(std::move(calls))) {
@@ -69,27 +76,34 @@ class Courier {
     co_return replies;
   }
 
-  // `handler` is called with the bodies of letters for this node.
+  // `handler` is called with the bodies of calls for this node.
   template <class Body, class Handler>
   void serve(Handler handler) {
-    service_.serve<Letter<Body>>([this, handler](Letter<Body> letter) {
-      if (letter.to != view_.self()) return call(letter.to, std::move(letter.body));
-      return handler(std::move(letter.body));
+    service_.serve<Routed<Body>>([this, handler](Routed<Body> routed) {
+      // A node that has just restarted knows of no other, and would report them lost.
+      if (!view_.self())
+        throw Error(ErrorCode::kStale, "{} is not in the cluster yet", env_.address());
+      if (routed.to != view_.self()) return call(routed.to, std::move(routed.body));
+      return handler(std::move(routed.body));
     });
-    if constexpr (requires { Body::kMailMethod; }) {
-      serve<Mail<Body>>([this](Mail<Body> mail) { return call_each(std::move(mail)); });
+    if constexpr (requires { Body::kBatchMethod; }) {
+      serve<RoutedBatch<Body>>(
+          [this](RoutedBatch<Body> batch) { return call_each(std::move(batch)); });
     }
   }
 
+  const ClusterView& view() const { return view_; }
+  // Whether any node may call any other directly.
+  bool is_meshed() const;
+  // Throws kScratchLost.
+  CellId cell_of(NodeId node) const;
   // The node in `cell` that `node` talks to: itself in its own cell, and none if all are down.
   NodeId counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided = {}) const;
-  // `to` itself if it is in this cell.
-  NodeId hop_to(NodeId to) const;
 
   // Throws kScratchLost once one of `nodes` is given up on. Whoever waits for them must ping them.
   Task<> watch(std::vector<NodeId> nodes, Inventory job);
 
-  // For a node in another cell, this is only what the cluster's heartbeats say.
+  // For a node that this one seldom calls, this is only what the cluster's heartbeats say.
   bool seems_down(NodeId node) const { return is_down_(node, env_.now()); }
   // Whether a job should give it more work.
   bool may_keep_rows(NodeId node, const Inventory& job) const;
@@ -109,10 +123,10 @@ class Courier {
   };
 
   template <class Body>
-  Task<std::vector<typename Body::Reply>> call_each(Mail<Body> mail) {
+  Task<std::vector<typename Body::Reply>> call_each(RoutedBatch<Body> batch) {
     std::vector<Task<typename Body::Reply>> calls;
-    for (Letter<Body>& letter : mail.letters) {
-      calls.push_back(call(letter.to, std::move(letter.body)));
+    for (Routed<Body>& routed : batch.calls) {
+      calls.push_back(call(routed.to, std::move(routed.body)));
     }
     return when_all(std::move(calls));
   }
@@ -122,8 +136,8 @@ class Courier {
   }
   template <class Body>
   static const Inventory* job_of(const Body& body) {
-    if constexpr (requires { body.letters; }) {
-      return body.letters.empty() ? nullptr : job_of(body.letters.front().body);
+    if constexpr (requires { body.calls; }) {
+      return body.calls.empty() ? nullptr : job_of(body.calls.front().body);
     } else if constexpr (requires { body.step; }) {
       return &body.step.inventory;
     } else if constexpr (requires { body.inventory; }) {
@@ -134,10 +148,11 @@ class Courier {
   }
 
   Duration check_interval() const { return patience_ / 32; }
+  NodeId hop_to(NodeId to, const Inventory* job) const;
   const Address& address_of(NodeId node) const;
   bool is_lost(Watch& watch) const;
   static Error silent(NodeId node);
-  Task<> pause(NodeId to, NodeId culprit, Tries& tries, Duration patience, Error error);
+  Task<> pause(NodeId to, NodeId hop, NodeId culprit, Tries& tries, Duration patience, Error error);
 
   Env& env_;
   const ClusterView& view_;

@@ -1,4 +1,4 @@
-#include "exchange/shelf.h"
+#include "exchange/spill_store.h"
 
 #include "base/checksum.h"
 #include "base/probe.h"
@@ -39,7 +39,7 @@ ImagePtr tie(const ImagePtr& image, T companion) {
 
 }  // namespace
 
-PackedRows Parcel::take() && {
+PackedRows StoredRows::take() && {
   charge_.reset();
   if (!file_) return std::move(rows_);
   const ImagePtr file = std::move(file_);
@@ -51,7 +51,7 @@ PackedRows Parcel::take() && {
   return std::move(rows_);
 }
 
-Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
+SpillStore::SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance)
     : env_(env),
       job_allowance_(job_allowance),
       node_allowance_(node_allowance),
@@ -59,7 +59,7 @@ Shelf::Shelf(Env& env, uint64_t job_allowance, uint64_t node_allowance)
   tasks_.spawn(remove_leftovers());
 }
 
-Task<> Shelf::remove_leftovers() {
+Task<> SpillStore::remove_leftovers() {
   auto files = co_await attempt(env_.disk().list(std::string(kScratchFolder)));
   if (!files.ok()) co_return;
   for (const FileInfo& file : *files) {
@@ -67,50 +67,50 @@ Task<> Shelf::remove_leftovers() {
   }
 }
 
-bool Shelf::has_room(const Account& job, uint64_t bytes) const {
+bool SpillStore::has_room(const Account& job, uint64_t bytes) const {
   if (env_.memory().is_tight() && *job + bytes > kAlwaysKeptBytes) return false;
   return *job + bytes <= job_allowance_ && *resident_ + bytes <= node_allowance_;
 }
 
-std::shared_ptr<void> Shelf::charge(const Account& job, uint64_t bytes) {
+std::shared_ptr<void> SpillStore::charge(const Account& job, uint64_t bytes) {
   if (!has_room(job, bytes)) return nullptr;
   return std::make_shared<std::pair<Charge, Charge>>(
       std::piecewise_construct, std::tuple(job, bytes), std::tuple(resident_, bytes));
 }
 
-Task<std::vector<Parcel>> Shelf::keep(Account job, std::vector<PackedRows> batches) {
-  std::vector<Parcel> parcels(batches.size());
+Task<std::vector<StoredRows>> SpillStore::keep(Account job, std::vector<PackedRows> batches) {
+  std::vector<StoredRows> stored(batches.size());
   uint64_t total = 0;
   for (size_t i = 0; i < batches.size(); ++i) {
-    parcels[i].offset_ = total;
-    total += parcels[i].packed_bytes_ = batches[i].bytes.size();
-    parcels[i].rows_ = std::move(batches[i]);
+    stored[i].offset_ = total;
+    total += stored[i].packed_bytes_ = batches[i].bytes.size();
+    stored[i].rows_ = std::move(batches[i]);
   }
   if (has_room(job, total)) {
-    for (Parcel& parcel : parcels) {
-      parcel.charge_ = charge(job, parcel.packed_bytes_);
+    for (StoredRows& rows : stored) {
+      rows.charge_ = charge(job, rows.packed_bytes_);
     }
-    co_return parcels;
+    co_return stored;
   }
-  auto [emptied, bytes] = co_await env_.offload([total, parcels = std::move(parcels)]() mutable {
+  auto [emptied, bytes] = co_await env_.offload([total, stored = std::move(stored)]() mutable {
     Bytes all;
     all.reserve(total);
-    for (Parcel& parcel : parcels) {
-      const Bytes own = std::move(parcel.rows_.bytes);
-      parcel.rows_.bytes.clear();
-      parcel.checksum_ = checksum(own);
+    for (StoredRows& rows : stored) {
+      const Bytes own = std::move(rows.rows_.bytes);
+      rows.rows_.bytes.clear();
+      rows.checksum_ = checksum(own);
       all += own;
     }
-    return std::pair(std::move(parcels), std::move(all));
+    return std::pair(std::move(stored), std::move(all));
   });
   const ImagePtr file = co_await spill(job, std::move(bytes));
-  for (Parcel& parcel : emptied) {
-    parcel.file_ = file;
+  for (StoredRows& rows : emptied) {
+    rows.file_ = file;
   }
   co_return std::move(emptied);
 }
 
-Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {
+Task<ImagePtr> SpillStore::keep(Account job, Bytes bytes) {
   const bool small = bytes.size() <= kSmallImageBytes;
   std::shared_ptr<void> room = charge(job, bytes.size());
   if (!room || (!small && *shared_images_ >= kMostSharedImages)) {
@@ -124,7 +124,7 @@ Task<ImagePtr> Shelf::keep(Account job, Bytes bytes) {
       std::move(charges));
 }
 
-Task<ImagePtr> Shelf::spill(Account job, Bytes bytes) {
+Task<ImagePtr> SpillStore::spill(Account job, Bytes bytes) {
   CW_PROBE("exchange.spilled");
   Disk& disk = env_.disk();
   const uint64_t size = bytes.size();
@@ -150,7 +150,7 @@ Task<ImagePtr> Shelf::spill(Account job, Bytes bytes) {
   }
 }
 
-Error Shelf::no_room(const Account& job, uint64_t free_bytes) const {
+Error SpillStore::no_room(const Account& job, uint64_t free_bytes) const {
   constexpr uint64_t kSpilledPerOthers = 8;
   uint64_t others = 0;
   for (const File& file : files_) {
@@ -169,7 +169,7 @@ Error Shelf::no_room(const Account& job, uint64_t free_bytes) const {
           free_bytes >> 20};
 }
 
-void Shelf::sweep() {
+void SpillStore::sweep() {
   std::erase_if(files_, [this](const File& file) {
     if (!file.use.expired()) return false;
     std::ignore = env_.disk().remove(file.name);

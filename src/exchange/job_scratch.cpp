@@ -1,6 +1,4 @@
-#include "exchange/stock.h"
-
-#include "exchange/courier.h"
+#include "exchange/job_scratch.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -13,21 +11,32 @@ bool have_same_types(const Schema& left, const Schema& right) {
 
 }  // namespace
 
-SegmentPtr Stock::Table::part_at(const Key& key) const {
-  const auto next = parts.upper_bound(key);
-  if (next == parts.begin()) return nullptr;
+SegmentPtr Parts::at(const Key& key) const {
+  const auto next = parts_.upper_bound(key);
+  if (next == parts_.begin()) return nullptr;
   const SegmentPtr& part = std::prev(next)->second;
   return part->label().keys.contains(key) ? part : nullptr;
 }
 
-bool Stock::is_busy() const {
+void Parts::add(const SegmentPtr& part) {
+  const KeyInterval& keys = part->label().keys;
+  if (const SegmentPtr old = at(keys.begin); old && old->label().keys.contains(keys)) return;
+  auto next = parts_.lower_bound(keys.begin);
+  while (next != parts_.end() && keys.contains(next->second->label().keys)) {
+    next = parts_.erase(next);
+  }
+  parts_[keys.begin] = part;
+}
+
+bool JobScratch::is_busy() const {
   return std::ranges::any_of(tables_,
                              [](const auto& table) { return !table.second->tasks.empty(); });
 }
 
-void Stock::follow(const Inventory& inventory) {
+void JobScratch::follow(const Inventory& inventory) {
   if (inventory.version <= inventory_.version) return;
   inventory_ = inventory;
+  has_news_ = true;
   std::erase_if(runs_,
                 [&](const auto& run) { return !inventory_.keeps_runs_of(run.second.generation); });
   std::erase_if(tables_, [&](const auto& table) {
@@ -35,18 +44,20 @@ void Stock::follow(const Inventory& inventory) {
   });
 }
 
-const std::shared_ptr<Stock::Table>& Stock::table(ScratchId id) {
-  if (!std::ranges::binary_search(inventory_.tables, id)) throw lost_on(self_, "it was dropped");
+const std::shared_ptr<JobScratch::Table>& JobScratch::table(ScratchId id) {
+  if (!std::ranges::binary_search(inventory_.tables, id)) {
+    throw Error(ErrorCode::kScratchLost, "the job has dropped its scratch table {}", id);
+  }
   std::shared_ptr<Table>& table = tables_[id];
   if (!table) table = std::make_shared<Table>();
   return table;
 }
 
-void Stock::begin_run(RunId id, uint64_t generation, Schema schema) {
+void JobScratch::begin_run(RunId id, uint64_t generation, Schema schema) {
   if (inventory_.keeps_runs_of(generation)) runs_[id] = {generation, std::move(schema)};
 }
 
-void Stock::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles) {
+void JobScratch::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles) {
   const auto found = runs_.find(id);
   if (found == runs_.end()) return;
   if (!have_same_types(found->second.schema, schema)) {
@@ -55,7 +66,8 @@ void Stock::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundl
   std::ranges::move(bundles, std::back_inserter(found->second.bundles));
 }
 
-std::vector<Bundle>& Stock::bundles_of(const RowRun& run, const Step& step, const Input& input) {
+std::vector<Bundle>& JobScratch::bundles_of(const RowRun& run, const Step& step,
+                                            const Input& input) {
   const auto found = runs_.find(run.id);
   if (found == runs_.end()) throw lost_on(self_, "it does not have a run that it wrote");
   if (!have_same_types(found->second.schema, step.schema)) {
@@ -67,7 +79,7 @@ std::vector<Bundle>& Stock::bundles_of(const RowRun& run, const Step& step, cons
   return found->second.bundles;
 }
 
-std::vector<const Bundle*> Stock::look(const Step& step, const Input& input) {
+std::vector<const Bundle*> JobScratch::look(const Step& step, const Input& input) {
   std::vector<const Bundle*> bundles;
   for (const RowRun& run : input.runs) {
     for (const Bundle& bundle : bundles_of(run, step, input)) {
@@ -77,9 +89,8 @@ std::vector<const Bundle*> Stock::look(const Step& step, const Input& input) {
   return bundles;
 }
 
-std::vector<Bundle> Stock::take(const Step& step, const Input& input) {
+std::vector<Bundle> JobScratch::take(const Step& step, const Input& input) {
   std::vector<Bundle> bundles;
-  if (input.inbox) bundles = std::exchange(table(step.table)->inboxes[*input.inbox].shelved, {});
   for (const RowRun& run : input.runs) {
     std::ranges::move(bundles_of(run, step, input), std::back_inserter(bundles));
     runs_.erase(run.id);

@@ -1,45 +1,62 @@
-// What one node keeps for one job: runs, annexes, and its share of each table. For the node's
+// What one node keeps for one job: runs, broadcasts, and its share of each table. For the node's
 // thread only.
 #pragma once
 
 #include <map>
 
-#include "exchange/annex.h"
+#include "exchange/broadcast.h"
 #include "exchange/shuffle.h"
 
 namespace chunkwise::exchange {
 
-class Stock {
+// Segments of one table, by their first keys. None lies inside another.
+class Parts {
+ public:
+  // Null if none has the key.
+  SegmentPtr at(const Key& key) const;
+  void add(const SegmentPtr& part);
+
+ private:
+  std::map<Key, SegmentPtr> parts_;
+};
+
+class JobScratch {
  public:
   struct Inbox {
-    std::vector<Bundle> shelved;
+    std::vector<Bundle> stored;
     // Deliveries are small, so those that must spill wait until they can share a file.
     std::vector<PackedRows> loose;
     uint64_t loose_bytes = 0;
+    uint32_t finished_senders = 0;
+    Signal changed;
   };
 
   struct Table {
-    std::map<uint32_t, Inbox> inboxes;
-    std::map<Key, SegmentPtr> parts;  // Its own, and copies of other nodes'; by their first key.
+    Inbox own;
+    Inbox passing;  // What it forwards.
+    bool has_sent = false;
+    Parts parts;
+    Parts copies;  // Of other nodes'.
     std::map<NodeId, Semaphore> fetching;
-    std::map<uint64_t, Promise<Dealt>> steps;
+    std::map<uint64_t, Promise<RowCounts>> steps;
     TaskGroup tasks;
-
-    // Null if no part here has the key.
-    SegmentPtr part_at(const Key& key) const;
   };
 
-  Stock(Env& env, Shelf& shelf, Courier& courier, NodeId self, Inventory inventory)
-      : self_(self), inventory_(std::move(inventory)), annexes_(env, shelf, courier, account_) {}
+  JobScratch(Env& env, SpillStore& spill_store, Router& router, Inventory inventory)
+      : self_(router.view().self()),
+        inventory_(std::move(inventory)),
+        broadcasts_(env, spill_store, router, account_) {}
 
   const Account& account() const { return account_; }
-  Annexes& annexes() { return annexes_; }
+  Broadcasts& broadcasts() { return broadcasts_; }
 
   // Whether a step is under way.
   bool is_busy() const;
 
   // Frees what a newer inventory leaves out.
   void follow(const Inventory& inventory);
+  // Whether a newer one has come since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
 
   // Throws kScratchLost if the job has dropped it.
   const std::shared_ptr<Table>& table(ScratchId id);
@@ -63,8 +80,9 @@ class Stock {
 
   NodeId self_;
   Inventory inventory_;
+  bool has_news_ = true;
   Account account_ = std::make_shared<std::atomic<uint64_t>>();
-  Annexes annexes_;
+  Broadcasts broadcasts_;
   std::map<RunId, Run> runs_;
   std::map<ScratchId, std::shared_ptr<Table>> tables_;
 };

@@ -1,0 +1,57 @@
+// A round's large arguments, which do not ride on its orders. A node fetches them once, in
+// compressed slices, and its workers map them.
+//
+// Each slice has one *mirror* in each cell, from which the rest of the cell fetch it. A mirror
+// fetches it from the driver's cell, and the mirror there from the driver's node. So that node
+// sends one copy, and no other sends over about two. For the node's thread only.
+#pragma once
+
+#include <deque>
+
+#include "exchange/router.h"
+#include "exchange/spill_store.h"
+
+namespace chunkwise::exchange {
+
+// One job's on one node. Only the latest few are kept.
+class Broadcasts {
+ public:
+  Broadcasts(Env& env, SpillStore& spill_store, Router& router, Account account)
+      : env_(env), spill_store_(spill_store), router_(router), account_(std::move(account)) {}
+
+  // On the driver's node.
+  Task<Broadcast> add(Bytes bytes);
+  // These throw kUnavailable if the driver's node cannot give it, and kScratchLost if it is
+  // damaged.
+  Task<ImagePtr> open(Inventory inventory, Broadcast broadcast);
+  Task<Bytes> serve(FetchSlice call);
+
+ private:
+  struct Entry {
+    Broadcast broadcast;
+    std::optional<Promise<ImagePtr>> image;
+    std::map<uint64_t, Promise<Bytes>> mirrored;
+  };
+
+  std::shared_ptr<Entry> find(const Broadcast& broadcast) const;
+  std::shared_ptr<Entry> find_or_add(const Broadcast& broadcast);
+  template <class Make>
+  Future<ImagePtr> image_of(const Broadcast& broadcast, Make make);
+  Task<ImagePtr> assemble(Inventory inventory, Broadcast broadcast);
+  Task<Bytes> cut_slice(Broadcast broadcast, uint64_t slice);
+  Task<Bytes> mirror(FetchSlice call);
+  Task<Bytes> fetch(NodeId from, FetchSlice call);
+  NodeId mirror_of(const FetchSlice& call) const;
+
+  Env& env_;
+  SpillStore& spill_store_;
+  Router& router_;
+  const ClusterView& view_ = router_.view();
+  Account account_;
+  std::deque<std::shared_ptr<Entry>> entries_;  // The latest last.
+  // All mirrors ask the driver's node at once, and its heartbeats queue behind the replies.
+  Semaphore mirroring_{1};
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise::exchange

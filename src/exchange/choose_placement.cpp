@@ -1,0 +1,170 @@
+#include "exchange/choose_placement.h"
+
+#include <cmath>
+#include <ranges>
+#include <set>
+
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "exchange/in_place.h"
+#include "exchange/routes.h"
+#include "rows/deal.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+// A large cluster samples fewer for each node, since one node must sort them all.
+constexpr size_t kMostKeysPerNode = 128;
+constexpr size_t kLeastKeysPerNode = 32;
+constexpr size_t kUsualKeysInAll = 8192;
+// A table lies beside the one that it asks for unless that gives a node this many times its share.
+constexpr double kMostImbalance = 2;
+// Any other may never be joined with it, and must suit it better.
+constexpr double kMostUnaskedImbalance = 1.25;
+// Either way, this much more on a node costs less than the messages of a join across nodes.
+constexpr double kSlackBytes = 512 << 10;
+constexpr size_t kMostScatter = 2;  // Times the nodes that a table is worth.
+// Moving less from a node costs no more than the messages of one round and one shuffle there.
+constexpr uint64_t kLeastStayingBytes = 1 << 20;
+
+// The same list for every table of a job, so that tables with like keys lie on like nodes. It
+// starts here, since a small table is mostly read by the driver, and keeps each cell's nodes
+// together.
+std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uint64_t wanted) {
+  const ClusterView& view = router.view();
+  std::vector<NodeId> nodes{view.self()};
+  const auto add = [&](const auto& entry) {
+    const std::vector<NodeId>& cell = entry.second;
+    for (size_t i = 0; i < cell.size() && nodes.size() < wanted; ++i) {
+      const NodeId node = cell[(job.space.number % cell.size() + i) % cell.size()];
+      if (node != view.self() && router.may_keep_rows(node, job)) nodes.push_back(node);
+    }
+  };
+  const auto& cells = view.layout().cells();
+  const auto own = cells.lower_bound(view.cell());
+  std::for_each(own, cells.end(), add);
+  std::for_each(cells.begin(), own, add);
+  return nodes;
+}
+
+Task<rows::Sample> sample_of(Router& router, const Step& step, const GatherRequest& request,
+                             size_t nodes) {
+  std::map<NodeId, Input> inputs;
+  for (const RowRun& run : request.runs) {
+    inputs[run.id.node].position = request.position;
+    inputs[run.id.node].runs.emplace_back(run).ends.reset();
+  }
+  const size_t each = std::clamp(kUsualKeysInAll / nodes, kLeastKeysPerNode, kMostKeysPerNode);
+  const auto keys = static_cast<uint32_t>(1 + each * nodes / inputs.size());
+  std::vector<Routed<SampleRuns>> calls;
+  for (auto& [node, input] : inputs) {
+    calls.push_back({node, {step, std::move(input), keys}});
+  }
+  rows::Sample all;
+  for (rows::Sample& some : co_await router.call_all(std::move(calls))) {
+    std::ranges::move(some, std::back_inserter(all));
+  }
+  co_return all;
+}
+
+// `count` is the number of nodes that the table would otherwise have.
+bool may_lie_beside(const GatherRequest& request, const Neighbour& neighbour,
+                    const rows::Sample& sample, size_t count, uint64_t senders) {
+  const Placement& other = *neighbour.placement;
+  const bool is_asked_for = other.table == request.beside;
+  const auto straddles = [&](const Key& cut) {
+    return may_straddle(is_asked_for ? request.schema : other.schema, cut);
+  };
+  if ((request.whole_keys || !is_asked_for) && std::ranges::any_of(other.cuts, straddles)) {
+    return false;
+  }
+  std::map<NodeId, double> weights;
+  for (const NodeId node : other.nodes) {
+    weights[node] = 0;
+  }
+  // Reaching its further nodes may cost more than fetching all of it.
+  const uint64_t further = weights.size() - std::min(weights.size(), count);
+  if (is_asked_for
+          ? further * senders * kMessageCostBytes > neighbour.bytes + bytes_of(request.runs)
+          : weights.size() > kMostScatter * count) {
+    return false;
+  }
+  double total = 0;
+  for (const auto& [key, weight] : sample) {
+    weights[other.nodes[other.index_at(key)]] += weight;
+    total += weight;
+  }
+  const auto nodes = static_cast<double>(count);
+  // What chance alone adds to the heaviest node's part of the sample.
+  const double noise =
+      std::sqrt(2 * std::log(nodes) * nodes / static_cast<double>(1 + sample.size()));
+  const double allowed = (is_asked_for ? kMostImbalance : kMostUnaskedImbalance) + noise;
+  return std::ranges::max(std::views::values(weights)) * nodes <=
+         allowed * total + kSlackBytes * nodes;
+}
+
+}  // namespace
+
+Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
+                                       const GatherRequest& request,
+                                       std::span<const Neighbour> others, NodeShare share) {
+  const uint64_t bytes = request.one_part ? 0 : bytes_of(request.runs);
+  ChosenPlacement chosen{
+      {.table = step.table,
+       .schema = request.schema,
+       .nodes = choose_nodes(router, step.inventory, 1 + bytes / share.least_bytes),
+       .whole_keys = request.whole_keys,
+       .one_part = request.one_part,
+       .position = request.position,
+       .joined_bytes = request.joined_bytes},
+      std::vector<bool>(request.runs.size())};
+  Placement& table = chosen.placement;
+  std::vector<const Placement*> placements;
+  std::ranges::transform(others, std::back_inserter(placements), &Neighbour::placement);
+  const size_t worthy = table.nodes.size();
+  auto in_place = worthy > 1 ? find_in_place(request, worthy, placements) : std::nullopt;
+  const size_t most_nodes = std::max<uint64_t>(kMostScatter * worthy, bytes / kLeastStayingBytes);
+  const bool is_thin =
+      in_place && std::set(in_place->nodes.begin(), in_place->nodes.end()).size() > most_nodes &&
+      CW_OPTIMISE("thin_tables_move");
+  if (in_place && !is_thin) {
+    CW_PROBE("exchange.left_in_place");
+    table.nodes = std::move(in_place->nodes);
+    table.cuts = std::move(in_place->cuts);
+    chosen.stays = std::move(in_place->stays);
+    co_return chosen;
+  }
+
+  // Each owner gets a message from each sender, which should be worth sending.
+  std::set<NodeId> all_senders;
+  for (const RowRun& run : request.runs) {
+    all_senders.insert(run.id.node);
+  }
+  // Sorted runs go to one or two, and forwarded rows take one message to each cell.
+  const Layout& layout = router.view().layout();
+  const uint64_t pooled = router.is_meshed() ? 1 : layout.nodes().size() / layout.cells().size();
+  const uint64_t senders = is_thin ? 1 : 1 + all_senders.size() / pooled;
+  const uint64_t each = std::min(senders * kMessageCostBytes, share.most_bytes);
+  if (each > share.least_bytes && 1 + bytes / each < worthy && CW_OPTIMISE("few_owners")) {
+    table.nodes.resize(1 + bytes / each);
+  }
+  if (table.nodes.size() > 1) {
+    rows::Sample sample = co_await sample_of(router, step, request, table.nodes.size());
+    for (const Neighbour& other : others) {
+      if (!may_lie_beside(request, other, sample, table.nodes.size(), senders)) continue;
+      CW_PROBE("exchange.placed_beside");
+      table.nodes = other.placement->nodes;
+      table.cuts = other.placement->cuts;
+      co_return chosen;
+    }
+    table.cuts = rows::choose_cuts(request.schema, std::move(sample), table.nodes.size(),
+                                   request.whole_keys);
+    table.nodes.resize(table.cuts.size() + 1);
+  }
+  for (size_t i = 0; table.cuts.empty() && i < request.runs.size(); ++i) {
+    chosen.stays[i] = request.runs[i].id.node == table.nodes.front();
+  }
+  co_return chosen;
+}
+
+}  // namespace chunkwise::exchange

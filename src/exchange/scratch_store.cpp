@@ -1,0 +1,304 @@
+#include "exchange/scratch_store.h"
+
+#include "base/probe.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+constexpr Duration kInventoryInterval = 1s;
+// The nodes of a larger cluster ask less often, so as not to keep a driver's node busy.
+constexpr size_t kAskersPerInterval = 128;
+// A driver's node that is out of reach this often in a row has been given up on by its client too.
+constexpr int kMostMissedInventories = 3;
+
+// Of job_memory_bytes, and the first also of node_memory_bytes. The rest is for the driver, the
+// workers and the rounds' results.
+constexpr uint64_t kResidentDivisor = 4;
+constexpr uint64_t kWorkingDivisor = 8;
+constexpr uint64_t kLooseDivisor = 64;
+constexpr uint64_t kMostLooseBytes = 16 << 20;
+constexpr uint64_t kMostLooseBytesWhenTight = 1 << 20;
+constexpr uint64_t kMostWaitingBytes = 32 << 20;
+// A row cannot be cut, and is copied about eight times as it is dealt, sorted and read.
+constexpr uint64_t kMemoryPerRowByte = 20;
+// A forwarder deals once it has this much.
+constexpr uint64_t kForwardedBytes = 1 << 20;
+constexpr Duration kStallTime = 1s;
+
+// A step uses up its rows and keeps its outcome, so a caller that tried again would get the same.
+Task<RowCounts> without_retries(Task<RowCounts> step, NodeId self) {
+  Result<RowCounts> counts = co_await step.outcome();
+  if (counts.ok() || counts.error().code() < ErrorCode::kTimeout) co_return counts.take();
+  throw lost_on(self, counts.error().what());
+}
+
+}  // namespace
+
+ScratchStore::ScratchStore(Env& env, const ClusterView& view, IsDown is_down,
+                           const ScratchOptions& options)
+    : env_(env),
+      view_(view),
+      options_(options),
+      spill_store_(env, options.job_memory_bytes / kResidentDivisor,
+                   env.memory().limit() / kResidentDivisor),
+      shuffler_(env, spill_store_, options.threads, options.job_memory_bytes / kWorkingDivisor),
+      // So that a run from before a restart is never taken for a new one.
+      last_piece_(env.random().next() >> 1),
+      router_(env, view, std::move(is_down), options.patience) {
+  router_.serve<SampleRuns>([this](SampleRuns call) {
+    return shuffler_.sample(
+        call.step.schema, scratch_of(call.step.inventory)->look(call.step, call.input), call.keys);
+  });
+  router_.serve<Shuffle>([this](Shuffle call) { return shuffle(std::move(call)); });
+  router_.serve<Deliver>([this](Deliver call) { return deliver(std::move(call)); });
+  router_.serve<HasSent>([this](HasSent call) -> Task<bool> {
+    co_return scratch_of(call.inventory)->table(call.table)->has_sent;
+  });
+  router_.serve<Sort>([this](Sort call) { return sort(std::move(call)); });
+  router_.serve<FetchPart>([this](FetchPart call) { return serve_part(std::move(call)); });
+  router_.serve<FetchSlice>([this](FetchSlice call) -> Task<Bytes> {
+    const std::shared_ptr<JobScratch> job = scratch_of(call.inventory);
+    co_return co_await job->broadcasts().serve(std::move(call));
+  });
+  router_.serve<TakeInventory>([this](TakeInventory call) -> Task<std::optional<Inventory>> {
+    const auto found = driven_.find(call.space);
+    co_return found == driven_.end() ? std::nullopt : std::optional(*found->second);
+  });
+  router_.serve<FreeSpace>([this](FreeSpace call) -> Task<bool> {
+    const bool had_any = jobs_.erase(call.space) > 0;
+    spill_store_.sweep();
+    co_return had_any;
+  });
+}
+
+const std::shared_ptr<JobScratch>& ScratchStore::scratch_of(const Inventory& inventory) {
+  // Until it knows its name, a node that has restarted cannot say who has lost the job's rows.
+  if (!view_.self() && !jobs_.contains(inventory.space)) {
+    throw Error(ErrorCode::kStale, "{} is not in the cluster yet", env_.address());
+  }
+  std::shared_ptr<JobScratch>& job = jobs_[inventory.space];
+  if (!job) {
+    job = std::make_shared<JobScratch>(env_, spill_store_, router_, inventory);
+    tasks_.spawn(keep_while_needed(inventory.space));
+  }
+  job->follow(inventory);
+  return job;
+}
+
+Task<> ScratchStore::keep_while_needed(SpaceId space) {
+  for (int missed = 0; missed < kMostMissedInventories;) {
+    if (jobs_.contains(space)) jobs_.at(space)->take_news();
+    co_await env_.sleep(kInventoryInterval *
+                        (1 + view_.layout().nodes().size() / kAskersPerInterval));
+    spill_store_.sweep();
+    if (!jobs_.contains(space)) break;
+    if (jobs_.at(space)->take_news()) continue;
+    auto reply = co_await attempt(router_.call(space.driver, TakeInventory{space}));
+    missed = reply.ok() ? 0 : missed + 1;
+    if (!reply.ok()) continue;
+    if (!*reply) break;
+    follow(**reply);
+  }
+  if (jobs_.erase(space) > 0) CW_PROBE("exchange.abandoned_state_freed");
+  // Steps that were cancelled run on for a moment, and hold their files.
+  co_await env_.sleep(kInventoryInterval);
+  spill_store_.sweep();
+}
+
+void ScratchStore::follow(const Inventory& inventory) {
+  if (jobs_.contains(inventory.space)) scratch_of(inventory);
+}
+
+uint64_t ScratchStore::resident_bytes(const SpaceId& space) const {
+  const auto found = jobs_.find(space);
+  return found == jobs_.end() ? 0 : found->second->account()->load();
+}
+
+bool ScratchStore::is_busy_with(const SpaceId& space) const {
+  const auto found = jobs_.find(space);
+  return found != jobs_.end() && found->second->is_busy();
+}
+
+RunId ScratchStore::name_piece() {
+  return {view_.self(), ++last_piece_};
+}
+
+Task<> ScratchStore::keep_rows(Inventory inventory, RunId run, RunRows rows, bool is_first) {
+  GatherRequest{rows.schema}.validate();
+  // A batch is only this large if one of its rows is.
+  const uint64_t most = env_.memory().limit() / kMemoryPerRowByte;
+  for (const PackedRows& batch : rows.batches) {
+    if (batch.plain_bytes <= most) continue;
+    CW_PROBE("exchange.row_too_large");
+    throw Error(ErrorCode::kOutOfMemory,
+                "one entry of the job's state takes {} MiB, and node_memory_bytes allows {} MiB on "
+                "node {}; keep less under one key, or raise it",
+                batch.plain_bytes >> 20, most >> 20, env_.address());
+  }
+  auto bundles =
+      co_await shuffler_.bundle(scratch_of(inventory)->account(), std::move(rows.batches));
+  JobScratch& job = *scratch_of(inventory);
+  if (is_first) job.begin_run(run, inventory.run_generation, rows.schema);
+  job.add_to_run(run, rows.schema, std::move(bundles));
+}
+
+Task<> ScratchStore::prepare(const PlacedSource& source) {
+  std::vector<Task<RowCounts>> sorts;
+  const auto add = [&](const Placement& table) {
+    if (auto call = Sort::on(view_.self(), source.inventory, table)) {
+      sorts.push_back(sort(std::move(*call)));
+    }
+  };
+  if (source.table) add(*source.table);
+  for (const PlacedSide& side : source.sides) {
+    add(side.placement);
+  }
+  if (!sorts.empty()) co_await when_all(std::move(sorts));
+}
+
+Task<ImagePtr> ScratchStore::open_broadcast(Inventory inventory, Broadcast broadcast) {
+  const std::shared_ptr<JobScratch> job = scratch_of(inventory);
+  co_return co_await job->broadcasts().open(std::move(inventory), broadcast);
+}
+
+template <class Begin>
+Task<RowCounts> ScratchStore::once(Step step, Begin begin) {
+  JobScratch& job = *scratch_of(step.inventory);
+  JobScratch::Table& table = *job.table(step.table);
+  const auto [entry, is_new] = table.steps.try_emplace(step.id);
+  Promise<RowCounts>& done = entry->second;
+  if (is_new) {
+    // The step belongs to the table, and goes on if the caller is cut off and asks again.
+    table.tasks.spawn([this, &done, &job, &table, begin = std::move(begin)]() mutable -> Task<> {
+      done.resolve(co_await attempt(without_retries(begin(job, table), view_.self())));
+    });
+  } else if (step.id != kSortStep) {
+    CW_PROBE("exchange.step_asked_again");
+  }
+  co_return co_await done.future();
+}
+
+Task<RowCounts> ScratchStore::shuffle(Shuffle call) {
+  const Step step = call.step;
+  auto both = [this, call = std::move(call)](JobScratch& job,
+                                             JobScratch::Table&) -> Task<RowCounts> {
+    std::vector<Task<RowCounts>> work;
+    if (!call.route.targets.empty()) work.push_back(send_input(job, call));
+    if (!call.upstream.empty()) work.push_back(forward(job, call));
+    RowCounts all;
+    for (const RowCounts& counts : co_await when_all(std::move(work))) {
+      for (const auto& [owner, rows] : counts) {
+        all[owner] += rows;
+      }
+    }
+    co_return all;
+  };
+  return once(step, std::move(both));
+}
+
+Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
+  Outbox outbox = outbox_for(call, call.route);
+  co_await deal(call.step, job.take(call.step, call.input), call.route, outbox);
+  RowCounts counts = co_await outbox.finish();
+  job.table(call.step.table)->has_sent = true;
+  co_return counts;
+}
+
+Task<RowCounts> ScratchStore::forward(JobScratch& job, const Shuffle& call) {
+  JobScratch::Inbox& inbox = job.table(call.step.table)->passing;
+  Outbox outbox = outbox_for(call, call.onward);
+  for (bool is_last = false; !is_last;) {
+    is_last = inbox.finished_senders == call.upstream.size();
+    if (!is_last && inbox.loose_bytes + bytes_of(inbox.stored) < kForwardedBytes) {
+      if (!co_await within(kStallTime, inbox.changed.wait())) co_await check_senders(call, inbox);
+      continue;
+    }
+    co_await store_loose(job.account(), inbox);
+    co_await deal(call.step, std::exchange(inbox.stored, {}), call.onward, outbox);
+  }
+  co_return co_await outbox.finish();
+}
+
+// A forwarder that has restarted would otherwise wait for rows that it was sent before.
+Task<> ScratchStore::check_senders(const Shuffle& call, const JobScratch::Inbox& inbox) {
+  for (const NodeId sender : call.upstream) {
+    if (!co_await router_.call(sender, HasSent{call.step.inventory, call.step.table})) co_return;
+  }
+  if (inbox.finished_senders == call.upstream.size()) co_return;
+  CW_PROBE("exchange.forwarder_forgot");
+  throw lost_on(view_.self(), "it does not have the rows that it was to pass on");
+}
+
+Outbox ScratchStore::outbox_for(const Shuffle& shuffle, const Route& route) {
+  const uint64_t room = std::min(kMostWaitingBytes, options_.job_memory_bytes / kLooseDivisor);
+  return {env_,          shuffle.step,
+          route.targets, shuffle.senders,
+          room,          std::bind_front(&ScratchStore::send, this)};
+}
+
+Task<Empty> ScratchStore::send(NodeId node, Deliver call) {
+  return node == view_.self() ? deliver(std::move(call)) : router_.call(node, std::move(call));
+}
+
+Task<> ScratchStore::deal(const Step& step, std::vector<Bundle> bundles, const Route& route,
+                          Outbox& outbox) {
+  return shuffler_.deal(step.schema, std::move(bundles), route.cuts, /*with_samples=*/true,
+                        [&outbox](size_t, auto hands) { return outbox.add(std::move(hands)); });
+}
+
+Task<Empty> ScratchStore::deliver(Deliver call) {
+  const Step step = call.step;
+  auto take_in = [this, call = std::move(call)](
+                     JobScratch& job, JobScratch::Table& table) mutable -> Task<RowCounts> {
+    JobScratch::Inbox& inbox = call.is_for_owner ? table.own : table.passing;
+    for (PackedRows& rows : call.rows) {
+      inbox.loose_bytes += inbox.loose.emplace_back(std::move(rows)).bytes.size();
+    }
+    const uint64_t most = env_.memory().is_tight() ? kMostLooseBytesWhenTight : kMostLooseBytes;
+    if (inbox.loose_bytes >= std::min(most, options_.job_memory_bytes / kLooseDivisor) ||
+        spill_store_.has_room(job.account(), inbox.loose_bytes)) {
+      co_await store_loose(job.account(), inbox);
+    }
+    if (call.is_last) ++inbox.finished_senders;
+    inbox.changed.notify();
+    co_return {};
+  };
+  co_await once(step, std::move(take_in));
+  co_return {};
+}
+
+Task<> ScratchStore::store_loose(Account job, JobScratch::Inbox& inbox) {
+  inbox.loose_bytes = 0;
+  std::vector<Bundle> bundles =
+      co_await shuffler_.bundle(std::move(job), std::exchange(inbox.loose, {}));
+  std::ranges::move(bundles, std::back_inserter(inbox.stored));
+}
+
+Task<RowCounts> ScratchStore::sort(Sort call) {
+  const Step step = call.step;
+  auto make_parts = [this, call = std::move(call)](JobScratch& job,
+                                                   JobScratch::Table& table) -> Task<RowCounts> {
+    JobScratch::Inbox& inbox = table.own;
+    co_await store_loose(job.account(), inbox);
+    std::vector<Bundle> bundles = std::exchange(inbox.stored, {});
+    std::ranges::move(job.take(call.step, {call.unsorted.runs, call.position}),
+                      std::back_inserter(bundles));
+    const std::vector<SegmentPtr> parts = co_await shuffler_.sort(
+        job.account(), call.step.schema, std::move(bundles), call.unsorted.keys, call.joined_bytes);
+    uint64_t rows = 0;
+    for (const SegmentPtr& part : parts) {
+      rows += part->records();
+    }
+    if (rows != call.unsorted.rows) {
+      CW_PROBE("exchange.rows_missing");
+      throw lost_on(view_.self(), "it does not have the rows that it was sent");
+    }
+    for (const SegmentPtr& part : parts) {
+      table.parts.add(part);
+    }
+    co_return RowCounts{{view_.self(), rows}};
+  };
+  return once(step, std::move(make_parts));
+}
+
+}  // namespace chunkwise::exchange

@@ -1,0 +1,145 @@
+// How a ScratchStore's tables are read: its own parts, and copies of the rows that it joins.
+#include <numeric>
+
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "exchange/scratch_store.h"
+#include "storage/scanner.h"
+#include "storage/segment_writer.h"
+
+namespace chunkwise::exchange {
+namespace {
+
+// Less than this is sent sooner than it is cut.
+constexpr size_t kLeastCutBytes = 32 << 10;
+
+View view_of(const SegmentPtr& part) {
+  const SegmentLabel& label = part->label();
+  constexpr Epoch kOnlyEpoch{1};
+  return {.schema = label.schema,
+          .keys = label.keys,
+          .snapshot = kOnlyEpoch,
+          .layers = {{.segment = part, .keys = label.keys, .through = kOnlyEpoch, .bulk = true}}};
+}
+
+// A segment with only those keys of the part.
+Bytes cut_out(const SegmentPtr& part, const KeyInterval& keys) {
+  const Schema& schema = part->label().schema;
+  Scanner scanner(view_of(part));
+  const std::vector<ColumnIndex> columns = schema.all_columns();
+  const auto cursor = scanner.scan(KeySet(keys), columns);
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  while (const ColumnBatch* batch = cursor->next()) {
+    rows.append(*batch, 0, batch->size);
+  }
+  std::vector<uint32_t> order(rows.size);
+  std::iota(order.begin(), order.end(), 0);
+  SegmentWriter writer({.schema = schema, .keys = keys}, {.compress = false, .is_scratch = true});
+  writer.add_distinct(rows.view(schema), order);
+  return writer.finish();
+}
+
+// The keys of `side` that records in `keys` may join.
+KeyInterval joined_by(const Placement& side, const KeyInterval& keys) {
+  return {{Bytes(key_prefix(side.schema, keys.begin.bytes))}, keys.end};
+}
+
+}  // namespace
+
+std::vector<View> ScratchStore::open(const Inventory& inventory, ScratchId table,
+                                     const KeyInterval& keys) {
+  const JobScratch::Table& kept = *scratch_of(inventory)->table(table);
+  std::vector<View> views;
+  for (std::optional<Key> next = keys.begin; next != keys.end; next = views.back().keys.end) {
+    const SegmentPtr part = kept.parts.at(*next);
+    if (!part) throw lost_on(view_.self(), "it does not have its part of a table");
+    views.push_back(view_of(part).narrow(part->label().keys.intersect(keys)));
+  }
+  return views;
+}
+
+Task<std::vector<View>> ScratchStore::open_side(const Inventory& inventory, const Placement& side,
+                                                const KeySet& keys, const KeyInterval& around) {
+  std::vector<KeyInterval> joined;
+  for (const KeyInterval& interval : keys.intervals()) {
+    joined.push_back(joined_by(side, interval));
+  }
+  const KeySet wanted(std::move(joined));
+  std::map<size_t, std::vector<KeyInterval>> by_interval;
+  for (auto& [owner, interval] : side.divide(wanted.intervals(), wanted)) {
+    const size_t index = side.index_at(interval.begin);
+    by_interval[index].push_back(std::move(interval));
+  }
+  std::vector<Task<std::vector<View>>> opening;
+  for (auto& [index, intervals] : by_interval) {
+    const NodeId owner = side.nodes[index];
+    opening.push_back(open_at(
+        owner,
+        {inventory, side.table, {}, joined_by(side, around), Sort::on(owner, inventory, side)},
+        std::move(intervals)));
+  }
+  std::vector<View> views;
+  for (std::vector<View>& some : co_await when_all(std::move(opening))) {
+    for (View& view : some) {
+      // Copies may overlap.
+      if (!views.empty() && !views.back().keys.end) break;
+      const KeyInterval rest =
+          view.keys.intersect({views.empty() ? Key{} : *views.back().keys.end});
+      if (!rest.empty()) views.push_back(rest == view.keys ? std::move(view) : view.narrow(rest));
+    }
+  }
+  co_return views;
+}
+
+Task<std::vector<View>> ScratchStore::open_at(NodeId owner, FetchPart call,
+                                              std::vector<KeyInterval> wanted) {
+  std::vector<View> views;
+  for (const KeyInterval& interval : wanted) {
+    call.within = call.within.hull(interval);
+    call.key = std::max(call.key, interval.begin);
+    while (interval.contains(call.key)) {
+      views.push_back(view_of(co_await fetch_part(owner, call)));
+      if (!views.back().keys.end) co_return views;
+      call.key = *views.back().keys.end;
+    }
+  }
+  co_return views;
+}
+
+Task<SegmentPtr> ScratchStore::fetch_part(NodeId owner, FetchPart call) {
+  if (owner == view_.self()) co_return co_await own_part(call);
+  const Account account = scratch_of(call.inventory)->account();
+  const std::shared_ptr<JobScratch::Table> table = scratch_of(call.inventory)->table(call.table);
+  if (SegmentPtr part = table->copies.at(call.key)) co_return part;
+  const Semaphore::Permit turn =
+      co_await table->fetching.try_emplace(owner, 1).first->second.acquire();
+  if (SegmentPtr part = table->copies.at(call.key)) co_return part;
+  CW_PROBE("exchange.part_fetched");
+  Bytes bytes = co_await router_.call(owner, std::move(call));
+  const SegmentPtr part = open_part(co_await spill_store_.keep(account, std::move(bytes)));
+  table->copies.add(part);
+  co_return part;
+}
+
+Task<SegmentPtr> ScratchStore::own_part(const FetchPart& call) {
+  const std::shared_ptr<JobScratch::Table> table = scratch_of(call.inventory)->table(call.table);
+  if (SegmentPtr part = table->parts.at(call.key)) co_return part;
+  if (call.sort) co_await sort(*call.sort);
+  if (SegmentPtr part = table->parts.at(call.key)) co_return part;
+  throw lost_on(view_.self(), "it does not have its part of a table");
+}
+
+Task<Bytes> ScratchStore::serve_part(FetchPart call) {
+  const SegmentPtr part = co_await own_part(call);
+  const KeyInterval keys = part->label().keys.intersect(call.within);
+  const bool is_cut = keys != part->label().keys &&
+                      part->image()->bytes().size() >= kLeastCutBytes && CW_OPTIMISE("cut_sides");
+  Result<Bytes> bytes = co_await attempt(env_.offload([=] {
+    return is_cut ? cut_out(part, keys)
+                  : Bytes(part->image()->read(0, part->image()->bytes().size()));
+  }));
+  if (!bytes.ok()) throw lost_on(view_.self(), bytes.error().what());
+  co_return bytes.take();
+}
+
+}  // namespace chunkwise::exchange
