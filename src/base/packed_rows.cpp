@@ -355,7 +355,8 @@ PackedRows PackedRows::of(const Schema& schema, const RecordBatch& rows, bool wi
   return made;
 }
 
-void packed::unpack_into(RecordBatch& rows, const Schema& schema, std::span<const PackedRows> batches) {
+void packed::unpack_into(RecordBatch& rows, const Schema& schema,
+                         std::span<const PackedRows> batches) {
   std::vector<std::vector<packed::Column>> parsed;
   parsed.reserve(batches.size());
   rows.size = 0;

@@ -124,10 +124,10 @@ PieceWorker::~PieceWorker() = default;
 
 PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
                                RecordSource& source, RunWriter* writer, Keeping keeping,
-                               std::string_view annex) {
+                               std::string_view broadcast) {
   const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   try {
-    return cache_->load(code, object, annex.empty() ? code.arguments : annex)
+    return cache_->load(code, object, broadcast.empty() ? code.arguments : broadcast)
         .run(piece, source, writer, keeping);
   } catch (const std::bad_alloc&) {
     cache_->clear();

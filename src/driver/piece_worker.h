@@ -17,10 +17,10 @@ class PieceWorker {
 
   // `object` is the program's machine code, or empty if it has none. Throws what `source` throws,
   // and kOutOfMemory when memory runs out. The name in `keeping` need only stand for the records.
-  // If there is an `annex`, it has the arguments, and those in `code` only stand for them.
+  // If there is a `broadcast`, it has the arguments, and those in `code` only stand for them.
   PartialResult run(const PieceCode& code, std::string_view object, const Piece& piece,
                     RecordSource& source, RunWriter* writer = nullptr, Keeping keeping = {},
-                    std::string_view annex = {});
+                    std::string_view broadcast = {});
 
  private:
   class Cache;

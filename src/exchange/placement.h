@@ -48,8 +48,6 @@ struct Broadcast {
   CW_FIELDS(checksum, bytes, slice_bytes, is_mirrored)
 };
 
-using Annex = Broadcast;
-
 // What a node has yet to sort into its parts of a table, along with the rows that it was sent.
 struct Unsorted {
   std::vector<RowRun> runs;

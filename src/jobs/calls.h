@@ -17,7 +17,7 @@ struct Round {
   Epoch snapshot;
   PieceCode code;
   // If there is one, `code` has only the start of the arguments, and then this name.
-  std::optional<exchange::Annex> annex;
+  std::optional<exchange::Broadcast> broadcast;
   MachineCode machine_code;
   std::string libraries;
   std::vector<ColumnBounds> bounds;
@@ -41,7 +41,7 @@ struct Round {
   bool is_late() const { return number > 2; }
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
-  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, annex, libraries, bounds,
+  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, broadcast, libraries, bounds,
             keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room, changed_after,
             seniority_nanoseconds, began_nanoseconds, job, number)
 };

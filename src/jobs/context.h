@@ -1,7 +1,7 @@
 // What a node's three roles in a job (driver's node, head and holder) share. For its thread only.
 #pragma once
 
-#include "exchange/depot.h"
+#include "exchange/scratch_store.h"
 #include "ingest/store_node.h"
 #include "jobs/cell_load.h"
 #include "jobs/crowding.h"
@@ -28,16 +28,17 @@ struct Context {
   Traces traces;
   Crowding crowding{env, executor};
   // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
-  exchange::Depot depot{env,
-                        view,
-                        [this](NodeId node, Time since) {
-                          peers.check(node, since);
-                          return node != view.self() && peers.is_down(node);
-                        },
-                        {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
+  exchange::ScratchStore scratch{
+      env,
+      view,
+      [this](NodeId node, Time since) {
+        peers.check(node, since);
+        return node != view.self() && peers.is_down(node);
+      },
+      {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
   ResultMemory results{env, settings.job_memory_bytes};
   JobOrder job_order{env, crowding, executor.slots(),
-                     [this](const exchange::SpaceId& job) { return depot.is_busy_with(job); }};
+                     [this](const exchange::SpaceId& job) { return scratch.is_busy_with(job); }};
 
   // A peer that has just been told of a change, or a replica a little behind, gets this long.
   Duration lag_limit() const { return settings.silence_limit * 3 / 4; }
@@ -49,7 +50,7 @@ struct Context {
 
   // What the node's own process holds for a job.
   uint64_t bytes_in_node(const exchange::SpaceId& job) const {
-    return results.bytes_of(job) + depot.resident_bytes(job);
+    return results.bytes_of(job) + scratch.resident_bytes(job);
   }
 
   // Whether the keys after `result` may be left unread. A repair's seeds may be wrong.

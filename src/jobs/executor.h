@@ -70,10 +70,11 @@ struct RoundCode {
   Bytes object;
   std::vector<ColumnBounds> bounds;
   ColumnPlaces places;
-  ImagePtr annex;  // If there is one, it has all of the arguments, and `code` only stands for them.
-  uint64_t annex_id = 0;
+  ImagePtr
+      broadcast;  // If there is one, it has all of the arguments, and `code` only stands for them.
+  uint64_t broadcast_id = 0;
 
-  CW_FIELDS(code, object, bounds, places, annex_id)
+  CW_FIELDS(code, object, bounds, places, broadcast_id)
 };
 
 // Some rows of one of a piece's runs.

@@ -151,10 +151,10 @@ Task<Answer> HolderRole::run(Order order) {
   const absl::Cleanup forget = [&] { recalled_.erase(recalled); };
   CellLoad::Booking booking(context_.load, order.predicted_seconds);
   Answer answer;
-  context_.depot.follow(order.round->source.inventory);
+  context_.scratch.follow(order.round->source.inventory);
   std::vector<LocalPart> parts;
   if (order.round->source.table) {
-    co_await context_.depot.prepare(order.round->source);
+    co_await context_.scratch.prepare(order.round->source);
     for (LocalPart& part : open_scratch(context_, order)) {
       add_cut_at_seeds(parts, std::move(part), order.share);
     }
@@ -187,7 +187,7 @@ Refusal HolderRole::refuse(const Round& round, const KeyInterval& keys, const Er
   // What cannot be read may be the job's own state, which has no other replica.
   const bool reads_scratch = round.source.table || !round.source.sides.empty();
   if ((error.code() == ErrorCode::kCorrupt && reads_scratch) ||
-      (error.code() == ErrorCode::kDiskFailure && (reads_scratch || round.annex))) {
+      (error.code() == ErrorCode::kDiskFailure && (reads_scratch || round.broadcast))) {
     throw exchange::lost_on(context_.view.self(), error.what());
   }
   return {keys, error.code(), fmt::format("{} says: {}", context_.env.address(), error.what())};
@@ -199,7 +199,7 @@ Task<> HolderRole::read_pages(const Order& order, std::vector<LocalPart> parts, 
   std::vector<PagePart> wanted;
   for (LocalPart& part : parts) {
     KeySet keys = order.share.keys.intersect(intervals.emplace_back(part.view.keys));
-    auto sides = co_await open_sides(context_, round, keys);
+    auto sides = co_await open_sides(context_, order, keys);
     wanted.push_back({std::move(part.view), std::move(keys), std::move(sides)});
   }
   const bool in_place = round.page_records <= kReadInPlaceRecords &&
@@ -294,9 +294,10 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
     CW_PROBE("jobs.compiled_for_own_processor");
     code.object = (co_await context_.programs.machine_code(round.code.program)).object;
   }
-  if (round.annex) {
-    code.annex = co_await context_.depot.open_annex(round.source.inventory, *round.annex);
-    code.annex_id = code.annex->id();
+  if (round.broadcast) {
+    code.broadcast =
+        co_await context_.scratch.open_broadcast(round.source.inventory, *round.broadcast);
+    code.broadcast_id = code.broadcast->id();
   }
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
@@ -447,13 +448,13 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   }
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   update_demand(work, predicted);
-  auto sides = co_await open_sides(context_, work.round, planned.piece.keys);
+  auto sides = co_await open_sides(context_, work.order, planned.piece.keys);
   auto turn = co_await queue_.enter({work.round.user, work.demand, predicted, &work.recalled,
-                                     work.round.annex ? work.round.annex->bytes : 0});
+                                     work.round.broadcast ? work.round.broadcast->bytes : 0});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
   std::optional<KeptResults::Inputs> inputs = kept_.inputs_of(work.round, planned);
-  const RunId first_run = context_.depot.name_piece();
+  const RunId first_run = context_.scratch.name_piece();
   uint64_t run_bytes = 0;
   bool has_runs = false;
   const auto keep = [&](RunPart part) {
@@ -461,8 +462,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     run_bytes += part.rows.describe({}).bytes;
     RunId id = first_run;
     id.index += part.run;
-    return context_.depot.keep_rows(work.round.source.inventory, id, std::move(part.rows),
-                                    part.is_first);
+    return context_.scratch.keep_rows(work.round.source.inventory, id, std::move(part.rows),
+                                      part.is_first);
   };
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,

@@ -232,7 +232,7 @@ JobService::JobService(Env& env, StoreNode& store, Executor& executor, JobSettin
 JobService::~JobService() = default;
 
 const exchange::SpillStore& JobService::spill_store() const {
-  return parts_->context.depot.spill_store();
+  return parts_->context.scratch.spill_store();
 }
 
 const jobs::Traces& JobService::traces() const {

@@ -134,7 +134,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   point_.progress->paged_records = 0;
   Order order = order_for({.table = table.id,
                            .code = std::move(request.code),
-                           .annex = broadcast,
+                           .broadcast = broadcast,
                            .machine_code = std::move(machine_code),
                            .libraries = libraries_,
                            .bounds = std::move(request.bounds),

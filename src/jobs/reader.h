@@ -60,7 +60,7 @@ class Reader final : public JobLink {
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() {
     claim_.reset();
-    space_.emplace(context_.depot, avoided_);
+    space_.emplace(context_.scratch, avoided_);
   }
   // Later attempts give `node` only the work that no other can do.
   void avoid(NodeId node) { avoided_.insert(node); }

@@ -21,7 +21,7 @@ std::vector<LocalPart> open_scratch(Context& context, const Order& order) {
   std::vector<LocalPart> parts;
   for (const KeyInterval& run : order.share.runs) {
     bool first = true;
-    for (View& view : context.depot.open(source.inventory, source.table->table, run)) {
+    for (View& view : context.scratch.open(source.inventory, source.table->table, run)) {
       const KeyInterval keys = catalog::trim(view.keys, order.share.keys);
       if (keys.empty()) continue;
       const bool whole = keys == view.layers.front().segment->label().keys;
@@ -47,11 +47,19 @@ double mean_record_bytes(std::span<const LocalPart> parts) {
   return std::max(kLeastRecordBytes, static_cast<double>(bytes) / records);
 }
 
-Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys) {
+Task<std::vector<SideViews>> open_sides(Context& context, const Order& order, const KeySet& keys) {
+  const Round& round = *order.round;
   std::vector<SideViews> sides;
+  if (round.source.sides.empty()) co_return sides;
+  KeyInterval around;  // What the share's other pieces will want.
+  if (!keys.empty()) {
+    const KeyInterval run =
+        catalog::overlapping(order.share.runs, keys.intervals().front()).front();
+    around = catalog::trim(run, order.share.keys);
+  }
   for (const exchange::PlacedSide& side : round.source.sides) {
     sides.push_back(
-        {co_await context.depot.open_side(round.source.inventory, side.placement, keys, {}),
+        {co_await context.scratch.open_side(round.source.inventory, side.placement, keys, around),
          side.columns});
   }
   co_return sides;

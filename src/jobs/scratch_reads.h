@@ -14,7 +14,7 @@ std::vector<LocalPart> open_scratch(Context& context, const Order& order);
 double mean_record_bytes(std::span<const LocalPart> parts);
 
 // What the records in `keys` join.
-Task<std::vector<SideViews>> open_sides(Context& context, const Round& round, const KeySet& keys);
+Task<std::vector<SideViews>> open_sides(Context& context, const Order& order, const KeySet& keys);
 
 // Joins neighbouring `pieces` wherever the round's scratch table forbids a cut.
 void join_uncuttable(const Round& round, const Share& share, std::vector<PlannedPiece>& pieces);

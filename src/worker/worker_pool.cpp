@@ -108,8 +108,8 @@ class WorkerPool::Worker {
       request.images.push_back(image->id());
       if (images_.add(image, is_of_table(view))) unsent.push_back(image);
     });
-    const ImagePtr& annex = task.round->annex;
-    if (annex && images_.add(annex, /*is_of_table=*/false)) unsent.push_back(annex);
+    const ImagePtr& broadcast = task.round->broadcast;
+    if (broadcast && images_.add(broadcast, /*is_of_table=*/false)) unsent.push_back(broadcast);
     Bytes encoded = encode(message);
     task.piece = std::move(request.piece);
     task.views = std::move(request.views);

@@ -138,11 +138,12 @@ class WorkerProcess {
     const Keeping keeping = keeping_for(request);
     const auto source = jobs::open_views(std::move(request.views), round_.bounds,
                                          std::move(request.sides), round_.places);
-    const auto annex = round_.annex_id != 0 ? mapped_.at(round_.annex_id).image->bytes() : "";
+    const auto broadcast =
+        round_.broadcast_id != 0 ? mapped_.at(round_.broadcast_id).image->bytes() : "";
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
-    PartialResult result =
-        pieces_.run(round_.code, round_.object, request.piece, *source, &writer, keeping, annex);
+    PartialResult result = pieces_.run(round_.code, round_.object, request.piece, *source, &writer,
+                                       keeping, broadcast);
     // It goes through the node's own memory, which is still held to the job's limit.
     if (is_paged_) result.body = packed_body(std::move(result.body));
     return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs)};

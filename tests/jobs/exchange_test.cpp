@@ -296,6 +296,48 @@ TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
   EXPECT_GT(started_again, 8);
 }
 
+// With more than five cells, every row and side passes through a counterpart.
+TEST(Exchange, SurvivesALostCounterpartOrItsLink) {
+  uint64_t started_again = 0;
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(seed);
+    Regrouping job({.seed = seed,
+                    .nodes = 18,
+                    .cell_size = 3,
+                    .ranges = 36,
+                    .jobs = {.job_memory_bytes = kLittleMemory << seed % 3 * 2}});
+    Simulator& simulator = job.cluster.simulator;
+    simulator.network_faults().duplicate = 0.05;
+    bool reached = false;
+    job.at = [&](std::string_view) -> Task<> {
+      reached = true;
+      co_return;
+    };
+    const auto running = job.cluster.start(0, {}, {.timeout = 5min});
+    ASSERT_TRUE(simulator.run_until([&] { return reached; }, 1min));
+    simulator.run_for(1us * simulator.random().below(8'000));
+    const size_t victim = 4 + simulator.random().below(job.cluster.size - 4);
+    if (seed % 4 == 0) {
+      simulator.cut(job.cluster.machine(victim).address(),
+                    job.cluster.machine(victim - 3).address());
+    } else if (seed % 4 == 1) {
+      job.cluster.machine(victim).pause();
+    } else {
+      job.cluster.machine(victim).kill();
+    }
+    if (seed % 4 == 3) {
+      job.cluster.machine(victim).start();
+      job.install(victim);
+    }
+    job.check(job.cluster.wait(running));
+    EXPECT_LE(job.attempts, 3);
+    started_again += job.attempts > 1 ? 1 : 0;
+    if (seed % 4 == 1) job.cluster.machine(victim).resume();
+    expect_all_freed(job);
+  }
+  EXPECT_GT(started_again, 5);
+}
+
 TEST(Exchange, AsksAgainWhenMessagesAreLost) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
     Regrouping job({.seed = seed, .nodes = 9, .cell_size = 4});
@@ -367,7 +409,7 @@ TEST(Exchange, LargeArgumentsReachEachNodeOnce) {
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&, i](PieceTask task) -> Task<PieceResult> {
       EXPECT_LT(task.round->code.arguments.size(), 100'000);
-      EXPECT_TRUE(task.round->annex && task.round->annex->bytes() == arguments);
+      EXPECT_TRUE(task.round->broadcast && task.round->broadcast->bytes() == arguments);
       given.insert(i);
       co_return {};
     };
@@ -396,7 +438,7 @@ TEST(Exchange, NoNodeSendsManyCopiesOfABroadcast) {
     const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
     for (size_t i = 0; i < cluster.size; ++i) {
       cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-        EXPECT_TRUE(task.round->annex->bytes() == arguments);
+        EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
         co_return {};
       };
     }
@@ -414,7 +456,7 @@ TEST(Exchange, ABroadcastPassesOverASilentMirror) {
   const Bytes arguments = noise(cluster.simulator.random(), 3'000'000);
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-      EXPECT_TRUE(task.round->annex->bytes() == arguments);
+      EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
       co_return {};
     };
   }
@@ -432,7 +474,7 @@ TEST(Exchange, AJobIsGivenOnlyItsOwnLargeArguments) {
   Bytes stand_in;
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-      given[task.round->user].insert(task.round->annex);
+      given[task.round->user].insert(task.round->broadcast);
       if (task.round->user == "owner") {
         stand_in = task.round->code.arguments;
         co_await cluster.machine(0).env().sleep(10s);
@@ -460,7 +502,7 @@ TEST(Exchange, LargeArgumentsThatGoBadOnDiskReachNoPiece) {
   const Bytes arguments(kBroadcastBytes, 'a');
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.instead = [&](PieceTask task) -> Task<PieceResult> {
-      EXPECT_TRUE(task.round->annex->bytes() == arguments);
+      EXPECT_TRUE(task.round->broadcast->bytes() == arguments);
       co_return {};
     };
   }
