@@ -113,6 +113,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Fewer messages on a busy cell](busy-cells.md)
 - [Reading less, and computing on fewer rows](late-columns.md)
 - [One append-only delta for each replica](deltas.md)
+- [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
 
 ## Bugs: lost data
 
