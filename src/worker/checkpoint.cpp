@@ -183,7 +183,7 @@ bool supports_checkpoints() {
 AtCheckpoint take_checkpoint() {
   // With restartable sequences, a job could have the kernel jump out of the reset into its code.
   CW_CHECK(__rseq_size == 0);
-  release_freed_memory();
+  start_new_heap();  // So that a turn touches few of the saved pages.
   install_handler();
   if (Descriptor page_map = open_page_map(); page_map.get() == kPageMapDescriptor) {
     page_map.release();

@@ -25,6 +25,12 @@ void release_freed_memory() {
 #endif
 }
 
+void start_new_heap() {
+#if !__has_feature(address_sanitizer)
+  if (mi_heap_t* const heap = mi_heap_new()) mi_heap_set_default(heap);
+#endif
+}
+
 Descriptor open_sizes(int pid) {
   return Descriptor(
       open(("/proc/" + std::to_string(pid) + "/statm").c_str(), O_RDONLY | O_CLOEXEC));

@@ -16,6 +16,9 @@ void keep_freed_memory(std::chrono::milliseconds time = kUsualKeeping);
 // Gives back to the system what is kept for no thread in particular.
 void release_freed_memory();
 
+// Later blocks come from pages of their own, and not from the holes between earlier ones.
+void start_new_heap();
+
 Descriptor open_sizes(int pid);
 
 // That process's resident memory, without files and shared memory that it maps. 0 if it has ended.

@@ -62,6 +62,8 @@ constexpr long kSetThreadPointer = 0x1002;  // ARCH_SET_FS
 // One reset in this many gives up the pages that the last turn did not change. Otherwise all would
 // go through whatever the largest job had touched.
 constexpr uint64_t kResetsPerTrim = 16;
+// And one in this many gives up all, so that pages which were only read do not add up either.
+constexpr uint64_t kResetsPerDiscard = 512;
 
 template <class... Arguments>
 CW_BARE long call_kernel(long number, Arguments... arguments) {
@@ -98,15 +100,18 @@ class WrittenPages {
     uint64_t categories;
   };
 
-  CW_BARE static long scan(int page_map, AddressRange& rest, Found* found, size_t room) {
+  // To tell a file's page, the kernel must look beyond the page table, at a cache miss for each.
+  CW_BARE static long scan(int page_map, AddressRange& rest, bool may_have_files, Found* found,
+                           size_t room) {
     constexpr uint64_t kFile = 4, kPresent = 8, kSwapped = 16, kZeroPage = 32;
+    const uint64_t unwanted = may_have_files ? kFile | kZeroPage : kZeroPage;
     Request request{.size = sizeof request,
                     .start = rest.begin,
                     .end = rest.end,
                     .found = reinterpret_cast<uint64_t>(found),
                     .room = room,
-                    .inverted = kFile | kZeroPage,
-                    .all_of = kFile | kZeroPage,
+                    .inverted = unwanted,
+                    .all_of = unwanted,
                     .any_of = kPresent | kSwapped};
     const long count = call_kernel(SYS_ioctl, page_map, kScanPagesRequest, &request);
     rest.begin = request.walk_end;
@@ -114,11 +119,11 @@ class WrittenPages {
   }
 
   template <class Visit>
-  CW_BARE static void for_each(AddressRange rest, Visit visit) {
+  CW_BARE static void for_each(AddressRange rest, bool may_have_files, Visit visit) {
     constexpr size_t kRoom = 256;
     Found found[kRoom];
     for (uintptr_t done = 0; rest.begin < rest.end;) {
-      const long count = scan(kPageMapDescriptor, rest, found, kRoom);
+      const long count = scan(kPageMapDescriptor, rest, may_have_files, found, kRoom);
       require(count >= 0);
       for (long i = 0; i < count; ++i) {
         // Some kernels say that they stopped earlier than they did.
@@ -169,12 +174,40 @@ CW_BARE void restore(AddressRange range, const char* saved, bool trims) {
   discard({unchanged, range.end});
 }
 
+// The runs [run, last) are those inside the region.
+CW_BARE void restore_region(const Region& region, const SavedRun* run, const SavedRun* last,
+                            bool trims) {
+  const auto restore_written = [&](AddressRange rest) CW_BARE {
+    while (rest.begin < rest.end) {
+      while (run != last && run->range.end <= rest.begin) {
+        ++run;
+      }
+      const bool is_saved = run != last && run->range.begin <= rest.begin;
+      const uintptr_t edge = is_saved ? run->range.end : run != last ? run->range.begin : rest.end;
+      const AddressRange part{rest.begin, edge < rest.end ? edge : rest.end};
+      if (is_saved) {
+        const size_t offset = run->offset + (part.begin - run->range.begin);
+        restore(part, chunkwise_checkpoint_index.saved + offset, trims);
+      } else {
+        region.is_anonymous ? restore(part, nullptr, trims) : discard(part);
+      }
+      rest.begin = part.end;
+    }
+  };
+  // A heap grows at its end, where no page is a file's.
+  const uintptr_t tail = !region.is_anonymous ? region.range.end
+                         : run != last        ? last[-1].range.end
+                                              : region.range.begin;
+  WrittenPages::for_each({region.range.begin, tail}, true, restore_written);
+  WrittenPages::for_each({tail, region.range.end}, false, restore_written);
+}
+
 }  // namespace
 
 extern "C" CW_BARE void chunkwise_move_pages_to_file(int file) {
   CheckpointIndex& index = chunkwise_checkpoint_index;
   for (size_t i = 0; i < index.region_count; ++i) {
-    WrittenPages::for_each(index.regions[i].range, [&](AddressRange range) CW_BARE {
+    WrittenPages::for_each(index.regions[i].range, true, [&](AddressRange range) CW_BARE {
       require(index.run_count < CheckpointIndex::kMostRuns);
       index.runs[index.run_count++] = {range, index.saved_bytes, index.regions[i].protection};
       const auto size = static_cast<long>(range.end - range.begin);
@@ -198,35 +231,22 @@ extern "C" CW_BARE void chunkwise_copy_pages_back(uint64_t nonce) {
   require(call_kernel(SYS_arch_prctl, kSetThreadPointer, index.thread_pointer) == 0);
   const bool trims = nonce % kResetsPerTrim == 0;
   const SavedRun* run = index.runs;
-  const SavedRun* const last = run + index.run_count;
   for (size_t i = 0; i < index.region_count; ++i) {
     const Region& region = index.regions[i];
+    const SavedRun* const first = run;
+    while (run != index.runs + index.run_count && run->range.end <= region.range.end) {
+      ++run;
+    }
     if ((region.protection & PROT_WRITE) == 0) continue;
-    WrittenPages::for_each(region.range, [&](AddressRange rest) CW_BARE {
-      while (rest.begin < rest.end) {
-        while (run != last && run->range.end <= rest.begin) {
-          ++run;
-        }
-        const bool is_saved = run != last && run->range.begin <= rest.begin;
-        const uintptr_t edge = is_saved      ? run->range.end
-                               : run != last ? run->range.begin
-                                             : rest.end;
-        const AddressRange part{rest.begin, edge < rest.end ? edge : rest.end};
-        if (is_saved) {
-          restore(part, index.saved + run->offset + (part.begin - run->range.begin), trims);
-        } else {
-          region.is_anonymous ? restore(part, nullptr, trims) : discard(part);
-        }
-        rest.begin = part.end;
-      }
-    });
+    nonce % kResetsPerDiscard == 0 ? discard(region.range)
+                                   : restore_region(region, first, run, trims);
   }
 }
 
 bool can_scan_pages(int page_map) {
   AddressRange first_page{0, kPageBytes};
   WrittenPages::Found found{};
-  return WrittenPages::scan(page_map, first_page, &found, 1) >= 0;
+  return WrittenPages::scan(page_map, first_page, true, &found, 1) >= 0;
 }
 
 }  // namespace chunkwise::worker

@@ -113,6 +113,7 @@ class Zygote {
     } catch (const Error& error) {
       die(kExitNoSandbox, error.what());
     }
+    if (!order.is_shared) keep_freed_memory();
     after_fork_in_child();
     try {
       Pipe node{Descriptor(kPipeDescriptor)};
@@ -153,6 +154,7 @@ class Zygote {
   void confine_and_share(const Fork& order, Pipe& node) {
     Result<AtCheckpoint> reached = capture(take_checkpoint);
     if (!reached.ok()) die(kExitNoCheckpoint, reached.error().what());
+    keep_freed_memory();
     reached->nonce == 0 ? confine(order) : expect_warm_files();
     node.send_now(encode(*reached));
   }
@@ -174,6 +176,8 @@ void run_zygote_if_asked(int argc, char** argv) {
   std::ignore = nice(worker::kDriverNiceness);
   // When the machine runs out of memory, job code goes before any node.
   std::ofstream("/proc/self/oom_score_adj") << 1000;
+  // Memory that was due to be given back at a checkpoint would be given back after every reset.
+  worker::keep_freed_memory(0ms);
   try {
     start_python();
     prepare_driver();
