@@ -77,7 +77,13 @@ class WorkerPool::Worker {
     return child->may_serve(next) && (next == user || table_of(task) == table_);
   }
 
-  Task<> hand_to(std::string next) {
+  // A trial, and unsafe: a hostile program could take the worker over and stay in it.
+  Task<> hand_to(std::string next, bool is_native) {
+    if (std::exchange(has_run_only_native, is_native) && is_native) {
+      user = std::move(next);
+      child->work_for(user);
+      co_return;
+    }
     co_await child->reset();
     user = std::move(next);
     child->work_for(user);
@@ -151,6 +157,7 @@ class WorkerPool::Worker {
   exchange::SpaceId job;  // The last that it served. With a page file it serves no other.
   Time used;
   Time tidied;
+  bool has_run_only_native = true;
   bool is_outdated = false;  // Another should take its place.
 
  private:
@@ -287,7 +294,8 @@ Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
   std::vector<ImagePtr> images;
   if (WorkerPtr idle = take_idle(task)) {
     const bool is_outdated = idle->is_outdated || idle->images().should_save_more();
-    if (!is_outdated && (idle->user == user || co_await attempt(idle->hand_to(user)))) {
+    if (!is_outdated && (idle->user == user ||
+                         co_await attempt(idle->hand_to(user, !task.round->object.empty())))) {
       co_return idle;
     }
     CW_PROBE("worker.replaced");
