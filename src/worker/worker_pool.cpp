@@ -77,13 +77,7 @@ class WorkerPool::Worker {
     return child->may_serve(next) && (next == user || table_of(task) == table_);
   }
 
-  // A trial, and unsafe: a hostile program could take the worker over and stay in it.
-  Task<> hand_to(std::string next, bool is_native) {
-    if (std::exchange(has_run_only_native, is_native) && is_native) {
-      user = std::move(next);
-      child->work_for(user);
-      co_return;
-    }
+  Task<> hand_to(std::string next) {
     co_await child->reset();
     user = std::move(next);
     child->work_for(user);
@@ -157,7 +151,6 @@ class WorkerPool::Worker {
   exchange::SpaceId job;  // The last that it served. With a page file it serves no other.
   Time used;
   Time tidied;
-  bool has_run_only_native = true;
   bool is_outdated = false;  // Another should take its place.
 
  private:
@@ -294,8 +287,7 @@ Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
   std::vector<ImagePtr> images;
   if (WorkerPtr idle = take_idle(task)) {
     const bool is_outdated = idle->is_outdated || idle->images().should_save_more();
-    if (!is_outdated && (idle->user == user ||
-                         co_await attempt(idle->hand_to(user, !task.round->object.empty())))) {
+    if (!is_outdated && (idle->user == user || co_await attempt(idle->hand_to(user)))) {
       co_return idle;
     }
     CW_PROBE("worker.replaced");
