@@ -143,6 +143,10 @@ void add_checkpoint_rules(scmp_filter_ctx filter) {
   // A privileged process would find physical addresses there.
   refuse("read", masked(0, UINT32_MAX, kPageMapDescriptor));
   refuse("pread64", masked(0, UINT32_MAX, kPageMapDescriptor));
+  // These would outlast a reset, and cut the mappings into so many that no more could be made.
+  for (const int advice : {MADV_HUGEPAGE, MADV_SEQUENTIAL}) {
+    refuse("madvise", masked(2, UINT32_MAX, advice));
+  }
   // The kernel keeps the end of that heap. This is how the call says that there is no room.
   add_rule(filter, SCMP_ACT_ERRNO(0), "brk", {});
 }

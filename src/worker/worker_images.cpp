@@ -9,18 +9,23 @@ namespace {
 constexpr uint64_t kCostOfWorker = 1000;
 constexpr uint64_t kBytesPerUnit = 128 << 10;  // For the page faults of a scan.
 constexpr size_t kMostSaved = 10'000;
+// A worker lives long enough to have paid for its start.
+constexpr Duration kLeastLife = 5s;
+constexpr Duration kLifeWithFewDead = 30s;
+constexpr Duration kLifePerImage = 5ms;
+constexpr uint64_t kFewDeadBytes = 64 << 20;
 
 }  // namespace
 
 bool WorkerImages::save(const ImagePtr& image) {
   return saved_.size() < kMostSaved &&
-         saved_.try_emplace(image->id(), Entry{image, image->size() <= kMaxCopiedBytes}).second;
+         saved_.try_emplace(image->id(), Entry{image, image->size()}).second;
 }
 
 bool WorkerImages::add(const ImagePtr& image, bool is_of_table) {
   if (saved_.contains(image->id())) return false;
   const auto [found, is_new] =
-      others_.try_emplace(image->id(), Entry{image, image->size() <= kMaxCopiedBytes, is_of_table});
+      others_.try_emplace(image->id(), Entry{image, image->size(), is_of_table});
   Entry& entry = found->second;
   if (std::exchange(entry.is_held, true)) return is_new;
   const uint64_t cost = 1 + image->size() / kBytesPerUnit;
@@ -54,10 +59,13 @@ std::vector<uint64_t> WorkerImages::remove_dead() {
   return held;
 }
 
-bool WorkerImages::has_dead_saved_file() const {
-  return std::ranges::any_of(saved_, [](const auto& saved) {
-    return !saved.second.is_copied && saved.second.image.expired();
-  });
+bool WorkerImages::keeps_dead_files(Duration age) const {
+  uint64_t bytes = 0;
+  for (const auto& [id, entry] : saved_) {
+    if (entry.bytes > kMaxCopiedBytes && entry.image.expired()) bytes += entry.bytes;
+  }
+  const Duration life = bytes > kFewDeadBytes ? kLeastLife : kLifeWithFewDead;
+  return bytes > 0 && age > life + kLifePerImage * saved_.size();
 }
 
 bool WorkerImages::should_save_more() const {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "io/clock.h"
 #include "io/image.h"
 
 namespace chunkwise::worker {
@@ -24,12 +25,12 @@ class WorkerImages {
 
   bool has(uint64_t id) const;
   size_t size() const { return saved_.size() + others_.size(); }
-  size_t saved_count() const { return saved_.size(); }
 
   void note_reset();
   // The ids of those that the node no longer has, and that the worker can give up.
   std::vector<uint64_t> remove_dead();
-  bool has_dead_saved_file() const;
+  // Whether a worker of that age should end, which alone lets go of saved files that are deleted.
+  bool keeps_dead_files(Duration age) const;
 
   // Whether sending images again after resets has cost more than a new worker would.
   bool should_save_more() const;
@@ -39,7 +40,7 @@ class WorkerImages {
  private:
   struct Entry {
     std::weak_ptr<const Image> image;
-    bool is_copied = false;
+    size_t bytes = 0;
     bool is_of_table = true;
     bool is_held = true;
     uint64_t waste = 0;  // In units of what a small image costs.

@@ -13,10 +13,6 @@ constexpr Duration kDrainTime = 100ms;
 constexpr Duration kTidyInterval = 2s;
 // Linux allows a process 65,530 mappings by default.
 constexpr size_t kMaxMappings = 30'000;
-// A shared worker lets go of deleted files only by ending. It lives long enough to have paid for
-// its start.
-constexpr Duration kLeastLife = 5s;
-constexpr Duration kLifePerImage = 5ms;
 // A shelf's pages are new for each user, so it pays only in a long turn.
 constexpr size_t kPiecesBeforeShelf = 32;
 constexpr size_t kMostDecodedInPlace = 512 << 10;
@@ -87,10 +83,7 @@ class WorkerPool::Worker {
     pieces_ = 0;
   }
 
-  bool keeps_dead_files(Time now) const {
-    return now - born_ > kLeastLife + kLifePerImage * images_.saved_count() &&
-           images_.has_dead_saved_file();
-  }
+  bool keeps_dead_files(Time now) const { return images_.keeps_dead_files(now - born_); }
 
   const WorkerImages& images() const { return images_; }
   std::vector<ImagePtr> images_for_successor(const PieceTask& task) const {
@@ -245,7 +238,7 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
 
 Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat) {
   WorkerPtr worker = co_await acquire(task);
-  seat.take(*worker->child, worker->round == 0);
+  seat.take(*worker->child, /*fresh=*/worker->used == Time());
   worker->job = task.memory.space;
   const absl::Cleanup leave = [&] { seat.leave(); };
   if (env_.now() - worker->tidied > kTidyInterval) {

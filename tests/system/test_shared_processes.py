@@ -105,7 +105,7 @@ def has_in_memory(pid, text):
 def scene(start_cluster):
     if KERNEL < (6, 10):
         pytest.skip("the kernel cannot seal mappings")
-    cluster = start_cluster(1, guard_jobs="false", workers=1, snapshot_retention="1s")
+    cluster = start_cluster(1, guard_jobs="false", workers=1)
     if "libmimalloc" not in maps_of(cluster.nodes[0]["pid"]):
         pytest.skip("a build with sanitizers shares no process")
     scene = Scene(cluster)
@@ -220,6 +220,7 @@ for number in range(5):
     for alias in (number, number + (1 << 32)):
         answer.add(call(CLOSE, alias))
         answer.add(call(CLOSE_RANGE, alias, 9, 0))
+answer.add(call(28, starts[-1], 4096, 14))  # madvise for huge pages
 answer.add(call(0, 4, bytes(8), 8))
 answer.add(call(334, 0, 32, 0, 0))  # rseq
 answer.add(call(128, bytes(8), 0, 0, 8))  # rt_sigtimedwait
@@ -248,12 +249,3 @@ def test_the_support_module_is_compiled_once_for_each_text(scene, monkeypatch):
         with pytest.raises(chunkwise.Error, match="of another text"):
             scene.newcomer().run(lambda rows: 0)
     assert scene.newcomer().run(count) == 20_000
-
-
-def test_deleted_files_are_let_go(scene):
-    scene.table("brief")
-    scene.newcomer("brief").run(MATCHES, word="")
-    (pid,) = scene.shared("cw-worker")
-    assert str(scene.cluster.nodes[0]["dir"]) in maps_of(pid)
-    scene.db.drop_table("brief")
-    wait_until(lambda: str(scene.cluster.nodes[0]["dir"]) not in maps_of(pid))

@@ -1,0 +1,89 @@
+#include "worker/worker_images.h"
+
+#include <gmock/gmock.h>
+
+namespace chunkwise::worker {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class SizedImage final : public Image {
+ public:
+  explicit SizedImage(size_t size) : size_(size) {}
+  std::string_view bytes() const override { return {}; }
+  size_t size() const override { return size_; }
+  Descriptor open_descriptor() const override { return {}; }
+
+ private:
+  size_t size_;
+};
+
+ImagePtr image_of(size_t size = 1 << 20) {
+  return std::make_shared<SizedImage>(size);
+}
+
+TEST(WorkerImages, OnlySavedOnesOutlastAReset) {
+  WorkerImages images;
+  const ImagePtr saved = image_of();
+  const ImagePtr newer = image_of();
+  EXPECT_TRUE(images.save(saved));
+  EXPECT_FALSE(images.add(saved, true));
+  EXPECT_TRUE(images.add(newer, true));
+  EXPECT_FALSE(images.add(newer, true));
+  images.note_reset();
+  EXPECT_TRUE(images.has(saved->id()));
+  EXPECT_FALSE(images.has(newer->id()));
+  EXPECT_TRUE(images.add(newer, true));
+}
+
+TEST(WorkerImages, AJobsOwnAreNeverSaved) {
+  WorkerImages images;
+  const ImagePtr saved = image_of();
+  const ImagePtr newer = image_of();
+  const ImagePtr own = image_of();
+  images.save(saved);
+  images.add(newer, true);
+  images.add(own, false);
+  EXPECT_THAT(images.worth_saving(), UnorderedElementsAre(saved, newer));
+}
+
+TEST(WorkerImages, SendingALiveOneAgainAndAgainCallsForANewWorker) {
+  WorkerImages images;
+  for (int turn = 0; turn < 1000; ++turn) {
+    const ImagePtr brief = image_of();
+    images.add(brief, true);
+    images.note_reset();
+    images.add(brief, true);
+  }
+  EXPECT_FALSE(images.should_save_more());
+  const ImagePtr lasting = image_of();
+  for (int turn = 0; turn < 1000; ++turn) {
+    images.note_reset();
+    images.add(lasting, true);
+  }
+  EXPECT_TRUE(images.should_save_more());
+}
+
+TEST(WorkerImages, DeletedFilesAreLetGoAndLargeOnesSooner) {
+  WorkerImages images;
+  ImagePtr small = image_of();
+  ImagePtr large = image_of(1 << 30);
+  ImagePtr newer = image_of();
+  const uint64_t newer_id = newer->id();
+  images.save(small);
+  images.save(large);
+  images.add(newer, true);
+  newer.reset();
+  EXPECT_THAT(images.remove_dead(), ElementsAre(newer_id));
+  EXPECT_FALSE(images.keeps_dead_files(1h));
+  small.reset();
+  EXPECT_FALSE(images.keeps_dead_files(10s));
+  EXPECT_TRUE(images.keeps_dead_files(1min));
+  large.reset();
+  EXPECT_FALSE(images.keeps_dead_files(1s));
+  EXPECT_TRUE(images.keeps_dead_files(10s));
+}
+
+}  // namespace
+}  // namespace chunkwise::worker
