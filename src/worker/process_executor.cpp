@@ -17,8 +17,9 @@ namespace chunkwise {
 namespace worker {
 namespace {
 
-// Idle workers are kept beyond the slots so that a few users can take turns without forking.
+// Idle workers are kept beyond the slots so that a few tables can take turns without forking.
 constexpr size_t kIdleWorkersPerSlot = 4;
+constexpr size_t kLeastIdleWorkers = 12;
 // So that a few collections that are not held fit in the driver, whatever the limit.
 constexpr uint64_t kMemoryPerEntry = 2048;
 constexpr uint64_t kFewEntries = 64;
@@ -127,7 +128,8 @@ class ProcessExecutor final : public Executor {
                                    uint64_t room) { workers_.fit_idle(job, room); },
                  .shed = [this](uint64_t bytes) { drivers_.shed(workers_.shed(bytes)); },
                  .shared_bytes = [this] { return workers_.shelf_bytes(); }}),
-        workers_(env, nursery_, memory_, kIdleWorkersPerSlot * slots_, settings.worker_idle_time,
+        workers_(env, nursery_, memory_, std::max(kLeastIdleWorkers, kIdleWorkersPerSlot * slots_),
+                 settings.worker_idle_time,
                  std::min(settings.kept_addend_bytes * slots_,
                           env.memory().limit() / kMemoryPerAddendByte)) {
     tasks_.spawn(follow_library_files());

@@ -22,7 +22,8 @@ class Shelves {
 
   uint64_t bytes() const { return bytes_; }
 
-  // It lasts as long as a worker holds it. Null if the system has none to give.
+  // It lasts as long as a worker holds it. Null if the system has none to give. `user` also
+  // names the table, so that records cannot pass to a worker of another.
   MemoryPtr of(const std::string& user);
   // After a piece.
   void note_use(const MemoryPtr& memory);

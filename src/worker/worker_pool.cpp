@@ -67,10 +67,11 @@ class WorkerPool::Worker {
     co_await child->reach_checkpoint();
   }
 
-  // A task shows that its user may read its table, and so all that a worker has saved of that.
+  // Only a task of its table shows that the user may read what it has mapped, and still may.
   bool may_serve(const PieceTask& task) const {
-    const std::string& next = task.round->user;
-    return child->may_serve(next) && (next == user || table_of(task) == table_);
+    if (child->page_bytes() > 0) return job == task.memory.space;
+    return task.memory.thrift != Thrift::kPages && table_of(task) == table_ &&
+           child->may_serve(task.round->user);
   }
 
   Task<> hand_to(std::string next) {
@@ -86,9 +87,6 @@ class WorkerPool::Worker {
   bool keeps_dead_files(Time now) const { return images_.keeps_dead_files(now - born_); }
 
   const WorkerImages& images() const { return images_; }
-  std::vector<ImagePtr> images_for_successor(const PieceTask& task) const {
-    return table_of(task) == table_ ? images_.worth_saving() : std::vector<ImagePtr>();
-  }
 
   Task<> start(PieceTask& task) {
     // The task is lent to the message, and is needed again if the piece must be run again.
@@ -150,7 +148,7 @@ class WorkerPool::Worker {
   bool is_of_table(const View& view) const { return table_ != TableId() && view.table == table_; }
 
   Task<> send_shelf() {
-    shelf = shelves_.of(user);
+    shelf = shelves_.of(fmt::format("{} {}", table_, user));
     if (!shelf) co_return;
     std::vector<Descriptor> descriptors;
     descriptors.push_back(shelf->file.duplicate());
@@ -284,7 +282,7 @@ Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
       co_return idle;
     }
     CW_PROBE("worker.replaced");
-    images = idle->images_for_successor(task);
+    images = idle->images().worth_saving();
   }
   const bool is_paged = task.memory.thrift == Thrift::kPages;
   auto worker =
@@ -296,13 +294,10 @@ Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
 WorkerPool::WorkerPtr WorkerPool::take_idle(const PieceTask& task) {
   idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
   const RoundCode& round = *task.round;
-  const bool is_paged = task.memory.thrift == Thrift::kPages;
   auto found = idle_.end();
   std::tuple<size_t, bool, bool> best;
   for (auto next = idle_.begin(); next != idle_.end(); ++next) {
-    const bool suits =
-        (*next)->child->page_bytes() > 0 ? (*next)->job == task.memory.space : !is_paged;
-    if (!(*next)->may_serve(task) || !suits) continue;
+    if (!(*next)->may_serve(task)) continue;
     const std::tuple warmth((*next)->familiar_layers(task.views), (*next)->user == round.user,
                             (*next)->round == round.id);
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);

@@ -1,6 +1,6 @@
-// The node's piece workers. Each keeps segments mapped and code loaded between one user's pieces. A
-// shared one is reset for another user of its table. The caller limits how many pieces run at once.
-// For the node's thread only.
+// The node's piece workers. Each serves one table, or scratch tables only, and keeps segments
+// mapped and code loaded between one user's pieces. A shared one is reset for another user. The
+// caller limits how many pieces run at once. For the node's thread only.
 #pragma once
 
 #include <list>

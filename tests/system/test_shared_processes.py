@@ -165,16 +165,18 @@ def test_a_worker_with_a_tables_records_serves_only_its_readers(scene):
     assert used != theirs and not has_in_memory(used, secret)
 
 
-def test_another_table_that_a_user_reads_goes_with_that_user(scene):
+def test_a_user_who_loses_a_right_never_gets_that_tables_worker_again(scene):
     secret = secrets.token_hex(16)
     scene.table("closed", secret)
-    scene.newcomer().run(MATCHES, word="")
-    (pid,) = scene.shared("cw-worker")
+    db = chunkwise.connect(scene.cluster.folder, token=scene.db.users.add("ann"))
     for name in ("open", "closed"):
-        scene.db.table(name).run(MATCHES, word="")
-    assert has_in_memory(pid, secret)
-    scene.newcomer().run(MATCHES, word="")
-    assert scene.shared("cw-worker") == [pid] and not has_in_memory(pid, secret)
+        scene.db.users.grant("ann", "read", name)
+    db.table("closed").run(MATCHES, word="")
+    scene.db.users.grant("ann", "none", "closed")
+    word = secrets.token_hex(16)
+    db.table("open").run(MATCHES, word=word)
+    (used,) = [pid for pid in scene.cluster.processes(0) if has_in_memory(pid, word)]
+    assert not has_in_memory(used, secret)
 
 
 def test_what_a_job_changes_is_undone(scene):
