@@ -5,6 +5,29 @@ row even where a third passed. 91e379a had late columns and dense rows, and had 
 
 Figures are `native_bench`'s ns a record on one core, scan included, with and without a switch in turn, three runs each. The machine's load was 50 to 100 on 32 cores.
 
+## Late columns
+
+A column that the filter does not read is left alone in a block where no row passes, and is then not prefetched for the next. 91e379a went on to read only the 256-byte slices
+that hold the rows which pass (`storage/few_rows_reader.cpp` there). Their checksums are not stored, so each worker takes them from a block that it has once checked whole.
+Both were built here, and timed on jobs that were picked to suit them, two runs each.
+
+| job, on a million payments | neither | late columns | with slices |
+|---|--:|--:|--:|
+| `batch3.reversals_for_reconciliation` | 5.8-6.0 | 2.7-2.8 | 2.2 |
+| `tuning.merchant_fraud_cases` | 4.4-5.0 | 3.3-3.5 | 2.8 |
+| `tuning.subpoena_export` | 8.3-9.1 | 6.8-7.1 | 6.8-7.3 |
+| `batch2.review_queue` | 7.1-8.0 | 7.0-7.1 | 6.1-6.6 |
+| `tuning.merchant_decline_breakdown` | 3.2-3.3 | 3.4 | 3.0-3.1 |
+| `batch3.merchant_portal_page` | 11.4 | 10.5-11.4 | 11.2-11.6 |
+| `tuning.review_queue` | 6.0-6.4 | 6.4-6.6 | 5.9-6.7 |
+| `tuning.fx_exposure` | 2.8-2.9 | 2.7-2.9 | 3.0-3.2 |
+
+Neither moved the fixed mix beyond the noise.
+
+**The slices were left out.** They gain at most 0.7 ns, and that is the best of nine scans by one process. A worker belongs to one user, so among 300 it would seldom meet a block
+twice, and would pay for the checksums without using them. They also take 280 lines and up to 32 MiB a worker, and cannot read compressed text.
+Reading wide text by the row needs stored checksums and smaller units of compression, which is a new segment format. The engine already tells `read_late` which rows it needs.
+
 ## Dense rows
 
 The filter runs first if a count of the two loops' instructions says so, and the rows that pass are moved together. That needs no new compiled code, since those rows are just a
@@ -39,3 +62,4 @@ A program with a scout has no late columns and no dense rows, since the scout re
 
 `NativeVectorLoops.RandomLoopsBehindAFilterReadOnlyItsRows` draws loops behind four filters, and checks that enough blocks go dense. There, and in the differential tests' table,
 a late column has another record's field in every row that was not asked for.
+The storage models scan every view again with all columns late, and `Segment.ALateColumnIsReadAndCheckedOnlyWhereItIsAskedFor` damages one.

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "storage/batch_dictionary.h"
 #include "storage/delta_format.h"
+#include "storage/late_cursor.h"
 
 namespace chunkwise {
 namespace {
@@ -138,7 +139,7 @@ class LeafColumn {
   size_t width_ = 0;
 };
 
-class DeltaCursor final : public BatchCursor, BytesAhead {
+class DeltaCursor final : public LateCursor, BytesAhead {
  public:
   DeltaCursor(const View& view, const Layer& delta, KeySet keys,
               std::span<const ColumnIndex> columns, std::span<const ColumnBounds> bounds,
@@ -173,10 +174,7 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
       enter_next_stretch();
     }
     batch_.size = std::min<size_t>(end_ - place_, batch_records_);
-    for (LeafColumn& column : columns_) {
-      if (!column.is_assembled) column.assemble(leaf_, segment_, allows_words_);
-      batch_.columns[column.index()] = column.from(place_);
-    }
+    read_early(batch_, columns_);
     return &batch_;
   }
 
@@ -190,6 +188,12 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
   }
 
  private:
+  ColumnView read(ColumnIndex index) override {
+    LeafColumn& column = *std::ranges::find(columns_, index, &LeafColumn::index);
+    if (!column.is_assembled) column.assemble(leaf_, segment_, allows_words_);
+    return column.from(place_);
+  }
+
   // Moves to what one leaf has of one interval.
   void enter_next_stretch() {
     const KeyInterval& interval = remaining_.front();
@@ -267,7 +271,7 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
     const LeafView next = LeafView::unchecked(image_, leaves_[number_ + 1]);
     prefetch(next.moves.data(), next.moves.size_bytes() + next.own.size_bytes() + kLineBytes);
     for (const LeafColumn& column : columns_) {
-      column.prefetch_rows(next);
+      if (!was_skipped(column.index())) column.prefetch_rows(next);
     }
   }
 
@@ -277,6 +281,7 @@ class DeltaCursor final : public BatchCursor, BytesAhead {
     if (leaf_.moves.empty()) return ahead_;
     const uint32_t begin = leaf_.leaf->begin;
     for (const LeafColumn& column : columns_) {
+      if (was_skipped(column.index())) continue;
       const std::string_view next = segment_->next_bytes(block_.number(), column.index());
       ahead_.push_back(next.substr(next.size() * begin / block_.size(),
                                    next.size() * (leaf_.end() - begin) / block_.size()));

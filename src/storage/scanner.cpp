@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "storage/column_splicer.h"
 #include "storage/delta_cursor.h"
+#include "storage/late_cursor.h"
 #include "storage/stripe_walker.h"
 
 namespace chunkwise {
@@ -13,7 +14,7 @@ namespace {
 // Decoding this many unwanted rows costs about as much as starting another batch.
 constexpr uint32_t kMaxGapRows = 256;
 
-class ViewCursor final : public BatchCursor, BytesAhead {
+class ViewCursor final : public LateCursor, BytesAhead {
  public:
   ViewCursor(const View& view, const KeySet& keys, std::span<const ColumnIndex> columns,
              std::span<const ColumnBounds> bounds, size_t batch_records, uint64_t last_id)
@@ -30,9 +31,7 @@ class ViewCursor final : public BatchCursor, BytesAhead {
     if (runs_.empty() && !enter_stripe()) return nullptr;
     plan_batch();
     batch_.size = plan_.records;
-    for (ColumnSplicer& splicer : splicers_) {
-      batch_.columns[splicer.index()] = splicer.assemble(plan_);
-    }
+    read_early(batch_, splicers_);
     return &batch_;
   }
 
@@ -53,6 +52,10 @@ class ViewCursor final : public BatchCursor, BytesAhead {
   }
 
  private:
+  ColumnView read(ColumnIndex column) override {
+    return std::ranges::find(splicers_, column, &ColumnSplicer::index)->assemble(plan_);
+  }
+
   bool enter_stripe() {
     if (!walker_.next()) return false;
     plan_.stack = walker_.stack();
@@ -74,6 +77,7 @@ class ViewCursor final : public BatchCursor, BytesAhead {
     const BlockIndex& block = *plan_.stack[plan_.depths.front()].index;
     ahead_.clear();
     for (const ColumnSplicer& splicer : splicers_) {
+      if (was_skipped(splicer.index())) continue;
       const std::string_view next = block.segment().next_bytes(block.number(), splicer.index());
       ahead_.push_back(next.substr(next.size() * part.begin / block.size(),
                                    next.size() * (part.end - part.begin) / block.size()));
@@ -181,6 +185,11 @@ class StretchCursor final : public BatchCursor {
     if (cursor_) cursor_->allow_decimal_words();
   }
 
+  void allow_late(std::span<const ColumnIndex> columns) override {
+    late_.assign(columns.begin(), columns.end());
+    if (cursor_) cursor_->allow_late(late_);
+  }
+
   Key key_at(size_t row) override { return cursor_->key_at(row); }
 
  private:
@@ -202,6 +211,7 @@ class StretchCursor final : public BatchCursor {
             ? scan_delta(view_, *delta, std::move(keys), columns_, bounds_, batch_records_, last_id)
             : std::make_unique<ViewCursor>(view_, keys, columns_, bounds_, batch_records_, last_id);
     if (decimal_words_) cursor_->allow_decimal_words();
+    cursor_->allow_late(late_);
     return true;
   }
 
@@ -211,6 +221,7 @@ class StretchCursor final : public BatchCursor {
   std::span<const ColumnBounds> bounds_;
   size_t batch_records_;
   bool decimal_words_ = false;
+  std::vector<ColumnIndex> late_;
 
   std::vector<Layer>::const_iterator delta_;  // The next one. They are in key order.
   std::optional<Key> position_ = Key();

@@ -36,6 +36,23 @@ inline ModelRecord record_at(const Schema& schema, const ColumnBatch& batch, siz
   return record;
 }
 
+// Scans with every column late, and asks for those of only some batches.
+inline void check_late_columns(Scanner& scanner, const Schema& schema, const KeySet& keys,
+                               const ModelRecords& records) {
+  const std::vector<ColumnIndex> columns = schema.all_columns();
+  const auto cursor = scanner.scan(keys, columns);
+  cursor->allow_late(columns);
+  for (size_t turn = records.size(); const ColumnBatch* batch = cursor->next(); ++turn) {
+    if (turn % 3 == 0) continue;
+    const auto row = static_cast<uint16_t>(turn * 101 % batch->size);
+    ColumnBatch filled = *batch;
+    for (const ColumnIndex column : columns) {
+      filled.columns[column] = batch->late->read_late(column, {&row, 1});
+    }
+    EXPECT_EQ(record_at(schema, filled, row), records.at(cursor->key_at(row)));
+  }
+}
+
 // Also checks the order of keys and the promise about dictionary ids.
 inline ModelRecords scan_records(Scanner& scanner, const Schema& schema, const KeySet& keys) {
   ModelRecords records;
@@ -62,6 +79,7 @@ inline ModelRecords scan_records(Scanner& scanner, const Schema& schema, const K
                 entries);
     }
   }
+  check_late_columns(scanner, schema, keys, records);
   return records;
 }
 

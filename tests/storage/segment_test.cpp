@@ -72,6 +72,24 @@ TEST(Segment, DamageAfterAScanIsFoundByTheNext) {
   EXPECT_EQ(error_code_of([&] { scan_records(view); }), ErrorCode::kCorrupt);
 }
 
+TEST(Segment, ALateColumnIsReadAndCheckedOnlyWhereItIsAskedFor) {
+  const View sound = numbered("int", 100, 10, [](int64_t id) { return id * 7; });
+  const Segment& segment = *sound.layers[0].segment;
+  Bytes damaged(segment.image()->bytes());
+  damaged[segment.blocks()[3].columns[1].offset] ^= 1;
+  Scanner scanner(view_of(sound.schema, damaged));
+  const auto cursor = scanner.scan(KeySet::all(), sound.schema.all_columns());
+  cursor->allow_late(std::vector<ColumnIndex>{1});
+  for (int64_t block = 0; block < 10; ++block) {
+    const ColumnBatch* const batch = cursor->next();
+    ASSERT_NE(batch, nullptr);
+    EXPECT_EQ(batch->columns[0].field(ColumnType::kInt, 0), Field(block * 10));
+    const auto first = [&] { return batch->late->read_late(1, {}).field(ColumnType::kInt, 0); };
+    if (block == 3) EXPECT_EQ(error_code_of(first), ErrorCode::kCorrupt);
+    if (block % 2 == 0) EXPECT_EQ(first(), Field(block * 70));
+  }
+}
+
 TEST(Segment, ShortDecimalsAreStoredAsWordsAndKeepTheirText) {
   // A block of each: one exponent, several, only None, and a text that no word gives back.
   const std::vector<Field> fields = {"1.50",  "-0.07", Field(), "1.50", "12",  Field(),
