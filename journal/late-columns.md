@@ -41,6 +41,33 @@ shorter batch. The costly calls of a tally loop are then made for them alone.
 
 91e379a measured 1.57 times on a sample of its 21 jobs, and nothing on the fixed mix.
 
+The first choice of dense rows goes by the rows that had an effect in the tally loop. A filter with many rows in doubt passes far more, so its own last count is remembered too, and fades.
+
+## Calls of libm before a test
+
+Analysts often compute a score and then test something else. The filter may drop a row only if no call on it can fail, and it had bounds only for `exp` and `log`.
+So `sin` before a test cost 25 ns a record, and after it 1.6.
+
+| option | verdict |
+|---|---|
+| move the call below the test | it would hide the `ValueError` of a row that is dropped, unless its argument is checked anyway |
+| a vector libm | other bits, so it could only give bounds, at many times the cost |
+| **a table of limits on the argument, and on the result** | chosen. The body still makes every call whose result is used, so the bits are libm's |
+
+A haversine needs more than -1 to 1, since its `sqrt` and `asin` must be shown safe too. So `sin` and `cos` get a corrected parabola, whose greatest error in 2.2 million trials up to 1e9
+was 0.00109; the margin is 0.0012. `pow` goes through the bounds of `log` and `exp`. A square is known not to be negative, and may be a factor or be tested against zero.
+The tally loop does not use these bounds, as they would leave in doubt the comparisons that its calls decide.
+
+| computed before a test of two text fields, on `txns` (one run) | before | now | written after the test |
+|---|--:|--:|--:|
+| `sin(x)` | 24.9 | 2.3 | 1.6 |
+| `tanh(x / 100)` | 24.2 | 1.8 | 1.6 |
+| `atan2(x, 7.0)` | 26.8 | 1.8 | 1.7 |
+| `erf(x / 100)` | 12.2 | 1.6 | 1.5 |
+| `asin(sqrt(sin(x) ** 2 * cos(x) ** 2))` | 104.6 | 6.0 | 3.2 |
+
+Still computed for every row: `fmod`, a power of a negative number or to an exponent that itself needs libm, and functions that only the machine has, such as `hypot` and `gamma`.
+
 ## Three rewrites for the fixed mix
 
 By the mix's weights its loops take about 4.9 ns a record, counting three passes for `reach` and four for `follow_the_money`.
@@ -63,3 +90,4 @@ A program with a scout has no late columns and no dense rows, since the scout re
 `NativeVectorLoops.RandomLoopsBehindAFilterReadOnlyItsRows` draws loops behind four filters, and checks that enough blocks go dense. There, and in the differential tests' table,
 a late column has another record's field in every row that was not asked for.
 The storage models scan every view again with all columns late, and `Segment.ALateColumnIsReadAndCheckedOnlyWhereItIsAskedFor` damages one.
+`NativeFilter.AnyCallOfLibmIsComparedWithALimit` draws nested calls, and `ARowIsKeptIfACallMayFail` puts one argument just outside each domain.

@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kLeastTalliedRows = 48;
 // With fewer rows than this passing the filter, the body is quicker than working out every row.
 constexpr size_t kLeastShareOfRows = 12;
+constexpr size_t kBlocksToForget = 32;
 
 struct Entries {
   Kernel body = nullptr;
@@ -160,12 +161,14 @@ class NativeEngine : public Engine {
         scouted == nullptr && rows >= kLeastTalliedRows && session_.tallies->is_worth_trying();
     const auto goes_dense = [&] {
       return may_tally && is_whole_batch && manifest.has_filter &&
-             passed_rows_ >= kLeastTalliedRows && DenseRows::pays(manifest, passed_rows_, rows) &&
+             passed_rows_ >= kLeastTalliedRows &&
+             DenseRows::pays(manifest, std::max(passed_rows_, filtered_rows_), rows) &&
              CW_OPTIMISE("dense_rows");
     };
     if (may_tally && busy_rows_ * kLeastShareOfRows >= rows && !goes_dense()) {
       const int64_t reached = tally_block(rows);
       passed_rows_ = session_.tallies->rows_with_effects();
+      filtered_rows_ -= filtered_rows_ / kBlocksToForget;
       return reached;
     }
     Selection& selection = session_.selection;
@@ -174,7 +177,7 @@ class NativeEngine : public Engine {
     busy_rows_ = passed_rows_ = rows;
     if (manifest.has_filter && rows >= kFilterLanes && selection.wants_filter()) {
       if (const int64_t failure = run_filter(rows); failure < 0) return failure;
-      selection.note_filtered(busy_rows_ = passed_rows_ = bits.count(), rows);
+      selection.note_filtered(busy_rows_ = passed_rows_ = filtered_rows_ = bits.count(), rows);
     } else if (scouted != nullptr) {
       bits = {};
       bits.set(0, rows);
@@ -285,6 +288,8 @@ class NativeEngine : public Engine {
   // Of the last block: its rows that did anything, and the same with each tallied call counted.
   size_t passed_rows_ = kBlockRows;
   size_t busy_rows_ = kBlockRows;
+  // What the filter last passed, which with rows in doubt may be far more. It fades.
+  size_t filtered_rows_ = 0;
 };
 
 }  // namespace

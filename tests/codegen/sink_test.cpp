@@ -5,6 +5,7 @@
 #include <cmath>
 #include <random>
 
+#include "base/probe.h"
 #include "codegen/compile.h"
 #include "engine_pair.h"
 #include "grammar.h"
@@ -123,7 +124,7 @@ TEST(NativeFilter, BoundsOnLibmHold) {
 }
 
 // Each limit is the score of one row, which is then exactly on the edge.
-TEST(NativeFilter, ALimitIsTakenBackThroughRisingAndFallingSteps) {
+TEST(NativeFilter, AScoreThatRisesAndFallsIsComparedWithALimit) {
   const Grammar grammar = {
       {'S',
        {1,
@@ -148,6 +149,94 @@ TEST(NativeFilter, ALimitIsTakenBackThroughRisingAndFallingSteps) {
     TestLoop loop(body, table().schema);
     loop.add_sink({.fold = seed % 2 == 0 ? Fold::kSum : Fold::kAll});
     EnginePair(std::move(loop), table(), host_cpu_level()).compare_stretch();
+  }
+}
+
+const Grammar kMathGrammar = {{'S',
+                               {3,
+                                {"x",
+                                 "(x / 40 - 1)",
+                                 "(k * 0.1)",
+                                 "math.sin($S)",
+                                 "math.cos($S)",
+                                 "math.tanh($S)",
+                                 "math.atan($S)",
+                                 "math.erf($S)",
+                                 "math.erfc($S)",
+                                 "math.asinh($S)",
+                                 "math.cbrt($S)",
+                                 "math.tan($S)",
+                                 "math.atan2($S, $S)",
+                                 "($S * $S)",
+                                 "($S + $S)",
+                                 "($S - $C)",
+                                 "($S * $C)",
+                                 "(math.sin($S) ** 2)",
+                                 "math.sqrt(math.cos($S) ** 2 * math.sin($S) ** 2)",
+                                 "math.asin(math.sin($S))",
+                                 "math.acos(math.cos($S))",
+                                 "math.acosh(1 + abs($S))",
+                                 "math.atanh(math.sin($S) * 0.99)",
+                                 "math.sinh(math.atan($S))",
+                                 "math.cosh(math.atan($S))",
+                                 "math.expm1(-abs($S))",
+                                 "((abs($S) + 0.1) ** W[1])",
+                                 "(0.5 ** abs($S))",
+                                 "math.pow(x + 1, W[2])"}}},
+                              {'C', {0, {"W[0]", "W[1]", "0.0", "1e-17", "-3e8", "7"}}}};
+
+TEST(NativeFilter, AnyCallOfLibmIsComparedWithALimit) {
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 80;
+  const uint64_t before = probe_counts()["optimisation.late_math"];
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    const std::string body = fmt::format(
+        "    W = [-6.0, 0.8, -0.5]\n    def score(x, k): return {}\n    LIMIT = {}\n"
+        "    for t in txns:\n        y = score(t.x, t.k)\n"
+        "        if y {} LIMIT{}: math.ulp(t.row, y)",
+        expand(kMathGrammar, 'S', 1 + seed % 3, random),
+        seed % 4 == 0 ? "0.0" : fmt::format("score({}.5, {})", random() % 80, random() % 20),
+        std::array{"<", "<=", ">", ">=", "==", "!="}[random() % 6],
+        seed % 2 == 0 ? " and t.s == 'web'" : "");
+    SCOPED_TRACE(body);
+    TestLoop loop(body, table().schema);
+    loop.add_sink({.fold = Fold::kAll});
+    EnginePair(std::move(loop), table(), host_cpu_level()).compare_stretch();
+  }
+  EXPECT_GT(probe_counts()["optimisation.late_math"] - before, loops / 2);
+}
+
+// The result is never used, so the rows are dropped until the call would raise.
+TEST(NativeFilter, ARowIsKeptIfACallMayFail) {
+  const std::vector<std::pair<const char*, double>> failures = {
+      {"math.acos(t.x)", 1.0000000000000002},
+      {"math.asin(t.x)", -1.0000000000000002},
+      {"math.acosh(t.x + 1)", -1e-15},
+      {"math.atanh(t.x)", 1},
+      {"math.cosh(t.x)", -711},
+      {"math.sinh(t.x)", 711},
+      {"math.expm1(t.x)", 710},
+      {"math.sin(t.x)", INFINITY},
+      {"math.cos(t.x)", -INFINITY},
+      {"math.tan(t.x)", INFINITY},
+      {"math.pow(t.x, 0.3)", -2},
+      {"t.x ** -1.5", 0},
+      {"10.0 ** t.x", 309},
+      {"math.sqrt(math.sin(t.x))", -1e-9},
+      {"math.log(math.cos(t.x))", 1.5708},
+      {"1 / math.tanh(t.x)", 0}};
+  constexpr size_t kSoundRows = 100;
+  for (const auto& [call, argument] : failures) {
+    SCOPED_TRACE(call);
+    TestTable numbers({"x float", "rare bool"});
+    for (size_t row = 0; row < 2 * kSoundRows; ++row)
+      numbers.add({row == kSoundRows ? argument : 0.5, row == 3});
+    TestLoop loop(
+        fmt::format("    for t in txns:\n        y = {}\n        if t.rare: math.ulp(y)", call),
+        numbers.schema);
+    loop.add_sink({.fold = Fold::kAll});
+    EXPECT_EQ(EnginePair(std::move(loop), numbers, host_cpu_level()).compare_prefix(), kSoundRows);
   }
 }
 

@@ -1,10 +1,12 @@
 // Cheap bounds on floats that come from libm, so that the filter can decide a comparison such as
-// "is this score below the threshold?" without calling exp or log.
+// "is this score below the threshold?" without calling exp or log. Even loose bounds show that a
+// call cannot fail, so it is not made for a row that a later test drops.
 //
 // Rounding is monotonic, so adding or multiplying the ends needs no margin. An end that is not
 // finite stays so through sums and products; any other use first puts such rows in doubt.
 #include <llvm/IR/IntrinsicInst.h>
 
+#include <algorithm>
 #include <cmath>
 #include <numbers>
 
@@ -24,6 +26,26 @@ constexpr double kExponentBias = 1023;
 constexpr double kLogGap = 0.0861;
 // Covers the lower half of the bits, our own rounding, and libm's error many times over.
 constexpr double kSlack = 1e-5;
+
+// For any argument from `first` to `last`, libm's result is from `least` to `most`.
+struct Enclosure {
+  llvm::StringLiteral name;
+  double first;
+  double last;
+  double least;
+  double most;
+};
+
+constexpr double kHuge = 1e300;
+constexpr Enclosure kEnclosures[] = {
+    {"math.acos", -1, 1, -0.01, 3.15},         {"math.acosh", 1, kHuge, -0.01, 700},
+    {"math.asin", -1, 1, -1.58, 1.58},         {"math.asinh", -kHuge, kHuge, -700, 700},
+    {"math.atan", -kHuge, kHuge, -1.58, 1.58}, {"math.atan2", -kHuge, kHuge, -3.15, 3.15},
+    {"math.atanh", -0.99999, 0.99999, -7, 7},  {"math.cbrt", -1e90, 1e90, -2e30, 2e30},
+    {"math.cosh", -200, 200, 0.99, 1e87},      {"math.erf", -kHuge, kHuge, -1.01, 1.01},
+    {"math.erfc", -kHuge, kHuge, -0.01, 2.01}, {"math.expm1", -kHuge, 200, -1.01, 1e87},
+    {"math.sinh", -200, 200, -1e87, 1e87},     {"math.tan", -1e9, 1e9, -1e20, 1e20},
+    {"math.tanh", -kHuge, kHuge, -1.01, 1.01}};
 
 }  // namespace
 
@@ -48,9 +70,13 @@ Lanes::Bounds Lanes::finite_bounds(llvm::Instruction& user, unsigned operand) {
   return x;
 }
 
+void Lanes::doubt_outside(llvm::CallInst& call, Bounds x, double first, double last) {
+  doubt_unless(
+      call, f_.both(f_.CreateFCmpOGE(x.low, splat(first)), f_.CreateFCmpOLE(x.high, splat(last))));
+}
+
 Lanes::Bounds Lanes::bound_logarithm(llvm::CallInst& call, Bounds x, double scale) {
-  doubt_unless(call, f_.both(f_.CreateFCmpOGE(x.low, splat(1e-300)),
-                             f_.CreateFCmpOLE(x.high, splat(1e300))));
+  doubt_outside(call, x, 1e-300, kHuge);
   const auto estimate = [&](Wire value, double gap) {
     const Wire upper = f_.CreateLShr(f_.CreateBitCast(value, splat_word(0)->getType()), 32);
     const Wire narrow = f_.CreateTrunc(upper, upper->getType()->getWithNewBitWidth(32));
@@ -63,8 +89,7 @@ Lanes::Bounds Lanes::bound_logarithm(llvm::CallInst& call, Bounds x, double scal
 }
 
 Lanes::Bounds Lanes::bound_exponential(llvm::CallInst& call, Bounds x, double scale) {
-  doubt_unless(call,
-               f_.both(f_.CreateFCmpOGE(x.low, splat(-690)), f_.CreateFCmpOLE(x.high, splat(690))));
+  doubt_outside(call, x, -690, 690);
   const auto estimate = [&](Wire value, double gap) {
     const Wire upper = f_.CreateFAdd(f_.CreateFMul(value, splat(scale * kExponentUnit)),
                                      splat((kExponentBias + gap) * kExponentUnit));
@@ -74,6 +99,54 @@ Lanes::Bounds Lanes::bound_exponential(llvm::CallInst& call, Bounds x, double sc
   };
   known_finite_.insert(&call);
   return {estimate(x.low, -kLogGap - kSlack), estimate(x.high, kSlack)};
+}
+
+// A parabola through each half wave, once corrected, is within 0.0011 of the sine. Its slope is at
+// most one, so the argument's width adds no more than itself.
+Lanes::Bounds Lanes::bound_wave(llvm::CallInst& call, Bounds x, double phase) {
+  doubt_outside(call, x, -1e9, 1e9);
+  const auto size = [&](Wire v) { return f_.CreateUnaryIntrinsic(llvm::Intrinsic::fabs, v); };
+  const auto line = [&](Wire v, double slope, double start) {
+    return f_.CreateFAdd(f_.CreateFMul(v, splat(slope)), splat(start));
+  };
+  const Wire turns = line(x.low, 0.5 * std::numbers::inv_pi, phase);
+  const Wire part = f_.CreateFSub(turns, f_.CreateUnaryIntrinsic(llvm::Intrinsic::rint, turns));
+  const Wire rough = f_.CreateFMul(part, line(size(part), -16, 8));
+  const Wire near = f_.CreateFMul(rough, line(size(rough), 0.225, 0.775));
+  const Wire error = f_.CreateFAdd(f_.CreateFSub(x.high, x.low), splat(0.0012));
+  known_finite_.insert(&call);
+  return {f_.CreateFSub(near, error), f_.CreateFAdd(near, error)};
+}
+
+// As exp(y * log(x)), for a positive x and a y that is known exactly.
+Lanes::Bounds Lanes::bound_power(llvm::CallInst& call, Bounds x) {
+  const Wire y = widen(call.getArgOperand(1));
+  if (y == nullptr) return {};
+  const Bounds log = bound_logarithm(call, x, std::numbers::ln2);
+  const Wire falls = f_.CreateFCmpOLT(y, splat(0));
+  return bound_exponential(call,
+                           {f_.CreateFMul(y, f_.CreateSelect(falls, log.high, log.low)),
+                            f_.CreateFMul(y, f_.CreateSelect(falls, log.low, log.high))},
+                           std::numbers::log2e);
+}
+
+// These bounds leave many comparisons in doubt, so a loop that can make the call does that.
+Lanes::Bounds Lanes::bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x) {
+  const auto* const listed = std::ranges::find(kEnclosures, name, &Enclosure::name);
+  const bool is_wave = name == "math.sin" || name == "math.cos";
+  if (sources_.calls || (listed == std::end(kEnclosures) && !is_wave && name != "math.pow") ||
+      !CW_OPTIMISE("late_math")) {
+    return {};
+  }
+  if (is_wave) return bound_wave(call, x, name == "math.cos" ? 0.25 : 0);
+  if (name == "math.pow") return bound_power(call, x);
+  for (const Wire argument : call.args()) {
+    const Bounds given = bounds(argument);
+    if (given.low == nullptr) return {};
+    doubt_outside(call, given, listed->first, listed->last);
+  }
+  known_finite_.insert(&call);
+  return {splat(listed->least), splat(listed->most)};
 }
 
 Lanes::Bounds Lanes::bound_call(llvm::CallInst& call) {
@@ -98,7 +171,8 @@ Lanes::Bounds Lanes::bound_call(llvm::CallInst& call) {
             f_.CreateUnaryIntrinsic(llvm::Intrinsic::sqrt, x.high)};
   }
   const bool squares = name == "math.pow" && call.getArgOperand(1) == f_.number(2);
-  if (!squares && call.getIntrinsicID() != llvm::Intrinsic::fabs) return {};
+  if (!squares && call.getIntrinsicID() != llvm::Intrinsic::fabs)
+    return bound_loosely(call, name, x);
   const auto greater = [&](Wire a, Wire b) {
     return f_.CreateSelect(f_.CreateFCmpOGT(a, b), a, b);
   };
@@ -109,7 +183,7 @@ Lanes::Bounds Lanes::bound_call(llvm::CallInst& call) {
     return f_.CreateFAdd(f_.CreateFMul(f_.CreateFMul(side, side), splat(1 + sign * 1e-12)),
                          splat(sign * 1e-300));
   };
-  return {square(low, -1), square(high, 1)};
+  return {greater(square(low, -1), splat(0)), square(high, 1)};
 }
 
 Lanes::Bounds Lanes::bound_product(llvm::Instruction& instruction) {
@@ -128,9 +202,10 @@ Lanes::Bounds Lanes::bound_product(llvm::Instruction& instruction) {
     return {apply(if_negative(b.low, a.high, a.low), b.low),
             apply(if_negative(b.low, a.low, a.high), b.low)};
   }
-  // Only a positive factor or divisor is worth the instructions.
+  // Only a divisor that is positive, or a factor that is not negative, is worth the instructions.
   finite_bounds(instruction, 1);
-  doubt_unless(instruction, f_.CreateFCmpOGT(b.low, splat(0)));
+  doubt_unless(instruction,
+               f_.CreateFCmp(divides ? Predicate::FCMP_OGT : Predicate::FCMP_OGE, b.low, splat(0)));
   if (divides) std::swap(b.low, b.high);
   return {apply(a.low, if_negative(a.low, b.high, b.low)),
           apply(a.high, if_negative(a.high, b.low, b.high))};

@@ -1,6 +1,7 @@
 #include "codegen/emit/filter.h"
 
 #include <llvm/IR/CFG.h>
+#include <llvm/IR/IntrinsicInst.h>
 
 #include <algorithm>
 #include <ranges>
@@ -154,9 +155,10 @@ std::vector<ColumnIndex> columns_read(const RowReads& reads,
   return {columns.begin(), columns.end()};
 }
 
-// A call's own cost is left out, since it is made only for the rows that get to it.
+// Calls of libm count for about half their cost, since only some rows may get to them.
 uint32_t cost_of(std::span<llvm::Instruction* const> live) {
   constexpr uint32_t kCostOfGather = 12;
+  constexpr uint32_t kCostOfCalls = 200;
   uint32_t cost = 0;
   for (const llvm::Instruction* instruction : live) {
     const bool is_free =
@@ -165,7 +167,10 @@ uint32_t cost_of(std::span<llvm::Instruction* const> live) {
     const bool is_dear =
         instruction->getOpcode() == llvm::Instruction::FDiv ||
         (llvm::isa<llvm::CallInst>(instruction) && instruction->mayReadFromMemory());
-    cost += is_free ? 0 : is_dear ? kCostOfGather : 1;
+    const bool calls = llvm::isa<llvm::CallInst>(instruction) &&
+                       !llvm::isa<llvm::IntrinsicInst>(instruction) &&
+                       instruction->mayWriteToMemory();
+    cost += is_free ? 0 : calls ? kCostOfCalls : is_dear ? kCostOfGather : 1;
   }
   return cost;
 }

@@ -83,7 +83,7 @@ class Lanes {
   // `lanes_for` gives an incoming value's vector, or null.
   Wire merge(llvm::PHINode& phi, llvm::function_ref<Wire(Wire)> lanes_for);
 
-  Wire surely_between(Wire value, Wire low, Wire high);
+  Wire surely_between(Wire value, Wire low, Wire high, bool or_at_low = false);
   Wire surely_compares(llvm::FCmpInst& compare, bool outcome);
 
   Wire compare_by_bounds(llvm::FCmpInst& compare);
@@ -94,6 +94,10 @@ class Lanes {
   Bounds bound_call(llvm::CallInst& call);
   Bounds bound_logarithm(llvm::CallInst& call, Bounds x, double scale);
   Bounds bound_exponential(llvm::CallInst& call, Bounds x, double scale);
+  Bounds bound_wave(llvm::CallInst& call, Bounds x, double phase);
+  Bounds bound_power(llvm::CallInst& call, Bounds x);
+  Bounds bound_loosely(llvm::CallInst& call, llvm::StringRef name, Bounds x);
+  void doubt_outside(llvm::CallInst& call, Bounds x, double first, double last);
 
   static constexpr int kMaxDepth = 100;
 

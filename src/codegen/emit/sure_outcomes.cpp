@@ -30,12 +30,13 @@ Wire Lanes::invariant(Wire value, int depth) {
   return copy;
 }
 
-// Strictly, so the value is finite.
-Wire Lanes::surely_between(Wire value, Wire low, Wire high) {
+// Strictly below `high`, so that with infinite ends the value is finite.
+Wire Lanes::surely_between(Wire value, Wire low, Wire high, bool or_at_low) {
   const Bounds found = bounds(value);
   if (found.low == nullptr) return nullptr;
   const auto spread = [&](Wire end) { return f_.CreateVectorSplat(kFilterLanes, end); };
-  return f_.both(f_.CreateFCmpOGT(found.low, spread(low)),
+  const Predicate above = or_at_low ? Predicate::FCMP_OGE : Predicate::FCMP_OGT;
+  return f_.both(f_.CreateFCmp(above, found.low, spread(low)),
                  f_.CreateFCmpOLT(found.high, spread(high)));
 }
 
@@ -56,7 +57,9 @@ Wire Lanes::surely_compares(llvm::FCmpInst& compare, bool outcome) {
       return surely_between(call->getArgOperand(0), f_.number(-INFINITY), limit);
     }
     const Wire less = below ? surely_between(value, f_.number(-INFINITY), limit) : none_;
-    const Wire greater = above ? surely_between(value, limit, f_.number(INFINITY)) : none_;
+    // As in a square root's test of a sum of squares.
+    const bool or_zero = (predicate & Predicate::FCMP_OEQ) != 0 && limit == f_.number(0);
+    const Wire greater = above ? surely_between(value, limit, f_.number(INFINITY), or_zero) : none_;
     return less == nullptr || greater == nullptr ? nullptr : f_.either(less, greater);
   }
   return nullptr;
