@@ -24,7 +24,7 @@ Both were built here, and timed on jobs that were picked to suit them, two runs 
 
 Neither moved the fixed mix beyond the noise.
 
-**The slices were left out.** They gain at most 0.7 ns, and that is the best of nine scans by one process. A worker belongs to one user, so among 300 it would seldom meet a block
+**The slices were left out.** They gain at most 0.7 ns, and that is the best of nine scans by one process. A worker keeps nothing from one user for the next, so among 300 it would seldom meet a block
 twice, and would pay for the checksums without using them. They also take 280 lines and up to 32 MiB a worker, and cannot read compressed text.
 Reading wide text by the row needs stored checksums and smaller units of compression, which is a new segment format. The engine already tells `read_late` which rows it needs.
 
@@ -82,6 +82,9 @@ By the mix's weights its loops take about 4.9 ns a record, counting three passes
 It deleted the other two as well, and `velocity` went from 11.4 to 19.3 ns in the whole cluster. Nothing general replaces them: the plain loop mispredicts its `popleft`, and
 the branch-free forms had [lost](cost-per-record.md). At 100 jobs a second the mix has about 8 ns a record for everything, so 0.7 ns is too much to give up.
 They serve one wide job, with no gain, so they should go as soon as a general mechanism runs that loop in 5 ns.
+
+With all of this entry's changes, three runs in turn on a million records gave 5.8-6.7 ns for `riskiest` beside 4.7-5.3 before, and 4.0-4.6 for `velocity` beside 3.8-4.1.
+The other nine loops moved by no more than their runs differ.
 
 A program with a scout has no late columns and no dense rows, since the scout reads the batch by position.
 
