@@ -9,6 +9,7 @@
 #include "analysis/classify/resets.h"
 #include "analysis/groups/closing.h"
 #include "analysis/groups/entries.h"
+#include "analysis/groups/growth.h"
 #include "analysis/groups/members.h"
 #include "analysis/groups/streaming.h"
 #include "analysis/normalize/normalize.h"
@@ -239,6 +240,7 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
   if (plan.mode == Mode::kSequential) return plan;
   prefer_copies(loop, plan);
   mark_reset_carry(plan);
+  mark_growing_keys(plan);
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});
     std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
@@ -256,8 +258,12 @@ Plan plan_closed(Loop loop, const LoweredLoop& lowered, std::string remark) {
 Plan plan_groups(Loop loop, const LoweredLoop& lowered) {
   normalize(loop);
   if (Loop streamed = loop; stream_groups(streamed) && CW_OPTIMISE("streamed_groups")) {
-    Plan plan =
-        plan_closed(std::move(streamed), lowered, "each group's items are used as they come");
+    const std::string remark = "each group's items are used as they come";
+    if (Loop sifted = streamed; stream_sifted_lists(sifted) && CW_OPTIMISE("streamed_lists")) {
+      Plan plan = plan_closed(std::move(sifted), lowered, remark);
+      if (plan.mode == Mode::kParallel) return plan;
+    }
+    Plan plan = plan_closed(std::move(streamed), lowered, remark);
     if (plan.mode == Mode::kParallel) return plan;
   }
   return plan_closed(std::move(loop), lowered, "each group's items are gathered in a list");

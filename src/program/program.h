@@ -38,8 +38,9 @@ struct Variable {
   // A dict whose values are read only by subscripts and get(), so each can be decoded when it is.
   bool is_read_by_key = false;
   bool is_of_group = false;  // Carried, and unbound while no group is open: see Closing.
+  bool grows = false;        // Carried, and it reaches a list, set or dict that is no window.
 
-  CW_FIELDS(name, role, type, is_read_by_key, is_of_group)
+  CW_FIELDS(name, role, type, is_read_by_key, is_of_group, grows)
 };
 
 // A *group* is the calls of one sink whose keys are equal as dict keys. Whatever a fold keeps of a
@@ -139,9 +140,8 @@ struct Closing {
   FunctionIndex function = 0;
   VariableIndex label = 0;  // Bound while a group is open.
   bool at_keys = false;     // No group has two leading keys.
-  bool gathers = false;     // A group's state has a list that only grows, so no guess can be right.
 
-  CW_FIELDS(function, label, at_keys, gathers)
+  CW_FIELDS(function, label, at_keys)
 };
 
 struct Program {
@@ -163,6 +163,8 @@ struct Program {
   // The kPerKey variable in which the body keeps the leading key of the previous record.
   std::optional<VariableIndex> current_key;
   std::optional<Closing> closing;
+  // Some of the carry grows for as long as a leading key lasts, so no guess inside one is right.
+  bool keys_grow = false;
 
   // A set that the program makes, and only adds to, becomes a Value with its members in the order
   // that they came.
@@ -178,7 +180,7 @@ struct Program {
   std::vector<ColumnIndex> columns() const;
 
   CW_FIELDS(schema, job_schema, files, variables, classes, functions, sinks, boxes, record_columns,
-            body, finish, current_key, closing, orders_sets, walks_sets)
+            body, finish, current_key, closing, keys_grow, orders_sets, walks_sets)
 };
 
 // Throws kCorrupt unless every index, arity and label is in order. Engines rely on it.

@@ -112,6 +112,36 @@ std::vector<Rerun> Chain::repair_by_forecast(size_t first) {
   return reruns;
 }
 
+std::vector<HotKey> Chain::skipped_keys() {
+  std::vector<HotKey> skipped;
+  for (const size_t index : program_.keys_grow ? broken_seams() : std::vector<size_t>()) {
+    const Link& link = links_[index];
+    if (link.end != LinkEnd::kUnread || index == 0) continue;
+    if (skipped.empty() || !skipped.back().rerun.interval.contains(begin_of(link))) {
+      const Link& before = links_[index - 1];
+      const std::optional<Windows> windows = windows_of(before.carry_out, windows_);
+      if (before.end >= LinkEnd::kStop || !windows) continue;
+      const Key key{Bytes(leading_prefix(program_.schema, begin_of(link).bytes))};
+      skipped.push_back({{{begin_of(link), KeyInterval::with_prefix(key).end},
+                          {.carry = before.carry_out, .windows = *windows}}});
+    }
+    if (link.first_key.bound()) skipped.back().value = link.first_key;
+    skipped.back().records += link.records;
+  }
+  std::ranges::sort(skipped, std::greater(), &HotKey::records);
+  for (size_t i = 0; i < skipped.size(); ++i) {
+    skipped[i].rank = i + 1;
+  }
+  return skipped;
+}
+
+void Chain::settle(const Rerun& rerun, std::vector<Link> links) {
+  if (links.empty()) return;
+  settled_.insert(begin_of(links.back()));
+  accept({&rerun, 1}, std::move(links));
+  waited_records_ = 0;
+}
+
 std::vector<Rerun> Chain::next_round(const Peek& peek) {
   relaying_ = false;
   const std::vector<size_t> broken = broken_seams();
@@ -184,10 +214,10 @@ std::vector<Rerun> Chain::with_windows(std::vector<Rerun> reruns) {
 // A lane from each broken seam to the end of its leading key, where all is forgotten. Empty if
 // other repairs should be tried first.
 std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
-  if (!program_.closing || carries_across_keys(program_) || tries_.group_lanes == kMostGroupLanes) {
-    return {};
-  }
+  const bool closes_at_keys = program_.closing && !carries_across_keys(program_);
+  if (!(closes_at_keys || program_.keys_grow) || tries_.group_lanes == kMostGroupLanes) return {};
   std::vector<Rerun> lanes;
+  uint64_t longest = 0;
   for (const size_t first : broken) {
     if (first == 0 || links_[first - 1].end >= LinkEnd::kStop ||
         (!lanes.empty() && lanes.back().interval.contains(links_[first].interval.begin))) {
@@ -196,15 +226,18 @@ std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
     size_t end = first;
     uint64_t records = 0;
     for (; end < links_.size() && may_straddle(program_.schema, begin_of(links_[end])); ++end) {
+      if (end > first && settled_.contains(begin_of(links_[end]))) break;
       records += links_[end].records;
     }
     KeyInterval keys{*links_[first - 1].interval.end};
     if (end < links_.size()) keys.end = begin_of(links_[end]);
     if (!keys_.overlaps(keys)) continue;
-    if (!program_.closing->gathers && records > (tries_.repairs == 0 ? 0 : kShortKey)) return {};
+    if (!program_.keys_grow && records > (tries_.repairs == 0 ? 0 : kShortKey)) return {};
+    if (program_.keys_grow) longest = std::max(longest, records);
     lanes.push_back({keys, {.carry = links_[first - 1].carry_out}});
   }
   ++tries_.group_lanes;
+  longest_key_lane_ = std::max(longest_key_lane_, longest);
   relaying_ = !lanes.empty();
   return lanes;
 }
@@ -269,7 +302,7 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
 
 std::vector<Rerun> Chain::second_round(const Peek& peek) {
   if (std::ranges::none_of(links_, &Link::rough)) return {};
-  rerunning_all_ = is_mostly_rough(links_);
+  rerunning_all_ = settled_.empty() && is_mostly_rough(links_);
   auto starts = guess_starts(program_, links_,
                              [&](SinkIndex sink, size_t, auto keys) { return peek(sink, keys); });
   std::vector<Rerun> reruns;

@@ -5,11 +5,20 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "runtime/forecast.h"
 #include "runtime/lanes.h"
 
 namespace chunkwise {
+
+// The rest of a leading key whose state grows, which the first round has skipped.
+struct HotKey {
+  Rerun rerun;
+  Value value;
+  uint64_t records = 0;
+  size_t rank = 0;  // How many have at least as many records.
+};
 
 class Chain {
  public:
@@ -20,6 +29,11 @@ class Chain {
   // are to stay `apart`, each must end up able to be a seed.
   Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
         std::vector<Link> links, bool apart);
+
+  // To be asked before any further round.
+  std::vector<HotKey> skipped_keys();
+  // As `accept`, for links that are not to be run again with all the others.
+  void settle(const Rerun& rerun, std::vector<Link> links);
 
   // Empty once the links chain from the entry to the end or to a stop, and none is rough.
   std::vector<Rerun> next_round(const Peek& peek);
@@ -35,6 +49,8 @@ class Chain {
 
   // Records that had to wait for the piece before them, so that none ran beside them.
   uint64_t serial_records() const;
+  // The most records that a single lane has run of one leading key whose state grows.
+  uint64_t longest_key_lane() const { return longest_key_lane_; }
 
   // The last one's carry out is unsealed and, if they stay apart, each one's carry in.
   std::vector<Link> take_links();
@@ -77,6 +93,8 @@ class Chain {
   std::vector<Link> links_;
   std::map<Key, std::vector<CarrySample>> earlier_;  // Replaced runs, by where their link begins.
   Tries tries_;
+  uint64_t longest_key_lane_ = 0;
+  std::set<Key> settled_;  // Where such links begin.
   bool rerunning_all_ = false;
   bool relaying_ = false;
   bool is_slow_ = false;         // Whether `waited_records_` may be a large part of all.

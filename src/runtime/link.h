@@ -74,7 +74,7 @@ enum class LinkEnd : uint8_t {
   kCheckpoint,  // Keep the next link apart from this one until its carry is confirmed.
   kClosed,      // It closes a group, so it counts even if it has no records.
   kStop,        // The driver must run the record at `stop`; nothing after it was read.
-  kUnread,      // Nothing is known of these keys.
+  kUnread,      // These keys were not run. A piece that skipped them has counted their records.
 };
 
 struct Link {

@@ -125,17 +125,29 @@ class PieceRunner {
     return finish();
   }
 
-  void leave_checkpoints() {
-    KeyInterval touched = piece_.interval;
-    // From the second key on, per-key state owes nothing to the guess.
-    if ((program_.current_key || program_.closing) && !carries_across_keys(program_)) {
-      const Key first{Bytes(leading_prefix(program_.schema, touched.begin.bytes))};
-      touched = touched.intersect(KeyInterval::with_prefix(first));
-      if (program_.closing && program_.closing->gathers) {
-        links_.push_back({touched, LinkEnd::kUnread});
-        position_ = touched.end;
-      }
+  // Only counts the records, by which the driver tells a hot key.
+  void skip(const KeyInterval& keys) {
+    Link& link = links_.emplace_back(Link{keys, LinkEnd::kUnread});
+    const ColumnIndex leading = program_.schema.key.front();
+    const ColumnType type = program_.schema.columns[leading].type;
+    const auto cursor = source_.scan(piece_.keys.intersect(keys), std::vector{leading});
+    while (const ColumnBatch* batch = cursor->next()) {
+      link.first_key = Value::of_field(type, batch->columns[leading].field(type, 0));
+      link.records += batch->size;
     }
+    position_ = keys.end;
+  }
+
+  void leave_checkpoints() {
+    const Key first{Bytes(leading_prefix(program_.schema, piece_.interval.begin.bytes))};
+    const KeyInterval of_first_key = piece_.interval.intersect(KeyInterval::with_prefix(first));
+    if (program_.keys_grow && may_straddle(program_.schema, piece_.interval.begin)) {
+      skip(of_first_key);
+    }
+    // From the second key on, per-key state owes nothing to the guess.
+    const bool is_per_key =
+        (program_.current_key || program_.closing) && !carries_across_keys(program_);
+    const KeyInterval& touched = is_per_key ? of_first_key : piece_.interval;
     for (uint64_t length = kCheckpointGrowth; !stopped_ && position_ != touched.end;
          length *= kCheckpointGrowth) {
       run_section(touched.end, length);

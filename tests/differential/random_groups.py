@@ -12,6 +12,7 @@ import harness
 import soak
 import tables
 
+SIFTED = "optimisation.streamed_lists"
 SOURCES = [
     "txns",
     "txns",
@@ -71,6 +72,22 @@ WALKS = [
     "v = 0\nfor t in ITEMS:\n    if t.seq == 250:\n        return t.seq, out, counts",
     "v = helper(ITEMS)",
 ]
+# Each sifts the items into `picked`, which may stay empty.
+SIFTS = [
+    "picked = [t for t in ITEMS if t.flag]",
+    "picked = [t for t in ITEMS if t.small == 7 and t.flag]",
+    "picked = [t for t in ITEMS for _ in range(t.small % 3)]",
+    "picked = list(filter(lambda t: t.small > 3, ITEMS))",
+    "picked = []\nfor t in ITEMS:\n    if t.small == 7:\n        break\n    picked.append(t)",
+    "picked = []\nfor t in ITEMS:\n    if len(picked) < t.small:\n        picked.append(t)",
+    "picked = []\nfor t in ITEMS:\n    picked.append(t)\n    if t.small == 6:\n        picked = []",
+    "picked = also = []\nfor t in ITEMS:\n    if t.flag:\n        also.append(t)",
+    "picked = []\nfor t in ITEMS:\n    try:\n        picked.append(t if t.maybe + 1 else t)\n"
+    "    except TypeError:\n        pass",
+    "picked = [t for t in ITEMS if t.flag]\npicked = [t for t in picked if t.small > 2]",
+    "picked = [t for t in ITEMS if t.small > 5]\ntry:\n    n += picked[-1].small\n"
+    "except IndexError:\n    n += 100",
+]
 LIST_USES = [
     "v = len(rows)",
     "v = rows[0].x",
@@ -115,7 +132,13 @@ def indented(text, levels=1):
 
 def write_turn(r, items):
     steps = []
-    if items == "rows":
+    if r.random() < 0.3:
+        steps.append(r.choice(SIFTS))
+        for _ in range(r.randrange(1, 4)):
+            use = r.choice(LIST_USES if r.random() < 0.5 else WALKS)
+            use = use.replace("ITEMS", "picked").replace("rows", "picked")
+            steps.append(r.choice([use, f"if picked:\n{indented(use)}"]))
+    elif items == "rows":
         for _ in range(r.randrange(1, 5)):
             steps.append(r.choice(LIST_USES if r.random() < 0.4 else WALKS))
     else:
@@ -123,7 +146,7 @@ def write_turn(r, items):
     lines = ["v = 0"]
     for step in steps:
         step = step.replace("ITEMS", items)
-        if r.random() < 0.25:
+        if r.random() < 0.25 and "picked = " not in step:
             step = f"if {r.choice(GUARDS)}:\n{indented(step)}"
             step += r.choice(["", "", "\nelse:\n    v = 4", "\nelse:\n    continue"])
         lines += [step, *r.sample(EFFECTS, r.choice([0, 1, 1, 2]))]
@@ -137,6 +160,7 @@ def write(seed):
         [
             (f"for label, group in {groups}:", "group"),
             (f"for label, group in {groups}:\n    rows = list(group)", "rows"),
+            (f"for label, rows in {groups}:\n    rows = list(rows)", "rows"),
             (f"for label, rows in listed({groups}):", "rows"),
         ]
     )
@@ -172,9 +196,12 @@ def job(txns):
 def check(source, seed):
     r = random.Random(seed)
     table = tables.awkward(300, seed % 5)
+    before = harness.split("def job(txns): pass").probes.get(SIFTED)
     run = harness.check(source, table, seed=seed, cuts=[r.choice([1, 3, 10, 40, 150])])
     if not run.programs or " close, " not in run.programs[-1]:
         return "left open"
+    if run.probes.get(SIFTED) != before:
+        return "sifted"
     return "gathered" if "carried the group:" in run.programs[-1] else "streamed"
 
 

@@ -2,9 +2,12 @@
 
 import random
 from collections import defaultdict, deque
+from itertools import groupby
 
 import pytest
+import random_hot_keys
 import random_windows
+import tables
 from ledgers import FIXED_RANGES, SHARED_ROUNDS, Entry, connect_through, probe
 from local_cluster import LocalCluster
 
@@ -130,6 +133,45 @@ def test_random_windows_outlive_a_lost_node(start_cluster):
             cluster.kill(7)
         assert outcome_of(job.result) == outcome_of(lambda: names["job"](model.records())), source
     assert probe(cluster, "jobs.seed_handed_on") > 0
+
+
+def test_a_hot_keys_records_stay_in_the_cluster(start_cluster):
+    def above_the_middle(entries):
+        found = []
+        for account, rows in groupby(entries, lambda e: e.account):
+            rows = list(rows)
+            middle = rows[len(rows) // 2].n
+            found.append((account, sum(e.n > middle for e in rows)))
+        return found, next(iter(entries)).amount  # A column that the loop does not read.
+
+    cluster = start_cluster(3, hold_above=100, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
+    entries = ENTRIES[: 6 * PER_RANGE]
+    columns = dict.fromkeys(Entry._fields, "int")
+    table = cluster.connect().create_table("hot", columns, key=("account", "n"))
+    table.presplit([{"account": 7, "n": e.n} for e in entries[::PER_RANGE]], total_bytes=1 << 60)
+    table.load(entry._asdict() for entry in entries)
+    job = table.submit(above_the_middle, timeout=120)
+    assert job.result() == above_the_middle(entries)
+    assert job.receipt["passes"][0]["mode"] == "parallel"
+    assert probe(cluster, "jobs.seed_handed_on") == 0 and job.receipt["serial"]["steps"] < 50
+
+
+def test_random_hot_keys_outlive_a_lost_node(start_cluster):
+    cluster = start_cluster(5, hold_above=1, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
+    model = tables.awkward(600)
+    table = connect_through(cluster, 0).create_table("t", model.columns, model.key)
+    cuts = random.Random(1).sample(model.rows, 30)
+    table.presplit([{name: row[name] for name in model.key} for row in cuts], total_bytes=1 << 60)
+    table.load(model.rows)
+    for seed in range(24):
+        source, names = random_hot_keys.write(seed), {}
+        if "t.wild" in source or "Pair(" in source:  # A NaN and a class have no equal here.
+            continue
+        exec(source, names)
+        job = table.submit(chunkwise.Source(source, "job"), timeout=120)
+        if seed == 12:
+            cluster.kill(3)
+        assert outcome_of(job.result) == outcome_of(lambda: names["job"](model.records())), source
 
 
 def rates_by_remainder(entries, rates):

@@ -249,12 +249,6 @@ bool extract_closing(Loop& loop, bool at_keys) {
   Function close{.name = "close"};
   Builder out(close, close.body, loop.line);
   out.branch(out.is_bound(group.label), [&] { Copier(repeatable, out).copy(marked->blocks[0]); });
-  const bool gathers = std::ranges::any_of(group.state, [&](VariableIndex variable) {
-    return std::ranges::any_of(inference.reach[variable], [&](uint32_t id) {
-      const Object& object = inference.heap[id];
-      return object.kind == Kind::kList && object.shifts && !object.loses_items;
-    });
-  });
   rewrite(loop.body(), loop.body().body, [&](Instruction& step, Builder& inner) {
     if (&step != marked) return false;
     marked = nullptr;
@@ -262,7 +256,7 @@ bool extract_closing(Loop& loop, bool at_keys) {
   });
   Program& program = loop.program;
   program.closing = {loop.add_function(std::move(close)), group.label,
-                     at_keys && group.ends_with_key, gathers};
+                     at_keys && group.ends_with_key};
   for (const VariableIndex variable : group.state) {
     program.variables[variable].is_of_group = true;
   }

@@ -69,7 +69,11 @@ bool GroupUses::follow_use(const Instruction& use, Register list) {
     queries[&use] = {tests ? Fact::kTruth : Fact::kLength};
     return true;
   }
-  if (calls(use, Operation::kList, 1) || calls(use, Operation::kTuple, 1)) {
+  // As in `rows = list(rows)`, where the iterator is used up at once.
+  const bool is_drained = calls(use, Operation::kIter, 1) &&
+                          readers_of(use.result) == std::vector{&use + 1} &&
+                          calls(*readers_of(use.result)[0], Operation::kList, 1);
+  if (is_drained || calls(use, Operation::kList, 1) || calls(use, Operation::kTuple, 1)) {
     plumbing.insert(&use);
     return follow(use.result);
   }

@@ -8,6 +8,7 @@
 #include "analysis/groups/copier.h"
 #include "analysis/groups/group_uses.h"
 #include "analysis/liveness.h"
+#include "analysis/normalize/normalize.h"
 #include "program/operations.h"
 
 namespace chunkwise::analysis {
@@ -48,8 +49,11 @@ struct Sites {
 
 class Streamer {
  public:
-  Streamer(Loop& loop, const Sites& sites, VariableIndex items)
+  // A list that `may_be_empty` is one that the group's items are sifted into. Its streams begin
+  // with its own first item.
+  Streamer(Loop& loop, const Sites& sites, VariableIndex items, bool may_be_empty)
       : loop_(loop),
+        may_be_empty_(may_be_empty),
         sites_(sites),
         items_(items),
         code_(sites.closing->blocks[0]),
@@ -69,12 +73,13 @@ class Streamer {
       if (!needs_no_more_items(walk->blocks[0])) return false;
       Stream& stream = streams_.emplace_back(Stream{walk});
       if (plan_hoisting(stream)) continue;
-      if (suspended_) return false;
+      if (suspended_ || may_be_empty_) return false;
       suspended_ = streams_.size() - 1;
     }
     if (suspended_ && !plan_suspension(streams_[*suspended_])) return false;
     std::ranges::for_each(streams_, [&](Stream& stream) { add_exits(stream); });
     add_answers();
+    if (may_be_empty_) has_items_ = add_state();
     return true;
   }
 
@@ -84,7 +89,8 @@ class Streamer {
       Builder out(loop_.body(), parts[site], site->line);
       (this->*part)(out);
     };
-    write_at(sites_.openings[0], &Streamer::write_opening);
+    parts[sites_.openings[0]] = {};
+    write_at(may_be_empty_ ? sites_.appends[0] : sites_.openings[0], &Streamer::write_opening);
     write_at(sites_.appends[0], &Streamer::write_turns);
     write_at(sites_.closing, &Streamer::write_closing);
     rewrite(loop_.body(), loop_.body().body, [&](Instruction& step, Builder& out) {
@@ -295,6 +301,26 @@ class Streamer {
     return true;
   }
 
+  // In the closing code, where the list may have stayed empty.
+  bool write_late_query(const Instruction& step, Copier& copier) const {
+    if (!has_items_ || !is_of_group(step)) return write_query(step, copier);
+    Builder& out = copier.out();
+    if (step.op == Op::kGetItem) out.branch(out.is_bound(*has_items_), {}, [&] { out.stop(); });
+    const auto query = uses_.queries.find(&step);
+    if (query == uses_.queries.end() || query->second.fact == Fact::kFirst ||
+        query->second.fact == Fact::kLast) {
+      return write_query(step, copier);
+    }
+    const auto write_for_none = [&] {
+      if (step.op == Op::kIf) return copier.copy(step.blocks[1]);
+      copier.assign(step.result, out.constant(query->second.fact == Fact::kLength
+                                                  ? Value::integer(0)
+                                                  : Value::boolean(step.name == Operation::kNot)));
+    };
+    out.branch(out.is_bound(*has_items_), [&] { write_query(step, copier); }, write_for_none);
+    return true;
+  }
+
   // The analysis knows more of the record's own field than of a variable that equals it.
   bool write_early(const Instruction& step, Copier& copier, bool opens) const {
     if (step.op != Op::kLoad || step.index != loop_.group->label || !(opens || label_is_field_)) {
@@ -323,8 +349,16 @@ class Streamer {
   }
 
   void write_opening(Builder& out) {
+    if (!has_items_) return write_starts(out);
+    out.branch(out.is_bound(*has_items_), {}, [&] {
+      out.store(*has_items_, out.constant(Value::boolean(true)));
+      write_starts(out);
+    });
+  }
+
+  void write_starts(Builder& out) {
     const auto special = [&](const Instruction& step, Copier& copier) {
-      return write_early(step, copier, true);
+      return write_early(step, copier, !may_be_empty_);
     };
     note_item(Fact::kFirst, out);
     if (const auto length = answers_.find({Fact::kLength}); length != answers_.end()) {
@@ -404,7 +438,8 @@ class Streamer {
   void write_closing(Builder& out) {
     Copier copier(repeatable_, out, [&](const Instruction& step, Copier& own) {
       const auto stream = std::ranges::find(streams_, &step, &Stream::walk);
-      return stream == streams_.end() ? write_query(step, own) : (write_end(*stream, own), true);
+      return stream == streams_.end() ? write_late_query(step, own)
+                                      : (write_end(*stream, own), true);
     });
     if (suspended_) copier.keep_in(streams_[*suspended_].kept);
     out.branch(out.load(loop_.group->mark),
@@ -434,7 +469,8 @@ class Streamer {
     for (const auto& [target, variable] : stream.kept) {
       if (is_suspended(stream) || !(assigned.contains(target) || is_mutable(target))) continue;
       const Builder::Fill take = [&] { copier.assign(target, out.load(variable)); };
-      stream.starts.contains(target) ? take() : out.branch(out.is_bound(variable), take);
+      stream.starts.contains(target) && !may_be_empty_ ? take()
+                                                       : out.branch(out.is_bound(variable), take);
     }
     for (const auto& [label, variable] : stream.exits) {
       if (label == stream.loop().index) continue;
@@ -443,6 +479,7 @@ class Streamer {
   }
 
   Loop& loop_;
+  const bool may_be_empty_;
   const Sites& sites_;
   const VariableIndex items_;
   const Block& code_;
@@ -457,19 +494,76 @@ class Streamer {
   // By level of the suspended loop's steps: bound if the opening code went past that statement.
   std::vector<VariableIndex> skips_;
   std::map<Query, VariableIndex> answers_;
+  std::optional<VariableIndex> has_items_;  // Bound once a list that may be empty is not.
 };
+
+bool stream(Loop& loop, VariableIndex items, bool may_be_empty) {
+  const Sites sites(loop, items);
+  if (!sites.are_plain()) return false;
+  Streamer streamer(loop, sites, items, may_be_empty);
+  if (!streamer.plan()) return false;
+  streamer.write();
+  return true;
+}
+
+// Whether the statement runs whenever a group opens, and only then.
+bool opens_group(const Loop& loop, const Instruction& statement) {
+  const auto stores_label = [&](const Instruction& step) {
+    return step.op == Op::kStore && step.index == loop.group->label && !step.arguments.empty();
+  };
+  bool opens = false;
+  for_each_instruction(loop.body().body, [&](const Instruction& step) {
+    for (const Block& block : step.blocks) {
+      const auto found = std::ranges::find(block, &statement, [](auto& each) { return &each; });
+      opens |= found != block.end() && std::any_of(block.begin(), found, stores_label) &&
+               std::all_of(block.begin(), found, [](auto& each) { return exits_of(each).empty(); });
+    }
+  });
+  return opens;
+}
+
+// Whether a group opens with a new, empty list there, and only appends to it until it closes.
+bool only_gathers(const Loop& loop, VariableIndex list) {
+  const Sites sites(loop, list);
+  if (!sites.are_plain() || sites.appends[0]->result != kNoRegister) return false;
+  std::set<const Instruction*> closing;
+  for_each_within(*sites.closing, [&](const Instruction& step) { closing.insert(&step); });
+  const auto definitions = sole_definitions(loop.body());
+  const Instruction* const maker = definitions[sites.openings[0]->arguments[0]];
+  bool gathers = maker != nullptr && maker->op == Op::kMakeList && maker->arguments.empty() &&
+                 !closing.contains(sites.openings[0]) && !closing.contains(sites.appends[0]) &&
+                 opens_group(loop, *sites.openings[0]);
+  for_each_instruction(loop.body().body, [&](const Instruction& step) {
+    gathers &= step.op != Op::kTry && !(step.op == Op::kIsBound && step.index == list);
+    if (step.op == Op::kLoad && step.index == list) {
+      gathers &= step.result == kNoRegister || definitions[step.result] != nullptr;
+    }
+    for (size_t i = 0; i < step.arguments.size(); ++i) {
+      const Instruction* const source = definitions[step.arguments[i]];
+      if (source == maker) gathers &= &step == sites.openings[0];
+      if (source == nullptr || source->op != Op::kLoad || source->index != list) continue;
+      gathers &= closing.contains(source) || (&step == sites.appends[0] && i == 0);
+    }
+  });
+  return gathers;
+}
 
 }  // namespace
 
 bool stream_groups(Loop& loop) {
-  if (!loop.group->items) return false;
-  const VariableIndex items = *loop.group->items;
-  const Sites sites(loop, items);
-  if (!sites.are_plain()) return false;
-  Streamer streamer(loop, sites, items);
-  if (!streamer.plan()) return false;
-  streamer.write();
-  return true;
+  return loop.group->items && stream(loop, *loop.group->items, false);
+}
+
+bool stream_sifted_lists(Loop& loop) {
+  const auto streams = [&](VariableIndex list) {
+    return only_gathers(loop, list) && stream(loop, list, true);
+  };
+  bool has_streamed = false;
+  for (normalize(loop); std::ranges::any_of(IndexSet(loop.group->state), streams);
+       normalize(loop)) {
+    has_streamed = true;
+  }
+  return has_streamed;
 }
 
 }  // namespace chunkwise::analysis

@@ -15,4 +15,8 @@ namespace chunkwise::analysis {
 // spoiled, if some use of the list needs it whole.
 bool stream_groups(Loop& loop);
 
+// The same for each list that a group only appends to until it closes, such as a comprehension over
+// its items. False if there is none.
+bool stream_sifted_lists(Loop& loop);
+
 }  // namespace chunkwise::analysis

@@ -9,6 +9,7 @@
 #include "analysis/classify/cell_writer.h"
 #include "analysis/groups/closing.h"
 #include "analysis/groups/entries.h"
+#include "analysis/groups/growth.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
 #include "analysis/route/stages.h"
@@ -137,6 +138,7 @@ class KeyedStage {
     if (!add_logs(split, std::move(basis), plan).empty()) return {};
     if (!split.logged.empty()) plan.mode = Mode::kPartly;
     assemble(std::move(split.loop), {}, plan);
+    mark_growing_keys(plan);
     return plan.mode == Mode::kSequential ? Staged() : Staged{std::move(plan)};
   }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "analysis/groups/closing.h"
+#include "analysis/groups/growth.h"
 #include "analysis/normalize/normalize.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/sides.h"
@@ -131,6 +132,7 @@ Arguments settle(Loop& loop, const IndexSet& carry, const IndexSet& per_key) {
     variable.role = per_key.contains(index)                                      ? Role::kPerKey
                     : carry.contains(index) || inference.written.contains(index) ? Role::kCarried
                                                                                  : Role::kConstant;
+    variable.grows = variable.role != Role::kConstant && grows(inference, index);
     const VariableFacts& facts = loop.facts[index];
     variable.type = facts.sent ? type_of_whole(facts.sent->shape) : type_of(facts.value);
     variable.is_read_by_key = facts.sent && is_read_by_key(loop, inference, index);

@@ -13,6 +13,8 @@
 
 namespace chunkwise {
 
+struct StreamContext;
+
 struct HeldCollection {
   using Ptr = std::shared_ptr<const HeldCollection>;
 
@@ -77,6 +79,8 @@ struct Holding {
   Sieves* sieves = nullptr;
   // Dicts whose loop gains by being put off (put_off_dicts.h) if they must be regrouped.
   std::vector<VariableIndex> better_put_off;
+  const StreamContext* stream = nullptr;
+  int hot_keys_around = 0;   // Those that the pass is a part of (hot/hot_key.h).
   bool reads_again = false;  // The job seems to make more passes over its table.
 };
 

@@ -268,6 +268,7 @@ Holding HeldLoop::holding() const {
   Holding holding{.job = &context_.table,
                   .lessons = &context_.lessons,
                   .sieves = &context_.sieves,
+                  .stream = &context_,
                   .reads_again = source_ == nullptr && !nest_.empty() &&
                                  is_iterated_again(*nest_.front().loop)};
   for (const Origin& origin : origins_) {

@@ -124,7 +124,8 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
       std::vector<Link> links = run_chain(seeds, true);
       if (links.empty()) return Link{.carry_out = entry_};
       if (links.back().end != LinkEnd::kStop && has_open_group(program_, links.back().carry_out)) {
-        links.push_back(close_last_group(links.back()));
+        CW_PROBE("the last group took a round");
+        links.push_back(close_group(links.back().interval, links.back().carry_out));
       }
       Link link = fuse(program_, arguments_.inputs.sinks, links);
       if (!keep_displaced_where_needed(link)) return link;
@@ -132,16 +133,45 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
   });
 }
 
+std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed) {
+  RoundRequest request{
+      .keys = narrowing_.keys.intersect(keys), .keep_cuts = true, .merge = false, .relay = true};
+  seed.lane = keys;
+  add_seed(request, keys.begin, seed);
+  std::vector<Link> links = run_round(std::move(request));
+  for (Link& link : links) {
+    link.interval = link.interval.intersect(keys);
+  }
+  std::erase_if(links, [](const Link& link) { return link.interval.empty(); });
+  return links;
+}
+
+Link Rounds::run_sinks(const Program& program, TableLink& table) {
+  const Narrowing all{KeySet::all()};
+  Rounds rounds(program, {}, Caution::kListAddends, all, table, interpreter_, definitions_,
+                receipt_);
+  rounds.arguments_.outputs = arguments_.outputs;
+  rounds.arguments_.inputs.sinks = arguments_.inputs.sinks;
+  for (SinkOptions& options : rounds.arguments_.inputs.sinks) {
+    options.trial_rows = UINT64_MAX;
+    options.all_records = 0;
+  }
+  Link link = rounds.run_fused({});
+  if (link.end == LinkEnd::kStop)
+    throw PassFailed{.reason = "a hot key's changes cannot be merged"};
+  link.calls.resize(program.sinks.size());
+  return link;
+}
+
 // Any piece will do, since it reads nothing.
-Link Rounds::close_last_group(const Link& last) {
-  CW_PROBE("the last group took a round");
-  const Key key = narrowing_.keys.intersect(last.interval).intervals().at(0).begin;
+Link Rounds::close_group(const KeyInterval& keys, const std::vector<Value>& carry) {
+  const Key key = narrowing_.keys.intersect(keys).intervals().at(0).begin;
   RoundRequest request{.keys = KeySet({key, key.successor()}), .keep_cuts = true};
-  add_seed(request, key, {.carry = last.carry_out, .only_closes = true});
+  add_seed(request, key, {.carry = carry, .only_closes = true});
   std::vector<Link> links = run_round(std::move(request));
   const auto closed = std::ranges::find(links, LinkEnd::kClosed, &Link::end);
   if (closed == links.end()) throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
-  closed->interval.end = last.interval.end;
+  closed->interval.end = keys.end;
   return std::move(*closed);
 }
 
@@ -168,6 +198,9 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
   if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
   Chain chain(program_, narrowing_.keys, entry_, run_round(std::move(first)), !merge);
 
+  for (const HotKey& key : split_key ? chain.skipped_keys() : std::vector<HotKey>()) {
+    chain.settle(key.rerun, split_key(key));
+  }
   const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
   for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
     RoundRequest request{
@@ -181,6 +214,7 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     chain.accept(reruns, run_round(std::move(request)));
   }
   serial_records_ = chain.serial_records();
+  longest_key_lane_ = chain.longest_key_lane();
   return chain.take_links();
 }
 

@@ -29,6 +29,19 @@ class Rounds {
 
   // Records that were run one piece after another, because their carry could not be guessed.
   uint64_t serial_records() const { return serial_records_; }
+  uint64_t longest_key_lane() const { return longest_key_lane_; }
+
+  // If set, it is offered each key that the first round has skipped, and may give links for it.
+  std::function<std::vector<Link>(const HotKey&)> split_key;
+
+  // The rest is for that function.
+  const Program& program() const { return program_; }
+  const KeySet& keys() const { return narrowing_.keys; }
+  std::vector<Link> run_lane(const KeyInterval& keys, Seed seed);
+  // Closes the carry's open group, which has no records past `keys`.
+  Link close_group(const KeyInterval& keys, const std::vector<Value>& carry);
+  // One link for all of a table, from a program that has the same sinks and no carry.
+  Link run_sinks(const Program& program, TableLink& table);
 
  private:
   template <class Attempt>
@@ -36,7 +49,6 @@ class Rounds {
   std::vector<Link> run_chain(const std::map<Key, Seed>& seeds, bool merge);
   void add_seed(RoundRequest& request, const Key& from, const Seed& seed) const;
   std::vector<Link> run_round(RoundRequest request);
-  Link close_last_group(const Link& last);
   bool keep_displaced_where_needed(const Link& link);
   uint64_t limit_of(const Sink& sink);
   double peek(SinkIndex sink, std::span<const Value> keys);
@@ -51,6 +63,7 @@ class Rounds {
   RoundArguments arguments_;
   std::vector<Value> entry_;
   uint64_t serial_records_ = 0;
+  uint64_t longest_key_lane_ = 0;
 };
 
 }  // namespace chunkwise

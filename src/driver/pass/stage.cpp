@@ -6,6 +6,7 @@
 #include "analysis/route/groups.h"
 #include "base/codec.h"
 #include "base/probe.h"
+#include "driver/hot/hot_key.h"
 #include "driver/pass/copies.h"
 #include "driver/pass/replay.h"
 
@@ -114,6 +115,9 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     const bool reads_rest =
         narrowing.keys == keys && keys.intervals().size() == 1 && !keys.intervals().front().end;
     outlets.configure(rounds.arguments(), reads_rest ? table.rough_size() : 0, sifted && joined_);
+    verdict_ = {};
+    const HotPass hot{plan_, rounds, table, context_, verdict_.why_partly};
+    rounds.split_key = [&](const HotKey& key) { return split_hot_key(hot, key); };
     try {
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
@@ -121,6 +125,7 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
       if (link_.end == LinkEnd::kStop && !is_first_) throw_first_stop();
       if (!outlets.keep_leaders(link_)) continue;
       std::vector<GatheredLog> logs = outlets.gather(link_);
+      report_lanes(hot);
       judge(rounds.serial_records());
       return logs;
     } catch (const Misfit& misfit) {

@@ -1,0 +1,176 @@
+#include "driver/hot/hot_key.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "driver/hot/ending.h"
+#include "driver/hot/workspace.h"
+
+namespace chunkwise {
+namespace {
+
+// A lane gets through fewer records, for each entry of Holding::threshold, sooner than the further
+// rounds would.
+constexpr uint64_t kRecordsPerEntry = 48;
+constexpr uint64_t kNoticeableRecords = 10'000;
+// Most stops are where the key's state is first made.
+constexpr int kMostStops = 4;
+constexpr int kMostHotKeysWithinOneAnother = 2;
+
+// For the key with the `rank`-th most records. Keys are split one after another, while all lanes
+// run side by side.
+bool is_worth_splitting(uint64_t records, size_t rank) {
+  return records > rank * kRecordsPerEntry * Holding::threshold;
+}
+
+class HotKeyRunner {
+ public:
+  HotKeyRunner(const HotPass& pass, const HotKey& key)
+      : pass_(pass),
+        key_(key),
+        program_(pass.rounds.program()),
+        excerpts_(pass.plan, program_),
+        rest_(key.rerun.interval),
+        seed_(key.rerun.seed),
+        closes_(program_.closing && program_.closing->at_keys) {}
+
+  std::vector<Link> run() {
+    try {
+      if (!excerpts_.is_possible()) throw CannotSplit();
+      for (int stops = 0; !run_rest(); ++stops) {
+        if (stops == kMostStops) throw CannotSplit();
+      }
+    } catch (const CannotSplit&) {
+      leave_to_lane();
+    } catch (const NotPlainData&) {
+      leave_to_lane();
+    }
+    return std::move(links_);
+  }
+
+ private:
+  void report(std::string_view how) const {
+    if (key_.records < kNoticeableRecords) return;
+    pass_.why_partly = fmt::format("`{}` {} has {} records, which {}",
+                                   program_.schema.columns[program_.schema.key[0]].name,
+                                   to_string(key_.value), key_.records, how);
+  }
+
+  static void leave_to_lane() { CW_PROBE("a hot key was left to a lane"); }
+
+  // Whether anything may see the variable once the key has ended.
+  bool outlives_key(VariableIndex index) const {
+    const Variable& variable = program_.variables[index];
+    if (variable.is_of_group) return !closes_;
+    return variable.role != Role::kPerKey || !variable.grows || pass_.context.stopping ||
+           (pass_.plan.restore && pass_.plan.restore_at_end);
+  }
+
+  // False if some records are left.
+  bool run_rest() {
+    const std::vector<VariableIndex> carried = program_.carry();
+    std::vector<Value> carry = unseal(seed_.carry, seed_.windows);
+    Workspace space(pass_, excerpts_, carry);
+    analysis::IndexSet wanted = excerpts_.read_at_end();
+    for (const VariableIndex index : carried) {
+      if (outlives_key(index) || !program_.variables[index].grows) wanted.insert(index);
+    }
+    if (const std::optional<Key> stop = space.run_key(key_.value, rest_, wanted)) {
+      return run_lane(stop->successor());
+    }
+    if (!space.is_parallel()) report("depend on one another, so one piece took them all");
+
+    const Workspace::Saved before = space.save();
+    const auto note = [&](const auto& is_wanted) {
+      for (size_t i = 0; i < carried.size(); ++i) {
+        if (is_wanted(carried[i])) carry[i] = space.value_of(carried[i]);
+      }
+    };
+    try {
+      if (closes_) run_ending(space, program_.closing->function);
+      if (program_.finish) run_ending(space, *program_.finish);
+      note([&](VariableIndex index) {
+        return outlives_key(index) || program_.variables[index].is_of_group;
+      });
+      add_link(space, space.take_links(), std::move(carry));
+    } catch (const CannotSplit&) {
+      if (!closes_) throw;
+      CW_PROBE("a hot group was closed in one piece");
+      space.restore(before);
+      note([&](VariableIndex index) { return wanted.contains(index); });
+      std::vector<Link> parts = space.take_links();
+      parts.push_back(pass_.rounds.close_group(rest_, carry));
+      carry = parts.back().carry_out;
+      add_link(space, std::move(parts), std::move(carry));
+      report("were split, but one piece took all that they came to");
+    }
+    CW_PROBE("a hot key was split");
+    return true;
+  }
+
+  void add_link(const Workspace& space, std::vector<Link> parts, std::vector<Value> carry) {
+    Link link = fuse(program_, pass_.rounds.arguments().inputs.sinks, parts);
+    const SealedCarry sealed(std::move(carry));
+    links_.push_back({.interval = rest_,
+                      .end = closes_ ? LinkEnd::kClosed : LinkEnd::kOpen,
+                      .records = space.records(),
+                      .native_records = space.is_native() ? space.records() : 0,
+                      .first_key = program_.current_key ? key_.value : Value(),
+                      .carry_in = seed_.carry,
+                      .carry_out = sealed.values(),
+                      .windows = sealed.windows(),
+                      .calls = std::move(link.calls),
+                      .runs = std::move(link.runs)});
+  }
+
+  // The pass's own program runs the records before `end`. True if that stops too.
+  bool run_lane(const Key& end) {
+    CW_PROBE("a hot key's loop stopped");
+    std::vector<Link> lane = pass_.rounds.run_lane({rest_.begin, end}, seed_);
+    const bool chains =
+        std::ranges::all_of(lane, [](const Link& link) { return link.end < LinkEnd::kClosed; });
+    if (lane.empty() || lane.back().interval.end != end) throw CannotSplit();
+    const std::optional<Windows> windows = windows_of(lane.back().carry_out, lane.back().windows);
+    if (chains && windows) seed_ = {lane.back().carry_out, *windows};
+    rest_.begin = end;
+    std::ranges::move(lane, std::back_inserter(links_));
+    return !chains || !windows;
+  }
+
+  const HotPass& pass_;
+  const HotKey& key_;
+  const Program& program_;
+  const Excerpts excerpts_;
+  KeyInterval rest_;
+  Seed seed_;
+  const bool closes_;
+  std::vector<Link> links_;
+};
+
+}  // namespace
+
+void report_lanes(const HotPass& pass) {
+  const uint64_t lane = pass.rounds.longest_key_lane();
+  if (lane < kNoticeableRecords || !is_worth_splitting(lane, 1)) return;
+  const Schema& schema = pass.plan.program.schema;
+  pass.why_partly = fmt::format(
+      "the state of one `{}` cannot be split, so its {} records went through one piece after "
+      "another",
+      schema.columns[schema.key[0]].name, lane);
+}
+
+std::vector<Link> split_hot_key(const HotPass& pass, const HotKey& key) {
+  const Holding& holding = pass.context.holding;
+  if (!is_worth_splitting(key.records, key.rank) || !pass.context.may_regroup ||
+      holding.stream == nullptr || holding.hot_keys_around == kMostHotKeysWithinOneAnother ||
+      !CW_OPTIMISE("split_hot_keys")) {
+    return {};
+  }
+  pass.context.has_regrouped = true;
+  return HotKeyRunner(pass, key).run();
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,84 @@
+// The state of one hot key, as the driver's own objects and stand-ins, and the calls that have been
+// made for it. Excerpts of the pass's program run on it as passes. For the driver's thread only.
+#pragma once
+
+#include "analysis/groups/excerpts.h"
+#include "driver/held/held_remote.h"
+#include "driver/hot/hot_key.h"
+#include "driver/table_stream.h"
+#include "frontend/scoped.h"
+#include "runtime/collector.h"
+
+namespace chunkwise {
+
+// Any call of a Workspace may throw it.
+struct CannotSplit {};
+
+class Workspace {
+ public:
+  // `pass` and `excerpts` must outlive this.
+  Workspace(const HotPass& pass, const Excerpts& excerpts, std::span<const Value> carry);
+  ~Workspace();
+
+  // Runs the key's records in `keys`. Only the `wanted` variables are right afterwards, and none if
+  // it returns a record at which it stopped.
+  std::optional<Key> run_key(const Value& key, const KeyInterval& keys,
+                             const analysis::IndexSet& wanted);
+
+  // Runs a kForEach of `function` over `rows`, up to the one at which it stops.
+  std::optional<Key> run_loop(const Function& function, const Instruction& loop,
+                              const HeldRows& rows, EntryPart part,
+                              std::vector<py::object>& registers);
+
+  void emit(SinkIndex sink, std::span<const py::object> arguments);
+  Value value_of(VariableIndex variable) { return to_plain(variables[variable]); }
+
+  // With nothing but calls and runs, in their order. There is at least one.
+  std::vector<Link> take_links();
+
+  struct Saved {
+    std::vector<py::object> variables;
+    size_t links = 0;
+  };
+  Saved save();
+  void restore(const Saved& saved);
+
+  const Program& program() const { return pass_.rounds.program(); }
+  Definitions& definitions() const { return pass_.context.definitions; }
+  uint64_t records() const { return records_; }
+  bool is_parallel() const { return is_parallel_; }
+  bool is_native() const { return is_native_; }
+
+  std::vector<py::object> variables;
+
+ private:
+  class KeepingLink;
+
+  VariableFacts facts_of(py::handle object, Holding& holding, VariableIndex index,
+                         std::map<const void*, VariableIndex>& owners);
+  std::optional<Key> run(const LoweredLoop& loop, TableLink& table, const KeySet& keys,
+                         Holding& holding, std::vector<py::object>& state, PassReceipt& receipt);
+  py::object stand_in_for(const HeldCollection::Ptr& held, const std::string& name) const;
+  void take_calls(VariableIndex list, const HeldCollection::Ptr& held, py::handle items);
+  void end_link();
+  Value to_plain(py::handle object);
+  bool orders_sets() const { return program().orders_sets || program().walks_sets; }
+
+  const HotPass& pass_;
+  const Excerpts& excerpts_;
+  std::vector<Value> values_;  // By variable, at the start.
+  // The job's own class would fetch, record by record, the columns that this program does not read.
+  const RecordClass record_class_;
+  const Scoped<const RecordClass*> uses_record_class_;
+  std::unique_ptr<KeepingLink> job_;
+  std::vector<PassReceipt> receipts_;
+  const StreamContext stream_;
+  std::vector<Collector> collectors_;
+  uint64_t tick_ = 0;
+  std::vector<Link> links_;
+  uint64_t records_ = 0;
+  bool is_parallel_ = true;
+  bool is_native_ = true;
+};
+
+}  // namespace chunkwise
