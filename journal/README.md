@@ -114,6 +114,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Reading less, and computing on fewer rows](late-columns.md)
 - [One append-only delta for each replica](deltas.md)
 - [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
+- [Splitting a hot key whose state grows](hot-keys.md)
+- [A trial and a design for lazy collections](lazy-collections.md)
 
 ## Bugs: lost data
 

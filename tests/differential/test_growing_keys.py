@@ -93,7 +93,7 @@ def test_the_receipt_says_what_was_not_split(body, words):
     [
         "n += kept[-1].ts - kept[0].ts if kept else len(kept)",
         "n += sum(b.x > 2 * a.x for a, b in pairwise(kept))",
-        "others = [t.x for t in rows if t.x > 80]\n    n += len(kept) + (others[-1] if others else 0)",
+        "more = [t.x for t in rows if t.x > 80]\n    n += len(kept) + (more[-1] if more else 0)",
     ],
 )
 def test_a_list_that_a_group_is_sifted_into_is_not_made(use):
