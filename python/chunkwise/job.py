@@ -1,6 +1,8 @@
 """One run of a function on a table. If its node fails, it goes to another, at the same snapshot."""
 
 import contextlib
+import functools
+import hashlib
 import http.client
 import io
 import json
@@ -49,6 +51,12 @@ def _too_large(function: Function, params: Mapping[str, Any], size: int) -> Inva
     )
 
 
+@functools.cache
+def _forms_of(support: str) -> tuple[str, bytes]:
+    """Its name, and its text in JSON."""
+    return f"# sha256:{hashlib.sha256(support.encode()).hexdigest()}", json.dumps(support).encode()
+
+
 class Job:
     """Thread-safe."""
 
@@ -91,10 +99,13 @@ class Job:
         packed = pack_job(function, params)
         body: dict[str, Any] = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members | {"tables": tables}
-        text = json.dumps(body).encode()
+        name, support = _forms_of(body.pop("support"))
+        rest = json.dumps(body).encode().removeprefix(b"{")
+        text = b'{"support": %b, %b' % (support, rest)
         if len(text) > MAX_JOB_BYTES:
             raise _too_large(function, params, len(text))
         request = Request("POST", f"{table_path}/jobs", text)
+        request.short_bodies[name] = b'{"support": "%b", %b' % (name.encode(), rest)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
         job = cls(transport, request, timeout, packed.definitions)

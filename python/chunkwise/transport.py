@@ -19,6 +19,7 @@ import ssl
 import threading
 import time
 import urllib.parse
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -51,6 +52,8 @@ class Request:
     body: bytes | None = None
     query: dict[str, object] = field(default_factory=dict)
     headers: dict[str, str] = field(default_factory=dict)
+    # A job's shorter body, by the name of the `support` that a node must have built in to take it.
+    short_bodies: dict[str, bytes] = field(default_factory=dict)
 
     def transfer_seconds(self) -> float:
         return len(self.body or b"") / SLOWEST_BYTES_PER_SECOND
@@ -143,6 +146,8 @@ class Transport:
         self._turn = random.SystemRandom().randrange(1 << 16)
         self._failed_at: dict[str, float] = {}
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
+        # By connection, since a node that is upgraded closes them.
+        self._built_in = weakref.WeakKeyDictionary[http.client.HTTPConnection, str]()
         self._familiar: deque[str] = deque(maxlen=MAX_IDLE_CONNECTIONS)
         self._process = os.getpid()
         self._seen = (0, "")
@@ -301,14 +306,20 @@ class Transport:
             headers["Chunkwise-Began"] = str(attempt.began)
         if attempt.silent:
             headers["Chunkwise-Silent"] = attempt.silent
+        body = request.body
+        if attempt.waited == 0:  # Behind a proxy, a connection may lead to nodes of two releases.
+            body = request.short_bodies.get(self._built_in.get(connection, ""), body)
         response, sent = None, time.monotonic()
         try:
             # A node that refuses a large body early closes the connection, but has answered.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError):
-                connection.request(request.method, f"{request.path}?{query}", request.body, headers)
+                connection.request(request.method, f"{request.path}?{query}", body, headers)
             response = connection.getresponse()
             self._notice(response.getheader("Chunkwise-Seen"), sent)
+            if built_in := response.getheader("Chunkwise-Support"):
+                self._built_in[connection] = built_in
             if response.status != http.HTTPStatus.OK:
+                self._built_in.pop(connection, None)
                 raise _refusal(attempt.address, response)
             yield Exchange(response, connection)
         except (OSError, http.client.HTTPException) as error:

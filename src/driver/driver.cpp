@@ -12,6 +12,7 @@
 #include "driver/held/item_pass.h"
 #include "driver/job_world.h"
 #include "driver/plan_cache.h"
+#include "driver/resident_support.h"
 #include "driver/result/results.h"
 #include "driver/result/send_result.h"
 #include "driver/result/versions.h"
@@ -244,6 +245,7 @@ void prepare_driver() {
   Models::get();
   install_guards();
   watch_for_new_characters();
+  resident_support();
   // A collection in a forked child would copy every page that these objects are on.
   py::module_::import("gc").attr("freeze")();
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/built_in_support.h"
 #include "cpython/convert.h"
 #include "cpython/set_twins.h"
 #include "driver/guard/callers.h"
@@ -12,6 +13,7 @@
 #include "driver/guard/guards.h"
 #include "driver/guard/new_characters.h"
 #include "driver/guard/traces.h"
+#include "driver/resident_support.h"
 #include "driver/result/results.h"
 #include "driver/support.h"
 #include "driver/words/parameters.h"
@@ -82,14 +84,25 @@ JobWorld::~JobWorld() {
   }
   // The importer holds this dict, where the collector cannot see.
   modules_.clear();
+  try {
+    if (has_resident_support()) restore_resident_support();
+  } catch (const std::exception&) {
+    note_hidden_change();
+  }
   PySys_SetObject("stdout", stdout_.ptr());
   PySys_SetObject("stderr", stderr_.ptr());
   Py_SetRecursionLimit(recursion_limit_);
 }
 
+bool JobWorld::has_resident_support() const {
+  return request_.support == built_in_support_name();
+}
+
 py::object JobWorld::module_named(const std::string& name) {
   if (modules_.contains(name)) return modules_[name.c_str()];
-  py::object module = checked(PyModule_New(name.c_str()));
+  py::object module = name == kSupportModule && has_resident_support()
+                          ? py::reinterpret_borrow<py::object>(resident_support())
+                          : checked(PyModule_New(name.c_str()));
   module.attr("__builtins__") = builtins_;
   const py::dict loaded = sys_.attr("modules");
   if (loaded.contains(name)) hidden_modules_[name.c_str()] = loaded[name.c_str()];

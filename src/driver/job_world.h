@@ -32,6 +32,7 @@ class JobWorld {
   std::string printed() const;
 
  private:
+  bool has_resident_support() const;
   py::object module_named(const std::string& name);
   py::dict run_unit(const JobSource& source, size_t index);  // Returns its namespace.
   py::object function(const py::dict& globals) const;

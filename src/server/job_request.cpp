@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/built_in_support.h"
 #include "server/api/json_records.h"
 #include "server/api_call.h"
 
@@ -63,6 +64,15 @@ std::vector<SecondTable> read_tables(const JsonObject& body) {
   return tables;
 }
 
+std::string read_support(const JsonObject& body) {
+  std::string given = body.text("support", "");
+  if (given == built_in_support_text()) return std::string(built_in_support_name());
+  if (given.starts_with(kSupportNamePrefix) && given != built_in_support_name()) {
+    throw Error(ErrorCode::kUnavailable, "this node has no 'support' of that name; send its text");
+  }
+  return given;
+}
+
 ResultFormat parse_result_format(const std::string& name) {
   if (name == "json") return ResultFormat::kJson;
   if (name == "repr") return ResultFormat::kRepr;
@@ -113,7 +123,7 @@ JobRequest read_job_request(std::string_view text) {
                      .result_format = parse_result_format(body.text("result_format", "json")),
                      .explain = body.flag("explain", false),
                      .python_minor = static_cast<uint32_t>(body.count("python_minor", 0)),
-                     .support = body.text("support", ""),
+                     .support = read_support(body),
                      .expected = body.text("expected", "")};
   if (request.function.size() > kMaxNameBytes) {
     throw Error(ErrorCode::kInvalidInput, "a function's name has up to {} bytes", kMaxNameBytes);

@@ -13,6 +13,7 @@
 #include "cpython/convert.h"
 #include "cpython/embed.h"
 #include "driver/guard/guards.h"
+#include "driver/resident_support.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -93,7 +94,7 @@ void tidy() {
 void watch_shared_objects() {
   tidy();
   absl::flat_hash_set<PyObject*> seen;
-  std::vector<PyObject*> waiting = {PyImport_GetModuleDict(),
+  std::vector<PyObject*> waiting = {PyImport_GetModuleDict(), resident_support().ptr(),
                                     reinterpret_cast<PyObject*>(&PyBaseObject_Type)};
   const py::object abstract = library_object("abc.ABCMeta");
   const py::object subclasses = library_object("builtins.type").attr("__subclasses__");

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "base/built_in_support.h"
 #include "server/job_calls.h"
 #include "server/job_request.h"
 #include "server/routes/routes.h"
@@ -189,6 +190,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   const JobPtr job = book.start(std::move(point), call.user, std::move(request), keep);
   call.client.hold(0);  // The book answers for the request from here on.
   response.headers["chunkwise-job"] = to_text(job->summary.id);
+  response.headers["chunkwise-support"] = built_in_support_name();
   if (detach) {
     response.body = to_text(to_json(job->summary)) + '\n';
     co_return response;

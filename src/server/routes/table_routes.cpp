@@ -1,3 +1,4 @@
+#include "base/built_in_support.h"
 #include "server/routes/routes.h"
 
 namespace chunkwise::routes {
@@ -93,7 +94,10 @@ Task<HttpResponse> create_table(ApiCall& call) {
 Task<HttpResponse> show_table(ApiCall& call) {
   const Layout& layout = *co_await fresh_layout(call);
   Result<TableInfo> table = co_await attempt(call.find_table());
-  co_return table ? json_response(describe_table(layout, *table)) : refusal(call, table.error());
+  if (!table) co_return refusal(call, table.error());
+  HttpResponse response = json_response(describe_table(layout, *table));
+  response.headers["chunkwise-support"] = built_in_support_name();  // For the first job.
+  co_return response;
 }
 
 Task<HttpResponse> drop_table(ApiCall& call) {
