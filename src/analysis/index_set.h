@@ -2,12 +2,14 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <initializer_list>
+#include <memory>
 #include <span>
 #include <utility>
+#include <vector>
 
 namespace chunkwise::analysis {
 
@@ -23,13 +25,24 @@ class IndexSet {
     }
   }
 
-  bool empty() const { return words_.empty(); }
+  // The analysis spends much of its time on copying and merging sets that fit in `low_`.
+  IndexSet(const IndexSet& other)
+      : low_(other.low_), high_(other.high_ ? std::make_unique<Words>(*other.high_) : nullptr) {}
+  IndexSet& operator=(const IndexSet& other) { return *this = IndexSet(other); }
+  IndexSet(IndexSet&& other) noexcept { *this = std::move(other); }
+  IndexSet& operator=(IndexSet&& other) noexcept {
+    low_ = std::exchange(other.low_, {});
+    high_ = std::move(other.high_);
+    return *this;
+  }
+
+  bool empty() const { return (low_[0] | low_[1]) == 0 && !high_; }
   bool contains(uint32_t index) const { return (word(index / 64) & bit(index)) != 0; }
 
   size_t size() const {
     size_t count = 0;
-    for (const uint64_t bits : words_) {
-      count += std::popcount(bits);
+    for (size_t i = 0; i < words(); ++i) {
+      count += std::popcount(word(i));
     }
     return count;
   }
@@ -37,30 +50,32 @@ class IndexSet {
   // Each of the next two says whether the set grew.
   bool insert(uint32_t index) {
     if (contains(index)) return false;
-    if (words_.size() <= index / 64) words_.resize(index / 64 + 1);
-    words_[index / 64] |= bit(index);
+    word_to_change(index / 64) |= bit(index);
     return true;
   }
 
   bool merge(const IndexSet& other) {
-    if (words_.size() < other.words_.size()) words_.resize(other.words_.size());
     uint64_t added = 0;
-    for (size_t i = 0; i < other.words_.size(); ++i) {
-      added |= other.words_[i] & ~words_[i];
-      words_[i] |= other.words_[i];
+    for (size_t i = 0; i < kLowWords; ++i) {
+      added |= other.low_[i] & ~low_[i];
+      low_[i] |= other.low_[i];
+    }
+    for (size_t i = other.words(); i-- > kLowWords;) {
+      added |= other.word(i) & ~word(i);
+      word_to_change(i) |= other.word(i);
     }
     return added != 0;
   }
 
   void erase(uint32_t index) {
     if (!contains(index)) return;
-    words_[index / 64] &= ~bit(index);
+    word_to_change(index / 64) &= ~bit(index);
     trim();
   }
 
   bool intersects(const IndexSet& other) const {
-    for (size_t i = 0; i < words_.size(); ++i) {
-      if ((words_[i] & other.word(i)) != 0) return true;
+    for (size_t i = 0; i < words(); ++i) {
+      if ((word(i) & other.word(i)) != 0) return true;
     }
     return false;
   }
@@ -75,7 +90,9 @@ class IndexSet {
   friend IndexSet operator-(IndexSet left, const IndexSet& right) {
     return left.mask(right, ~uint64_t{0}), left;
   }
-  bool operator==(const IndexSet&) const = default;
+  bool operator==(const IndexSet& other) const {
+    return low_ == other.low_ && (high_ && other.high_ ? *high_ == *other.high_ : !high_ && !other.high_);
+  }
 
   // Rising. The set may change meanwhile.
   struct Iterator {
@@ -94,31 +111,47 @@ class IndexSet {
   Iterator end() const { return {this, kEnd}; }
 
  private:
+  using Words = std::vector<uint64_t>;
+  static constexpr size_t kLowWords = 2;
+
   static uint64_t bit(uint32_t index) { return uint64_t{1} << (index % 64); }
-  uint64_t word(size_t i) const { return i < words_.size() ? words_[i] : 0; }
+  size_t words() const { return kLowWords + (high_ ? high_->size() : 0); }
+  uint64_t word(size_t i) const {
+    if (i < kLowWords) return low_[i];
+    return i < words() ? (*high_)[i - kLowWords] : 0;
+  }
+
+  uint64_t& word_to_change(size_t i) {
+    if (i < kLowWords) return low_[i];
+    if (!high_) high_ = std::make_unique<Words>();
+    if (i >= words()) high_->resize(i + 1 - kLowWords);
+    return (*high_)[i - kLowWords];
+  }
 
   uint32_t next(uint32_t from) const {
-    for (uint32_t i = from / 64; i < words_.size(); ++i) {
-      const uint64_t bits = i == from / 64 ? words_[i] & ~(bit(from) - 1) : words_[i];
+    for (uint32_t i = from / 64; i < words(); ++i) {
+      const uint64_t bits = i == from / 64 ? word(i) & ~(bit(from) - 1) : word(i);
       if (bits != 0) return i * 64 + std::countr_zero(bits);
     }
     return kEnd;
   }
 
   void mask(const IndexSet& other, uint64_t flip) {
-    for (size_t i = 0; i < words_.size(); ++i) {
-      words_[i] &= other.word(i) ^ flip;
+    for (size_t i = 0; i < words(); ++i) {
+      word_to_change(i) &= other.word(i) ^ flip;
     }
     trim();
   }
 
   void trim() {
-    while (!words_.empty() && words_.back() == 0) {
-      words_.pop_back();
+    while (high_ && high_->back() == 0) {
+      high_->pop_back();
+      if (high_->empty()) high_.reset();
     }
   }
 
-  boost::container::small_vector<uint64_t, 3> words_;  // The last is never zero.
+  std::array<uint64_t, kLowWords> low_{};
+  std::unique_ptr<Words> high_;  // The rest, if there are any. The last is never zero.
 };
 
 }  // namespace chunkwise::analysis

@@ -6,6 +6,7 @@
 
 #include "base/built_in_support.h"
 #include "cpython/convert.h"
+#include "cpython/dict_digest.h"
 #include "cpython/set_twins.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/client_python.h"
@@ -44,10 +45,9 @@ py::object make_import(const py::dict& modules) {
       py::arg("fromlist") = py::tuple(), py::arg("level") = 0);
 }
 
-// Every change to the dict gives it another.
 uint64_t version_of_builtins() {
   static const py::handle module = py::module_::import("builtins");
-  return reinterpret_cast<PyDictObject*>(PyModule_GetDict(module.ptr()))->ma_version_tag;
+  return version_of_dict(PyModule_GetDict(module.ptr()));
 }
 
 }  // namespace

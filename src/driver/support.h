@@ -1,6 +1,7 @@
 // The module that a client sends along with a job (python/chunkwise/packing/support/). It helps
 // to rebuild the job's objects, and then says whether they are as the client has them. It is no
-// part of the job: it has no hooks, and is not analysed.
+// part of the job: it has no hooks, and is not analysed. This release's is built in
+// (resident_support.h).
 #pragma once
 
 #include <pybind11/pybind11.h>

@@ -186,6 +186,8 @@ void Inferrer::run_instruction(const Instruction& instruction, const Instruction
 
   Call call;
   const size_t positional = instruction.arguments.size() - instruction.keywords.size();
+  call.positional.reserve(positional);
+  call.constants.reserve(positional);
   for (size_t i = 0; i < instruction.arguments.size(); ++i) {
     const Register argument = instruction.arguments[i];
     behaviour.arguments[i].merge((*state)[argument]);

@@ -5,8 +5,9 @@
 // changes.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "analysis/infer/heap.h"
@@ -54,7 +55,7 @@ struct Inference {
   // Two NaNs of one record may meet in containers' comparison, which tries identity first.
   bool nans_may_meet = false;
   Kinds compared = 0;  // Of kForeign and kBuilt: what the loop may compare or hash.
-  std::unordered_map<const Instruction*, Behaviour> behaviours;
+  absl::node_hash_map<const Instruction*, Behaviour> behaviours;
   std::vector<Abstract> registers;  // Of the body: all that each may hold.
   // By function: its captures and parameters, if it is called.
   std::vector<std::vector<Abstract>> parameters;

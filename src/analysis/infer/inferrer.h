@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 #include <tuple>
+#include <unordered_map>
 
 #include "analysis/infer/inference.h"
 #include "program/operations.h"

@@ -294,7 +294,7 @@ void install_guards() {
 
 void reset_guards(py::handle printed) {
   set_printed_output(printed);
-  py::module_::import("random").attr("_inst").attr("seed")();
+  library_object("random._inst.seed")();
   if (!printed) return;
   // It may hold the time of a log record.
   static const py::handle refusal =

@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/dict_digest.h"
 #include "cpython/embed.h"
 #include "driver/guard/guards.h"
 #include "driver/resident_support.h"
@@ -19,8 +20,11 @@
 namespace chunkwise {
 namespace {
 
+constexpr size_t kObjectsAhead = 16;
+
 struct Watched {
   std::vector<PyObject*> objects;
+  std::vector<DictDigest> digests;  // Of each.
   std::vector<PyObject*> opaque;  // Their state is in C, and shows in their repr.
   std::vector<PyObject*> abstract_classes;
   size_t hidden_changes = 0;
@@ -47,6 +51,16 @@ void for_each_part(PyObject* object, Visit visit) {
     return 0;
   };
   traverse(object, call, &visit);
+}
+
+size_t mixed(size_t digest, size_t word) {
+  return std::rotl(digest, 5) * 9 ^ word;
+}
+
+size_t digest_of_parts(PyObject* object) {
+  auto digest = std::bit_cast<size_t>(Py_TYPE(object));
+  for_each_part(object, [&](PyObject* part) { digest = mixed(digest, std::bit_cast<size_t>(part)); });
+  return digest;
 }
 
 // An abstract class's answers are cached here. abc.get_cache_token() covers what it has registered.
@@ -115,6 +129,7 @@ void watch_shared_objects() {
     }
   }
   std::ranges::sort(watched().objects);  // Reading them in the order of memory is quicker.
+  watched().digests.resize(watched().objects.size());
 }
 
 void note_import(std::string_view module) {
@@ -129,10 +144,11 @@ void note_hidden_change() {
 size_t digest_shared_state() {
   tidy();
   size_t digest = watched().hidden_changes;
-  const auto add = [&](size_t word) { digest = std::rotl(digest, 5) * 9 ^ word; };
-  for (PyObject* object : watched().objects) {
-    add(std::bit_cast<size_t>(Py_TYPE(object)));
-    for_each_part(object, [&](PyObject* part) { add(std::bit_cast<size_t>(part)); });
+  const auto add = [&](size_t word) { digest = mixed(digest, word); };
+  const std::vector<PyObject*>& objects = watched().objects;
+  for (size_t i = 0; i < objects.size(); ++i) {
+    __builtin_prefetch(objects[std::min(i + kObjectsAhead, objects.size() - 1)]);
+    add(watched().digests[i].of(objects[i], [&] { return digest_of_parts(objects[i]); }));
   }
   for (const py::handle object : watched().opaque) {
     add(absl::HashOf(text_of(py::repr(object))));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cpython/decimal_context.h"
+#include "cpython/dict_digest.h"
 #include "cpython/objects.h"
 #include "frontend/classes.h"
 
@@ -11,10 +12,6 @@ namespace {
 
 constexpr uint64_t kCostOfPlace = 30;
 constexpr uint64_t kCostOfPart = 4;
-
-uint64_t version_of(py::handle dict) {
-  return reinterpret_cast<PyDictObject*>(dict.ptr())->ma_version_tag;
-}
 
 // An OrderedDict can be reordered without a new version.
 bool has_version(py::handle object) {
@@ -55,7 +52,7 @@ bool has_keys(py::handle dict, const py::list& keys) {
 }  // namespace
 
 bool ChangeWatch::Contents::is_unchanged() const {
-  if (has_version(object) && version != version_of(object)) return false;
+  if (has_version(object) && version != version_of_dict(object)) return false;
   if (PyDict_CheckExact(object.ptr())) return true;
   size_t next = 0;
   const auto is_next = [&](PyObject* part) {
@@ -85,7 +82,7 @@ ChangeWatch::ChangeWatch(const LiveLoop& loop, const analysis::IndexSet& variabl
 
 void ChangeWatch::add_contents(py::handle object, Root& root) {
   Contents& contents = root.contents.emplace_back(py::reinterpret_borrow<py::object>(object));
-  if (has_version(object)) contents.version = version_of(object);
+  if (has_version(object)) contents.version = version_of_dict(object);
   if (!PyDict_CheckExact(object.ptr())) {
     for_each_part(object, [&](PyObject* part) {
       return contents.parts.push_back(py::reinterpret_borrow<py::object>(part)), true;

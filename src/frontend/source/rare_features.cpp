@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/dict_digest.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/scoped.h"
@@ -128,31 +129,32 @@ bool is_cache_of_class(py::handle name, py::handle member) {
                                          : PyDict_CheckExact(member.ptr()) && is("__annotations__");
 }
 
-size_t digest_of(const std::vector<py::object>& tables) {
+size_t digest_of(py::handle table) {
   size_t digest = 0;
   const auto add = [&](py::handle part) { digest = absl::HashOf(digest, part.ptr()); };
-  for (const py::object& table : tables) {
-    if (PyFunction_Check(table.ptr())) {
-      add(PyFunction_GET_CODE(table.ptr()));
-      add(PyFunction_GET_DEFAULTS(table.ptr()));
-      if (PyObject* const by_name = PyFunction_GET_KW_DEFAULTS(table.ptr()))
-        digest ^= digest_of({py::reinterpret_borrow<py::object>(by_name)});
-      continue;
-    }
-    if (!PyDict_Check(table.ptr())) {
-      std::for_each(table.begin(), table.end(), add);
-      continue;
-    }
+  if (PyFunction_Check(table.ptr())) {
+    add(PyFunction_GET_CODE(table.ptr()));
+    add(PyFunction_GET_DEFAULTS(table.ptr()));
+    PyObject* const by_name = PyFunction_GET_KW_DEFAULTS(table.ptr());
+    if (by_name != nullptr) digest ^= digest_of(by_name);
+  } else if (PyDict_Check(table.ptr())) {
     for (auto [name, member] : py::reinterpret_borrow<py::dict>(table)) {
       if (!is_cache_of_class(name, member)) add(name), add(member);
     }
+  } else {
+    std::for_each(table.begin(), table.end(), add);
   }
   return digest;
 }
 
 size_t digest_of_library() {
   static const auto& tables = *new std::vector<py::object>(changeable_parts_of_library());
-  return digest_of(tables);
+  static auto& kept = *new std::vector<DictDigest>(tables.size());
+  size_t digest = 0;
+  for (size_t i = 0; i < tables.size(); ++i) {
+    digest = absl::HashOf(digest, kept[i].of(tables[i].ptr(), [&] { return digest_of(tables[i]); }));
+  }
+  return digest;
 }
 
 size_t& unpatched_digest() {

@@ -61,7 +61,8 @@ class Description:
             return self._add_class(title, value)
         state = attributes_of_function(value)
         if not is_wrapper(value):
-            state["(defaults)"] = value.__defaults__ or (), value.__kwdefaults__ or {}
+            if value.__defaults__ or value.__kwdefaults__:
+                state["(defaults)"] = value.__defaults__ or (), value.__kwdefaults__ or {}
         elif isinstance(value, types.FunctionType):
             state["(registrations)"] = dict(vars(value)["registry"])
         self.add(f"function {title}", sorted(state.items()))
