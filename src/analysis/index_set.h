@@ -91,7 +91,8 @@ class IndexSet {
     return left.mask(right, ~uint64_t{0}), left;
   }
   bool operator==(const IndexSet& other) const {
-    return low_ == other.low_ && (high_ && other.high_ ? *high_ == *other.high_ : !high_ && !other.high_);
+    return low_ == other.low_ &&
+           (high_ && other.high_ ? *high_ == *other.high_ : !high_ && !other.high_);
   }
 
   // Rising. The set may change meanwhile.

@@ -4,8 +4,8 @@
 
 #include "base/built_in_support.h"
 #include "cpython/convert.h"
-#include "driver/support.h"
 #include "cpython/objects.h"
+#include "driver/support.h"
 
 namespace chunkwise {
 namespace {

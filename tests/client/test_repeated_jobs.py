@@ -102,7 +102,8 @@ def test_a_node_of_this_release_is_sent_the_name_of_the_support_module(cluster, 
     assert len(bodies[0]["support"]) < 100
 
 
-def test_a_client_of_another_release_has_its_own_support_module(txns, bodies, monkeypatch):
+def test_a_client_of_another_release_has_its_own_support_module(notebook, txns, monkeypatch):
+    notebook.module.allow_any_library()
     other = support_text(False) + "\nRELEASE = 'other'\n"
     job = chunkwise.Source("job = lambda _: vars(__import__('_chunkwise')).get('RELEASE')", "job")
     assert txns.run(job) is None
@@ -136,13 +137,15 @@ def test_a_node_that_lacks_the_name_is_sent_the_text(txns, bodies):
         ("s._ATOMS.add(complex)", "complex in s._ATOMS"),
     ],
 )
-def test_a_change_to_the_support_module_ends_with_its_job(txns, change, seen):
+def test_a_change_to_the_support_module_ends_with_its_job(notebook, txns, change, seen):
+    notebook.module.allow_any_library()
     text = f"def job(_):\n s = __import__('_chunkwise')\n before = {seen}\n {change}\n"
     job = chunkwise.Source(f"{text} return before, {seen}", "job")
     assert [txns.run(job) for _ in range(6)] == [(False, True)] * 6
 
 
 def test_a_relative_import_follows_the_package(notebook):
+    notebook.module.allow_any_library()
     notebook.run("def job(records):\n    from . import path\n    return path")
     for package in "os", "sys":
         notebook.module.__package__ = package

@@ -25,7 +25,7 @@ constexpr size_t kObjectsAhead = 16;
 struct Watched {
   std::vector<PyObject*> objects;
   std::vector<DictDigest> digests;  // Of each.
-  std::vector<PyObject*> opaque;  // Their state is in C, and shows in their repr.
+  std::vector<PyObject*> opaque;    // Their state is in C, and shows in their repr.
   std::vector<PyObject*> abstract_classes;
   size_t hidden_changes = 0;
 };
@@ -59,7 +59,8 @@ size_t mixed(size_t digest, size_t word) {
 
 size_t digest_of_parts(PyObject* object) {
   auto digest = std::bit_cast<size_t>(Py_TYPE(object));
-  for_each_part(object, [&](PyObject* part) { digest = mixed(digest, std::bit_cast<size_t>(part)); });
+  for_each_part(object,
+                [&](PyObject* part) { digest = mixed(digest, std::bit_cast<size_t>(part)); });
   return digest;
 }
 

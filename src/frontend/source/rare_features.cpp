@@ -152,7 +152,8 @@ size_t digest_of_library() {
   static auto& kept = *new std::vector<DictDigest>(tables.size());
   size_t digest = 0;
   for (size_t i = 0; i < tables.size(); ++i) {
-    digest = absl::HashOf(digest, kept[i].of(tables[i].ptr(), [&] { return digest_of(tables[i]); }));
+    digest =
+        absl::HashOf(digest, kept[i].of(tables[i].ptr(), [&] { return digest_of(tables[i]); }));
   }
   return digest;
 }
