@@ -116,6 +116,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
 - [Splitting a hot key whose state grows](hot-keys.md)
 - [A trial and a design for lazy collections](lazy-collections.md)
+- [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 
 ## Bugs: lost data
 
