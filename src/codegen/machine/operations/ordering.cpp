@@ -59,16 +59,22 @@ std::span<const Cell> keys_for(const Call& call, std::span<const Cell> items) {
 void sort_in_place(const Call& call, std::span<Cell> items, bool descending) {
   const std::span<const Cell> keys = keys_for(call, items);
   auto [places, is_whole] = sort_words(keys, descending);
-  std::ranges::sort(places, [&](const SortWords& a, const SortWords& b) {
-    if (a.lead != b.lead) return a.lead < b.lead;
-    if (a.last != b.last) return a.last < b.last;
-    if (is_whole || a.place == b.place) return a.place < b.place;
+  sort_by_words(places);
+  const auto precedes = [&](const SortWords& a, const SortWords& b) {
+    if (a.place == b.place) return false;
     const bool swap = a.place > b.place;  // Of two equal items, the earlier goes first.
     const Cell early = keys[swap ? b.place : a.place];
     const Cell late = keys[swap ? a.place : b.place];
     return swap == (descending ? surely_less(call.machine, early, late)
                                : surely_less(call.machine, late, early));
-  });
+  };
+  for (auto first = places.begin(); !is_whole && first != places.end();) {
+    const auto last = std::find_if(first + 1, places.end(), [&](const SortWords& other) {
+      return other.lead != first->lead || other.last != first->last;
+    });
+    std::sort(first, last, precedes);
+    first = last;
+  }
   const std::vector<Cell> unsorted(items.begin(), items.end());
   for (size_t i = 0; i < items.size(); ++i)
     items[i] = unsorted[places[i].place];

@@ -3,13 +3,18 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <tuple>
 
+#include "base/optimisation.h"
 #include "codegen/machine/decimals.h"
+#include "rows/sort.h"
 
 namespace chunkwise::codegen {
 namespace {
 
 constexpr size_t kWords = 3;
+// Fewer are compared sooner than they are counted.
+constexpr size_t kLeastForRadix = 128;
 constexpr uint64_t kSign = uint64_t{1} << 63;
 
 // None unless it is of the same sort as `first`.
@@ -62,6 +67,35 @@ SortKeys sort_words(std::span<const Cell> keys, bool descending) {
                       static_cast<uint32_t>(i)};
   }
   return found;
+}
+
+void sort_by_words(std::vector<SortWords>& words) {
+  const size_t size = words.size();
+  if (size < kLeastForRadix || !CW_OPTIMISE("radix_sorted_lists")) {
+    std::ranges::sort(words, [](const SortWords& a, const SortWords& b) {
+      return std::tie(a.lead, a.last, a.place) < std::tie(b.lead, b.last, b.place);
+    });
+    return;
+  }
+  // As rows whose key is four ints.
+  static const Schema kSchema{.columns = std::vector<Column>(kWords + 1), .key = {0, 1, 2, 3}};
+  std::vector<uint64_t> ints((kWords + 1) * size);
+  for (size_t i = 0; i < size; ++i) {
+    ints[i] = static_cast<uint64_t>(words[i].lead >> 64) ^ kSign;
+    ints[size + i] = static_cast<uint64_t>(words[i].lead) ^ kSign;
+    ints[2 * size + i] = words[i].last ^ kSign;
+    ints[3 * size + i] = words[i].place;
+  }
+  ColumnBatch batch{size};
+  for (const ColumnIndex column : kSchema.key) {
+    batch.columns.push_back({.values = &ints[column * size]});
+  }
+  std::vector<SortWords> sorted;
+  sorted.reserve(size);
+  for (const uint32_t row : rows::key_order(kSchema, batch)) {
+    sorted.push_back(words[row]);
+  }
+  words = std::move(sorted);
 }
 
 }  // namespace chunkwise::codegen

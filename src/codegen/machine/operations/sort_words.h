@@ -22,4 +22,7 @@ struct SortKeys {
 
 SortKeys sort_words(std::span<const Cell> keys, bool descending);
 
+// By their words, and then by their places.
+void sort_by_words(std::vector<SortWords>& words);
+
 }  // namespace chunkwise::codegen
