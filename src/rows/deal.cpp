@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "base/packed_columns.h"
-#include "base/vector_clones.h"
+#include "rows/head_search.h"
 #include "rows/scatter.h"
 #include "rows/text_head.h"
 
@@ -36,15 +36,6 @@ std::optional<Bytes> leading_text(std::string_view key) {
   return std::nullopt;
 }
 
-CW_VECTOR_CLONES void count_each(const uint64_t* cuts, size_t cut_count, const uint64_t* heads,
-                                 size_t count, uint32_t* __restrict below) {
-  for (size_t cut = 0; cut < cut_count; ++cut) {
-    for (size_t i = 0; i < count; ++i) {
-      below[i] += static_cast<uint32_t>(cuts[cut] < heads[i]);
-    }
-  }
-}
-
 class Router {
  public:
   Router(const Schema& schema, std::span<const Key> cuts) : schema_(schema), cuts_(cuts) {
@@ -54,13 +45,13 @@ class Router {
       heads_.push_back(head_of(cuts[i].bytes));
     }
     take_seconds();
-    heads_.resize(size_t{1} << std::bit_width(cuts.size()), UINT64_MAX);
+    take_places();
   }
 
-  // `hands` has a zero for each row.
   void route_all(ColumnBatch rows, std::span<uint32_t> hands) {
     rows_ = std::move(rows);
     if (stem_) return route_texts(hands);
+    settle_hot_keys();
     route(
         hands, [&](size_t first, std::span<uint64_t> heads) { load_heads(first, heads); },
         [&](size_t row, size_t below) { return route_tie(row, below); });
@@ -68,8 +59,7 @@ class Router {
 
  private:
   static constexpr size_t kRowsAtOnce = 256;
-  static constexpr size_t kFewCuts = 16;
-  // Marks the hand of a text that some cuts lie inside, and which is that of its first rows.
+  // Marks the hand of a head or a text that some cuts may lie inside: that of its first rows.
   static constexpr uint32_t kDivided = 1U << 31;
 
   template <class Load, class Untie>
@@ -78,12 +68,41 @@ class Router {
     for (size_t first = 0; first < hands.size(); first += kRowsAtOnce) {
       const auto heads = std::span(buffer).first(std::min(kRowsAtOnce, hands.size() - first));
       load(first, heads);
-      count_below(heads, &hands[first]);
+      search_->find(heads, &hands[first]);
       for (size_t i = 0; i < heads.size(); ++i) {
         uint32_t& hand = hands[first + i];
-        if (heads_[hand] == heads[i] && hand < cuts_.size()) [[unlikely]]
-          hand = untie(first + i, hand);
+        hand = by_place_[hand];
+        if (hand >= kDivided) [[unlikely]]
+          hand = untie(first + i, hand - kDivided);
       }
+    }
+  }
+
+  void take_places() {
+    std::vector<uint64_t> distinct;
+    for (uint32_t cut = 0; cut < heads_.size(); ++cut) {
+      if (cut > 0 && heads_[cut - 1] == heads_[cut]) continue;
+      distinct.push_back(heads_[cut]);
+      by_place_.insert(by_place_.end(), {cut, cut | kDivided});
+      if (seconds_.empty()) continue;
+      if (seconds_[tie_ends_[cut] - 1] == 0) {
+        by_place_.back() = tie_ends_[cut];
+      } else {
+        hot_places_.push_back(by_place_.size() - 1);
+      }
+    }
+    by_place_.resize(by_place_.size() + 2, heads_.size());
+    search_.emplace(std::move(distinct));
+  }
+
+  // A batch's positions lie close together, so all of its rows at a hot key mostly have one hand.
+  void settle_hot_keys() {
+    if (hot_places_.empty() || rows_.size == 0) return;
+    const auto [least, greatest] = std::ranges::minmax(std::span(last_keys(), rows_.size));
+    for (const size_t place : hot_places_) {
+      const uint32_t below = by_place_[place - 1];
+      const uint32_t hand = hand_at(below, least);
+      by_place_[place] = hand == hand_at(below, greatest) ? hand : below | kDivided;
     }
   }
 
@@ -175,31 +194,23 @@ class Router {
     }
   }
 
-  // Binary searches that go in step and without branches, which these rows would all mispredict.
-  void count_below(std::span<const uint64_t> heads, uint32_t* __restrict below) const {
-    if (cuts_.size() <= kFewCuts) {
-      return count_each(heads_.data(), cuts_.size(), heads.data(), heads.size(), below);
-    }
-    for (int level = std::bit_width(cuts_.size()) - 1; level >= 0; --level) {
-      const uint64_t* probes = &heads_[(size_t{1} << level) - 1];
-      for (size_t i = 0; i < heads.size(); ++i) {
-        below[i] += static_cast<uint32_t>(probes[below[i]] < heads[i]) << level;
-      }
-    }
-  }
-
   std::string_view key_of(size_t row) {
     key_.clear();
     append_key(key_, schema_, rows_, row);
     return key_;
   }
 
-  // The row's head is that of the cut after those `below` it. A hot key's rows all come here.
+  const int64_t* last_keys() const {
+    return static_cast<const int64_t*>(rows_.columns[schema_.key.back()].values);
+  }
+
+  // The row's head is that of the cut after those `below` it.
   uint32_t route_tie(size_t row, size_t below) {
-    if (seconds_.empty()) return route_by_key(row, below);
-    const auto* const values =
-        static_cast<const uint64_t*>(rows_.columns[schema_.key.back()].values);
-    const uint64_t second = values[row] ^ kSignBit;
+    return seconds_.empty() ? route_by_key(row, below) : hand_at(below, last_keys()[row]);
+  }
+
+  uint32_t hand_at(size_t below, int64_t last_key) const {
+    const uint64_t second = static_cast<uint64_t>(last_key) ^ kSignBit;
     size_t hand = below;
     for (size_t step = std::bit_floor(tie_ends_[below] - below); step > 0; step /= 2) {
       const size_t probe = std::min(hand + step, tie_ends_[below]) - 1;
@@ -237,6 +248,9 @@ class Router {
   std::vector<uint64_t> heads_;
   std::vector<uint64_t> seconds_;  // By cut, as are these:
   std::vector<size_t> tie_ends_;   // The first cut with a greater head.
+  std::optional<HeadSearch> search_;
+  std::vector<uint32_t> by_place_;  // The hand for each place that the search gives.
+  std::vector<size_t> hot_places_;  // Of heads with cuts inside. Their hands depend on the batch.
   std::optional<Bytes> stem_;
   // With a stem, by cut: its leading text, what follows that, and the first with a greater text.
   std::vector<Bytes> texts_;

@@ -5,6 +5,7 @@
 #include <bit>
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/codec.h"
 #include "base/error.h"
@@ -123,6 +124,40 @@ TEST(Rows, WithOneKeyAreRefused) {
   rows.columns[0].append(-0.0);
   rows.size = 2;
   EXPECT_THROW(key_order(schema, rows.view(schema)), Error);
+}
+
+TEST(Rows, OfHotKeysAreDealtByTheirPositions) {
+  const Schema schema{.columns = {{"key"}, {"position"}}, .key = {0, 1}};
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::array<int64_t, 5> hot = {INT64_MIN, -1, 0, 1, INT64_MAX};
+    const auto draw = [&] {
+      return random() % 3 == 0 ? hot[random() % (1 + seed % 5)]
+                               : static_cast<int64_t>(random()) >> seed % 64;
+    };
+    std::vector batches(10, RecordBatch::with_all_columns(schema));
+    std::set<Key> cuts;
+    for (int64_t position = -1000; RecordBatch & batch : batches) {
+      for (; batch.size < 200; ++batch.size, ++position) {
+        const std::vector<Field> fields = {draw(), position};
+        batch.columns[0].append(fields[0]);
+        batch.columns[1].append(fields[1]);
+        if (random() % 1000 > seed % 100) continue;
+        cuts.insert(make_key(schema, std::span(fields).first(1 + random() % 2)));
+      }
+    }
+    const std::vector<Key> rising(cuts.begin(), cuts.end());
+    size_t dealt = 0;
+    for (ptrdiff_t index = 0; const RecordBatch& hand : deal(schema, batches, rising)) {
+      for (size_t row = 0; row < hand.size; ++row, ++dealt) {
+        Key key;
+        append_key(key.bytes, schema, hand.view(schema), row);
+        ASSERT_EQ(std::ranges::upper_bound(rising, key) - rising.begin(), index) << seed;
+      }
+      ++index;
+    }
+    ASSERT_EQ(dealt, 2000);
+  }
 }
 
 TEST(Rows, AreDealtBetweenTheirCuts) {
