@@ -1,4 +1,4 @@
-"""Shapes of large state in which every record takes part, for bench/large_state.py.
+"""Shapes of large state for bench/large_state.py.
 
 Each is as small as a job of its kind can be, so its time for a record is that of the exchange.
 """
@@ -51,4 +51,17 @@ def last_by_key(txns):
     return rises
 
 
-SHAPES = [(job, lambda n: {}) for job in (distinct_members, sorted_lists, pair_join, last_by_key)]
+def text_lookups(txns, floor):
+    """A dict with str keys, which is broadcast since one lookup gives the key of the next."""
+    last = {}
+    for t in txns:
+        last[str(t.device)] = str(t.counterparty)
+    found = 0
+    for t in txns:
+        if t.amount_usd > floor and last.get(str(t.device)) in last:
+            found += 1
+    return found
+
+
+JOBS = (distinct_members, sorted_lists, pair_join, last_by_key)
+SHAPES = [*((job, lambda n: {}) for job in JOBS), (text_lookups, lambda n: dict(floor=500.0))]
