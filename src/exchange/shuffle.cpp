@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/scratch.h"
-#include "exchange/bucket_trial.h"
 #include "rows/sort.h"
 #include "storage/segment_writer.h"
 
@@ -191,11 +190,6 @@ Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Ke
 Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
                                              std::vector<Bundle> bundles,
                                              std::vector<KeyInterval> keys, uint64_t joined_bytes) {
-  if (has_bucket_trial()) {
-    order_by_last_key(schema, bundles);
-    std::vector<Bundle> copies = bundles;
-    run_bucket_trial(schema, open(schema, copies));
-  }
   const uint64_t bytes = bytes_of(bundles);
   const uint64_t part_bytes = step_bytes(bytes, bytes / kManyParts);
   std::vector<Key> cuts;
