@@ -118,7 +118,6 @@ Value Machine::to_value(Cell cell, int depth) const {
   const int64_t number = object_of(cell).number;
   if (cell.tag == Tag::kTuple && number == kIsoCalendarDate) give_up();
   if (is(cell, kTables)) {
-    if (table_of(cell).probed != nullptr) give_up();
     // A set goes in the order of insertion, from which CPython builds the set that the job would.
     for_each_entry(table_of(cell), [&](Cell key, Cell value) {
       add(key);

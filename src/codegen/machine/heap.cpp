@@ -192,7 +192,6 @@ Cell Heap::table(Tag tag, int64_t number) {
   table.first = 0;
   table.factory = Cell::none();
   table.sealed = nullptr;
-  table.probed = nullptr;
   table.in_python_order = !kSets.has(tag);
   table.first_slots = kNewSetSlots;
   return cell_of(tag, table);

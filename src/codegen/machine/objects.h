@@ -74,8 +74,6 @@ class SealedValues {
   virtual void open(Cell& value) noexcept = 0;
 };
 
-class ProbedTable;
-
 // A dict, a set or an object's attributes, in the order of insertion.
 struct Table : Object {
   struct Entry {
@@ -90,8 +88,7 @@ struct Table : Object {
   size_t first = 0;             // No live entry comes before this one.
   Cell factory;                 // A defaultdict's.
   SealedValues* sealed = nullptr;
-  ProbedTable* probed = nullptr;  // If set, it has the entries.
-  bool in_python_order = true;    // False for a set that CPython might iterate differently.
+  bool in_python_order = true;  // False for a set that CPython might iterate differently.
 
   // Of such a set: the size of CPython's table before the first entry came (set_layout.h), or:
   static constexpr uint64_t kUnknownLayout = 0;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "codegen/machine/table.h"
 #include "program/value_head.h"
@@ -53,19 +52,10 @@ void Session::set_variable(VariableIndex index, const Value& value, bool may_be_
   const Variable& variable = machine.program().variables[index];
   if (!may_be_encoded || !is_encoded(variable, value)) {
     variables[index] = machine.to_cell(value);
-    return;
-  }
-  const bool is_constant = variable.role == Role::kConstant;
-  const auto on_open = is_constant && !machine.program().walks_sets ? trust_set_order : nullptr;
-  std::unique_ptr<ProbedTable> table;
-  if (is_constant && is_only_probed(machine.program(), index) && CW_OPTIMISE("probed_tables")) {
-    table = ProbedTable::of(machine, value.text(), on_open);
-  }
-  if (table) {
-    CW_PROBE("codegen.table_probed");
-    variables[index] = probed.emplace_back(std::move(table))->table();
   } else if (variable.is_read_by_key) {
-    variables[index] = sealed.emplace_back(machine, value.text(), on_open).dict();
+    const bool trusts = variable.role == Role::kConstant && !machine.program().walks_sets;
+    variables[index] =
+        sealed.emplace_back(machine, value.text(), trusts ? trust_set_order : nullptr).dict();
   } else {
     variables[index] = from_box(machine, value.text());
   }
@@ -88,8 +78,6 @@ void Session::collect_garbage() {
   heap.mark(constants);
   for (const SealedDict& dict : sealed)
     heap.mark(dict.opened());
-  for (const auto& table : probed)
-    heap.mark(table->opened());
   for (NativeSink& sink : sinks)
     sink.prepare_sweep();
   for (const MemoTable& memo : memos)

@@ -11,7 +11,6 @@
 #include "codegen/machine/machine.h"
 #include "codegen/machine/memos.h"
 #include "codegen/machine/period_tables.h"
-#include "codegen/machine/probed_table.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sinks/key_index.h"
 #include "codegen/machine/sinks/sink.h"
@@ -40,7 +39,6 @@ struct Session {
   Selection selection;
   Lookahead lookahead;
   std::deque<SealedDict> sealed;
-  std::vector<std::unique_ptr<ProbedTable>> probed;
   std::vector<Cell> variables;
   std::vector<Cell> constants;
   std::deque<NativeSink> sinks;

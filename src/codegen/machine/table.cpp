@@ -6,7 +6,6 @@
 
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/order.h"
-#include "codegen/machine/probed_table.h"
 #include "program/set_order.h"
 
 namespace chunkwise::codegen {
@@ -130,17 +129,12 @@ Table::Entry* find_entry(const Machine& machine, Table& table, Cell key) {
 }
 
 Cell* find(const Machine& machine, Table& table, Cell key) {
-  // An enum's member may equal a str, and a list cannot be a key.
-  if (table.probed != nullptr && !is(key, kImmediates | kExactWords)) give_up();
-  Cell* const value = table.probed != nullptr ? find_exact(table, key)
-                                              : value_in(table, find_entry(machine, table, key));
+  Cell* const value = value_in(table, find_entry(machine, table, key));
   if (value != nullptr && value->tag == Tag::kFailed) give_up();
   return value;
 }
 
 Cell* find_exact(Table& table, Cell key) noexcept {
-  if (table.probed != nullptr) [[unlikely]]
-    return key.tag == Tag::kStr ? table.probed->find(text_of(key)) : nullptr;
   Table::Entry* entry = search(table, mix(key.word), [key](Cell other) {
     // Mixing is one to one, so equal hashes mean equal words.
     if (other.tag == key.tag) return true;

@@ -74,7 +74,6 @@ void WordIndexes::fill(Arrays& arrays, Cell container, Tag key) {
 const WordIndex& WordIndexes::of(Cell container, Tag key) {
   if (!is(container, kDicts | kSets | kIndexables) || object_of(container).size > kMostKeys)
     return blank();
-  if (is(container, kTables) && table_of(container).probed != nullptr) return blank();
   std::unique_ptr<Arrays>& arrays = arrays_[{container.word, key}];
   if (!arrays) {
     auto made = std::make_unique<Arrays>();
