@@ -117,6 +117,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Splitting a hot key whose state grows](hot-keys.md)
 - [A trial and a design for lazy collections](lazy-collections.md)
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
+- [Hash buckets in place of sorted parts](hash-buckets.md)
 
 ## Bugs: lost data
 
