@@ -9,7 +9,6 @@
 
 #include "base/codec.h"
 #include "base/error.h"
-#include "rows/bit_packing.h"
 #include "rows/deal.h"
 #include "rows/sort.h"
 
@@ -159,51 +158,6 @@ TEST(Rows, OfHotKeysAreDealtByTheirPositions) {
     }
     ASSERT_EQ(dealt, 2000);
   }
-}
-
-TEST(Rows, ComeBackFromTheirDenseForm) {
-  for (uint64_t seed = 0; seed < 1500; ++seed) {
-    RandomRows made(seed);
-    const std::vector<uint32_t> order = key_order(made.schema, made.rows.view(made.schema));
-    const PackedRows packed =
-        PackedRows::of(made.schema, seed % 2 == 0 ? made.rows : made.rows.select(order));
-    Bytes dense = pack_bits(made.schema, packed);
-    ASSERT_TRUE(unpack_bits(dense) == packed.bytes) << seed;
-    EXPECT_THROW(unpack_bits(dense.substr(0, made.random() % dense.size())), Error);
-    dense[made.random() % dense.size()] = static_cast<char>(made.random());
-    try {
-      unpack_bits(dense);
-    } catch (const Error& error) {
-      EXPECT_EQ(error.code(), ErrorCode::kCorrupt);
-    }
-  }
-}
-
-TEST(Rows, DISABLED_TimeOfTheirDenseForm) {
-  const Schema schema{.columns = {{"key"}, {"position"}, {"cents"}}, .key = {0, 1}};
-  std::mt19937_64 random;
-  RecordBatch rows = RecordBatch::with_all_columns(schema);
-  for (int64_t position = 0; rows.size < 1400; ++rows.size) {
-    rows.columns[0].append(static_cast<int64_t>(random() % 20'000));
-    rows.columns[1].append(position += 1 + random() % 128);
-    rows.columns[2].append(static_cast<int64_t>(random() % 500'000));
-  }
-  const PackedRows packed = PackedRows::of(schema, rows);
-  const std::clock_t before = std::clock();
-  for (int i = 0; i < 10'000; ++i) {
-    ASSERT_TRUE(unpack_bits(pack_bits(schema, packed)) == packed.bytes);
-  }
-  fmt::print("{:.1f} ns a row, {:.1f} bytes to {:.1f}\n", (std::clock() - before) * 1e3 / 1400e4,
-             packed.bytes.size() / 1400.0, pack_bits(schema, packed).size() / 1400.0);
-}
-
-TEST(Rows, SendRisingPositionsInAByte) {
-  const Schema schema{.columns = {{"position"}}, .key = {0}};
-  RecordBatch rows = RecordBatch::with_all_columns(schema);
-  for (int64_t position = 0; rows.size < 10'000; position += 1 + ++rows.size % 100) {
-    rows.columns[0].append(position);
-  }
-  EXPECT_LT(pack_bits(schema, PackedRows::of(schema, rows)).size(), rows.size);
 }
 
 TEST(Rows, AreDealtBetweenTheirCuts) {
