@@ -60,11 +60,13 @@ writing no segment into fresh pages. So a stage may as well go on seeing one key
 | with zstd at level 1 | 6.1 | 10.4 | 9.4 |
 | ns that zstd takes, both ways | 29 | 44 | 77 |
 
-So two hops cost these rows 110 to 200 ns there, more than all the steps above. zstd costs two to four times what it saves on a hop. Blocks would save 17 to 24 ns a hop; only their size was computed, not their time.
+So two hops cost these rows 110 to 200 ns there, more than all the steps above. zstd costs two to four times what it saves on a hop. Blocks would save 17 to 24 ns a hop.
+The commit "Try packing sent rows in blocks of bits" has such a codec, with tests, and the next removes it. On made-up rows like those of `last_by_key`, in the cache, it took 8.1 bytes to 5.4
+for 8.1 to 8.3 ns both ways (three runs). That would leave a gain of about 10 ns of a hop's 57. It has not been connected, or run on separate machines.
 
 ## What to build
 
-1. **Blocks on the wire**, in `Outbox::deliver` and `ScratchStore::deliver`, for clusters of several machines. It needs nothing else here.
+1. **Blocks on the wire**, for clusters of several machines. Call that codec in `ScratchStore::send` and `deliver`, off the node's thread, with a flag in `Deliver`. Only the sender needs the schema.
 2. **A key of (hash, group, position).** Give `GatherRequest` a flag for tables that only a keyed stage reads, or that are joined to such a table. Their order of keys is never seen. The hash must be of
    the group column, which already makes `1` and `True` one. Sorts, held lists and tables that stay in place keep cuts.
 3. **Placement without a sample.** With B = bytes / 1 MiB, a row's bucket is `(hash >> 32) * B >> 32`, and each owner has a stretch of buckets. A side with the same owners is then joined where it lies.
