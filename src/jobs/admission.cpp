@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "jobs/share_group.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kHeavyTime = 2s;
 // A user's oldest jobs keep their places: half of them, and at least this many.
 constexpr size_t kLeastKept = 8;
 constexpr size_t kKeptWhenTight = 3;
+// Jobs that were put off leave this part of the places to new ones.
+constexpr size_t kPlacesPerSpare = 4;
 
 }  // namespace
 
@@ -85,6 +88,24 @@ void Admission::Entry::put_off(uint64_t memory_bytes) {
   admission_.admit();
 }
 
+void Admission::Entry::displace() {
+  CW_PROBE("jobs.displaced");
+  state_ = State::kDisplaced;
+  moved_.wake_all();
+}
+
+std::optional<Forecast> Admission::Entry::forecast() const {
+  const auto group_of = [&](const Entry* entry) {
+    const auto user = admission_.users_.find(entry->user_);
+    return share_group(user == admission_.users_.end() ? 0 : user->second.running + user->second.waiting);
+  };
+  Departures::Queue queue{began_};
+  for (const Entry* older : std::ranges::subrange(admission_.entries_.begin(), position_)) {
+    if (group_of(older) == group_of(this)) queue.ahead.push_back(older->began_);
+  }
+  return admission_.departures_.forecast(std::move(queue));
+}
+
 Admission::Entry* Admission::next() const {
   const MemoryBudget& memory = env_.memory();
   const Time now = env_.now();
@@ -107,7 +128,7 @@ Admission::Entry* Admission::next() const {
     // It leaves room for new jobs, which would otherwise displace it again.
     const uint64_t needed =
         std::max(used, promised) + std::max(entry.memory_bytes_, kStartingBytes);
-    return running < free_places_ &&
+    return running < free_places_ && free_places_ > places_ / kPlacesPerSpare &&
            needed <= (running < kKeptWhenTight ? memory.tight_bytes() : memory.limit() / 2);
   };
   Entry* chosen = nullptr;
@@ -147,11 +168,27 @@ void Admission::displace_for_newcomers() {
       if (entry->state_ != Entry::State::kRunning) continue;
       if (rank-- <= kept) break;
       if (!entry->is_heavy_() && env_.now() - entry->started_ < kHeavyTime) continue;
-      CW_PROBE("jobs.displaced");
-      entry->state_ = Entry::State::kDisplaced;
-      entry->moved_.wake_all();
+      entry->displace();
       --wanted;
     }
+  }
+}
+
+// The older half keep their places, and any job has its trial.
+void Admission::displace_across_users() {
+  int64_t wanted = -static_cast<int64_t>(free_places_);
+  for (const Entry* entry : entries_) {
+    const bool is_new = entry->state_ == Entry::State::kWaiting && !entry->was_put_off_;
+    wanted += is_new && users_.at(entry->user_).running < kHeldPerFree ? 1 : 0;
+    wanted -= entry->state_ == Entry::State::kDisplaced ? 1 : 0;
+  }
+  size_t rank = places_ - free_places_;
+  for (Entry* entry : entries_ | std::views::reverse) {
+    if (entry->state_ != Entry::State::kRunning) continue;
+    if (wanted <= 0 || rank-- <= std::max(kLeastKept, places_ / 2)) break;
+    if (!entry->is_heavy_() && env_.now() - entry->started_ < kTrialTime) continue;
+    entry->displace();
+    --wanted;
   }
 }
 
@@ -161,6 +198,7 @@ Task<> Admission::keep_admitting() {
     co_await env_.sleep(kCheckInterval);
     admit();
     displace_for_newcomers();
+    displace_across_users();
   }
 }
 

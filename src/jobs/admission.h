@@ -4,7 +4,8 @@
 //
 // Nobody knows that a job is heavy until it has run. So when a user's new jobs wait for a place or
 // for memory, the youngest of their heavy ones are put off: they stop, and start again once the
-// user has few running. So is a job that was crowded out of memory, which then waits for more room
+// user has few running. When many users have taken all the places, the youngest job of any gives way
+// likewise. So does a job that was crowded out of memory, which then waits for more room
 // than before. For the node's thread only.
 #pragma once
 
@@ -13,6 +14,7 @@
 #include <string>
 
 #include "io/env.h"
+#include "jobs/departures.h"
 
 namespace chunkwise::jobs {
 
@@ -35,11 +37,16 @@ class Admission {
     // no older job.
     void put_off(uint64_t memory_bytes);
 
+    void note_answered() { admission_.departures_.note(began_, admission_.env_.now() - began_); }
+    // Of its wait for the older jobs of its share group.
+    std::optional<Forecast> forecast() const;
+
    private:
     friend class Admission;
     enum class State : uint8_t { kOutside, kWaiting, kRunning, kDisplaced };
 
     void move_to(State state);
+    void displace();
 
     Admission& admission_;
     std::string user_;
@@ -48,12 +55,13 @@ class Admission {
     State state_ = State::kOutside;
     bool was_put_off_ = false;
     uint64_t memory_bytes_ = 0;
+    Time began_ = admission_.env_.now();
     Time started_;
     WaitList moved_;
   };
 
   Admission(Env& env, size_t places, size_t queue)
-      : env_(env), free_places_(places), free_queue_(static_cast<int64_t>(queue)) {}
+      : env_(env), places_(places), free_places_(places), free_queue_(static_cast<int64_t>(queue)) {}
 
  private:
   struct User {
@@ -65,13 +73,16 @@ class Admission {
   Entry* next() const;
   void admit();
   void displace_for_newcomers();
+  void displace_across_users();
   Task<> keep_admitting();
 
   Env& env_;
+  size_t places_;
   size_t free_places_;
   int64_t free_queue_;  // Jobs that are put off may overfill it.
   std::map<std::string, User> users_;
   std::list<Entry*> entries_;  // The oldest first.
+  Departures departures_{env_};
   TaskGroup tasks_;
 };
 

@@ -90,6 +90,8 @@ struct Order {
   int64_t waited_nanoseconds = 0;
   uint64_t ticket = 0;           // If not 0, a Recall may name it.
   double predicted_seconds = 0;  // Of one core, by its head.
+  // How many even shares it is. A job's size is judged by one, so that all its holders agree.
+  double concentration = 1;
 };
 
 // An Order between nodes, whose clocks differ.

@@ -21,6 +21,8 @@ constexpr Duration kStuckTime = 150ms;
 // Among fewer nodes, the middle one says too little of the others, and the cell's backlogs stand
 // in.
 constexpr size_t kCrowd = 6;
+// With three copies, choosing holders does no more. A small table is not to seem any lighter.
+constexpr double kMostConcentration = 3;
 // An obstacle has gone if it is not met again within this, and twice the time that meeting it took.
 constexpr Duration kObstacleLifetime = 2s;
 // Work that gets its worker killed this often is taken to be the cause.
@@ -110,6 +112,9 @@ class Gathering {
     Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
     for (auto& [node, assignment] : assignments) {
+      if (is_first) even_seconds_ += assignment.predicted_seconds / static_cast<double>(view_.cell_size());
+    }
+    for (auto& [node, assignment] : assignments) {
       assignment.runs = startable(std::move(assignment.runs));
       if (!assignment.runs.empty()) send(node, std::move(assignment));
     }
@@ -125,6 +130,9 @@ class Gathering {
                 peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
     order.predicted_seconds = assignment.predicted_seconds;
+    if (even_seconds_ > 0) {
+      order.concentration = std::clamp(order.predicted_seconds / even_seconds_, 1.0, kMostConcentration);
+    }
     context_.load.expect(node, order.predicted_seconds);
     requests_.push_back(
         {node, std::move(runs), env_.now(), order.ticket, last_baton_, order.predicted_seconds});
@@ -438,6 +446,7 @@ class Gathering {
   bool has_late_ = false;
   Time next_check_ = env_.now() + peers_.check_interval();
   Duration backoff_ = kFirstBackoff;
+  double even_seconds_ = 0;  // Of the work, for each node of the cell.
   double slowest_plan_ = 0;
   int lost_workers_ = 0;
   bool hedged_ = false;

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "jobs/admission.h"
+#include "jobs/load_shedder.h"
 #include "jobs/read_ahead.h"
 #include "jobs/reader.h"
 #include "jobs/result_taker.h"
@@ -136,7 +137,7 @@ struct JobService::Parts {
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
     for (int losses = 0, kills = 0, crowdings = 0; true;) {
-      Result<JobOutcome> outcome = co_await attempt(drive_once(user, request, reader, entry));
+      Result<JobOutcome> outcome = co_await attempt(drive_once(point, user, request, reader, entry));
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
@@ -162,6 +163,7 @@ struct JobService::Parts {
         spdlog::info("job {} has no driver: {}", point.progress->job, failure->message);
         if (++kills == kMostKills) throw killed_error(context.env.address());
       } else {
+        if (!failure) entry.note_answered();
         co_await result.finish(*outcome);
         co_return outcome.take();
       }
@@ -175,8 +177,23 @@ struct JobService::Parts {
     const absl::Cleanup note = [&] {
       report.queue_seconds += to_seconds(context.env.now() - queued);
     };
-    co_await entry.enter();
+    Completions<> first;
+    first.add(entry.enter());
+    first.add(refuse_if_late<void>(point, [&](Duration) { return entry.forecast(); }));
+    (co_await first.next()).result.take();
     point.progress->started = true;
+  }
+
+  // Ends only by throwing.
+  template <class T>
+  Task<T> refuse_if_late(const ReadPoint& point, jobs::LoadShedder::Forecaster forecaster) {
+    const jobs::Forecast queue =
+        co_await shedder.until_hopeless(point.started, point.deadline, std::move(forecaster));
+    throw Error(ErrorCode::kLimitExceeded,
+                "the cluster is overloaded: the job on table {} has {} jobs ahead of it, which need "
+                "at least {:.3g} s more, so it is unlikely to finish within its timeout of {}; submit "
+                "it later, or give it a longer one",
+                point.table.name, queue.jobs_ahead, to_seconds(queue.wait), describe_timeout(point));
   }
 
   Task<> put_off(jobs::Admission::Entry& entry, const ReadPoint& point, int crowdings) {
@@ -204,7 +221,7 @@ struct JobService::Parts {
     co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 
-  Task<JobOutcome> drive_once(std::string user, const JobRequest& request, jobs::Reader& reader,
+  Task<JobOutcome> drive_once(const ReadPoint& point, std::string user, const JobRequest& request, jobs::Reader& reader,
                               jobs::Admission::Entry& entry) {
     reader.claim_cores();
     reader.set_libraries(context.executor.libraries_for(request));
@@ -215,11 +232,13 @@ struct JobService::Parts {
       co_await entry.displaced();
       throw Error(ErrorCode::kCrowdedOut, "it is heavy, and new jobs wait for its place");
     });
+    first.add(refuse_if_late<JobOutcome>(point, std::bind_front(&jobs::Reader::forecast, &reader)));
     co_return (co_await first.next()).result.take();
   }
 
   jobs::Context context;
   jobs::Admission admission;
+  jobs::LoadShedder shedder{context.env};
   jobs::Spans spans;
   jobs::HolderRole holder{context};
   jobs::HeadRole head{context, holder};

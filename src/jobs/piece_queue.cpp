@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <numeric>
+
 #include "base/optimisation.h"
 #include "base/probe.h"
 
@@ -24,8 +26,11 @@ constexpr double kLookupSize = 0.25;
 constexpr size_t kSlotsPerExtra = 4;
 // A job is long if it takes more than this of each slot: a few simple scans.
 constexpr Duration kLongTime = 25ms;
-// Older long jobs pass a short one until it is this far overdue.
-constexpr Duration kPatienceOfShort = 300ms;
+// Older long jobs pass a short one until it is this far overdue, or this much for each job. With a
+// fixed number of clients, what short jobs do not wait is added to the wait of the long ones, which
+// set the p99 (journal/order-across-users.md).
+constexpr Duration kPatienceOfShort = 1500ms;
+constexpr Duration kPatiencePerJob = 50ms;
 // A piece that takes less than this would spend most of its time waiting for a slot.
 constexpr Duration kBriefTime = 10ms;
 // After that, the short line gets this many times the long one's time. The long one can save up
@@ -52,9 +57,8 @@ bool is_lookup(const PieceQueue::Demand& demand) {
 
 }  // namespace
 
-PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration patience,
-                       bool is_extra)
-    : queue_(queue), user_(std::move(user)), place_(place), is_extra_(is_extra) {
+PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience, bool is_extra)
+    : queue_(queue), user_(std::move(user)), place_(place), expected_end_(queue.env_.now() + predicted), is_extra_(is_extra) {
   if (is_extra_) {
     ++queue_.running_extra_;
   } else {
@@ -75,6 +79,8 @@ PieceQueue::Turn::~Turn() {
 }
 
 void PieceQueue::Turn::free_slot() {
+  // It was charged what it should have taken.
+  if (!is_extra_) queue_.settle(user_, queue_.env_.now() - expected_end_);
   if (is_extra_) {
     --queue_.running_extra_;
   } else {
@@ -108,25 +114,22 @@ Time PieceQueue::due(const Demand& demand) const {
          from_seconds((1 - size_of(demand)) * to_seconds(kLeadOfLookups));
 }
 
-auto PieceQueue::User::first(Time now) const -> const Line::value_type& {
-  if (short_line.empty() || long_line.empty()) {
-    return *(short_line.empty() ? long_line : short_line).begin();
+void PieceQueue::charge(size_t group, bool is_long, Duration time) {
+  const Front front = fronts()[group];
+  Group& charged = groups_[group];
+  charged.served += time / front.users;
+  Duration& credit = charged.long_credit;
+  if (!is_long) {
+    credit = std::min<Duration>(credit + time / kShortPerLong, kMostCredit * slots_);
+  } else if (front.of_short != nullptr) {
+    // What it takes by being older is no debt.
+    credit = std::max(credit - time, std::min(credit, -time));
   }
-  const Time short_due = short_line.begin()->first.first;
-  const bool passes =
-      long_line.begin()->first.first < short_due && now - short_due < kPatienceOfShort;
-  return *(passes || long_credit >= 0s ? long_line : short_line).begin();
 }
 
-void PieceQueue::charge(User& user, const Line& line, Duration time) const {
-  user.served += time;
-  if (&line == &user.short_line) {
-    user.long_credit =
-        std::min<Duration>(user.long_credit + time / kShortPerLong, kMostCredit * slots_);
-  } else if (!user.short_line.empty()) {
-    // What it takes by being older is no debt.
-    user.long_credit = std::max(user.long_credit - time, std::min(user.long_credit, -time));
-  }
+void PieceQueue::settle(const std::string& user, Duration overrun) {
+  const size_t group = group_of(user, users_.at(user));
+  groups_[group].served += overrun / static_cast<int64_t>(fronts()[group].users);
 }
 
 Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
@@ -134,11 +137,12 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     throw Error(ErrorCode::kOverloaded, "{} pieces are waiting on {}", waiting_, env_.address());
   }
   std::erase_if(users_, [&](const auto& entry) {
-    return entry.second.waiting() == 0 && entry.second.running == 0 &&
-           entry.second.served <= clock_;
+    return entry.second.waiting() == 0 && entry.second.running == 0;
   });
   User& user = users_[ticket.user];
-  user.served = std::max(user.served, clock_);
+  user.jobs = ticket.jobs;
+  Duration& served = groups_[group_of(ticket.user, user)].served;
+  served = std::max(served, clock_);
   WaitList called;
   Line& line = is_long(ticket.demand) ? user.long_line : user.short_line;
   const auto place = line.emplace(Place(due(ticket.demand), ++arrivals_),
@@ -152,25 +156,26 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
     --waiting_;
     wake_next();
   };
-  while (next() != &called) {
+  Choice choice;
+  while ((choice = next()).called != &called) {
     if (ticket.recalled != nullptr && *ticket.recalled) {
       CW_PROBE("jobs.piece_given_back");
       throw Error(ErrorCode::kOverloaded, "other holders have less to do");
     }
-    wake_next();
+    if (choice.called != nullptr) choice.called->wake_all();
     co_await called.wait();
   }
-  const bool has_slot = next_for_usual_slot() == &called;
-  const bool overtakes = !has_slot && next_to_overtake() == &called;
-  if (overtakes) user.not_overtaken.erase(*user.not_overtaken.rbegin());
-  const bool is_extra = !has_slot && !overtakes;
-  if (!is_extra) clock_ = user.served;
-  charge(user, line, ticket.predicted);
+  if (User* overtaken = choice.overtaken) {
+    overtaken->not_overtaken.erase(*overtaken->not_overtaken.rbegin());
+  }
+  const size_t group = group_of(ticket.user, user);
+  if (!choice.is_extra) clock_ = groups_[group].served;
+  charge(group, &line == &user.long_line, ticket.predicted);
   co_return std::make_unique<Turn>(
-      *this, ticket.user, place->first,
+      *this, ticket.user, place->first, ticket.predicted,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
           std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime),
-      is_extra);
+      choice.is_extra);
 }
 
 void PieceQueue::stir() const {
@@ -183,57 +188,82 @@ void PieceQueue::stir() const {
   }
 }
 
-const PieceQueue::User* PieceQueue::background() const {
-  const auto found = users_.find(crowding_.background_user());
-  return found == users_.end() || found->first.empty() ? nullptr : &found->second;
-}
-
 size_t PieceQueue::waiting_beside(const std::string& user) const {
-  const User* apart = user == crowding_.background_user() ? nullptr : background();
-  return waiting_ - (apart == nullptr ? 0 : apart->waiting());
+  const auto apart = users_.find(crowding_.background_user());
+  if (apart == users_.end() || apart->first.empty() || apart->first == user) return waiting_;
+  return waiting_ - apart->second.waiting();
 }
 
-WaitList* PieceQueue::next() const {
-  if (WaitList* usual = next_for_usual_slot()) return usual;
-  if (WaitList* early = next_to_overtake()) return early;
-  if (running_extra_ * kSlotsPerExtra >= slots_) return nullptr;
-  const User* poorest = nullptr;
-  for (const auto& [name, user] : users_) {
-    if (&user == background() || user.lookups.empty()) continue;
-    if (poorest == nullptr || user.served < poorest->served) poorest = &user;
-  }
-  return poorest == nullptr ? nullptr : poorest->lookups.begin()->second.called;
+size_t PieceQueue::group_of(const std::string& name, const User& user) const {
+  return !name.empty() && name == crowding_.background_user() ? kBackground : share_group(user.jobs);
 }
 
-WaitList* PieceQueue::next_for_usual_slot() const {
-  const User* apart = background();
-  const size_t running_apart = apart == nullptr ? 0 : apart->running;
-  const User* poorest = nullptr;
-  for (const auto& [name, user] : users_) {
-    if ((&user == apart ? running_apart : running_ - running_apart) >= slots_) continue;
-    if (user.waiting() > 0 && (poorest == nullptr || user.served < poorest->served)) {
-      poorest = &user;
+PieceQueue::Fronts PieceQueue::fronts() {
+  const auto offer = [](const Entry*& head, const Line& line) {
+    if (line.empty() || (head != nullptr && head->first < line.begin()->first)) return;
+    head = &*line.begin();
+  };
+  Fronts fronts;
+  for (auto& [name, user] : users_) {
+    Front& front = fronts[group_of(name, user)];
+    ++front.users;
+    front.jobs += user.jobs;
+    front.running += user.running;
+    offer(front.of_short, user.short_line);
+    offer(front.of_long, user.long_line);
+    offer(front.of_lookups, user.lookups);
+    if (user.not_overtaken.empty()) continue;
+    if (front.least_urgent == nullptr ||
+        *front.least_urgent->not_overtaken.rbegin() < *user.not_overtaken.rbegin()) {
+      front.least_urgent = &user;
     }
   }
-  return poorest == nullptr ? nullptr : poorest->first(env_.now()).second.called;
+  return fronts;
 }
 
-// The two then share a core, and no third piece starts until both have ended.
-WaitList* PieceQueue::next_to_overtake() const {
-  if (running_ >= 2 * slots_) return nullptr;
-  for (const auto& [name, user] : users_) {
-    if (&user == background() || user.waiting() == 0 || user.not_overtaken.empty()) continue;
-    const auto& [place, waiter] = user.first(env_.now());
-    if (waiter.is_brief && place.first + kBriefTime < user.not_overtaken.rbegin()->first &&
+auto PieceQueue::first(size_t group, const Front& front) const -> const Entry* {
+  if (front.of_short == nullptr) return front.of_long;
+  if (front.of_long == nullptr) return front.of_short;
+  const Time short_due = front.of_short->first.first;
+  const Duration patience = std::min<Duration>(kPatienceOfShort, kPatiencePerJob * front.jobs);
+  const bool passes = front.of_long->first.first < short_due && env_.now() - short_due < patience;
+  return passes || groups_[group].long_credit >= 0s ? front.of_long : front.of_short;
+}
+
+PieceQueue::Choice PieceQueue::next() {
+  if (waiting_ == 0) return {};
+  const Fronts all = fronts();
+  std::array<size_t, kBackground + 1> poorest_first{};
+  std::iota(poorest_first.begin(), poorest_first.end(), 0);
+  std::ranges::sort(poorest_first, {},
+                    [&](size_t group) { return std::pair(groups_[group].served, group); });
+  const size_t running_apart = all[kBackground].running;
+  for (const size_t group : poorest_first) {
+    if ((group == kBackground ? running_apart : running_ - running_apart) >= slots_) continue;
+    if (const Entry* entry = first(group, all[group])) return {entry->second.called};
+  }
+  // The two then share a core, and no third piece starts until both have ended.
+  for (const size_t group : poorest_first) {
+    const Entry* entry = first(group, all[group]);
+    if (group == kBackground || entry == nullptr) continue;
+    User* rival = all[group].least_urgent;
+    if (running_ < 2 * slots_ && rival != nullptr && entry->second.is_brief &&
+        entry->first.first + kBriefTime < rival->not_overtaken.rbegin()->first &&
         CW_OPTIMISE("overtaking")) {
-      return waiter.called;
+      return {entry->second.called, rival};
     }
+    break;  // A group that overtook out of turn could keep all the slots for good.
   }
-  return nullptr;
+  if (running_extra_ * kSlotsPerExtra >= slots_) return {};
+  for (const size_t group : poorest_first) {
+    const Entry* lookup = all[group].of_lookups;
+    if (group != kBackground && lookup != nullptr) return {lookup->second.called, nullptr, true};
+  }
+  return {};
 }
 
-void PieceQueue::wake_next() const {
-  if (WaitList* waiter = next()) waiter->wake_all();
+void PieceQueue::wake_next() {
+  if (WaitList* waiter = next().called) waiter->wake_all();
 }
 
 }  // namespace chunkwise::jobs

@@ -1,17 +1,19 @@
-// Decides whose piece a node's workers run next. Users get equal shares. Within a user's share, the
-// piece that is due first runs first: that of the oldest job, but later for a job that has had more
-// work. Long jobs together get at least a third, and no more once a short one has waited a while.
-// A brief piece does not wait for one that is due later, but starts beside it. Lookups also have
-// slots of their own, as have the pieces of a background user (crowding.h). For the node's thread
-// only.
+// Decides whose piece a node's workers run next. Each share group (share_group.h) gets time for each
+// of its users. Within a group, the piece that is due first runs first: that of the oldest job, but
+// later for a job that has had more work. Long jobs together get at least a third, and no more once
+// a short one has waited a while. A brief piece does not wait for one that is due later, but starts
+// beside it. Lookups also have slots of their own, as have the pieces of a background user
+// (crowding.h). For the node's thread only.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <string>
 
 #include "io/env.h"
 #include "jobs/crowding.h"
+#include "jobs/share_group.h"
 
 namespace chunkwise::jobs {
 
@@ -31,6 +33,7 @@ class PieceQueue {
 
   struct Ticket {
     std::string user;
+    size_t jobs = 1;  // That the user has on this node.
     Demand demand;
     Duration predicted;
     const bool* recalled = nullptr;  // Whoever sets it must then call `stir`.
@@ -41,7 +44,7 @@ class PieceQueue {
   // runs on beside the others, so that an endless loop does not hold up other jobs.
   class Turn {
    public:
-    Turn(PieceQueue& queue, std::string user, Place place, Duration patience, bool is_extra);
+    Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience, bool is_extra);
     Turn(const Turn&) = delete;
     ~Turn();
 
@@ -52,6 +55,7 @@ class PieceQueue {
     PieceQueue& queue_;
     std::string user_;
     Place place_;
+    Time expected_end_;
     bool is_extra_;
     bool aside_ = false;
     TaskGroup timer_;
@@ -74,31 +78,50 @@ class PieceQueue {
     bool is_brief;
   };
   using Line = std::map<Place, Waiting>;
+  using Entry = Line::value_type;
   struct User {
-    Duration served{};
+    size_t jobs = 0;
     size_t running = 0;
     Line short_line;
     Line long_line;
-    Line lookups;            // Those of the short line.
-    Duration long_credit{};  // The long line has the next turn unless this is negative.
+    Line lookups;  // Those of the short line.
     // The running pieces that no other has started beside.
     std::set<Place> not_overtaken;
 
     size_t waiting() const { return short_line.size() + long_line.size(); }
-    const Line::value_type& first(Time now) const;
+  };
+  struct Group {
+    Duration served{};       // For each of its users.
+    Duration long_credit{};  // The long line has the next turn unless this is negative.
+  };
+  // The heads of a group's lines, over all its users.
+  struct Front {
+    size_t users = 0;
+    size_t jobs = 0;
+    size_t running = 0;
+    const Entry* of_short = nullptr;
+    const Entry* of_long = nullptr;
+    const Entry* of_lookups = nullptr;
+    User* least_urgent = nullptr;  // It has the latest of the pieces that can be overtaken.
+  };
+  // A background user is a group apart.
+  static constexpr size_t kBackground = kShareGroups;
+  using Fronts = std::array<Front, kBackground + 1>;
+  struct Choice {
+    WaitList* called = nullptr;  // Null if nobody waits, or no slot is free.
+    User* overtaken = nullptr;
+    bool is_extra = false;
   };
 
   bool is_long(const Demand& demand) const;
   Time due(const Demand& demand) const;
-  void charge(User& user, const Line& line, Duration time) const;
-
-  // Null if nobody waits, or no slot is free.
-  WaitList* next() const;
-  WaitList* next_for_usual_slot() const;
-  WaitList* next_to_overtake() const;
-  void wake_next() const;
-
-  const User* background() const;
+  void charge(size_t group, bool is_long, Duration time);
+  void settle(const std::string& user, Duration overrun);
+  size_t group_of(const std::string& name, const User& user) const;
+  Fronts fronts();
+  const Entry* first(size_t group, const Front& front) const;
+  Choice next();
+  void wake_next();
 
   Env& env_;
   const Crowding& crowding_;
@@ -109,8 +132,9 @@ class PieceQueue {
   size_t aside_ = 0;
   size_t waiting_ = 0;
   uint64_t arrivals_ = 0;
-  Duration clock_{};  // How much the user served last had had. Newcomers start from there.
+  Duration clock_{};  // How much the group served last had had. Newcomers start from there.
   std::map<std::string, User> users_;
+  std::array<Group, kBackground + 1> groups_;
   WaitList stepped_back_;
 };
 

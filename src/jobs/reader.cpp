@@ -141,7 +141,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .keep_cuts = request.keep_cuts,
                            .merge = request.merge && !request.relay,
                            .relay = request.relay,
-                           .seniority_nanoseconds = (started - point_.started).count(),
+                           .seniority_nanoseconds = (context_.env.now() - point_.started).count(),
                            .began_nanoseconds = point_.started.time_since_epoch().count(),
                            .source = std::move(source)},
                           request.keys);
@@ -284,6 +284,7 @@ Order Reader::order_for(Round round, const KeySet& keys) const {
 
 Task<Answer> Reader::gather_all(const Order& order, Route route) {
   point_.progress->waiting = true;
+  asked_ = context_.env.now();
   const absl::Cleanup answered = [this] { point_.progress->waiting = false; };
   const exchange::PlacedSource& source = order.round->source;
   if (source.table) {

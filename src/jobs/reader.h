@@ -56,6 +56,11 @@ class Reader final : public JobLink {
                    JobOrder::Start{point_.started, point_.started});
   }
   bool is_heavy() const { return claim_ && claim_->is_heavy(); }
+  // Of its wait for older jobs. None unless a round has made no progress here for that long.
+  std::optional<Forecast> forecast(Duration standstill) const {
+    if (!claim_ || !point_.progress->waiting || context_.env.now() - asked_ < standstill) return std::nullopt;
+    return claim_->forecast(standstill);
+  }
 
   // Drops all scratch tables. No call may be under way.
   void begin_attempt() {
@@ -99,6 +104,7 @@ class Reader final : public JobLink {
   std::optional<exchange::Space> space_;
   std::string shortage_;
   std::optional<JobOrder::Claim> claim_;
+  Time asked_;  // For the latest round or page.
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
   bool has_uncut_state_ = false;  // A piece of a scratch table, or a set, must fit one process.

@@ -3,6 +3,8 @@
 // of order.
 #pragma once
 
+#include <map>
+
 #include "base/codec.h"
 #include "io/env.h"
 #include "jobs/executor.h"
@@ -50,7 +52,8 @@ class FakeExecutor final : public Executor {
       list_records(view, task.piece.keys.intersect(view.keys), task.round->code.columns, result);
     }
     if (amend) amend(task.piece, result);
-    const auto time = time_per_record * result.records;
+    const auto own = times_per_record.find(task.round->code.program);
+    const auto time = (own == times_per_record.end() ? time_per_record : own->second) * result.records;
     co_await env_.sleep(time);
     if (before_result) co_await before_result(task.piece);
     co_return PieceResult{std::move(result), time.count()};
@@ -83,6 +86,7 @@ class FakeExecutor final : public Executor {
   std::string processor = "fake";
   std::string library_names = "fake";
   Duration time_per_record = 10us;
+  std::map<Bytes, Duration> times_per_record;  // By program, in place of that.
   std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
   std::function<Task<>(JobLink&)> before_rounds;
   std::function<Task<PieceResult>(PieceTask)> instead;  // Of listing the records.

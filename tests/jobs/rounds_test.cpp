@@ -382,7 +382,8 @@ TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
     cluster.start(i % 3, std::vector(1000, JobCluster::round()));
   }
   cluster.simulator.run_for(10 * scan.mean);
-  expect_within(waits_of(cluster, {JobCluster::round()}), 1.75, scan);
+  // However many older jobs there are, they pass a scan for only so long.
+  EXPECT_LT(waits_of(cluster, {JobCluster::round()}).longest, 1500ms + scan.mean);
 }
 
 TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {

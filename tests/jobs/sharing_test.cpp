@@ -1,0 +1,205 @@
+// Many users on one cluster: whose jobs go first, and which are refused when there are too many.
+#include <gmock/gmock.h>
+
+#include "jobs/job_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::HasSubstr;
+
+struct Kind {
+  std::string name;
+  double share = 0;  // Of the jobs.
+  size_t rounds = 1;
+  Duration alone{};  // All its rounds on all workers. A lookup reads one account.
+};
+
+const std::vector<Kind> kMix = {{"lookup", 0.2, 2},
+                                {"scan", 0.45, 1, 10ms},
+                                {"two passes", 0.3, 2, 60ms},
+                                {"large", 0.05, 4, 500ms}};
+
+class Analysts {
+ public:
+  struct Job {
+    const Kind* kind;
+    Time began;
+    std::shared_ptr<std::optional<JobCluster::Finished>> end;
+
+    bool is_answered() const { return end->has_value() && !(*end)->report.outcome.failure; }
+    Duration wait() const { return end->value().time; }
+    std::string failure() const { return end->value().report.outcome.failure.value().message; }
+  };
+
+  explicit Analysts(size_t nodes = 3)
+      : cluster_({.nodes = nodes, .ranges = 30, .accounts = kRecords, .records_per_account = 1}) {
+    for (size_t i = 0; i < nodes; ++i) {
+      FakeExecutor& executor = cluster_.node(i).executor;
+      for (const Kind& kind : kMix) {
+        executor.times_per_record[kind.name] =
+            kind.alone * nodes * executor.slot_count / kind.rounds / kRecords;
+      }
+    }
+    for (size_t i = 0; i < 3 * nodes; ++i) {
+      for (const Kind& kind : kMix) {
+        cluster_.wait(submit(kind, user(0)).end);
+      }
+    }
+  }
+
+  Job submit(const Kind& kind, std::string user, Duration timeout = 10min) {
+    RoundRequest round{.code = {.program = kind.name}, .keys = KeySet::all()};
+    if (kind.alone == 0s) round.keys = KeySet(KeyInterval::with_prefix(cluster_.key(7)));
+    return {&kind, cluster_.simulator.now(), cluster_.start(++submitted_ % cluster_.size, std::vector(kind.rounds, round),
+                                  {.timeout = timeout}, std::move(user))};
+  }
+
+  // Each client submits again as soon as it has an answer.
+  std::vector<Job> run_clients(size_t clients, size_t users, size_t count) {
+    std::vector<Job> jobs;
+    const auto is_open = [](const Job& job) { return !job.end->has_value(); };
+    while (jobs.size() < count) {
+      for (size_t open = std::ranges::count_if(jobs, is_open); open < clients; ++open) {
+        jobs.push_back(submit(draw(), user(jobs.size() % users)));
+      }
+      cluster_.simulator.run_for(5ms);
+    }
+    return finish(std::move(jobs));
+  }
+
+  std::vector<Job> run_arrivals(double per_second, Duration time, Duration timeout) {
+    std::vector<Job> jobs;
+    for (const Time end = cluster_.simulator.now() + time; cluster_.simulator.now() < end;) {
+      jobs.push_back(submit(draw(), user(jobs.size() % 300), timeout));
+      cluster_.simulator.run_for(from_seconds(2 * random_.fraction() / per_second));
+    }
+    return finish(std::move(jobs));
+  }
+
+  std::vector<Job> run_burst(size_t count, Duration timeout) {
+    std::vector<Job> jobs;
+    while (jobs.size() < count) {
+      jobs.push_back(submit(kMix.back(), user(jobs.size()), timeout));
+      cluster_.simulator.run_for(1ms);
+    }
+    return finish(std::move(jobs));
+  }
+
+  std::vector<Job> finish(std::vector<Job> jobs) {
+    for (const Job& job : jobs) {
+      cluster_.wait(job.end);
+    }
+    return jobs;
+  }
+
+  Simulator& simulator() { return cluster_.simulator; }
+
+ private:
+  static constexpr int64_t kRecords = 1200;
+
+  static std::string user(size_t number) { return fmt::format("u{}", number); }
+
+  const Kind& draw() {
+    double lot = random_.fraction();
+    for (const Kind& kind : kMix) {
+      if ((lot -= kind.share) < 0) return kind;
+    }
+    return kMix.back();
+  }
+
+  JobCluster cluster_;
+  Random random_{1};
+  size_t submitted_ = 0;
+};
+
+using Jobs = std::vector<Analysts::Job>;
+
+Duration p99_of(const Jobs& jobs, const Kind* kind = nullptr) {
+  std::vector<Duration> waits;
+  for (const Analysts::Job& job : jobs) {
+    if (kind == nullptr || job.kind == kind) waits.push_back(job.is_answered() ? job.wait() : 1h);
+  }
+  std::ranges::sort(waits);
+  return waits.at(waits.size() * 99 / 100);
+}
+
+TEST(Sharing, ThreeHundredUsersWaitAboutAsLongAsOne) {
+  const Jobs of_one = Analysts().run_clients(40, 1, 600);
+  const Jobs of_many = Analysts().run_clients(40, 300, 600);
+  for (auto* j : {&of_one, &of_many}) fmt::print("DBG p99 {:.2f} lookup {:.3f} scan {:.2f} two {:.2f} large {:.2f}\n", to_seconds(p99_of(*j)), to_seconds(p99_of(*j, &kMix[0])), to_seconds(p99_of(*j, &kMix[1])), to_seconds(p99_of(*j, &kMix[2])), to_seconds(p99_of(*j, &kMix[3])));
+  EXPECT_LT(p99_of(of_many), 1.25 * p99_of(of_one));
+  EXPECT_LT(p99_of(of_many), 20 * kMix.back().alone);  // Equal turns make it 40 times.
+  EXPECT_LT(p99_of(of_many, &kMix.front()), 200ms);
+}
+
+TEST(Sharing, InHalfTheTimeThatABurstNeedsOverAQuarterOfItFinishes) {
+  Analysts analysts;
+  const Duration needed = p99_of(analysts.run_burst(40, 10min));
+  const Jobs jobs = analysts.run_burst(40, needed / 2);
+  fmt::print("DBG burst {} of 40 in {}\n", std::ranges::count_if(jobs, &Analysts::Job::is_answered), to_seconds(needed / 2));
+  EXPECT_GT(std::ranges::count_if(jobs, &Analysts::Job::is_answered), 10);
+}
+
+TEST(Sharing, ABurstThatFitsItsTimeoutIsNotRefused) {
+  Analysts analysts;
+  const Duration needed = p99_of(analysts.run_burst(100, 10min));
+  EXPECT_TRUE(std::ranges::all_of(analysts.run_burst(100, needed * 4 / 3), &Analysts::Job::is_answered));
+}
+
+void expect_overload_to_be_shed(size_t nodes, Duration timeout) {
+  double seconds_each = 0;
+  for (const Kind& kind : kMix) {
+    seconds_each += kind.share * to_seconds(kind.alone);
+  }
+  const Duration time = 4 * timeout;
+  const Jobs jobs = Analysts(nodes).run_arrivals(2 / seconds_each, time, timeout);
+  // By then the queue is as long as it gets.
+  const Time from = jobs.front().began + timeout;
+  Duration useful{};
+  size_t early = 0;
+  size_t late = 0;
+  size_t out = 0;
+  for (const Analysts::Job& job : jobs) {
+    const Time end = job.began + job.wait();
+    if (end < from || end > jobs.back().began) continue;
+    if (job.is_answered()) {
+      useful += job.kind->alone;
+    } else if (job.wait() < timeout / 2) {
+      EXPECT_THAT(job.failure(), HasSubstr("the cluster is overloaded"));
+      ++early;
+    } else {
+      ++late;
+      out += job.wait() >= timeout;
+    }
+  }
+  fmt::print("DBG nodes {} useful {:.2f} of {} early {} late {} timeouts {} lookup {:.3f}\n", nodes, to_seconds(useful)/to_seconds(time-timeout), jobs.size(), early, late, out, to_seconds(p99_of(jobs, &kMix.front())));
+  EXPECT_GT(useful, 0.8 * (time - timeout));
+  EXPECT_GT(early, 2 * late);
+  EXPECT_LT(p99_of(jobs, &kMix.front()), 1s);
+}
+
+TEST(Sharing, AtTwiceTheCapacityTheRestIsRefusedEarly) {
+  expect_overload_to_be_shed(9, 10s);
+}
+
+TEST(Sharing, AtTwiceTheCapacityLookupsGetInThoughAllPlacesAreTaken) {
+  expect_overload_to_be_shed(3, 30s);
+}
+
+TEST(Sharing, FloodsByTwoUsersDelayAThirdByTheirSharesAndDoNotGetItRefused) {
+  for (const Kind& kind : std::span(kMix).subspan(2)) {
+    Analysts analysts;
+    for (size_t i = 0; i < 120; ++i) {
+      analysts.submit(kMix[2 + i / 2 % 2], i % 2 == 0 ? "one" : "other");
+    }
+    analysts.simulator().run_for(3s);
+    const Jobs jobs = analysts.finish({analysts.submit(kind, "modest", 5s)});
+    fmt::print("DBG flood {}\n", to_seconds(p99_of(jobs)));
+    // A third of the time, and in each round it waits for running pieces.
+    EXPECT_LT(p99_of(jobs), 3 * kind.alone + kind.rounds * 100ms) << kind.name;
+  }
+}
+
+}  // namespace
+}  // namespace chunkwise
