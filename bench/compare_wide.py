@@ -41,6 +41,7 @@ def parse_options() -> argparse.Namespace:
     add("--rounds", type=positive, default=3, help="turns that each system takes (3)")
     add("--seconds", type=positive, default=30, help="how long a mix runs in each turn (30)")
     add("--clients", type=positive, default=40, help="jobs in flight (40)")
+    add("--arrivals", type=float, metavar="RATE", help="random arrivals a second, not back to back")
     add_users_option(parser)
     add("--timeout", type=float, default=60, help="seconds after which a job fails (60)")
     add("--check", type=int, default=1, metavar="N", help="answers to check for each job (1)")
@@ -48,7 +49,10 @@ def parse_options() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a cluster setting")
     add("--dir", type=Path, help="keep the cluster here; with one --seed, it is loaded only once")
     add("--environment", type=Path, default=DEFAULT_ENVIRONMENT, help="the peers' packages")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.arrivals and not options.no_peer:
+        parser.error("--arrivals needs --no-peer")
+    return options
 
 
 class Comparison:
@@ -112,7 +116,8 @@ class Comparison:
                 shares,
                 options.clients,
                 options.seconds,
-                timeout=options.timeout,
+                options.arrivals,
+                options.timeout,
             )
             runs, start = mix.run()
             self.runs += runs

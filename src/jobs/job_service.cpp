@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/state.h"
 #include "jobs/admission.h"
@@ -85,6 +86,20 @@ Error timeout_error(const ReadPoint& point, const jobs::Reader& reader,
           point.table.name, describe_timeout(point), describe_pace(*point.progress, costs)};
 }
 
+Error overloaded_error(const ReadPoint& point, const jobs::Forecast& queue) {
+  return {ErrorCode::kLimitExceeded,
+          "the cluster is overloaded: the job on table {} has {} jobs ahead of it, which need at "
+          "least {:.3g} s more, so it is unlikely to finish within its timeout of {}; submit it "
+          "later, or give it a longer one",
+          point.table.name, queue.jobs_ahead, to_seconds(queue.wait), describe_timeout(point)};
+}
+
+jobs::LoadShedder::Job to_judge(const ReadPoint& point, const JobRequest& request) {
+  uint64_t code = checksum(request.function);
+  if (!request.sources.empty()) code ^= checksum(request.sources.back().text);
+  return {code, point.started, point.deadline};
+}
+
 Error killed_error(const Address& node) {
   return {ErrorCode::kLimitExceeded,
           "the job's process on node {} was killed {} times, perhaps because the machine is out of "
@@ -132,7 +147,8 @@ struct JobService::Parts {
       co_await result.find_existing(service, *request.save_as);
     }
     jobs::Admission::Entry entry(admission, user, [&reader] { return reader.is_heavy(); });
-    co_await wait_for_place(entry, point, report);
+    refuse_if_bound_to_be_late(point, request, entry);
+    co_await wait_for_place(entry, point, request, report);
     // The catalog is brought up to date while the driver reads the job's source.
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
@@ -157,13 +173,16 @@ struct JobService::Parts {
         co_await result.take({.first = true});
         if (!entry.is_displaced()) ++crowdings;
         co_await put_off(entry, point, crowdings);
-        co_await wait_for_place(entry, point, report);
+        co_await wait_for_place(entry, point, request, report);
       } else if (!outcome.ok() && failure->code == ErrorCode::kUnreachable) {
         CW_PROBE("jobs.driver_killed");
         spdlog::info("job {} has no driver: {}", point.progress->job, failure->message);
         if (++kills == kMostKills) throw killed_error(context.env.address());
       } else {
-        if (!failure) entry.note_answered();
+        if (!failure) {
+ entry.note_answered();
+ shedder.note_answered(to_judge(point, request));
+ }
         co_await result.finish(*outcome);
         co_return outcome.take();
       }
@@ -172,28 +191,29 @@ struct JobService::Parts {
     }
   }
 
-  Task<> wait_for_place(jobs::Admission::Entry& entry, const ReadPoint& point, JobReport& report) {
+  Task<> wait_for_place(jobs::Admission::Entry& entry, const ReadPoint& point, const JobRequest& request, JobReport& report) {
     const Time queued = context.env.now();
     const absl::Cleanup note = [&] {
       report.queue_seconds += to_seconds(context.env.now() - queued);
     };
     Completions<> first;
     first.add(entry.enter());
-    first.add(refuse_if_late<void>(point, [&](Duration) { return entry.forecast(); }));
+    first.add(refuse_if_late<void>(point, request, [&](Duration) { return entry.forecast(); }));
     (co_await first.next()).result.take();
     point.progress->started = true;
   }
 
   // Ends only by throwing.
   template <class T>
-  Task<T> refuse_if_late(const ReadPoint& point, jobs::LoadShedder::Forecaster forecaster) {
-    const jobs::Forecast queue =
-        co_await shedder.until_hopeless(point.started, point.deadline, std::move(forecaster));
-    throw Error(ErrorCode::kLimitExceeded,
-                "the cluster is overloaded: the job on table {} has {} jobs ahead of it, which need "
-                "at least {:.3g} s more, so it is unlikely to finish within its timeout of {}; submit "
-                "it later, or give it a longer one",
-                point.table.name, queue.jobs_ahead, to_seconds(queue.wait), describe_timeout(point));
+  Task<T> refuse_if_late(const ReadPoint& point, const JobRequest& request, jobs::LoadShedder::Forecaster forecaster) {
+    throw overloaded_error(point, co_await shedder.until_refused(to_judge(point, request), std::move(forecaster)));
+  }
+
+  void refuse_if_bound_to_be_late(const ReadPoint& point, const JobRequest& request, const jobs::Admission::Entry& entry) {
+    const jobs::LoadShedder::Job job = to_judge(point, request);
+    if (!shedder.is_bound_to_queue(job)) return;
+    const std::optional<jobs::Forecast> queue = entry.forecast();
+    if (queue && shedder.should_refuse(job, *queue)) throw overloaded_error(point, *queue);
   }
 
   Task<> put_off(jobs::Admission::Entry& entry, const ReadPoint& point, int crowdings) {
@@ -232,7 +252,7 @@ struct JobService::Parts {
       co_await entry.displaced();
       throw Error(ErrorCode::kCrowdedOut, "it is heavy, and new jobs wait for its place");
     });
-    first.add(refuse_if_late<JobOutcome>(point, std::bind_front(&jobs::Reader::forecast, &reader)));
+    first.add(refuse_if_late<JobOutcome>(point, request, std::bind_front(&jobs::Reader::forecast, &reader)));
     co_return (co_await first.next()).result.take();
   }
 

@@ -13,22 +13,46 @@ constexpr Duration kCheckInterval = 250ms;
 // A job that comes while others are being refused needs time for this many times the forecast.
 // Otherwise all would be let in with nothing to spare, and many refused only after a long wait.
 constexpr int kCautionInOverload = 2;
+constexpr size_t kRememberedCodes = 4096;
 
 }  // namespace
 
-Task<Forecast> LoadShedder::until_hopeless(Time began, Time deadline, Forecaster forecaster) {
-  const Duration spare = (deadline - began) / kTimeoutParts;
-  for (co_await env_.sleep(kStandstill); true; co_await env_.sleep(kCheckInterval)) {
-    const std::optional<Forecast> queue = forecaster(kStandstill);
-    if (!queue) continue;
-    const Time now = env_.now();
-    const bool is_overloaded = now < calm_at_;
-    const int caution = is_overloaded && began > first_refusal_ ? kCautionInOverload : 1;
-    if (caution * queue->wait + spare <= deadline - now || !CW_OPTIMISE("early_refusals")) continue;
-    if (!is_overloaded) first_refusal_ = now;
-    calm_at_ = std::max(calm_at_, now + queue->wait);
-    co_return *queue;
+bool LoadShedder::is_bound_to_queue(const Job& job) const {
+  const auto known = has_been_quick_.find(job.code);
+  return is_overloaded() && known != has_been_quick_.end() && !known->second &&
+         CW_OPTIMISE("refusals_on_arrival");
+}
+
+bool LoadShedder::should_refuse(const Job& job, const Forecast& queue) {
+  const Time now = env_.now();
+  const int caution = is_overloaded() && job.began > first_refusal_ ? kCautionInOverload : 1;
+  const Duration spare = (job.deadline - job.began) / kTimeoutParts;
+  if (caution * queue.wait + spare <= job.deadline - now) return false;
+  if (!is_overloaded()) {
+    first_refusal_ = now;
+    has_been_quick_.clear();
   }
+  calm_at_ = std::max(calm_at_, now + queue.wait);
+  remember(job, false);
+  return true;
+}
+
+Task<Forecast> LoadShedder::until_refused(Job job, Forecaster forecaster) {
+  co_await env_.sleep(kStandstill);
+  while (true) {
+    const std::optional<Forecast> queue = forecaster(kStandstill);
+    if (queue && CW_OPTIMISE("early_refusals") && should_refuse(job, *queue)) co_return *queue;
+    co_await env_.sleep(kCheckInterval);
+  }
+}
+
+void LoadShedder::note_answered(const Job& job) {
+  if (is_overloaded()) remember(job, env_.now() - job.began < kStandstill);
+}
+
+void LoadShedder::remember(const Job& job, bool was_quick) {
+  if (has_been_quick_.size() >= kRememberedCodes) has_been_quick_.clear();
+  has_been_quick_[job.code] |= was_quick;
 }
 
 }  // namespace chunkwise::jobs

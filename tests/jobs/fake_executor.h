@@ -18,7 +18,7 @@ class FakeExecutor final : public Executor {
 
   // The job's value is an encoded std::vector<RoundResult>.
   static JobRequest job_of(const std::vector<RoundRequest>& rounds) {
-    return {.parameters = encode(rounds)};
+    return {.function = rounds.empty() ? "" : rounds.front().code.program, .parameters = encode(rounds)};
   }
 
   static std::string text_of(const RoundResult& result) {
