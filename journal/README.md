@@ -118,6 +118,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A trial and a design for lazy collections](lazy-collections.md)
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 - [Hash buckets in place of sorted parts](hash-buckets.md)
+- [Ordering jobs across users, and shedding load](order-across-users.md)
 
 ## Bugs: lost data
 

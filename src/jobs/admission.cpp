@@ -97,7 +97,8 @@ void Admission::Entry::displace() {
 std::optional<Forecast> Admission::Entry::forecast() const {
   const auto group_of = [&](const Entry* entry) {
     const auto user = admission_.users_.find(entry->user_);
-    return share_group(user == admission_.users_.end() ? 0 : user->second.running + user->second.waiting);
+    return share_group(
+        user == admission_.users_.end() ? 0 : user->second.running + user->second.waiting);
   };
   Departures::Queue queue{began_};
   for (const Entry* older : std::ranges::subrange(admission_.entries_.begin(), position_)) {

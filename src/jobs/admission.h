@@ -4,9 +4,9 @@
 //
 // Nobody knows that a job is heavy until it has run. So when a user's new jobs wait for a place or
 // for memory, the youngest of their heavy ones are put off: they stop, and start again once the
-// user has few running. When many users have taken all the places, the youngest job of any gives way
-// likewise. So does a job that was crowded out of memory, which then waits for more room
-// than before. For the node's thread only.
+// user has few running. When many users have taken all the places, the youngest job of any gives
+// way likewise. So does a job that was crowded out of memory, which then waits for more room than
+// before. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -61,7 +61,10 @@ class Admission {
   };
 
   Admission(Env& env, size_t places, size_t queue)
-      : env_(env), places_(places), free_places_(places), free_queue_(static_cast<int64_t>(queue)) {}
+      : env_(env),
+        places_(places),
+        free_places_(places),
+        free_queue_(static_cast<int64_t>(queue)) {}
 
  private:
   struct User {

@@ -1,6 +1,6 @@
 // The jobs that have lately left a queue with their work done, and from them how long a job that
-// still waits will have to. It needs no sizes, so it covers rounds that are yet to come, drivers and
-// slow machines alike. For the node's thread only.
+// still waits will have to. It needs no sizes, so it covers rounds that are yet to come, drivers
+// and slow machines alike. For the node's thread only.
 #pragma once
 
 #include <map>
@@ -22,7 +22,7 @@ class Departures {
   struct Queue {
     Time job_began;
     bool is_of_heavy_jobs = false;  // Then the pace of light ones says nothing.
-    std::vector<Time> ahead;  // When each began.
+    std::vector<Time> ahead;        // When each began.
   };
 
   explicit Departures(Env& env) : env_(env) {}

@@ -112,7 +112,8 @@ class Gathering {
     Assignments assignments = route_.plan(missing, unwanted_);
     answer_.plan_seconds += to_seconds(env_.now() - started);
     for (auto& [node, assignment] : assignments) {
-      if (is_first) even_seconds_ += assignment.predicted_seconds / static_cast<double>(view_.cell_size());
+      if (is_first)
+        even_seconds_ += assignment.predicted_seconds / static_cast<double>(view_.cell_size());
     }
     for (auto& [node, assignment] : assignments) {
       assignment.runs = startable(std::move(assignment.runs));
@@ -131,7 +132,8 @@ class Gathering {
     if (route_.recall && !has_late_) order.ticket = env_.random().next() | 1;
     order.predicted_seconds = assignment.predicted_seconds;
     if (even_seconds_ > 0) {
-      order.concentration = std::clamp(order.predicted_seconds / even_seconds_, 1.0, kMostConcentration);
+      order.concentration =
+          std::clamp(order.predicted_seconds / even_seconds_, 1.0, kMostConcentration);
     }
     context_.load.expect(node, order.predicted_seconds);
     requests_.push_back(

@@ -114,7 +114,9 @@ struct HolderRole::Work {
   std::optional<Key> stop;                // Where the first piece begins that ends the round.
 
   // What counts towards the job's size.
-  Duration evened(Duration time) const { return from_seconds(to_seconds(time) / order.concentration); }
+  Duration evened(Duration time) const {
+    return from_seconds(to_seconds(time) / order.concentration);
+  }
 
   bool has_stopped() const {
     return stop && !is_merging && unanswered.lower_bound(*stop) == unanswered.begin();
@@ -352,7 +354,8 @@ void HolderRole::update_claim(Work& work) const {
   work.booking.expect(to_seconds(context_.programs.predict(work.round, work.cost_left)));
   const double bytes = work.cost_left * context_.programs.seen_bytes_per_record(work.round);
   work.claim.want(std::min(work.unanswered.size(), context_.executor.slots()),
-                  work.evened(context_.programs.predict(work.round, work.cost_left) + from_seconds(bytes * kLaterSecondsPerByte)));
+                  work.evened(context_.programs.predict(work.round, work.cost_left) +
+                              from_seconds(bytes * kLaterSecondsPerByte)));
 }
 
 // The prediction changes as pieces end, and for a new program by much.
@@ -361,7 +364,8 @@ void HolderRole::update_demand(Work& work, Duration next_piece) const {
   demand.job_began = work.claim.began();
   demand.total = context_.programs.predict(work.round, demand.records);
   demand.job_work = work.claim.work() + work.evened(next_piece);
-  demand.job_size = work.claim.work() + work.evened(context_.programs.predict(work.round, work.cost_left));
+  demand.job_size =
+      work.claim.work() + work.evened(context_.programs.predict(work.round, work.cost_left));
 }
 
 // Cancels the pieces that are past a stop.
@@ -453,7 +457,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration predicted = context_.programs.predict(work.round, planned.cost);
   update_demand(work, predicted);
   auto sides = co_await open_sides(context_, work.order, planned.piece.keys);
-  auto turn = co_await queue_.enter({work.round.user, work.claim.jobs_of_user(), work.demand, predicted, &work.recalled,
+  auto turn = co_await queue_.enter({work.round.user, work.claim.jobs_of_user(), work.demand,
+                                     predicted, &work.recalled,
                                      work.round.broadcast ? work.round.broadcast->bytes : 0});
   const Time began = context_.env.now();
   KeyInterval keys = planned.piece.interval;
@@ -497,7 +502,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   }
   const uint64_t bytes = result.partial.body.size() + run_bytes;
   context_.programs.observe_size(work.round, planned.cost, bytes);
-  work.claim.add_work(work.evened(took + from_seconds(static_cast<double>(bytes) * kLaterSecondsPerByte)));
+  work.claim.add_work(
+      work.evened(took + from_seconds(static_cast<double>(bytes) * kLaterSecondsPerByte)));
   if (inputs && !has_runs) kept_.keep(work.round, std::move(*inputs), result.partial);
   co_return std::move(result.partial);
 }

@@ -141,7 +141,8 @@ void JobOrder::note_start(NodeId driver, Start began) {
   const Offset seen{began.here - began.at_driver, env_.now()};
   Offset& known = offsets_.try_emplace(driver, seen).first->second;
   const Duration drifted = known.lead + (seen.updated - known.updated) / kTimePerDrift;
-  known = {seen.lead - drifted > kLongestTransit ? seen.lead : std::min(seen.lead, drifted), seen.updated};
+  known = {seen.lead - drifted > kLongestTransit ? seen.lead : std::min(seen.lead, drifted),
+           seen.updated};
 }
 
 Time JobOrder::began(exchange::SpaceId space, const Job& job) const {
@@ -179,16 +180,17 @@ void JobOrder::reconsider() {
     for (const Claim* claim : job.claims) {
       cores += claim->cores_;
     }
-    heavy.push_back({&job, space, job.weight(), std::min(cores, cores_), group_of(job), began(space, job)});
+    heavy.push_back(
+        {&job, space, job.weight(), std::min(cores, cores_), group_of(job), began(space, job)});
   }
-  std::ranges::sort(heavy, {},
-                    [](const Heavy& each) { return std::pair(each.began, each.space); });
+  std::ranges::sort(heavy, {}, [](const Heavy& each) { return std::pair(each.began, each.space); });
   std::vector<Heavy> running;
   for (const Heavy& next : heavy) {
     Job& job = *next.job;
     size_t cores_ahead = 0;
     for (const Heavy& older : running) {
-      const bool is_rival = older.group == next.group && yields(next.weight, older.weight, older.job->user == job.user);
+      const bool is_rival = older.group == next.group &&
+                            yields(next.weight, older.weight, older.job->user == job.user);
       cores_ahead += is_rival ? older.cores : 0;
     }
     if (cores_ahead >= kWantsPerCore * cores_) {

@@ -118,7 +118,7 @@ class JobOrder {
   std::function<bool(const exchange::SpaceId&)> is_exchanging_;
   std::map<exchange::SpaceId, Job> jobs_;
   std::map<exchange::SpaceId, Resting> resting_;  // Light jobs, between their rounds.
-  std::map<std::string, size_t> jobs_of_;  // Those with claims, by user.
+  std::map<std::string, size_t> jobs_of_;         // Those with claims, by user.
   std::map<NodeId, Offset> offsets_;
   Departures departures_{env_};
   Time swept_;

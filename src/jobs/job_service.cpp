@@ -91,7 +91,10 @@ Error overloaded_error(const ReadPoint& point, const jobs::Forecast& queue) {
           "the cluster is overloaded: the job on table {} has {} jobs ahead of it, which need at "
           "least {:.3g} s more, so it is unlikely to finish within its timeout of {}; submit it "
           "later, or give it a longer one",
-          point.table.name, queue.jobs_ahead, to_seconds(queue.wait), describe_timeout(point)};
+          point.table.name,
+          queue.jobs_ahead,
+          to_seconds(queue.wait),
+          describe_timeout(point)};
 }
 
 jobs::LoadShedder::Job to_judge(const ReadPoint& point, const JobRequest& request) {
@@ -153,7 +156,8 @@ struct JobService::Parts {
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
     for (int losses = 0, kills = 0, crowdings = 0; true;) {
-      Result<JobOutcome> outcome = co_await attempt(drive_once(point, user, request, reader, entry));
+      Result<JobOutcome> outcome =
+          co_await attempt(drive_once(point, user, request, reader, entry));
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
@@ -180,9 +184,9 @@ struct JobService::Parts {
         if (++kills == kMostKills) throw killed_error(context.env.address());
       } else {
         if (!failure) {
- entry.note_answered();
- shedder.note_answered(to_judge(point, request));
- }
+          entry.note_answered();
+          shedder.note_answered(to_judge(point, request));
+        }
         co_await result.finish(*outcome);
         co_return outcome.take();
       }
@@ -191,7 +195,8 @@ struct JobService::Parts {
     }
   }
 
-  Task<> wait_for_place(jobs::Admission::Entry& entry, const ReadPoint& point, const JobRequest& request, JobReport& report) {
+  Task<> wait_for_place(jobs::Admission::Entry& entry, const ReadPoint& point,
+                        const JobRequest& request, JobReport& report) {
     const Time queued = context.env.now();
     const absl::Cleanup note = [&] {
       report.queue_seconds += to_seconds(context.env.now() - queued);
@@ -205,11 +210,14 @@ struct JobService::Parts {
 
   // Ends only by throwing.
   template <class T>
-  Task<T> refuse_if_late(const ReadPoint& point, const JobRequest& request, jobs::LoadShedder::Forecaster forecaster) {
-    throw overloaded_error(point, co_await shedder.until_refused(to_judge(point, request), std::move(forecaster)));
+  Task<T> refuse_if_late(const ReadPoint& point, const JobRequest& request,
+                         jobs::LoadShedder::Forecaster forecaster) {
+    throw overloaded_error(
+        point, co_await shedder.until_refused(to_judge(point, request), std::move(forecaster)));
   }
 
-  void refuse_if_bound_to_be_late(const ReadPoint& point, const JobRequest& request, const jobs::Admission::Entry& entry) {
+  void refuse_if_bound_to_be_late(const ReadPoint& point, const JobRequest& request,
+                                  const jobs::Admission::Entry& entry) {
     const jobs::LoadShedder::Job job = to_judge(point, request);
     if (!shedder.is_bound_to_queue(job)) return;
     const std::optional<jobs::Forecast> queue = entry.forecast();
@@ -241,8 +249,8 @@ struct JobService::Parts {
     co_await context.env.sleep(earlier_losses * context.settings.silence_limit);
   }
 
-  Task<JobOutcome> drive_once(const ReadPoint& point, std::string user, const JobRequest& request, jobs::Reader& reader,
-                              jobs::Admission::Entry& entry) {
+  Task<JobOutcome> drive_once(const ReadPoint& point, std::string user, const JobRequest& request,
+                              jobs::Reader& reader, jobs::Admission::Entry& entry) {
     reader.claim_cores();
     reader.set_libraries(context.executor.libraries_for(request));
     jobs::ReadAhead link(reader);
@@ -252,7 +260,8 @@ struct JobService::Parts {
       co_await entry.displaced();
       throw Error(ErrorCode::kCrowdedOut, "it is heavy, and new jobs wait for its place");
     });
-    first.add(refuse_if_late<JobOutcome>(point, request, std::bind_front(&jobs::Reader::forecast, &reader)));
+    first.add(refuse_if_late<JobOutcome>(point, request,
+                                         std::bind_front(&jobs::Reader::forecast, &reader)));
     co_return (co_await first.next()).result.take();
   }
 

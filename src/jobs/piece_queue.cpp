@@ -57,8 +57,13 @@ bool is_lookup(const PieceQueue::Demand& demand) {
 
 }  // namespace
 
-PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience, bool is_extra)
-    : queue_(queue), user_(std::move(user)), place_(place), expected_end_(queue.env_.now() + predicted), is_extra_(is_extra) {
+PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration predicted,
+                       Duration patience, bool is_extra)
+    : queue_(queue),
+      user_(std::move(user)),
+      place_(place),
+      expected_end_(queue.env_.now() + predicted),
+      is_extra_(is_extra) {
   if (is_extra_) {
     ++queue_.running_extra_;
   } else {
@@ -195,7 +200,8 @@ size_t PieceQueue::waiting_beside(const std::string& user) const {
 }
 
 size_t PieceQueue::group_of(const std::string& name, const User& user) const {
-  return !name.empty() && name == crowding_.background_user() ? kBackground : share_group(user.jobs);
+  return !name.empty() && name == crowding_.background_user() ? kBackground
+                                                              : share_group(user.jobs);
 }
 
 PieceQueue::Fronts PieceQueue::fronts() {

@@ -1,9 +1,9 @@
-// Decides whose piece a node's workers run next. Each share group (share_group.h) gets time for each
-// of its users. Within a group, the piece that is due first runs first: that of the oldest job, but
-// later for a job that has had more work. Long jobs together get at least a third, and no more once
-// a short one has waited a while. A brief piece does not wait for one that is due later, but starts
-// beside it. Lookups also have slots of their own, as have the pieces of a background user
-// (crowding.h). For the node's thread only.
+// Decides whose piece a node's workers run next. Each share group (share_group.h) gets time for
+// each of its users. Within a group, the piece that is due first runs first: that of the oldest
+// job, but later for a job that has had more work. Long jobs together get at least a third, and no
+// more once a short one has waited a while. A brief piece does not wait for one that is due later,
+// but starts beside it. Lookups also have slots of their own, as have the pieces of a background
+// user (crowding.h). For the node's thread only.
 #pragma once
 
 #include <array>
@@ -44,7 +44,8 @@ class PieceQueue {
   // runs on beside the others, so that an endless loop does not hold up other jobs.
   class Turn {
    public:
-    Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience, bool is_extra);
+    Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience,
+         bool is_extra);
     Turn(const Turn&) = delete;
     ~Turn();
 

@@ -58,7 +58,8 @@ class Reader final : public JobLink {
   bool is_heavy() const { return claim_ && claim_->is_heavy(); }
   // Of its wait for older jobs. None unless a round has made no progress here for that long.
   std::optional<Forecast> forecast(Duration standstill) const {
-    if (!claim_ || !point_.progress->waiting || context_.env.now() - asked_ < standstill) return std::nullopt;
+    if (!claim_ || !point_.progress->waiting || context_.env.now() - asked_ < standstill)
+      return std::nullopt;
     return claim_->forecast(standstill);
   }
 

@@ -18,7 +18,8 @@ class FakeExecutor final : public Executor {
 
   // The job's value is an encoded std::vector<RoundResult>.
   static JobRequest job_of(const std::vector<RoundRequest>& rounds) {
-    return {.function = rounds.empty() ? "" : rounds.front().code.program, .parameters = encode(rounds)};
+    return {.function = rounds.empty() ? "" : rounds.front().code.program,
+            .parameters = encode(rounds)};
   }
 
   static std::string text_of(const RoundResult& result) {
@@ -53,7 +54,8 @@ class FakeExecutor final : public Executor {
     }
     if (amend) amend(task.piece, result);
     const auto own = times_per_record.find(task.round->code.program);
-    const auto time = (own == times_per_record.end() ? time_per_record : own->second) * result.records;
+    const auto time =
+        (own == times_per_record.end() ? time_per_record : own->second) * result.records;
     co_await env_.sleep(time);
     if (before_result) co_await before_result(task.piece);
     co_return PieceResult{std::move(result), time.count()};
@@ -86,7 +88,7 @@ class FakeExecutor final : public Executor {
   std::string processor = "fake";
   std::string library_names = "fake";
   Duration time_per_record = 10us;
-  std::map<Bytes, Duration> times_per_record;  // By program, in place of that.
+  std::map<Bytes, Duration> times_per_record;         // By program, in place of that.
   std::function<Task<>(const Piece&)> before_result;  // May delay a piece, or fail it.
   std::function<Task<>(JobLink&)> before_rounds;
   std::function<Task<PieceResult>(PieceTask)> instead;  // Of listing the records.

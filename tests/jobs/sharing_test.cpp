@@ -51,8 +51,9 @@ class Analysts {
   Job submit(const Kind& kind, std::string user, Duration timeout = 10min) {
     RoundRequest round{.code = {.program = kind.name}, .keys = KeySet::all()};
     if (kind.alone == 0s) round.keys = KeySet(KeyInterval::with_prefix(cluster_.key(7)));
-    return {&kind, cluster_.simulator.now(), cluster_.start(++submitted_ % cluster_.size, std::vector(kind.rounds, round),
-                                  {.timeout = timeout}, std::move(user))};
+    return {&kind, cluster_.simulator.now(),
+            cluster_.start(++submitted_ % cluster_.size, std::vector(kind.rounds, round),
+                           {.timeout = timeout}, std::move(user))};
   }
 
   // Each client submits again as soon as it has an answer.
@@ -142,7 +143,8 @@ TEST(Sharing, InHalfTheTimeThatABurstNeedsOverAQuarterOfItFinishes) {
 TEST(Sharing, ABurstThatFitsItsTimeoutIsNotRefused) {
   Analysts analysts;
   const Duration needed = p99_of(analysts.run_burst(100, 10min));
-  EXPECT_TRUE(std::ranges::all_of(analysts.run_burst(100, needed * 4 / 3), &Analysts::Job::is_answered));
+  EXPECT_TRUE(
+      std::ranges::all_of(analysts.run_burst(100, needed * 4 / 3), &Analysts::Job::is_answered));
 }
 
 void expect_overload_to_be_shed(size_t nodes, Duration timeout) {
