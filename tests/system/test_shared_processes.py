@@ -242,9 +242,12 @@ def test_the_support_module_is_compiled_once_for_each_text(scene, monkeypatch):
     def count(rows):
         return sum(1 for _ in rows)
 
+    not_built_in = expectation.support_text(False) + "\n"
+    monkeypatch.setattr(expectation, "support_text", lambda _: not_built_in)
+    before = probe(scene.cluster, "worker.support_compiled")
     for _ in range(3):
         assert scene.newcomer().run(count) == 20_000
-    assert probe(scene.cluster, "worker.support_compiled") == 1
+    assert probe(scene.cluster, "worker.support_compiled") == before + 1
     other = expectation.support_text(False) + "\nraise ValueError('of another text')\n"
     with monkeypatch.context() as patch:
         patch.setattr(expectation, "support_text", lambda _: other)
