@@ -67,6 +67,7 @@ The generators were extended first, with aliases, views, exceptions, prints, hel
 | A closing loop that deleted from the held dict it went through did not raise: the pass made a new version, and the loop kept the old | `random_hot_keys.py`. A loop may now change a held value only if nothing else refers to it |
 | Mutable items that a loop had changed could be kept for the next group as they were before | reading |
 | `picked[0]` of an empty streamed list did not raise if its result was unused | `random_groups.py` |
+| A crash. When `sum` raised on a held list, the traceback kept its stand-in past the key's end, and its table was then dropped through a link that was gone. The link now lasts as long as the run | `random_hot_keys.py`, on a table of 4,000 records; 7,000 seeds on 300 had missed it |
 | `escalating_purchases` took 2,527 steps. Each record in the key's first carry became a Python object, and fetched the job's other columns by itself | `bench/growth.py`. I first blamed `max` and the pages of held lists; jobs cut down to `ps[0]` showed it |
 
 `bench/growth.py`, 100,000 records a node, on 40 nodes, before → after. The hot account has 200,000 records, 1.6 times the threshold. Each is the cheapest of three runs, at a load average of
@@ -85,9 +86,20 @@ The generators were extended first, with aliases, views, exceptions, prints, hel
 | `batch4.new_category_lift` | 33 → 64 | 13 → 18 | 11 → 8 | 6 → 87 |
 | `batch3.new_payee_sprees` | 81 → 140 | 42 → 39 | 15 → 28 | 36 → 95 |
 
-So it removes the quadratic cases, and **costs more where the key's set stays small**: the key's records are shuffled, where a lane through two or three nodes was cheap. That lane grows with the cluster, and
-the split does not. A dict that forgets, as in `tap_limit_prompts`, used to be guessed in two rounds, and is now skipped like any other. None of these jobs meets the goal of 1.5 times from 10 to 40 nodes, since the hot
-account lies in one node at 10 and the split's rounds appear only at 40.
+That removed the quadratic cases, and **cost more where the key's set stays small**: its records were shuffled, where a lane through two or three nodes was cheap. Such a lane grows with the cluster and the split
+does not, so the choice is now by cost. A key with under four times the threshold runs its first pieces, and stays in the lane if its state is no list and has at most 2,000 values. That takes one round more.
+Counts from another run, at a lower load, so times cannot be compared:
+
+| job | steps | kB a node: 0.3's plan, always split, chosen |
+|---|--:|--:|
+| `pin_lockout_preview` | 10 | 26, 233, 18 |
+| `fraud_rate_on_first_device_use` | 10 | 66, 155, 44 |
+| `new_category_lift` | 10 | 6, 87, 7 |
+| `devices_touching_fraud` | 34 | 320, 471, 418 |
+| `new_payee_sprees`, still split | 28 | 36, 95, 78 |
+
+The factor of four is an estimate, from 15 to 50 ns a record in a lane against over 100 in a shuffle; it was not measured on full nodes. A dict that forgets, as in `tap_limit_prompts`, used to be guessed in two steps,
+and is now skipped like any other. None of these jobs meets the goal of 1.5 times from 10 to 40 nodes: the hot account lies in one node at 10, and its rounds appear only at 40.
 
 ## Not done
 

@@ -32,6 +32,8 @@ struct StreamContext {
 
   mutable std::map<Bytes, Misfit> lessons;  // For Holding, as is this:
   mutable Sieves sieves;
+  // What stand-ins refer to, for a part of a pass that has ended (hot/workspace.h).
+  mutable std::vector<std::shared_ptr<const void>> retained;
 };
 
 std::unique_ptr<RecordStream> open_stream(const StreamContext& context);

@@ -126,6 +126,7 @@ std::vector<HotKey> Chain::skipped_keys() {
                           {.carry = before.carry_out, .windows = *windows}}});
     }
     if (link.first_key.bound()) skipped.back().value = link.first_key;
+    skipped.back().cuts.emplace_back(begin_of(link), skipped.back().records);
     skipped.back().records += link.records;
   }
   std::ranges::sort(skipped, std::greater(), &HotKey::records);

@@ -17,6 +17,7 @@ struct HotKey {
   Rerun rerun;
   Value value;
   uint64_t records = 0;
+  std::vector<std::pair<Key, uint64_t>> cuts;  // Where its pieces begin, and the records before.
   size_t rank = 0;  // How many have at least as many records.
 };
 

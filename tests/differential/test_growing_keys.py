@@ -7,7 +7,7 @@ import harness
 import pytest
 import random_hot_keys
 from seeds import outcomes_of
-from tables import Table
+from tables import Table, awkward
 
 
 def hot_table():
@@ -100,6 +100,29 @@ def test_a_list_that_a_group_is_sifted_into_is_not_made(use):
     run, probes = run_body(GROUPS + f"kept = [t for t in rows if t.refund]\n    {use}")
     assert run.modes == {"parallel"} and "append" not in run.programs[0]
     assert "a hot key was split" not in probes
+
+
+def test_a_set_that_stays_small_goes_along_a_lane():
+    run, probes = run_body(SPLITTABLE["first sight"].replace("t.shop", "t.shop % 20"))
+    assert run.modes == {"parallel"} and "gathered a scratch table" not in probes
+    assert "a hot key was split" not in probes
+
+
+def test_a_stand_in_that_a_traceback_keeps_outlives_its_hot_key():
+    source = """
+        from itertools import groupby
+        def job(txns):
+            out = []
+            for k, rows in groupby(txns, key=lambda t: t.k):
+                tags = []
+                for t in rows:
+                    tags.append(t.tag)
+                out.append(sum(tags))
+    """
+    for seed in range(5):
+        options = dict(native=False, piece_records=20, seed=seed, threshold=0)
+        run = harness.split(source, awkward(4000), **options)
+        assert run.exception[0] == "builtins.TypeError"
 
 
 def test_random_hot_keys_give_cpythons_answer():

@@ -15,6 +15,9 @@ namespace {
 // A lane gets through fewer records, for each entry of Holding::threshold, sooner than the further
 // rounds would.
 constexpr uint64_t kRecordsPerEntry = 48;
+// It gets through this many times more if it hands on no more than so many values.
+constexpr uint64_t kGainOfSmallState = 4;
+constexpr uint64_t kMostValuesOfSmallState = 2000;
 constexpr uint64_t kNoticeableRecords = 10'000;
 // Most stops are where the key's state is first made.
 constexpr int kMostStops = 4;
@@ -24,6 +27,21 @@ constexpr int kMostHotKeysWithinOneAnother = 2;
 // run side by side.
 bool is_worth_splitting(uint64_t records, size_t rank) {
   return records > rank * kRecordsPerEntry * Holding::threshold;
+}
+
+uint64_t values_in(std::span<const Value> values) {
+  uint64_t count = values.size();
+  for (const Value& value : values) {
+    count += values_in(value.items());
+  }
+  return count;
+}
+
+// A list gains an item at each append, but a set or a dict may soon have all its keys.
+bool may_stay_small(std::span<const Value> carry) {
+  const auto is_list = [](const Value& value) { return value.kind() == Kind::kList; };
+  return std::ranges::none_of(carry, is_list) &&
+         values_in(carry) <= std::min(kMostValuesOfSmallState, Holding::threshold / 2);
 }
 
 class HotKeyRunner {
@@ -40,6 +58,7 @@ class HotKeyRunner {
   std::vector<Link> run() {
     try {
       if (!excerpts_.is_possible()) throw CannotSplit();
+      if (is_better_in_lane()) return std::move(links_);
       for (int stops = 0; !run_rest(); ++stops) {
         if (stops == kMostStops) throw CannotSplit();
       }
@@ -61,6 +80,18 @@ class HotKeyRunner {
 
   static void leave_to_lane() { CW_PROBE("a hot key was left to a lane"); }
 
+  // It finds that out by running the key's first pieces.
+  bool is_better_in_lane() {
+    const auto cut = std::ranges::find_if(key_.cuts, [](const auto& each) {
+      return each.second >= Holding::threshold;
+    });
+    if (is_worth_splitting(key_.records / kGainOfSmallState, key_.rank) || cut == key_.cuts.end() ||
+        !may_stay_small(seed_.carry)) {
+      return false;
+    }
+    return run_lane(cut->first) || may_stay_small(seed_.carry);
+  }
+
   // Whether anything may see the variable once the key has ended.
   bool outlives_key(VariableIndex index) const {
     const Variable& variable = program_.variables[index];
@@ -79,6 +110,7 @@ class HotKeyRunner {
       if (outlives_key(index) || !program_.variables[index].grows) wanted.insert(index);
     }
     if (const std::optional<Key> stop = space.run_key(key_.value, rest_, wanted)) {
+      CW_PROBE("a hot key's loop stopped");
       return run_lane(stop->successor());
     }
     if (!space.is_parallel()) report("depend on one another, so one piece took them all");
@@ -128,7 +160,6 @@ class HotKeyRunner {
 
   // The pass's own program runs the records before `end`. True if that stops too.
   bool run_lane(const Key& end) {
-    CW_PROBE("a hot key's loop stopped");
     std::vector<Link> lane = pass_.rounds.run_lane({rest_.begin, end}, seed_);
     const bool chains =
         std::ranges::all_of(lane, [](const Link& link) { return link.end < LinkEnd::kClosed; });
@@ -154,7 +185,7 @@ class HotKeyRunner {
 
 void report_lanes(const HotPass& pass) {
   const uint64_t lane = pass.rounds.longest_key_lane();
-  if (lane < kNoticeableRecords || !is_worth_splitting(lane, 1)) return;
+  if (lane < kNoticeableRecords || !is_worth_splitting(lane / kGainOfSmallState, 1)) return;
   const Schema& schema = pass.plan.program.schema;
   pass.why_partly = fmt::format(
       "the state of one `{}` cannot be split, so its {} records went through one piece after "

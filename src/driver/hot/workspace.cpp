@@ -52,15 +52,28 @@ class Workspace::KeepingLink final : public TableLink, ScratchSpace {
   TableLink& job_;
 };
 
+// A stand-in refers to these. It may outlive the workspace, as in the frames of a traceback.
+struct Workspace::Surroundings {
+  Surroundings(const Schema& schema, TableLink& table, const StreamContext& outer)
+      : records(schema, {}),
+        job(table),
+        stream{job, outer.source, records, outer.setbacks, receipts} {}
+
+  // The job's own class would fetch, record by record, the columns that this program does not read.
+  const RecordClass records;
+  KeepingLink job;
+  std::vector<PassReceipt> receipts;
+  const StreamContext stream;
+};
+
 Workspace::Workspace(const HotPass& pass, const Excerpts& excerpts, std::span<const Value> carry)
     : pass_(pass),
       excerpts_(excerpts),
       values_(pass.rounds.arguments().inputs.values),
-      record_class_(program().record_schema(), {}),
-      uses_record_class_(definitions().records, &record_class_),
-      job_(std::make_unique<KeepingLink>(*pass.context.holding.job)),
-      stream_{*job_, pass.context.holding.stream->source, record_class_,
-              pass.context.holding.stream->setbacks, receipts_} {
+      own_(std::make_shared<Surroundings>(program().record_schema(), *pass.context.holding.job,
+                                          *pass.context.holding.stream)),
+      uses_own_records_(definitions().records, &own_->records) {
+  pass.context.holding.stream->retained.push_back(own_);
   const std::vector<VariableIndex> carried = program().carry();
   for (size_t i = 0; i < carried.size(); ++i) {
     values_[carried[i]] = carry[i];
@@ -78,7 +91,7 @@ Workspace::Workspace(const HotPass& pass, const Excerpts& excerpts, std::span<co
 
 Workspace::~Workspace() {
   variables.clear();
-  for (const PassReceipt& receipt : receipts_) {
+  for (const PassReceipt& receipt : own_->receipts) {
     pass_.context.receipt.rounds += receipt.rounds;
   }
 }
@@ -206,9 +219,9 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
   if (plan.mode == Mode::kSequential || plan.program.keys_grow) throw CannotSplit();
   // It takes a side's columns for the table's own.
   if (!pass_.plan.sides.empty() && !loop.source) plan.conditions.clear();
-  holding.job = job_.get();
-  holding.lessons = &stream_.lessons;
-  holding.stream = &stream_;
+  holding.job = &own_->job;
+  holding.lessons = &own_->stream.lessons;
+  holding.stream = &own_->stream;
   holding.hot_keys_around = pass_.context.holding.hot_keys_around + 1;
   const size_t size = state.size();
   state.resize(loop.facts.size());
@@ -231,7 +244,7 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
       }
     }
   }
-  receipts_.push_back(receipt);
+  own_->receipts.push_back(receipt);
   is_parallel_ &= receipt.mode == "parallel";
   is_native_ &= receipt.engine == "native";
   if (outcome->stop && !loop.source) return outcome->stop;
@@ -250,7 +263,7 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
 
 py::object Workspace::stand_in_for(const HeldCollection::Ptr& held, const std::string& name) const {
   if (!held->specimen) throw CannotSplit();
-  return StandIn::make(held->specimen.attr("copy")(), HeldRemote::make(stream_, held, name), name);
+  return StandIn::make(held->specimen.attr("copy")(), HeldRemote::make(own_->stream, held, name), name);
 }
 
 void Workspace::take_calls(VariableIndex list, const HeldCollection::Ptr& held, py::handle items) {
@@ -305,7 +318,7 @@ void Workspace::end_link() {
     for (Collector& collector : std::exchange(collectors_, {})) {
       link.calls.push_back(collector.take());
     }
-    link.runs = write_outputs(program(), arguments.outputs, link.calls, *job_->scratch());
+    link.runs = write_outputs(program(), arguments.outputs, link.calls, *own_->job.scratch());
   }
   for (SinkIndex sink = 0; sink < program().sinks.size(); ++sink) {
     collectors_.emplace_back(program().sinks[sink], sink, arguments.inputs.sinks[sink],

@@ -53,6 +53,7 @@ class Workspace {
 
  private:
   class KeepingLink;
+  struct Surroundings;
 
   VariableFacts facts_of(py::handle object, Holding& holding, VariableIndex index,
                          std::map<const void*, VariableIndex>& owners);
@@ -67,12 +68,8 @@ class Workspace {
   const HotPass& pass_;
   const Excerpts& excerpts_;
   std::vector<Value> values_;  // By variable, at the start.
-  // The job's own class would fetch, record by record, the columns that this program does not read.
-  const RecordClass record_class_;
-  const Scoped<const RecordClass*> uses_record_class_;
-  std::unique_ptr<KeepingLink> job_;
-  std::vector<PassReceipt> receipts_;
-  const StreamContext stream_;
+  const std::shared_ptr<Surroundings> own_;
+  const Scoped<const RecordClass*> uses_own_records_;
   std::vector<Collector> collectors_;
   uint64_t tick_ = 0;
   std::vector<Link> links_;
