@@ -18,7 +18,7 @@ struct HotKey {
   Value value;
   uint64_t records = 0;
   std::vector<std::pair<Key, uint64_t>> cuts;  // Where its pieces begin, and the records before.
-  size_t rank = 0;  // How many have at least as many records.
+  size_t rank = 0;                             // How many have at least as many records.
 };
 
 class Chain {

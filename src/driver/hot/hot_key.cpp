@@ -82,9 +82,8 @@ class HotKeyRunner {
 
   // It finds that out by running the key's first pieces.
   bool is_better_in_lane() {
-    const auto cut = std::ranges::find_if(key_.cuts, [](const auto& each) {
-      return each.second >= Holding::threshold;
-    });
+    const auto cut = std::ranges::find_if(
+        key_.cuts, [](const auto& each) { return each.second >= Holding::threshold; });
     if (is_worth_splitting(key_.records / kGainOfSmallState, key_.rank) || cut == key_.cuts.end() ||
         !may_stay_small(seed_.carry)) {
       return false;

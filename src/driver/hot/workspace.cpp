@@ -263,7 +263,8 @@ std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, con
 
 py::object Workspace::stand_in_for(const HeldCollection::Ptr& held, const std::string& name) const {
   if (!held->specimen) throw CannotSplit();
-  return StandIn::make(held->specimen.attr("copy")(), HeldRemote::make(own_->stream, held, name), name);
+  return StandIn::make(held->specimen.attr("copy")(), HeldRemote::make(own_->stream, held, name),
+                       name);
 }
 
 void Workspace::take_calls(VariableIndex list, const HeldCollection::Ptr& held, py::handle items) {
