@@ -25,7 +25,10 @@ void weigh_reading(DraftTable& table, size_t nodes) {
   double load = 0;
   for (const DraftRange& range : table.ranges) {
     const auto bytes = static_cast<double>(range.condition->bytes.value_or(0));
-    if (bytes > 0) densities.push_back(range.condition->read_load / bytes);
+    // New ranges have yet to show their reading. If they set the usual, all others would split.
+    if (bytes > 0 && range.condition->settled) {
+      densities.push_back(range.condition->read_load / bytes);
+    }
     load += range.condition->read_load;
   }
   if (load < kLeastExcessCores || densities.empty()) return;
@@ -152,6 +155,8 @@ void Draft::add_table(const TableInfo& info, const std::map<RangeId, const Actio
     range.weight = (bytes ? static_cast<double>(*bytes) : average) + coming + range.reading;
     table.loads.add(range.holders, range.weight);
     loads_.add(range.holders, range.weight);
+    const DraftPool* pool = bytes || range.condition->settled ? nullptr : pool_of(range.holders);
+    if (pool != nullptr) table.unsure.insert(pool);
   }
 }
 

@@ -47,6 +47,7 @@ struct DraftTable {
   double growth = 0;
   Loads loads;
   std::set<const DraftPool*> giving;  // They are about to lose ranges to other pools.
+  std::set<const DraftPool*> unsure;  // They have new ranges whose weights are only guesses.
 };
 
 // The nodes of a Pool that are up. A calm one is in as many domains as any range can be.

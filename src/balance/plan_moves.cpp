@@ -117,6 +117,22 @@ class NodeShares {
            loads_.mean(without(set, range.holders)) < mean;
   }
 
+  // Only a table's own peak counts, and not at the totals' expense, or moves could undo each other.
+  bool lowers_peak(const DraftRange& range, const Nodes& set) const {
+    if (&loads_ != &table_.loads || gain(draft_.loads(), range, set) < -kRounding * range.weight) {
+      return false;
+    }
+    const auto peak = [&](const Nodes& nodes) {
+      double most = 0;
+      for (const NodeId node : nodes) {
+        most = std::max(most, loads_.at(node));
+      }
+      return most;
+    };
+    return peak(without(set, range.holders)) + range.weight * (1 + kRounding) <
+           peak(without(range.holders, set));
+  }
+
   // `beside` may be past either end of the table.
   void consider(size_t index, size_t beside) {
     DraftRange& range = table_.ranges[index];
@@ -124,7 +140,7 @@ class NodeShares {
         beside < table_.ranges.size() ? &table_.ranges[beside].holders : nullptr;
     if (neighbours != nullptr && *neighbours == range.holders) return;
     DraftPool* pool = draft_.pool_of(range.holders);
-    if (pool == nullptr || !pool->calm || table_.giving.contains(pool) || range.weight == 0 ||
+    if (pool == nullptr || !pool->calm || table_.giving.contains(pool) || table_.unsure.contains(pool) || range.weight == 0 ||
         range.scattered || !draft_.is_free(range)) {
       return;
     }
@@ -137,7 +153,8 @@ class NodeShares {
 
   const Nodes* best_set(const DraftRange& range, DraftPool& pool, const Nodes* neighbours) {
     const Bounds& bounds = bounds_[&pool - draft_.pools().data()];
-    // Light partners hide a heavy node in the sums of its sets, so for it any gain will do.
+    // Light partners hide a heavy node in the sums of its sets, so for it any gain will do, or even
+    // none if the peak is then lower.
     const bool on_heavy_node = std::ranges::any_of(range.holders, [&](NodeId id) {
       return loads_.at(id) > bounds.mean + kHeavyTolerances * bounds.least_gain;
     });
@@ -150,7 +167,8 @@ class NodeShares {
     const Nodes* best = nullptr;
     double best_score = 0;
     for (const Nodes& set : draft_.sets(pool)) {
-      const double gained = gain(loads_, range, set);
+      double gained = gain(loads_, range, set);
+      if (on_heavy_node && lowers_peak(range, set)) gained += 2 * kRounding * range.weight;
       if (gained <= least_gain || gain(table_.loads, range, set) < -kRounding * range.weight) {
         continue;
       }

@@ -84,7 +84,7 @@ class PoolShares {
     DraftPool& from = *homes_[index];
     growing_.insert(&to);
     table_.giving.insert(&from);
-    if (!from.calm || !to.calm || !draft_.is_free(range) ||
+    if (!from.calm || !to.calm || table_.unsure.contains(&from) || !draft_.is_free(range) ||
         !draft_.move(table_, range, draft_.lightest_set(to, table_, range))) {
       return;
     }

@@ -8,12 +8,14 @@ namespace chunkwise::balance {
 
 namespace {
 
-constexpr double kRangesPerNode = 3;
 constexpr double kMaxParts = 64;
 constexpr double kMostReadingPerByte = 8;  // So no range gets very small, however much it is read.
 // As shares of the size limit. The gap between them keeps a range from swinging back and forth.
 constexpr double kSizeAfterSplit = 0.7;
 constexpr double kSizeAfterMerge = 0.4;
+// A table that is cut evenly into the ranges that it needs must not have half of them split at
+// once.
+constexpr double kSpreadLeeway = 1.5;
 constexpr double kMergeForesight = 10;  // In multiples of merge_after.
 
 // A table splits early until it has enough ranges to use every node.
@@ -22,7 +24,7 @@ double size_limit(const Draft& draft, const DraftTable& table) {
   const auto nodes = static_cast<double>(draft.layout().nodes().size());
   const auto most = static_cast<double>(settings.range_bytes);
   if (nodes <= kCopies) return most;
-  const double share = table.bytes / (kRangesPerNode * nodes);
+  const double share = table.bytes / (BalanceSettings::kRangesPerNode * nodes);
   return std::min(most, std::max(share, static_cast<double>(settings.spread_bytes)));
 }
 
@@ -48,7 +50,9 @@ void plan_split(Draft& draft, DraftTable& table, DraftRange& range, double limit
   // Parts of a range that is much read can go to different nodes, if it has more than its holders.
   const double reading = draft.usable().size() > kCopies ? range.reading : 0;
   const double bytes = stored + std::min(reading, stored * kMostReadingPerByte);
-  if (range.busy || condition.uncuttable || condition.whole.empty() || bytes <= limit) return;
+  const double most =
+      std::min(kSpreadLeeway * limit, static_cast<double>(draft.settings().range_bytes));
+  if (range.busy || condition.uncuttable || condition.whole.empty() || bytes <= most) return;
   const double parts = std::clamp(std::ceil(bytes / (kSizeAfterSplit * limit)), 2.0, kMaxParts);
   const Split split{condition.whole[range.range->id.value % condition.whole.size()],
                     static_cast<uint32_t>(parts)};

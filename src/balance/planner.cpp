@@ -10,6 +10,8 @@ namespace {
 constexpr double kGrowthMemorySeconds = 10;
 // Long, so that one heavy job moves nothing.
 constexpr double kReadMemorySeconds = 60;
+// A range that was much read counts so for long after, or it would move with every change of jobs.
+constexpr double kPeakMemorySeconds = 1200;
 
 }  // namespace
 
@@ -48,6 +50,7 @@ void Planner::measure_reads(RangeHistory& history, const Range& range, const Lay
     const double elapsed = to_seconds(now - history.measured);
     const double fading = std::exp(-elapsed / kReadMemorySeconds);
     history.read_seconds *= fading;
+    history.read_peak *= std::exp(-elapsed / kPeakMemorySeconds);
     history.watched_seconds = history.watched_seconds * fading + elapsed;
   }
   for (const Holder& holder : range.holders) {
@@ -58,6 +61,8 @@ void Planner::measure_reads(RangeHistory& history, const Range& range, const Lay
     history.read_seconds += std::max(0.0, report->read_seconds - total);
     total = report->read_seconds;
   }
+  const double seconds = std::max(history.watched_seconds, kReadMemorySeconds / 2);
+  history.read_peak = std::max(history.read_peak, history.read_seconds / seconds);
 }
 
 RangeCondition Planner::examine(const Range& range, const Layout& layout, const Census& census,
@@ -66,13 +71,12 @@ RangeCondition Planner::examine(const Range& range, const Layout& layout, const 
   if (std::exchange(history.version, range.version) != range.version) history.changed = now;
   measure_reads(history, range, layout, census, now);
   measure(history, census.bytes(layout, range), now);
-  RangeCondition condition{
-      .bytes = history.bytes,
-      .growth = history.growth,
-      .read_load = history.read_seconds / std::max(history.watched_seconds, kReadMemorySeconds / 2),
-      .settled = now - history.changed >= settings_.merge_after,
-      .uncuttable = now < history.uncuttable_until,
-      .resting = now < history.rest_until};
+  RangeCondition condition{.bytes = history.bytes,
+                           .growth = history.growth,
+                           .read_load = history.read_peak,
+                           .settled = now - history.changed >= settings_.merge_after,
+                           .uncuttable = now < history.uncuttable_until,
+                           .resting = now < history.rest_until};
   std::map<NodeId, Time> lacking_since;
   for (const Holder& holder : range.holders) {
     if (survey.nodes.at(holder.node).health != Health::kUp) continue;

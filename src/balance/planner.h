@@ -34,7 +34,8 @@ class Planner {
     Time measured;
     double growth = 0;
     std::map<NodeId, double> read_totals;  // As last reported.
-    // Both fade with age.
+    // These fade with age.
+    double read_peak = 0;
     double read_seconds = 0;
     double watched_seconds = 0;
     std::map<NodeId, Time> lacking_since;

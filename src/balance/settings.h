@@ -11,6 +11,9 @@ namespace chunkwise {
 class Settings;
 
 struct BalanceSettings {
+  // A table is cut into at least this many for each node, unless it is small.
+  static constexpr uint32_t kRangesPerNode = 3;
+
   uint64_t range_bytes = uint64_t{256} << 20;
   uint64_t spread_bytes = uint64_t{4} << 20;
   Duration replace_after = 15s;

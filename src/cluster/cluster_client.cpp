@@ -1,5 +1,6 @@
 #include "cluster/cluster_client.h"
 
+#include "cluster/placement.h"
 #include "cluster/state.h"
 
 namespace chunkwise {
@@ -83,7 +84,8 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
           .avoid = nodes_to_avoid(),
           .creator = std::move(creator),
           .draft = draft,
-          .quota = kMaxTables / 2};
+          .quota = kMaxTables / 2,
+ .holders = choose_holders(1)};
 }
 
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,
@@ -91,6 +93,7 @@ Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Tim
                                             DraftId draft) {
   CreateTable create = plan_table(std::move(name), std::move(schema), std::move(creator), draft);
   create.cuts = checked_cuts(std::move(cuts));
+  create.holders = choose_holders(create.cuts.size() + 1);
   const TableInfo table{create.id, create.name, create.schema};
   co_await change(std::move(create), deadline);
   co_return table;
@@ -102,16 +105,17 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
 
 Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
   cuts = checked_cuts(std::move(cuts));
+  co_await refresh(deadline);  // So that nodes which have just joined get their share.
   const size_t spread = kFirstRangesPerNode * view_.layout().nodes().size();
   if (cuts.size() <= std::max(kCutsAtOnce, spread)) {
-    co_return co_await change(PresplitTable{table, std::move(cuts), nodes_to_avoid()}, deadline);
+    co_return co_await change(plan_presplit(table, std::move(cuts)), deadline);
   }
   // Neighbours share their holders anyway, so a few cuts spread it, and the others follow in steps.
   std::vector<Key> first;
   for (size_t index = 1; index < spread; ++index) {
     first.push_back(cuts[index * cuts.size() / spread]);
   }
-  Epoch epoch = co_await change(PresplitTable{table, std::move(first), nodes_to_avoid()}, deadline);
+  Epoch epoch = co_await change(plan_presplit(table, std::move(first)), deadline);
   co_await reach(epoch, deadline);
   const TableInfo* info = view_.layout().table(table);
   if (info == nullptr || (info->first_write && info->first_write < epoch)) co_return epoch;
@@ -179,6 +183,15 @@ Task<> ClusterClient::reach(Epoch epoch, Time deadline) {
   if (view_.epoch() >= epoch || co_await until(deadline, view_.reach(epoch))) co_return;
   throw Error(ErrorCode::kUnavailable, "{} has not caught up with the cluster; try another node",
               env_.address());
+}
+
+PresplitTable ClusterClient::plan_presplit(TableId table, std::vector<Key> cuts) const {
+  HolderRuns holders = choose_holders(cuts.size() + 1);
+  return {table, std::move(cuts), nodes_to_avoid(), std::move(holders)};
+}
+
+HolderRuns ClusterClient::choose_holders(size_t ranges) const {
+  return choose_runs(view_.layout(), ranges, nodes_to_avoid());
 }
 
 std::vector<NodeId> ClusterClient::nodes_to_avoid() const {

@@ -59,6 +59,8 @@ class ClusterClient {
  private:
   Task<Epoch> change(Command command, Time deadline);
   Task<> split_at(TableId table, std::span<const Key> cuts, Time deadline);
+  PresplitTable plan_presplit(TableId table, std::vector<Key> cuts) const;
+  HolderRuns choose_holders(size_t ranges) const;
   std::vector<NodeId> nodes_to_avoid() const;
 
   Env& env_;

@@ -5,6 +5,16 @@
 namespace chunkwise {
 namespace {
 
+// A command that has grown is named NAME.n, and was named NAME, NAME.2 and so on. Each earlier name
+// has the fields of that format. None if `stored` is another command's, or a later one.
+std::optional<uint32_t> format_of(std::string_view stored, std::string_view current) {
+  if (stored == current) return kFieldsFormat;
+  const std::string_view first = current.substr(0, current.find('.'));
+  if (stored == first) return 1;
+  if (current.ends_with(".3") && stored == fmt::format("{}.2", first)) return 2;
+  return std::nullopt;
+}
+
 template <size_t kIndex = 0>
 Command decode_named(std::string_view name, std::string_view fields) {
   if constexpr (kIndex == std::variant_size_v<Command>) {
@@ -13,13 +23,10 @@ Command decode_named(std::string_view name, std::string_view fields) {
                 kProtocol, name);
   } else {
     using Candidate = std::variant_alternative_t<kIndex, Command>;
-    // A command that has grown since format 1 is named NAME.2, and was named NAME.
-    if (name != Candidate::kName &&
-        name != Candidate::kName.substr(0, Candidate::kName.find('.'))) {
-      return decode_named<kIndex + 1>(name, fields);
-    }
+    const std::optional<uint32_t> format = format_of(name, Candidate::kName);
+    if (!format) return decode_named<kIndex + 1>(name, fields);
     try {
-      return decode<Candidate>(fields, name == Candidate::kName ? kFieldsFormat : 1);
+      return decode<Candidate>(fields, *format);
     } catch (const Error& error) {
       throw Error(
           ErrorCode::kInvalidInput,

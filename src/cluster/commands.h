@@ -55,9 +55,13 @@ struct RemoveNode {
   CW_FIELDS(node, incarnation)
 };
 
+// One set of holders for each equal run of new ranges, in key order. If there is none, or one has too
+// few nodes or a node that takes no data, implied_runs takes their place; see placement.h.
+using HolderRuns = std::vector<std::vector<NodeId>>;
+
 // The new table has one range for each interval between `cuts`, spread over the cluster.
 struct CreateTable {
-  static constexpr std::string_view kName = "CreateTable.2";
+  static constexpr std::string_view kName = "CreateTable.3";
   TableId id;  // Drawn at random, so that a repeat is known for one.
   std::string name;
   Schema schema;
@@ -66,8 +70,9 @@ struct CreateTable {
   std::string creator;        // A user, who gets every right on it.
   DraftId draft;              // If any.
   uint32_t quota = 0;         // Of tables on which that user may have every right, if any.
+  HolderRuns holders;
 
-  CW_GROWN_FIELDS((id, name, schema, cuts, avoid, creator), draft, quota)
+  CW_REGROWN_FIELDS((id, name, schema, cuts, avoid, creator), (draft, quota), holders)
 };
 
 // Gives all the draft's tables their names, or none if one is taken. It may be taken by `replaces`,
@@ -91,12 +96,13 @@ struct DiscardDraft {
 
 // Cuts and spreads a table anew, if it has never been written to. Otherwise it does nothing.
 struct PresplitTable {
-  static constexpr std::string_view kName = "PresplitTable";
+  static constexpr std::string_view kName = "PresplitTable.2";
   TableId table;
   std::vector<Key> cuts;
   std::vector<NodeId> avoid;
+  HolderRuns holders;
 
-  CW_FIELDS(table, cuts, avoid)
+  CW_GROWN_FIELDS((table, cuts, avoid), holders)
 };
 
 struct DropTable {

@@ -37,20 +37,35 @@ std::vector<RangeId> range_ids(const Layout& layout, TableId table) {
   return ids;
 }
 
+// The sender's layout may have been older.
+bool still_fit(const Layout& layout, const HolderRuns& runs) {
+  const auto takes_data = [&](NodeId id) {
+    return layout.node(id) != nullptr && layout.node(id)->takes_data();
+  };
+  return !runs.empty() && std::ranges::all_of(runs, [&](const std::vector<NodeId>& set) {
+    return set.size() == layout.copies() && std::ranges::all_of(set, takes_data);
+  });
+}
+
+// Neighbours share a set, so that a node can merge their partial results before it sends them.
+const std::vector<NodeId>& holders_at(const HolderRuns& runs, size_t index, size_t count) {
+  return runs[index * runs.size() / count];
+}
+
 // Ranges with no records yet, so that a holder with nothing has them through the last epoch.
 std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
-                                const std::vector<Key>& cuts, std::span<const NodeId> avoid) {
+                                const std::vector<Key>& cuts, std::span<const NodeId> avoid, HolderRuns runs) {
   if (rules.layout.nodes().empty()) throw Error(ErrorCode::kUnavailable, "no node has joined yet");
   std::vector<KeyInterval> parts = cut_up({}, cuts);
-  auto holders = spread_ranges(rules.layout, parts.size(), avoid, rules.layout.ranges().size());
+  if (!still_fit(rules.layout, runs)) runs = implied_runs(rules.layout, parts.size(), avoid);
   std::vector<Range> ranges;
   ranges.reserve(parts.size());
   for (size_t index = 0; index < parts.size(); ++index) {
     rules.ids.range = rules.ids.range.next();
     Range& range =
         ranges.emplace_back(rules.ids.range, table, std::move(parts[index]), rules.epoch);
-    range.holders.reserve(holders[index].size());
-    for (NodeId node : holders[index]) {
+    range.holders.reserve(kCopies);
+    for (NodeId node : holders_at(runs, index, parts.size())) {
       range.holders.push_back({node, rules.epoch, Epoch{rules.epoch.value - 1}});
     }
   }
@@ -164,7 +179,7 @@ LayoutChange LayoutRules::operator()(const CreateTable& create) const {
                       .created = epoch,
                       .draft = create.draft,
                       .creator = creator != nullptr ? creator->name : ""}},
-          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid),
+          .ranges = empty_ranges(*this, create.id, create.cuts, create.avoid, create.holders),
           .users = {creator != nullptr ? epoch : Epoch{}},
           .creator = creator != nullptr ? creator->name : ""};
 }
@@ -212,7 +227,7 @@ LayoutChange LayoutRules::operator()(const PresplitTable& presplit) const {
   const TableInfo& table = require_table(layout, presplit.table);
   if (table.first_write) return {};
   return {.removed_ranges = range_ids(layout, table.id),
-          .ranges = empty_ranges(*this, table.id, presplit.cuts, presplit.avoid)};
+          .ranges = empty_ranges(*this, table.id, presplit.cuts, presplit.avoid, presplit.holders)};
 }
 
 LayoutChange LayoutRules::operator()(const DropTable& drop) const {
@@ -352,7 +367,7 @@ LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
   }
   std::vector<NodeId> avoid = give_up.avoid;
   avoid.insert(avoid.end(), give_up.gone.begin(), give_up.gone.end());
-  const auto spares = spread_ranges(layout, give_up.losses.size(), avoid, layout.ranges().size());
+  const HolderRuns spares = implied_runs(layout, give_up.losses.size(), avoid);
   LayoutChange change;
   std::vector<KeyInterval> emptied;
   for (const GiveUpRanges::Loss& loss : give_up.losses) {
@@ -361,7 +376,7 @@ LayoutChange LayoutRules::operator()(const GiveUpRanges& give_up) const {
     const size_t before = range.holders.size();
     std::erase_if(range.holders,
                   [&](const Holder& holder) { return give_up.gone.contains(holder.node); });
-    for (const NodeId node : spares[change.ranges.size()]) {
+    for (const NodeId node : holders_at(spares, change.ranges.size(), give_up.losses.size())) {
       if (range.holders.size() < before && range.holder(node) == nullptr &&
           !give_up.gone.contains(node)) {
         range.holders.push_back({node, epoch, epoch.previous()});

@@ -54,6 +54,82 @@ std::vector<size_t> number_domains(const Layout& layout, std::span<const NodeId>
   return domains;
 }
 
+// Through how many sets each node is reached from `starts`. More than any if it is not.
+std::vector<int> steps_from(std::vector<size_t> starts,
+                            const std::vector<std::vector<size_t>>& partners) {
+  const auto unreached = static_cast<int>(partners.size());
+  std::vector<int> steps(partners.size(), unreached);
+  for (const size_t start : starts) {
+    steps[start] = 0;
+  }
+  for (size_t next = 0; next < starts.size(); ++next) {
+    for (const size_t partner : partners[starts[next]]) {
+      if (steps[partner] != unreached) continue;
+      steps[partner] = steps[starts[next]] + 1;
+      starts.push_back(partner);
+    }
+  }
+  return steps;
+}
+
+// Which of equally good nodes joins a set. The first ones form clumps that work cannot leave.
+enum class Ties : uint8_t { kFirst, kFarthest };
+
+std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies, Ties ties) {
+  std::vector<Nodes> sets;
+  if (copies == 0 || nodes.size() < copies) return sets;
+  // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
+  std::vector<size_t> uses(nodes.size());
+  // A node's sets share no other node where they can. Work then passes through them from a slow
+  // node to any in the cell; if they repeated, each would be as slow as its own three nodes.
+  std::vector<std::vector<size_t>> partners(nodes.size());
+  const std::vector<size_t> domains = number_domains(layout, nodes);
+  while (sets.size() < nodes.size()) {
+    Nodes set;
+    std::vector<size_t> members;
+    std::vector<size_t> met(nodes.size());
+    std::vector<int> steps(nodes.size());
+    auto cost = [&](size_t index) {
+      auto alike = std::ranges::count_if(
+          members, [&](size_t member) { return domains[member] == domains[index]; });
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index], -steps[index]);
+    };
+    while (set.size() < copies) {
+      size_t best = 0;
+      for (size_t index = 1; index < nodes.size(); ++index) {
+        if (cost(index) < cost(best)) best = index;
+      }
+      ++uses[best];
+      set.push_back(nodes[best]);
+      members.push_back(best);
+      for (const size_t partner : partners[best]) {
+        ++met[partner];
+      }
+      if (ties == Ties::kFarthest) steps = steps_from(members, partners);
+    }
+    for (const size_t member : members) {
+      partners[member].insert(partners[member].end(), members.begin(), members.end());
+    }
+    sets.push_back(std::move(set));
+  }
+  return sets;
+}
+
+std::vector<Nodes> form_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid,
+                             Ties ties) {
+  std::vector<Nodes> sets;
+  for (const Nodes& group : usable_groups(layout, avoid)) {
+    std::ranges::move(form_sets(layout, group, layout.copies(), ties), std::back_inserter(sets));
+  }
+  if (count >= sets.size()) return sets;
+  // Small tables start at different sets.
+  std::vector<Nodes> runs;
+  for (size_t index = 0; index < count; ++index) {
+    runs.push_back(sets[(index * sets.size() / count + layout.ranges().size()) % sets.size()]);
+  }
+  return runs;
+}
+
 }  // namespace
 
 CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size) {
@@ -68,56 +144,15 @@ CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_
 }
 
 std::vector<Nodes> holder_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies) {
-  std::vector<Nodes> sets;
-  if (copies == 0 || nodes.size() < copies) return sets;
-  // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
-  std::vector<size_t> uses(nodes.size());
-  // A node's sets share no other node where they can. Work then passes through them from a slow
-  // node to any in the cell; if they repeated, each would be as slow as its own three nodes.
-  std::vector<std::vector<size_t>> partners(nodes.size());
-  const std::vector<size_t> domains = number_domains(layout, nodes);
-  while (sets.size() < nodes.size()) {
-    Nodes set;
-    std::vector<size_t> members;
-    std::vector<size_t> met(nodes.size());
-    auto cost = [&](size_t index) {
-      auto alike = std::ranges::count_if(
-          members, [&](size_t member) { return domains[member] == domains[index]; });
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index]);
-    };
-    while (set.size() < copies) {
-      size_t best = 0;
-      for (size_t index = 1; index < nodes.size(); ++index) {
-        if (cost(index) < cost(best)) best = index;
-      }
-      ++uses[best];
-      set.push_back(nodes[best]);
-      members.push_back(best);
-      for (const size_t partner : partners[best]) {
-        ++met[partner];
-      }
-    }
-    for (const size_t member : members) {
-      partners[member].insert(partners[member].end(), members.begin(), members.end());
-    }
-    sets.push_back(std::move(set));
-  }
-  return sets;
+  return form_sets(layout, nodes, copies, Ties::kFarthest);
 }
 
-std::vector<Nodes> spread_ranges(const Layout& layout, size_t count, std::span<const NodeId> avoid,
-                                 uint64_t turn) {
-  std::vector<Nodes> sets;
-  for (const Nodes& group : usable_groups(layout, avoid)) {
-    std::ranges::move(holder_sets(layout, group, layout.copies()), std::back_inserter(sets));
-  }
-  // Neighbours share a set, so that a node can merge their partial results before it sends them.
-  std::vector<Nodes> spread;
-  const size_t shift = count < sets.size() ? turn % sets.size() : 0;
-  for (size_t index = 0; index < count; ++index) {
-    spread.push_back(sets[(index * sets.size() / count + shift) % sets.size()]);
-  }
-  return spread;
+std::vector<Nodes> choose_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {
+  return form_runs(layout, count, avoid, Ties::kFarthest);
+}
+
+std::vector<Nodes> implied_runs(const Layout& layout, size_t count, std::span<const NodeId> avoid) {
+  return form_runs(layout, count, avoid, Ties::kFirst);
 }
 
 }  // namespace chunkwise

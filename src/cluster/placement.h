@@ -1,4 +1,8 @@
 // Where new data goes. Pure functions of the layout.
+//
+// The log's commands are replayed through choose_cell and implied_runs, and so through
+// form_pools. What those return must never change, or nodes would drop the only copies of ranges.
+// The others may change freely, since what they choose is written into a command.
 #pragma once
 
 #include <span>
@@ -12,13 +16,18 @@ namespace chunkwise {
 CellId choose_cell(const Layout& layout, const std::string& domain, size_t cell_size);
 
 // A few fixed sets of `copies` nodes, each across as many domains as can be, that together use all
-// of `nodes` about equally. None if there are too few nodes.
+// of `nodes` about equally. Work can pass from any node to any other through a few of them. None if
+// there are too few nodes.
 std::vector<std::vector<NodeId>> holder_sets(const Layout& layout, std::span<const NodeId> nodes,
                                              size_t copies);
 
-// Holders for `count` neighbouring ranges: one long run for each pool, in proportion to its nodes.
-// `turn` varies where a short list starts.
-std::vector<std::vector<NodeId>> spread_ranges(const Layout& layout, size_t count,
-                                               std::span<const NodeId> avoid, uint64_t turn);
+// Holders for `count` neighbouring ranges, as one set for each of the equal runs that share them.
+// Each pool gets one stretch of these, in proportion to its nodes.
+std::vector<std::vector<NodeId>> choose_runs(const Layout& layout, size_t count,
+                                             std::span<const NodeId> avoid);
+
+// The same for a command that names none, or whose choice no longer fits the layout.
+std::vector<std::vector<NodeId>> implied_runs(const Layout& layout, size_t count,
+                                              std::span<const NodeId> avoid);
 
 }  // namespace chunkwise

@@ -1,6 +1,7 @@
 // Failure domains, and the groups of nodes within which ranges are placed. A pool is one cell, or
 // several where a cell alone could not put every range in as many domains as the cluster has, with
-// an even load. Pure functions of the layout.
+// an even load. Pure functions of the layout. Stored commands are replayed through form_pools, so
+// what it returns must never change; see placement.h.
 #pragma once
 
 #include <functional>

@@ -90,6 +90,20 @@ TEST(Plan, LeavesAloneATinyTableAnEvenOneAndOneCutForALoad) {
   EXPECT_THAT(world.plan(), IsEmpty());
 }
 
+TEST(Plan, ATableCutForItsNodesStaysAsItIsWhileItGrows) {
+  World world(48, 0, 12);
+  const TableId table = world.create(48 * 300 * kMiB, 48 * BalanceSettings::kRangesPerNode);
+  Random random(1);
+  for (int round = 0; round < 20; ++round) {
+    world.sizes[table] += world.sizes[table] / 50;
+    Survey survey = world.survey();
+    for (auto& [id, range] : survey.ranges) {
+      range.bytes = *range.bytes / 100 * (92 + random.below(17));
+    }
+    ASSERT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty()) << round;
+  }
+}
+
 TEST(Plan, MovesNothingForAFewKilobytesAndKeepsToItsBudget) {
   World world(3);
   world.settings.range_bytes = 64 * kMiB;
@@ -260,6 +274,18 @@ TEST(Plan, EvenScansMoveNothingAndAMuchReadRangeIsSplit) {
   ASSERT_FALSE(actions.empty());
   EXPECT_EQ(actions.front().range.id, hot);
   EXPECT_TRUE(actions.front().split);
+}
+
+TEST(Plan, NewRangesDoNotMakeTheOthersSeemMuchRead) {
+  World world(8);
+  world.create(8 * kGiB, 64);
+  ASSERT_TRUE(world.settle());
+  Survey survey = world.survey();
+  for (auto& [id, range] : survey.ranges) {
+    range.settled = id.value % 4 == 0;
+    range.read_load = range.settled ? static_cast<double>(*range.bytes) / kGiB : 0;
+  }
+  EXPECT_THAT(plan(world.layout, survey, {}, world.settings), IsEmpty());
 }
 
 TEST(Plan, ALargeClustersVotersEndUpWithNoRanges) {

@@ -8,6 +8,7 @@
 
 #include "balance/plan.h"
 #include "cluster/layout_rules.h"
+#include "cluster/placement.h"
 
 namespace chunkwise::balance {
 
@@ -61,6 +62,7 @@ class World {
     for (uint64_t i = 1; i < ranges; ++i) {
       command.cuts.push_back(key_at(kKeys / ranges * i));
     }
+    command.holders = choose_runs(layout, ranges, {});
     commit(command);
     return id;
   }

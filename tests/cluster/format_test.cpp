@@ -29,8 +29,8 @@ std::vector<Command> history() {
   const UserInfo user{"ann", false, {{"digest", "label"}}, {{kTable, Right::kWrite}}, Right::kRead};
   return {
       JoinNode{"n1", "rack", Incarnation{11}, {}, 32, 1},
-      CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"}), {}, {NodeId{9}}},
-      PresplitTable{kTable, {cut}, {NodeId{9}}},
+      CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"}), {}, {NodeId{9}}, "", {}, 0, {{node}}},
+      PresplitTable{kTable, {cut}, {NodeId{9}}, {{node}}},
       MergeRanges{RangeId{2}, Epoch{3}, RangeId{3}, Epoch{3}},
       SplitRange{RangeId{4}, Epoch{4}, {cut}},
       MoveRange{RangeId{5}, Epoch{5}, {NodeId{9}}, {}},
@@ -109,6 +109,14 @@ TEST(Formats, StoredCommandsAndStateStayReadable) {
   restored.restore({state.horizon().epoch}, stored("state, format 3", state.save()));
   EXPECT_EQ(restored.save(), state.save());
   EXPECT_EQ(restored.layout().emptyings().size(), 1U);
+}
+
+TEST(Formats, EveryEarlierNameOfACommandIsRead) {
+  for (const auto& [name, hex] : kStored) {
+    if (name.starts_with("state")) continue;
+    const Command command = decode_command(absl::HexStringToBytes(std::string(hex)));
+    EXPECT_TRUE(name_of(command).starts_with(name.substr(0, name.find('.'))));
+  }
 }
 
 TEST(Formats, RetentionOfFormat1KeepsItsMeaning) {

@@ -62,11 +62,11 @@ def expected_records(unflushed=UNFLUSHED):
 
 
 @contextlib.contextmanager
-def at_the_addresses(folder):
+def at_the_addresses(folder, addresses=ADDRESSES):
     """A cluster that is not up yet, on machines that have just booted."""
     with open(Path(tempfile.gettempdir(), "chunkwise-stored-cluster.lock"), "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        cluster = LocalCluster(folder, len(ADDRESSES), {})
+        cluster = LocalCluster(folder, len(addresses), {})
         try:
             yield cluster
         finally:
@@ -76,17 +76,21 @@ def at_the_addresses(folder):
                 shutil.rmtree(each, ignore_errors=True)
 
 
-def write_cluster_file(folder, founded):
-    nodes = [{"pid": 0, "dir": f"node{i + 1}", "address": at} for i, at in enumerate(ADDRESSES)]
+def write_cluster_file(folder, founded, addresses=ADDRESSES):
+    nodes = [{"pid": 0, "dir": f"node{i + 1}", "address": at} for i, at in enumerate(addresses)]
     described = {"version": 1, "founded": founded, "settings": [], "nodes": nodes}
     (folder / "cluster.json").write_text(json.dumps(described, indent=2) + "\n")
 
 
-def fill(cluster, target):
+def prepare(cluster, addresses=ADDRESSES):
     cluster.command("init")
     for certificate in cluster.folder.glob("*.pem"):  # It would expire.
         certificate.unlink()
-    write_cluster_file(cluster.folder, founded=False)
+    write_cluster_file(cluster.folder, False, addresses)
+
+
+def fill(cluster, target):
+    prepare(cluster)
     cluster.settings = {"flush_interval": "100ms"}
     cluster.up()
     db = cluster.connect()

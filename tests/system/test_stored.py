@@ -5,12 +5,15 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import stored_placement
 from ledgers import probe
+from local_cluster import wait_until
 from stored_cluster import at_the_addresses, expected_records
 
 import chunkwise
 
 FOLDERS = sorted((Path(__file__).parent / "stored").iterdir())
+PLACEMENTS = sorted((Path(__file__).parent / "stored_placements").iterdir())
 stored_folders = pytest.mark.parametrize("stored", FOLDERS, ids=lambda folder: folder.name)
 
 
@@ -50,3 +53,22 @@ def test_a_stored_backup_is_restored(stored, start_cluster):
     cluster = start_cluster(1)
     cluster.command("restore", stored / "backup")
     assert repr(scanned(cluster.connect().table("payments"))) == repr(expected_records([]))
+
+
+@pytest.mark.parametrize("stored", PLACEMENTS, ids=lambda folder: folder.name)
+def test_replaying_a_stored_log_leaves_every_range_with_its_holders(stored, tmp_path):
+    def segments(folder):
+        return sorted(each.relative_to(folder) for each in folder.glob("node*/segments/*"))
+
+    log = (stored / "node1/commit-log").read_bytes()
+    assert log.count(b"CreateTable") >= len(stored_placement.TABLES) and b"PresplitTable" in log
+    folder = shutil.copytree(stored, tmp_path / "cluster")
+    with at_the_addresses(folder, stored_placement.ADDRESSES) as cluster:
+        # Nothing is to be merged or repaired meanwhile.
+        cluster.settings = stored_placement.SETTINGS | {"merge_after": "1h", "replace_after": "1h"}
+        cluster.up()
+        db = cluster.connect()
+        for name, ids in stored_placement.TABLES.items():
+            assert [record.id for record in db.table(name).scan()] == list(ids)
+        wait_until(lambda: cluster.status()["ranges_short_of_copies"] == 0, what="three copies")
+        assert segments(folder) == segments(stored)
