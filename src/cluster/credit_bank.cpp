@@ -9,128 +9,194 @@ namespace {
 constexpr Duration kBetweenSettlements = 10ms;
 // On top of the time that word of a delivery takes to get here.
 constexpr Duration kToleratedLag = 250ms;
-constexpr Duration kRateMemory = 2s;
-constexpr Duration kWaryFor = 2s;
 constexpr Duration kStoppedAfter = 2s;
 constexpr Duration kStoppedAfterEachByte{20};
 // What may come at once after a lull: about a second of what small machines deliver.
 constexpr uint64_t kOpeningBytes = uint64_t{24} << 20;
 constexpr uint64_t kOpeningBytesEachNode = 160 << 10;
-constexpr uint64_t kLeastWindow = 512 << 10;
-// Such writes may pass a full window by a quarter, so that they do not wait behind a flood.
-constexpr uint64_t kSmallWrite = 16 << 10;
-constexpr uint64_t kSpareChunks = 8;
+// A node that lacks less of a table than this is not late because of that table.
+constexpr uint64_t kLargeBacklog = 1 << 20;
+constexpr Duration kPacedFor = 10s;
+// So that looking for backlogs takes a small part of the leader's time.
+constexpr Duration kPausePerRange = 2us;
+
+// The log does not say how a chunk's bytes are shared between its tables.
+uint64_t bytes_of(TableId table, const ChunkInfo& chunk) {
+  const bool counts = chunk.kind == ChunkKind::kBatches && chunk.bounds.contains(table);
+  return counts ? chunk.bytes / chunk.bounds.size() : 0;
+}
 
 }  // namespace
 
-void CreditBank::note_progress(NodeId node, Epoch epoch) {
-  Epoch& known = nodes_[node];
-  known = std::max(known, epoch);
+void CreditBank::note_progress(NodeId node, Epoch epoch, Time now) {
+  Progress& known = nodes_[node];
+  if (epoch > known.epoch || epoch >= counted_) known = {std::max(known.epoch, epoch), now};
 }
 
 void CreditBank::settle(const std::set<NodeId>& suspects, Time now) {
   if (settled_ && now - *settled_ < kBetweenSettlements) return;
   settled_ = now;
+  const CreditWindow::Limits current = limits();
   count_new_chunks(now);
-  for (; !unspent_.empty() && now - unspent_.front().time > kCreditLifetime; unspent_.pop_front()) {
-    outstanding_ -= unspent_.front().bytes;
-  }
-  const Epoch delivered = delivered_through(suspects, now);
-  uint64_t bytes = 0;
-  for (; !undelivered_.empty() && undelivered_.front().epoch <= delivered;
-       undelivered_.pop_front()) {
-    bytes += undelivered_.front().bytes;
-  }
-  outstanding_ -= bytes;
-  if (bytes > 0) delivered_.push_back({now, bytes});
-  while (!delivered_.empty() && now - delivered_.front().time > kRateMemory) {
-    delivered_.pop_front();
-  }
+  const Epoch delivered = delivered_to_cells(suspects, now);
+  window_.settle(delivered, current, now);
 
-  const Duration span = kToleratedLag + progress_interval(state_.layout(), settings_);
-  const Duration lag = undelivered_.empty() ? Duration{} : now - undelivered_.front().time;
-  const bool is_late = lag > span;
-  // A moment's delay must not slow writes that the cells can keep up with.
-  if (lag > 2 * span || (is_late && outstanding_ >= window_)) last_late_ = now;
-  const double in_span =
-      std::max(delivery_rate(span, now), delivery_rate(kRateMemory, now)) * to_seconds(span);
-  if (last_late_ && now - *last_late_ < kWaryFor) {
-    window_ = std::max(kLeastWindow, static_cast<uint64_t>(in_span * (is_late ? 0.8 : 1.5)));
-  } else {
-    window_ = std::max({kOpeningBytes, kOpeningBytesEachNode * state_.layout().nodes().size(),
-                        static_cast<uint64_t>(2 * in_span)});
+  // Half of the tolerated lag is a range's own affair, which spares a healthy cluster the search.
+  while (counted_lately_.size() > 1 && now - counted_lately_[1].moved >= current.span / 2) {
+    counted_lately_.pop_front();
   }
-  window_ = std::min(window_, settings_.most_undelivered_bytes);
+  if (now >= next_pacing_) {
+    pace_tables(std::min(delivered, counted_lately_.front().epoch), suspects, now);
+  }
+  for (auto& [id, table] : paced_) {
+    CreditWindow::Limits own = current;
+    if (table.was_refused) own.opening = kLargeBacklog;
+    table.window.settle(table.delivered, own, now);
+  }
+}
+
+AskCredit::Reply CreditBank::grant(const AskCredit& ask, Time now) {
+  AskCredit::Reply reply{ask.wanted};
+  if (!ask.table) {
+    reply.bytes = window_.grant(ask.least, ask.wanted, now);
+  } else if (const auto found = paced_.find(ask.table); found != paced_.end()) {
+    reply.bytes = found->second.window.grant(ask.least, ask.wanted, now);
+    if (reply.bytes == 0) {
+      found->second.needed = now;
+      found->second.was_refused = true;
+    }
+  }
+  std::ranges::copy(std::views::keys(paced_), std::inserter(reply.paced, reply.paced.end()));
+  return reply;
+}
+
+CreditWindow::Limits CreditBank::limits() const {
+  const Layout& layout = state_.layout();
+  return {.span = kToleratedLag + progress_interval(layout, settings_),
+          .opening = std::max(kOpeningBytes, kOpeningBytesEachNode * layout.nodes().size()),
+          .most = settings_.most_undelivered_bytes,
+          .askers = layout.cells().size()};
+}
+
+CreditBank::Chunks CreditBank::chunks_in(Epoch after, Epoch through) const {
+  const auto end_of = [&](Epoch epoch) {
+    return std::ranges::upper_bound(state_.chunks(), epoch, {}, &CommittedChunk::epoch);
+  };
+  return {end_of(after), end_of(std::max(after, through))};
 }
 
 void CreditBank::count_new_chunks(Time now) {
-  const auto& chunks = state_.chunks();
-  auto chunk = std::ranges::upper_bound(chunks, counted_, {}, &CommittedChunk::epoch);
-  for (; chunk != chunks.end(); ++chunk) {
-    if (chunk->info.kind != ChunkKind::kBatches) continue;
-    const uint64_t cost = chunk->info.bytes + kCreditForChunk;
-    undelivered_.push_back({now, cost, chunk->epoch});
-    outstanding_ += cost;
-    for (uint64_t left = cost; left > 0 && !unspent_.empty();) {
-      const uint64_t spent = std::min(left, unspent_.front().bytes);
-      left -= spent;
-      outstanding_ -= spent;
-      if ((unspent_.front().bytes -= spent) == 0) unspent_.pop_front();
+  for (const CommittedChunk& chunk : chunks_in(counted_, kLastEpoch)) {
+    if (chunk.info.kind != ChunkKind::kBatches) continue;
+    window_.note_commit(chunk.epoch, chunk.info.bytes + kCreditForChunk, now);
+    for (auto& [id, table] : paced_) {
+      if (const uint64_t bytes = bytes_of(id, chunk.info)) {
+        table.window.note_commit(chunk.epoch, bytes, now);
+      }
     }
   }
   counted_ = state_.horizon().epoch;
+  counted_lately_.push_back({counted_, now});
 }
 
-Epoch CreditBank::delivered_through(const std::set<NodeId>& suspects, Time now) {
+bool CreditBank::has_stopped(const Progress& progress, Time now) const {
+  return now - progress.moved > kStoppedAfter + kStoppedAfterEachByte * window_.outstanding();
+}
+
+NodeId CreditBank::middle_of(std::span<const NodeId> nodes,
+                             const std::set<NodeId>& suspects) const {
+  std::vector<std::pair<Epoch, NodeId>> live;
+  for (const NodeId node : nodes) {
+    const auto found = nodes_.find(node);
+    if (found != nodes_.end() && !suspects.contains(node)) {
+      live.emplace_back(found->second.epoch, node);
+    }
+  }
+  if (live.empty()) return {};
+  const auto middle = live.begin() + std::ssize(live) / 2;
+  std::ranges::nth_element(live, middle);
+  return middle->second;
+}
+
+Epoch CreditBank::delivered_to_cells(const std::set<NodeId>& suspects, Time now) {
   const Layout& layout = state_.layout();
   if (nodes_.size() > layout.nodes().size()) {
     std::erase_if(nodes_, [&](const auto& entry) { return layout.node(entry.first) == nullptr; });
   }
-  const Duration patience = kStoppedAfter + kStoppedAfterEachByte * outstanding_;
   Epoch least = kLastEpoch;
-  std::vector<Epoch> epochs;
   for (const auto& [cell, nodes] : layout.cells()) {
     // One or two slow nodes are no reason to wait: their ranges have other holders.
     if (nodes.size() < layout.copies()) continue;
-    epochs.clear();
-    for (const NodeId node : nodes) {
-      const auto found = nodes_.find(node);
-      if (found != nodes_.end() && !suspects.contains(node)) epochs.push_back(found->second);
-    }
-    if (epochs.empty()) continue;
-    const auto middle = epochs.begin() + std::ssize(epochs) / 2;
-    std::ranges::nth_element(epochs, middle);
-    CellProgress& progress = cells_.try_emplace(cell, Epoch{}, now).first->second;
-    if (*middle > progress.epoch || *middle >= counted_) progress = {*middle, now};
-    if (now - progress.moved > patience || *middle >= least) continue;
-    least = *middle;
+    const NodeId middle = middle_of(nodes, suspects);
+    if (!middle) continue;
+    const Epoch epoch = nodes_.at(middle).epoch;
+    Progress& progress = cells_.try_emplace(cell, Epoch{}, now).first->second;
+    if (epoch > progress.epoch || epoch >= counted_) progress = {epoch, now};
+    if (has_stopped(progress, now) || epoch >= least) continue;
+    least = epoch;
     if (least < counted_) slowest_cell_ = cell;
   }
   return least;
 }
 
-double CreditBank::delivery_rate(Duration over, Time now) const {
-  uint64_t bytes = 0;
-  for (const Amount& each : delivered_) {
-    if (now - each.time <= over) bytes += each.bytes;
+void CreditBank::pace_tables(Epoch due, const std::set<NodeId>& suspects, Time now) {
+  next_pacing_ = now;
+  std::map<TableId, Backlog> backlogs = find_backlogs(due, suspects, now);
+  for (const auto& [id, backlog] : backlogs) {
+    if (!backlog.is_large) continue;
+    const auto [entry, is_new] = paced_.try_emplace(id);
+    entry->second.needed = now;
+    if (!is_new) continue;
+    CW_PROBE("cluster.table_paced");
+    for (const CommittedChunk& chunk : chunks_in(backlog.delivered, counted_)) {
+      if (const uint64_t bytes = bytes_of(id, chunk.info)) {
+        entry->second.window.note_commit(chunk.epoch, bytes, counted_lately_.front().moved);
+      }
+    }
   }
-  return static_cast<double>(bytes) / to_seconds(over);
+  std::erase_if(paced_, [&](const auto& entry) { return now - entry.second.needed > kPacedFor; });
+  for (auto& [id, table] : paced_) {
+    table.delivered = std::min(due, backlogs[id].delivered);
+  }
 }
 
-uint64_t CreditBank::grant(const AskCredit& ask, Time now) {
-  const bool is_too_much = outstanding_ + ask.least > settings_.most_undelivered_bytes;
-  const bool is_full = outstanding_ >= window_ || (is_too_much && outstanding_ > window_ / 4);
-  if (is_full && (ask.least > kSmallWrite || outstanding_ >= window_ + window_ / 4)) {
-    CW_PROBE("cluster.credit_withheld");
-    return 0;
+std::map<TableId, CreditBank::Backlog> CreditBank::find_backlogs(Epoch due,
+                                                                 const std::set<NodeId>& suspects,
+                                                                 Time now) {
+  std::map<TableId, Backlog> backlogs;
+  for (const auto& [node, progress] : nodes_) {
+    if (progress.epoch >= due || suspects.contains(node) || has_stopped(progress, now)) continue;
+    std::map<TableId, Ranges> late;
+    for (const Range* range : state_.layout().ranges_on(node)) {
+      next_pacing_ += kPausePerRange;
+      if (middle_of(range->nodes(), suspects) == node) late[range->table].push_back(range);
+    }
+    for (const auto& [table, ranges] : late) {
+      measure(backlogs[table], ranges, chunks_in(progress.epoch, due));
+    }
   }
-  // A little to spare saves the next few chunks a call.
-  const uint64_t share = window_ / (4 * state_.layout().cells().size() + 4);
-  const uint64_t room = is_full ? 0 : std::min(share, window_ - outstanding_);
-  const uint64_t bytes = std::max(ask.least, std::min(room, kSpareChunks * ask.wanted));
-  unspent_.push_back({now, bytes});
-  outstanding_ += bytes;
-  return bytes;
+  return backlogs;
+}
+
+// A chunk is taken to have as much for each range that it touches.
+void CreditBank::measure(Backlog& backlog, const Ranges& late, Chunks lacked) {
+  const TableId table = late.front()->table;
+  uint64_t owed = 0;
+  for (const CommittedChunk& chunk : lacked) {
+    const uint64_t bytes = bytes_of(table, chunk.info);
+    if (bytes == 0) continue;
+    const KeyInterval& bounds = chunk.info.bounds.at(table);
+    const auto hits = static_cast<size_t>(std::ranges::count_if(
+        late, [&](const Range* range) { return range->keys.overlaps(bounds); }));
+    if (hits == 0) continue;
+    size_t touched = chunk.info.touched.listed();
+    if (touched == 0) touched = state_.layout().ranges_in(table, bounds).size();
+    next_pacing_ += kPausePerRange * static_cast<int64_t>(1 + (late.size() + touched) / 8);
+    backlog.delivered = std::min(backlog.delivered, chunk.epoch.previous());
+    owed += bytes * hits / std::max(hits, touched);
+    backlog.is_large = backlog.is_large || owed >= kLargeBacklog;
+    if (backlog.is_large) return;
+  }
 }
 
 }  // namespace chunkwise

@@ -1,13 +1,14 @@
-// On the log's leader: lets writes in only as fast as they are delivered. It gives out credit while
-// the bytes that some cell has yet to apply, with the credit that is yet to be spent, are under a
-// window. The window is what the slowest cell delivers in about a third of a second.
+// On the log's leader: lets writes in only as fast as they are delivered. Every chunk needs credit
+// from the cluster's window, which follows the slowest cell. A table is *paced* while it outruns
+// the holders of one of its ranges. Its writes then need credit from a window of its own as well.
 //
-// A cell is as far as most of its live nodes are, so no single node slows a write. Nor does a cell
-// that has stopped, since fewer writes would not help it. Not thread-safe.
+// A cell or a range is as far as most of its live nodes are, so no single node slows a write. Nor
+// does one that has stopped, since fewer writes would not help it. Not thread-safe.
 #pragma once
 
-#include <deque>
+#include <ranges>
 
+#include "cluster/credit_window.h"
 #include "cluster/settings.h"
 #include "cluster/state.h"
 
@@ -15,19 +16,23 @@ namespace chunkwise {
 
 // What a chunk costs on top of its bytes.
 inline constexpr uint64_t kCreditForChunk = 4096;
-inline constexpr Duration kCreditLifetime = 1s;
 
-// To the leader, which waits up to kHold for room. The reply is 0 or at least `least`. Anyone else
-// throws kUnreachable.
+// To the leader, which waits up to kHold for room. Anyone else throws kUnreachable.
 struct AskCredit {
   static constexpr std::string_view kMethod = "cluster.ask_credit";
   static constexpr Duration kHold = 150ms;
-  using Reply = uint64_t;
+  struct Reply {
+    uint64_t bytes = 0;  // 0, or at least `least`.
+    std::set<TableId> paced;
 
-  uint64_t least = 0;   // For the first chunk that waits,
+    CW_FIELDS(bytes, paced)
+  };
+
+  TableId table;        // None for the cluster's window.
+  uint64_t least = 0;   // For the first that waits,
   uint64_t wanted = 0;  // and for all.
 
-  CW_FIELDS(least, wanted)
+  CW_FIELDS(table, least, wanted)
 };
 
 class CreditBank {
@@ -35,41 +40,53 @@ class CreditBank {
   CreditBank(const ClusterState& state, const ClusterSettings& settings)
       : state_(state), settings_(settings), counted_(state.horizon().epoch) {}
 
-  void note_progress(NodeId node, Epoch epoch);
+  void note_progress(NodeId node, Epoch epoch, Time now);
   // Takes in new chunks and progress. It is cheap when it was called a moment ago.
   void settle(const std::set<NodeId>& suspects, Time now);
-  uint64_t grant(const AskCredit& ask, Time now);
+  AskCredit::Reply grant(const AskCredit& ask, Time now);
   // The last that was behind the others, and that writes were waiting for.
   CellId slowest_cell() const { return slowest_cell_; }
 
  private:
-  struct Amount {
-    Time time;
-    uint64_t bytes = 0;
-    Epoch epoch;
-  };
-  struct CellProgress {
+  struct Progress {
     Epoch epoch;
     Time moved;
   };
+  struct PacedTable {
+    CreditWindow window;
+    Time needed;  // When it last had a backlog, or was refused credit.
+    Epoch delivered;
+    bool was_refused = false;  // From then on its window opens only by steps.
+  };
+  struct Backlog {
+    Epoch delivered = kLastEpoch;
+    bool is_large = false;
+  };
+  using Chunks = std::ranges::subrange<std::deque<CommittedChunk>::const_iterator>;
+  using Ranges = std::vector<const Range*>;
 
+  CreditWindow::Limits limits() const;
+  Chunks chunks_in(Epoch after, Epoch through) const;
   void count_new_chunks(Time now);
-  Epoch delivered_through(const std::set<NodeId>& suspects, Time now);
-  double delivery_rate(Duration over, Time now) const;
+  bool has_stopped(const Progress& progress, Time now) const;
+  // The live node that most of the others are not ahead of, if there is one.
+  NodeId middle_of(std::span<const NodeId> nodes, const std::set<NodeId>& suspects) const;
+  Epoch delivered_to_cells(const std::set<NodeId>& suspects, Time now);
+  void pace_tables(Epoch due, const std::set<NodeId>& suspects, Time now);
+  std::map<TableId, Backlog> find_backlogs(Epoch due, const std::set<NodeId>& suspects, Time now);
+  void measure(Backlog& backlog, const Ranges& late, Chunks lacked);
 
   const ClusterState& state_;
   const ClusterSettings& settings_;
-  std::map<NodeId, Epoch> nodes_;
-  std::map<CellId, CellProgress> cells_;
+  std::map<NodeId, Progress> nodes_;
+  std::map<CellId, Progress> cells_;
   CellId slowest_cell_;
   Epoch counted_;
-  std::deque<Amount> unspent_;
-  std::deque<Amount> undelivered_;
-  std::deque<Amount> delivered_;  // Lately.
-  uint64_t outstanding_ = 0;      // Of the first two.
-  uint64_t window_ = 0;
+  std::deque<Progress> counted_lately_;
+  CreditWindow window_;
+  std::map<TableId, PacedTable> paced_;
   std::optional<Time> settled_;
-  std::optional<Time> last_late_;
+  Time next_pacing_;
 };
 
 }  // namespace chunkwise

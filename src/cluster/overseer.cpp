@@ -97,11 +97,11 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
   std::vector<uint64_t> versions;
   for (AgedReport& aged : request.reports) {
     suspects_.erase(aged.report.node);
-    credit_->note_progress(aged.report.node, aged.report.epoch);
+    credit_->note_progress(aged.report.node, aged.report.epoch, env_.now());
     versions.push_back(census_.record(std::move(aged.report), env_.now() - aged.age_ms * 1ms));
   }
   for (const auto& [node, epoch] : request.progress) {
-    credit_->note_progress(node, epoch);
+    credit_->note_progress(node, epoch, env_.now());
   }
   credit_->settle(suspects_, env_.now());
   reported_.wake_all();
@@ -109,12 +109,12 @@ ReportCell::Reply Overseer::on_report(ReportCell request) {
           std::move(versions)};
 }
 
-Task<uint64_t> Overseer::on_ask_credit(AskCredit ask) {
+Task<AskCredit::Reply> Overseer::on_ask_credit(AskCredit ask) {
   for (const Time end = env_.now() + AskCredit::kHold; true;) {
     require_leadership();
     credit_->settle(suspects_, env_.now());
-    const uint64_t bytes = credit_->grant(ask, env_.now());
-    if (bytes > 0 || env_.now() >= end) co_return bytes;
+    AskCredit::Reply reply = credit_->grant(ask, env_.now());
+    if (reply.bytes > 0 || env_.now() >= end) co_return reply;
     co_await until(end, [this]() -> Task<> { co_await reported_.wait(); });
   }
 }

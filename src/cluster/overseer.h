@@ -32,7 +32,7 @@ class Overseer {
   Task<> wait_to_send(size_t items);
   void require_leadership();
   ReportCell::Reply on_report(ReportCell request);
-  Task<uint64_t> on_ask_credit(AskCredit ask);
+  Task<AskCredit::Reply> on_ask_credit(AskCredit ask);
 
   Task<> watch_forever();
   bool follow_leadership();

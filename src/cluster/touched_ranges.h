@@ -25,6 +25,8 @@ class TouchedRanges {
   TouchedRanges renewed(const Layout& layout, const std::map<TableId, KeyInterval>& bounds,
                         const std::deque<LayoutChange>& changes) const;
 
+  // About how many ranges it lists. None if the bounds say as much.
+  size_t listed() const { return steps_.size(); }
   size_t described_bytes() const { return steps_.size() * sizeof(Step); }
 
   CW_FIELDS(layout_version_, newest_, steps_)

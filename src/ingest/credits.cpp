@@ -15,23 +15,29 @@ constexpr uint64_t kMostOnTrust = 2 << 20;
 
 }  // namespace
 
-// False if there was none within `hold`.
+struct Credits::Taken {
+  bool granted = false;  // Within the request's `hold`.
+  std::set<TableId> paced;
+
+  CW_FIELDS(granted, paced)
+};
+
 struct Credits::TakeCredit {
   static constexpr std::string_view kMethod = "ingest.take_credit";
   static constexpr bool kCancellable = true;
-  using Reply = bool;
+  using Reply = Taken;
 
+  TableId table;  // As in AskCredit.
   uint64_t bytes = 0;
   Duration::rep waited = 0;
   Duration::rep hold = 0;
 
-  CW_FIELDS(bytes, waited, hold)
+  CW_FIELDS(table, bytes, waited, hold)
 };
 
 Credits::Credits(Env& env, const ClusterView& view, MemberLink& members, PeerHealth& health)
     : env_(env), view_(view), members_(members), health_(health), service_(env.rpc()) {
   service_.serve<TakeCredit>([this](TakeCredit request) { return on_take(request); });
-  tasks_.spawn(refill_forever());
 }
 
 Error Credits::refusal() const {
@@ -43,69 +49,84 @@ Error Credits::refusal() const {
 }
 
 Task<> Credits::take(uint64_t bytes, Time deadline) {
+  const uint64_t cost = bytes + kCreditForChunk;
   if (bytes <= kMostOnTrust && env_.now() < std::exchange(trusted_until_, {})) {
-    tasks_.spawn([this, bytes, deadline]() -> Task<> { co_await pay(bytes, deadline); });
+    tasks_.spawn([this, cost, deadline]() -> Task<> { co_await pay({}, cost, deadline); });
     co_return;
   }
-  if (co_await pay(bytes, deadline)) co_return;
+  if (co_await pay({}, cost, deadline)) co_return;
   CW_PROBE("ingest.credit_refused");
   throw refusal();
 }
 
-Task<bool> Credits::pay(uint64_t bytes, Time deadline) {
+Task<> Credits::pace(TableId table, uint64_t bytes, Time deadline) {
+  if (!paced_.contains(table) || co_await pay(table, bytes, deadline)) co_return;
+  CW_PROBE("ingest.paced_write_refused");
+  throw Error(ErrorCode::kUnavailable,
+              "some of this table's replicas fell behind in applying writes, so new ones are held "
+              "back; write more slowly, presplit a new table, or use keys that do not only rise");
+}
+
+Task<bool> Credits::pay(TableId table, uint64_t bytes, Time deadline) {
   for (const Time began = env_.now(); env_.now() < deadline;) {
     const Duration hold = std::min(kLongestHold, deadline - env_.now());
-    const TakeCredit request{bytes + kCreditForChunk, (env_.now() - began).count(), hold.count()};
-    auto granted = co_await attempt(health_.call(health_.relays(), request, hold + kSlack));
-    if (granted && !*granted) continue;
-    if (env_.now() - began < kPrompt) trusted_until_ = env_.now() + 2 * kCreditLifetime;
+    const TakeCredit request{table, bytes, (env_.now() - began).count(), hold.count()};
+    auto taken = co_await attempt(health_.call(health_.relays(), request, hold + kSlack));
+    if (taken) paced_ = std::move(taken->paced);
+    if (taken && !taken->granted) continue;
+    if (!table && env_.now() - began < kPrompt) trusted_until_ = env_.now() + 2 * kCreditLifetime;
     co_return true;
   }
   co_return false;
 }
 
-Task<bool> Credits::on_take(TakeCredit request) {
+Task<Credits::Taken> Credits::on_take(TakeCredit request) {
+  std::erase_if(purses_, [&](const auto& entry) {
+    return !entry.second.refilling && env_.now() > entry.second.valid_until;
+  });
+  Purse& purse = purses_[request.table];
   const auto mine = std::make_shared<Waiting>(request.bytes);
   const Future<> granted = mine->granted.future();
   const Duration later = std::min<Duration>(kLaterEachByte * request.bytes, kLatest);
-  waiting_.emplace(env_.now() - Duration(request.waited) + later, mine);
-  hand_out();
-  co_return (co_await within(Duration(request.hold), granted)).has_value();
+  purse.waiting.emplace(env_.now() - Duration(request.waited) + later, mine);
+  hand_out(purse);
+  if (!purse.waiting.empty() && !std::exchange(purse.refilling, true)) {
+    tasks_.spawn(refill(request.table, purse));
+  }
+  const bool in_time = (co_await within(Duration(request.hold), granted)).has_value();
+  co_return Taken{in_time, paced_by_leader_};
 }
 
-void Credits::hand_out() {
-  if (env_.now() > valid_until_) balance_ = 0;
-  for (; !waiting_.empty(); waiting_.erase(waiting_.begin())) {
-    const std::shared_ptr<Waiting> first = waiting_.begin()->second.lock();
+void Credits::hand_out(Purse& purse) {
+  if (env_.now() > purse.valid_until) purse.balance = 0;
+  for (; !purse.waiting.empty(); purse.waiting.erase(purse.waiting.begin())) {
+    const std::shared_ptr<Waiting> first = purse.waiting.begin()->second.lock();
     if (!first) continue;
-    if (first->bytes > balance_ && env_.now() >= free_until_) return wanted_.notify();
-    balance_ -= std::min(balance_, first->bytes);
+    if (first->bytes > purse.balance && env_.now() >= free_until_) return;
+    purse.balance -= std::min(purse.balance, first->bytes);
     first->granted.set();
   }
 }
 
-Task<> Credits::refill_forever() {
-  while (true) {
-    co_await wanted_.wait();
-    AskCredit ask;
-    for (const auto& [turn, each] : waiting_) {
+Task<> Credits::refill(TableId table, Purse& purse) {
+  for (hand_out(purse); !purse.waiting.empty(); hand_out(purse)) {
+    AskCredit ask{table};
+    for (const auto& [turn, each] : purse.waiting) {
       const std::shared_ptr<Waiting> waiting = each.lock();
       if (!waiting) continue;
-      if (ask.least == 0) ask.least = waiting->bytes;
+      if (ask.least == 0) ask.least = waiting->bytes - purse.balance;
       ask.wanted += waiting->bytes;
     }
-    if (ask.least > balance_) {
-      ask.least -= balance_;
-      auto granted = co_await attempt(members_.call(ask, AskCredit::kHold + kSlack));
-      if (granted) {
-        balance_ += *granted;
-        valid_until_ = env_.now() + kCreditLifetime;
-      } else {
-        free_until_ = env_.now() + kSlack;
-      }
+    auto reply = co_await attempt(members_.call(ask, AskCredit::kHold + kSlack));
+    if (reply) {
+      purse.balance += reply->bytes;
+      purse.valid_until = env_.now() + kCreditLifetime;
+      paced_by_leader_ = std::move(reply->paced);
+    } else {
+      free_until_ = env_.now() + kSlack;
     }
-    hand_out();
   }
+  purse.refilling = false;
 }
 
 }  // namespace chunkwise

@@ -1,7 +1,8 @@
 // A chunk needs credit before it is stored, so a burst waits at its writers and leaves nothing
 // behind. A node takes credit from its relay, which gets it from the leader's CreditBank a few
 // chunks' worth at a time. Credit decides only how fast writes go, so if neither can be asked, a
-// chunk goes without. For the node's thread only.
+// chunk goes without. A write to a table that the leader paces first waits in the same way for that
+// table's credit. For the node's thread only.
 #pragma once
 
 #include "cluster/credit_bank.h"
@@ -16,33 +17,42 @@ class Credits {
   // For a chunk of this size. Throws kUnavailable at the deadline.
   // While credit comes at once, one small chunk at a time goes ahead and is paid for afterwards.
   Task<> take(uint64_t bytes, Time deadline);
+  // For one write, before it joins a chunk, so that it holds up no other table's. Likewise throws.
+  Task<> pace(TableId table, uint64_t bytes, Time deadline);
   // What a write is told that has waited for credit until its deadline.
   Error refusal() const;
 
  private:
   struct TakeCredit;
+  struct Taken;
   struct Waiting {
     uint64_t bytes = 0;
     Promise<> granted;
   };
+  // What a relay has of one window's credit.
+  struct Purse {
+    std::multimap<Time, std::weak_ptr<Waiting>> waiting;  // By their turns.
+    uint64_t balance = 0;
+    Time valid_until;
+    bool refilling = false;
+  };
 
-  Task<bool> pay(uint64_t bytes, Time deadline);
-  Task<bool> on_take(TakeCredit request);
-  void hand_out();
-  Task<> refill_forever();
+  Task<bool> pay(TableId table, uint64_t bytes, Time deadline);
+  Task<Taken> on_take(TakeCredit request);
+  void hand_out(Purse& purse);
+  Task<> refill(TableId table, Purse& purse);
 
   Env& env_;
   const ClusterView& view_;
   MemberLink& members_;
   PeerHealth& health_;
   Time trusted_until_;
+  std::set<TableId> paced_;  // As its relay last said.
 
   // As a relay.
-  std::multimap<Time, std::weak_ptr<Waiting>> waiting_;  // By their turns.
-  uint64_t balance_ = 0;
-  Time valid_until_;
+  std::map<TableId, Purse> purses_;
+  std::set<TableId> paced_by_leader_;
   Time free_until_;  // The leader has not answered.
-  Signal wanted_;
 
   Service service_;
   TaskGroup tasks_;

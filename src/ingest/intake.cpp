@@ -111,8 +111,9 @@ Task<> Intake::wait_for_load(TableId table, Epoch held_in, Time deadline) {
 
 Task<BatchOutcome> Intake::write_once(BatchInfo info, TableBatch batch, uint64_t bytes,
                                       Time deadline, Time patient_until) {
-  // In this order, so that writes to a range that is down leave the room to others.
+  // In this order, so that writes to a range that is down or behind leave the room to others.
   co_await wait_until_writable(batch, deadline);
+  co_await credits_.pace(batch.table, bytes, deadline);
   const Semaphore::Permit room = co_await admit(bytes + kBytesChargedPerWrite, deadline);
   Future<BatchOutcome> decided =
       queue_.emplace_back(std::move(info), batch, bytes, deadline, patient_until).outcome.future();
