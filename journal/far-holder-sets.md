@@ -20,8 +20,9 @@ A restart with the new rule gave other holders, and nodes dropped what they had.
 
 ## The tests came first
 
-- `tests/system/stored_placements` has 11 nodes as each release left them, with all placing commands in the log and no write left in an intake chunk. They are a cell of nine and one of two, as 0.1 and 0.2
-  place by cell and 0.3 by pool. MUTATION
+- `tests/system/stored_placements` has 15 nodes as each release left them, with all placing commands in the log and no write left in an intake chunk. They are a cell of 13 and one of two, as 0.1 and 0.2
+  place by cell and 0.3 by pool. My first folders had a cell of nine, and those of 0.1 and 0.2 **passed with the rule changed on purpose**: up to ten nodes both rules give the same sets.
+  At 13, three ranges get wholly other holders, and all three folders fail with that change.
 - `Sets.ReleasedCommandsPlaceTheirRangesAsTheyDid` has a checksum of 300 random clusters, taken by linking the same test with 0.3's libraries. It also pins `form_pools`, which replay shares with the balancer.
 
 ## What it gains

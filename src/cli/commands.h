@@ -52,9 +52,22 @@ void trust_disks(const Target& target);
 void make_credentials(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 void replace_secret(const std::filesystem::path& folder);
 
+// machine.cpp
+inline constexpr uint32_t kMaxMachineNodes = 64;
+
+struct MachineOptions {
+  NodeOptions first;   // The others have the next ports, and folders inside its own.
+  uint32_t nodes = 0;  // 0: as many as it has had, or one for every 8 cores.
+};
+
+// The settings that give each of so many nodes its part of the cores and the memory.
+std::vector<std::string> share_of_machine(size_t nodes);
+// Returns once a signal has stopped the nodes.
+void run_machine(const MachineOptions& options);
+
 // config_file.cpp
 // Fills in what the command line left out from `file`, if that is not empty.
-NodeOptions complete_options(NodeOptions given, const std::filesystem::path& file);
+MachineOptions complete_options(MachineOptions machine, const std::filesystem::path& file);
 
 // users.cpp
 struct UserOptions {

@@ -169,14 +169,12 @@ class Launch {
   }
 
   std::vector<std::string> arguments_for(size_t index) const {
-    const size_t cores_each = (usable_cores() + wanted_nodes_ - 1) / wanted_nodes_;
-    std::vector<std::string> arguments = {
-        "--address=" + file_.nodes[index].address,
-        "--credentials=" + file_.folder.string(),
-        fmt::format("--socket={}", kInheritedSocket),
-        fmt::format("--set=workers={}", cores_each),
-        fmt::format("--set=cpu_threads={}", cores_each + 1),
-        fmt::format("--set=node_memory_bytes={}", default_node_memory_bytes(wanted_nodes_))};
+    std::vector<std::string> arguments = {"--address=" + file_.nodes[index].address,
+                                          "--credentials=" + file_.folder.string(),
+                                          fmt::format("--socket={}", kInheritedSocket)};
+    for (const std::string& assignment : share_of_machine(wanted_nodes_)) {
+      arguments.push_back("--set=" + assignment);
+    }
     for (const Address& seed : file_.seeds()) {
       arguments.push_back("--seed=" + seed);
     }

@@ -298,9 +298,9 @@ class CommandLine {
     rights.add_option("table", user_.table, "Or '*' for every table")->required();
   }
 
-  void add_node() {
-    CLI::App& node = add_command("node", "Run one node of a real deployment",
-                                 [this] { run_node(complete_options(node_, config_)); });
+  CLI::App& add_node_command(const std::string& name, const std::string& help,
+                             std::function<void()> action) {
+    CLI::App& node = add_command(name, help, std::move(action));
     node.add_option("--config", config_,
                     "A file of NAME = VALUE lines: these options, and settings");
     node.add_option("--dir", node_.folder, "The node's data folder");
@@ -312,6 +312,17 @@ class CommandLine {
         ->delimiter(',');
     node.add_flag("--found", node_.found, "Create the cluster, once for these credentials");
     add_list(node, "--set", node_.settings, "NAME=VALUE");
+    return node;
+  }
+
+  void add_node() {
+    add_node_command("machine", "Run a machine's nodes of a real deployment, one for every 8 cores",
+                     [this] { run_machine(complete_options({node_, machine_nodes_}, config_)); })
+        .add_option("--nodes", machine_nodes_, "How many; they take the ports from the address's on")
+        ->check(CLI::Range(1U, kMaxMachineNodes));
+    CLI::App& node = add_node_command("node", "Run one node of a real deployment", [this] {
+      run_node(complete_options({node_}, config_).first);
+    });
     node.add_option("--socket", node_.socket, "A listening descriptor to use")->group("");
 
     CLI::App& init = add_command("init", "Make a deployment's secret, token and certificates",
@@ -348,7 +359,7 @@ class CommandLine {
     CLI::App& can_stop = add_client_command(
         "can-stop", "Succeed if the cluster can do without a node",
         [this] { wait_until_stoppable(target_, drained_, from_seconds(wait_seconds_)); });
-    can_stop.add_option("node", drained_, "Its HOST:PORT")->required();
+    can_stop.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's")->required();
     can_stop.add_option("--wait", wait_seconds_, "Seconds to wait for that")
         ->check(CLI::Range(0.0, 1e6));
     add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",
@@ -368,6 +379,7 @@ class CommandLine {
   UserOptions user_;
   std::string job_;
   NodeOptions node_;
+  uint32_t machine_nodes_ = 0;
   std::filesystem::path config_;
   std::vector<std::string> hosts_;
   std::filesystem::path backup_folder_;

@@ -6,8 +6,8 @@ namespace chunkwise {
 
 void ClusterSettings::declare(Settings& settings) {
   settings.add("failure_domain", failure_domain,
-               "The rack or zone of this node. Copies go to different ones. By default each node "
-               "is its own.");
+               "The rack or zone of this node. Copies go to different ones. By default it is "
+               "the host in the node's address; on loopback each node is its own.");
   settings.add("cell_size", cell_size, "How many nodes make a cell.", 3);
   settings.add(
       "direct_nodes", direct_nodes,

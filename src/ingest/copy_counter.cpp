@@ -1,5 +1,6 @@
 #include "ingest/copy_counter.h"
 
+#include "cluster/host.h"
 #include "cluster/pools.h"
 
 namespace chunkwise {
@@ -90,38 +91,46 @@ Task<uint64_t> CopyCounter::count_short_ranges() {
 
 Task<std::string> CopyCounter::why_not_stop(Address address) {
   Roll roll = co_await call_roll();
-  const NodeInfo* node = state_.layout().node_at(address);
-  if (node == nullptr) {
+  std::set<NodeId> stopping;
+  for (const auto& [id, node] : state_.layout().nodes()) {
+    if (node.address != address && host_of(node.address) != address) continue;
+    stopping.insert(id);
+    roll.present.erase(id);
+  }
+  if (stopping.empty()) {
     throw Error(ErrorCode::kInvalidInput,
                 "the cluster has no node at {}; `chunkwise status` lists them", address);
   }
-  roll.present.erase(node->id);
-  co_return why_needed(*node, roll);
+  co_return why_needed(stopping, roll);
 }
 
-std::string CopyCounter::why_needed(const NodeInfo& node, const Roll& others) const {
+std::string CopyCounter::why_needed(const std::set<NodeId>& stopping, const Roll& others) const {
   const Layout& layout = state_.layout();
   if (layout.copies() < kCopies) return "a cluster of one or two nodes needs all of them";
   const std::vector<LogSeatStatus> seats = member_.status().seats;
   const auto voters = std::ranges::count_if(seats, [&](const LogSeatStatus& seat) {
-    return seat.address != node.address && seat.voter && seat.in_touch &&
+    const NodeInfo* node = layout.node_at(seat.address);
+    return (node == nullptr || !stopping.contains(node->id)) && seat.voter && seat.in_touch &&
            seat.standing == Standing::kSound;
   });
   if (std::cmp_less(voters, majority_of(member_.voters().size()))) {
     return "the commit log would have no majority of sound members without it";
   }
   TableKeys::Intervals intervals;
-  for (const Range* range : layout.ranges_on(node.id)) {
+  for (const NodeId node : stopping) {
+  for (const Range* range : layout.ranges_on(node)) {
     intervals[range->table].push_back(range->keys);
     if (whole_copies(*range, others).size() >= majority_of(kCopies)) continue;
     return fmt::format("{} would have fewer than two whole copies without it",
                        layout.describe(*range));
   }
+  }
   const TableKeys keys(std::move(intervals));
   std::string reason;
   keeper_.visit(others.epoch, [&](const CommittedChunk& chunk, std::span<const NodeId> synced_on) {
     if (!reason.empty() || those_present(synced_on, others).size() >= majority_of(kCopies)) return;
-    if (!chunk.info.held_by(node.id) && !keys.overlaps(chunk.info.bounds)) return;
+    const auto holds_it = [&](NodeId node) { return chunk.info.held_by(node); };
+    if (std::ranges::none_of(stopping, holds_it) && !keys.overlaps(chunk.info.bounds)) return;
     for (const auto& [id, bounds] : chunk.info.bounds) {
       const TableInfo* table = layout.table(id);
       if (table == nullptr) continue;

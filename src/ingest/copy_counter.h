@@ -19,7 +19,7 @@ struct CountShortRanges : Empty {
 struct AskWhyNotStop {
   static constexpr std::string_view kMethod = "ingest.ask_why_not_stop";
   using Reply = std::string;
-  Address node;
+  Address node;  // Or a host, for all of its nodes.
 
   CW_FIELDS(node)
 };
@@ -34,7 +34,7 @@ class CopyCounter {
 
   Task<uint64_t> count_short_ranges();
   Task<std::string> why_not_stop(Address address);
-  std::string why_needed(const NodeInfo& node, const Roll& others) const;
+  std::string why_needed(const std::set<NodeId>& stopping, const Roll& others) const;
   Task<Roll> call_roll();
   // Whether it has yet to become able to lose a disk, or one of three domains.
   bool log_is_mending(size_t domains_up) const;

@@ -18,6 +18,7 @@ def test_the_unit_sets_nothing_twice_and_never_gives_up():
     unit.read_string((Path(__file__).parents[2] / "packaging/chunkwise.service").read_text())
     assert unit["Unit"]["StartLimitIntervalSec"] == "0"
     assert unit["Service"]["LimitNICE"] == "-10"
+    assert unit["Service"]["ExecStart"].startswith("/usr/bin/chunkwise machine ")
 
 
 def test_init_renews_an_authority_that_would_expire_before_the_certificate(tmp_path):
