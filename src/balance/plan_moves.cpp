@@ -140,8 +140,9 @@ class NodeShares {
         beside < table_.ranges.size() ? &table_.ranges[beside].holders : nullptr;
     if (neighbours != nullptr && *neighbours == range.holders) return;
     DraftPool* pool = draft_.pool_of(range.holders);
-    if (pool == nullptr || !pool->calm || table_.giving.contains(pool) || table_.unsure.contains(pool) || range.weight == 0 ||
-        range.scattered || !draft_.is_free(range)) {
+    if (pool == nullptr || !pool->calm || table_.giving.contains(pool) ||
+        table_.unsure.contains(pool) || range.weight == 0 || range.scattered ||
+        !draft_.is_free(range)) {
       return;
     }
     const Nodes* target = best_set(range, *pool, neighbours);

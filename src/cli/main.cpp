@@ -318,7 +318,8 @@ class CommandLine {
   void add_node() {
     add_node_command("machine", "Run a machine's nodes of a real deployment, one for every 8 cores",
                      [this] { run_machine(complete_options({node_, machine_nodes_}, config_)); })
-        .add_option("--nodes", machine_nodes_, "How many; they take the ports from the address's on")
+        .add_option("--nodes", machine_nodes_,
+                    "How many; they take the ports from the address's on")
         ->check(CLI::Range(1U, kMaxMachineNodes));
     CLI::App& node = add_node_command("node", "Run one node of a real deployment", [this] {
       run_node(complete_options({node_}, config_).first);
@@ -359,7 +360,8 @@ class CommandLine {
     CLI::App& can_stop = add_client_command(
         "can-stop", "Succeed if the cluster can do without a node",
         [this] { wait_until_stoppable(target_, drained_, from_seconds(wait_seconds_)); });
-    can_stop.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's")->required();
+    can_stop.add_option("node", drained_, "Its HOST:PORT, or HOST for all of a machine's")
+        ->required();
     can_stop.add_option("--wait", wait_seconds_, "Seconds to wait for that")
         ->check(CLI::Range(0.0, 1e6));
     add_client_command("trust-disks", "Let a waiting commit log go on with the disks that are left",

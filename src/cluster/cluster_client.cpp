@@ -85,7 +85,7 @@ CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::stri
           .creator = std::move(creator),
           .draft = draft,
           .quota = kMaxTables / 2,
- .holders = choose_holders(1)};
+          .holders = choose_holders(1)};
 }
 
 Task<TableInfo> ClusterClient::create_table(std::string name, Schema schema, Time deadline,

@@ -55,8 +55,8 @@ struct RemoveNode {
   CW_FIELDS(node, incarnation)
 };
 
-// One set of holders for each equal run of new ranges, in key order. If there is none, or one has too
-// few nodes or a node that takes no data, implied_runs takes their place; see placement.h.
+// One set of holders for each equal run of new ranges, in key order. If there is none, or one has
+// too few nodes or a node that takes no data, implied_runs takes their place; see placement.h.
 using HolderRuns = std::vector<std::vector<NodeId>>;
 
 // The new table has one range for each interval between `cuts`, spread over the cluster.

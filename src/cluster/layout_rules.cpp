@@ -54,7 +54,8 @@ const std::vector<NodeId>& holders_at(const HolderRuns& runs, size_t index, size
 
 // Ranges with no records yet, so that a holder with nothing has them through the last epoch.
 std::vector<Range> empty_ranges(const LayoutRules& rules, TableId table,
-                                const std::vector<Key>& cuts, std::span<const NodeId> avoid, HolderRuns runs) {
+                                const std::vector<Key>& cuts, std::span<const NodeId> avoid,
+                                HolderRuns runs) {
   if (rules.layout.nodes().empty()) throw Error(ErrorCode::kUnavailable, "no node has joined yet");
   std::vector<KeyInterval> parts = cut_up({}, cuts);
   if (!still_fit(rules.layout, runs)) runs = implied_runs(rules.layout, parts.size(), avoid);

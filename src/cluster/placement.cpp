@@ -75,7 +75,8 @@ std::vector<int> steps_from(std::vector<size_t> starts,
 // Which of equally good nodes joins a set. The first ones form clumps that work cannot leave.
 enum class Ties : uint8_t { kFirst, kFarthest };
 
-std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies, Ties ties) {
+std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies,
+                             Ties ties) {
   std::vector<Nodes> sets;
   if (copies == 0 || nodes.size() < copies) return sets;
   // As many sets as nodes, so that each node is in `copies` of them when the domains allow it.
@@ -92,7 +93,8 @@ std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes
     auto cost = [&](size_t index) {
       auto alike = std::ranges::count_if(
           members, [&](size_t member) { return domains[member] == domains[index]; });
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index], -steps[index]);
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index],
+                        -steps[index]);
     };
     while (set.size() < copies) {
       size_t best = 0;

@@ -118,12 +118,12 @@ std::string CopyCounter::why_needed(const std::set<NodeId>& stopping, const Roll
   }
   TableKeys::Intervals intervals;
   for (const NodeId node : stopping) {
-  for (const Range* range : layout.ranges_on(node)) {
-    intervals[range->table].push_back(range->keys);
-    if (whole_copies(*range, others).size() >= majority_of(kCopies)) continue;
-    return fmt::format("{} would have fewer than two whole copies without it",
-                       layout.describe(*range));
-  }
+    for (const Range* range : layout.ranges_on(node)) {
+      intervals[range->table].push_back(range->keys);
+      if (whole_copies(*range, others).size() >= majority_of(kCopies)) continue;
+      return fmt::format("{} would have fewer than two whole copies without it",
+                         layout.describe(*range));
+    }
   }
   const TableKeys keys(std::move(intervals));
   std::string reason;

@@ -29,7 +29,8 @@ std::vector<Command> history() {
   const UserInfo user{"ann", false, {{"digest", "label"}}, {{kTable, Right::kWrite}}, Right::kRead};
   return {
       JoinNode{"n1", "rack", Incarnation{11}, {}, 32, 1},
-      CreateTable{kTable, "t", Schema::make({{"key"}}, {"key"}), {}, {NodeId{9}}, "", {}, 0, {{node}}},
+      CreateTable{
+          kTable, "t", Schema::make({{"key"}}, {"key"}), {}, {NodeId{9}}, "", {}, 0, {{node}}},
       PresplitTable{kTable, {cut}, {NodeId{9}}, {{node}}},
       MergeRanges{RangeId{2}, Epoch{3}, RangeId{3}, Epoch{3}},
       SplitRange{RangeId{4}, Epoch{4}, {cut}},
