@@ -18,7 +18,7 @@ class Pacing : public TestCluster, public testing::WithParamInterface<uint32_t> 
     std::vector<Error> refusals;
   };
 
-  // The first table has one range, whose holders are neither the log's member nor relays.
+  // Each table has one range, on the same holders, which are neither the log's member nor relays.
   void SetUp() override {
     settings.cluster.direct_nodes = GetParam();
     settings.ingest.delivery_bytes = 1;
@@ -27,7 +27,6 @@ class Pacing : public TestCluster, public testing::WithParamInterface<uint32_t> 
       CreateTable create =
           node(0).client().plan_table(writes == &hot ? "hot" : "other", wide, "", {});
       create.holders = {{id_of(1), id_of(2), id_of(3)}};
-      if (writes == &other) create.holders = {{id_of(1), id_of(4), id_of(5)}};
       writes->table = create.id;
       on(0, [&](StoreNode& store, Time end) { return store.client().submit(create, end); });
     }

@@ -1,4 +1,4 @@
-"""`chunkwise machine` runs a machine's nodes. Each address of the loopback net acts as a machine."""
+"""`chunkwise machine` runs a machine's nodes. Here each loopback address acts as a machine."""
 
 import contextlib
 import json
