@@ -119,6 +119,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 - [Hash buckets in place of sorted parts](hash-buckets.md)
 - [Ordering jobs across users, and shedding load](order-across-users.md)
+- [A node for every eight cores](a-node-for-every-eight-cores.md)
+- [Far holder sets, carried in the command](far-holder-sets.md)
+- [Pacing a table that outruns one range](pacing-a-table.md)
 
 ## Bugs: lost data
 

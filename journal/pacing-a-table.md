@@ -29,15 +29,17 @@ One run each on a busy machine, so the rates say little. Jobs read 1,000 records
 | 0.3, rising keys | 320,000 acknowledged, and a job after the last write took 47 s | all timed out | all timed out |
 | paced, rising keys | 166,000 | 0.6, 1.3, 3.3 | 0.5, 0.7, 0.6 |
 | paced, scattered keys and no presplit | 180,000 | 0.9, 0.5, 1.0 | 0.8, 0.3, 0.3 |
+| with the steps below and newer storage, rising | 226,000 | 3.0, 0.8, 1.7 | 0.8, 0.2, 0.2 |
+| the same, scattered | 290,000 | 0.5, 0.2, 0.9 | 1.9, 0.6, 0.3 |
 
 In `tests/ingest/pacing_test.cpp`, reads wait up to 3.2 s for what was let in before the lag showed, and then under 0.9 s. With pacing taken out of an earlier form of that test they waited 11 and 15 s.
 
 ## A wrong guess
 
 That test first read on a holder that also had a second table, and its wait crept up to 2 s. I blamed the window, which opens to 24 MiB again after two quiet seconds, and made a table that has been refused open by steps.
-That changed nothing there: the node was simply the slowest of the three, which nobody waits for. The steps stay, as they bound what a slow range is sent at once, but their gain is not measured, and the table above is from before them.
+That changed nothing there: the node was simply the slowest of the three, which nobody waits for. The steps stay, as they bound what a slow range is sent at once, but their gain is not measured by itself.
 
 ## What is left
 
-Rising keys still go to one set at a time, so they are slowed rather than spread. At that rate the last range splits but seldom moves, and copies are slower than the writes: the fullest node ended with 62 replicas and the emptiest with 2.
+Rising keys still go to one set at a time, so they are slowed rather than spread. At that rate the last range splits but seldom moves, and copies are slower than the writes: the fullest node ended with 62 replicas and the emptiest with 2, and in the later run 64 and 29.
 A holder that is still catching up with a range just moved to it counts as far as its node is.
