@@ -7,7 +7,6 @@ import argparse
 import os
 import sys
 import time
-from collections import Counter
 from pathlib import Path
 
 import psutil
@@ -37,25 +36,20 @@ def pin(folder: Path) -> None:
     os.sched_setaffinity(0, cores[len(nodes) :])
 
 
-def milliseconds_by_program(folder: Path) -> Counter[str]:
-    spent: Counter[str] = Counter()
-    for process in cluster_processes(folder):
-        milliseconds = round(1000 * cpu_seconds_with_ended_children(process))
-        spent["workers" if process.name() == "cw-worker" else "others"] += milliseconds
-    return spent
+def processor_seconds(folder: Path) -> float:
+    return sum(map(cpu_seconds_with_ended_children, cluster_processes(folder)))
 
 
 def measure(name: str, mix: Mix, nodes: int) -> list[Run]:
-    before = milliseconds_by_program(mix.users.target.folder)
+    before = processor_seconds(mix.users.target.folder)
     runs, start = mix.run()
-    spent = milliseconds_by_program(mix.users.target.folder) - before
+    spent = processor_seconds(mix.users.target.folder) - before
     assert not any(run.error for run in runs), [run.error for run in runs if run.error][0]
     waits = sorted(run.seconds for run in runs)
     print(
         f"{name:<10} {len(runs) / (max(run.finished for run in runs) - start):6.1f} jobs a second,"
-        f" p99 {1000 * waits[len(waits) * 99 // 100]:5.0f} ms; for each job and node,"
-        f" workers {spent['workers'] / len(runs) / nodes:5.2f} ms"
-        f" and others {spent['others'] / len(runs) / nodes:5.2f} ms",
+        f" p99 {1000 * waits[len(waits) * 99 // 100]:5.0f} ms;"
+        f" {1000 * spent / len(runs) / nodes:5.2f} ms of processor time for each job and node",
         flush=True,
     )
     return runs

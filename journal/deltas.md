@@ -1,5 +1,7 @@
 # One append-only delta for each replica
 
+This was first built and measured in commit 91e379a, which never became part of the product. [The port](#the-port) says what differs now.
+
 ## The problem
 
 At 250 records a second for each core, writes cost the fixed mix 40% of its jobs on 32 one-core machines (92 a second, then 53 to 56 with 4% of the records in
@@ -60,36 +62,63 @@ costs each node 10 µs with no jobs, and perhaps twice that with a delta to keep
   recent writes, and the deltas queued behind them. Now a job waits, columns are remembered for each table, and a new delta starts 64 batches back, so that it serves the snapshots of jobs under way. That p99 is 1.7 to 2.7 s, against 1.4 to 2.0 in steady work.
 - **Letting deltas wear four times as far under heavy writes** did not help (17 jobs a second against 21, one noisy run each). Not kept.
 
-## Upkeep
+## The port
 
-| cause | change |
+It took the deltas, the staggered rewrites (each replica draws a threshold from 7% to 12%) and their niceness. It left the sections, the budget for each worker and the three free upper layers.
+
+| what had changed, or was missing | what was done |
 |---|---|
-| all ranges reach 12% together | each replica draws its threshold, from 7% to 12%, and nodes flush at different moments |
-| a rewrite outranked jobs | it runs ten steps of niceness below workers. The kernel then gives it a tenth of a busy core and all of an idle one, with no controller of ours |
-| one budget for any machine | 64 MB a second for each worker. With 32, a lost node's 18 ranges took 72 s to have three copies again, against a limit of 60. With 64, 21 ranges took 46 s, at peak |
-| a rewrite held its whole output | it writes a section for every 16 MiB. The footer already had every block's offset, so the format is the same. A burst of 60 MiB batches on 1,024 MiB nodes now peaks at 941, not 1,218 |
-| **a load was cut into three ranges a node, and a range split above a third of a node's share**: exactly the mean, so half of them split, and their parts were then moved | a range must be half as large again. No range moves in a cell while a new one's size is only a guess |
-| a range's reading faded in a minute, so moves followed the jobs back and forth (from the source; not measured by itself) | its peak fades over 20 minutes |
+| no byte of a delta was checked | each root, leaf and text has a checksum, and what describes the layout moved into the footer. A scan that finds damage reports it, and the scrub that follows drops the delta |
+| a leaf's rows only grow, and summing them afresh would hide earlier damage | a column's checksum is the exclusive or of those of 128-byte slices. A write takes out the last slice's and puts in the new ones, so an error stays. Rows are checked before they are copied |
+| readers' memory is bounded | deltas have an eighth of the budget, with no setting, and count until the last view has gone. A node has at most 4,096, as each takes a descriptor |
+| bursts of reads of huge recent writes shared the cached layers, which are gone | a read's own layer counts toward the readers' 1/24. Past that it waits for a flush, or if the disk fails, all share one sealed layer |
+| a save's conflict check reads epochs, which a delta lacks | a read that does not recur gets a delta only if it says that it just scans |
+| the planner looked into the leaves of a delta whose footer had fallen behind | the footer is written after the replay, and a delta is worn once it has grown by a quarter of its range |
+| a nice compaction would have shared its threads with flushes, or an urgent one with jobs | there is a fourth pool. A compaction uses it only while flushes cannot need its memory |
 
-Appending sections at first lost a flush its right to a full disk's last room, which a test caught. A segment of one section is written as before.
+`delta_test` flips a bit in each byte of a delta, and in others just before a write: a scan then gives the right records or `kCorrupt`.
+The first estimate of a reader's own layer left out the key, and the test of the readers' share caught it at 36 times the share.
 
-A fresh load on 32 machines then saw no split or move in 200 s of writes and jobs. It had seen 4 moves before any write, so that size shows little; I did not repeat the run on 128 that had 361 swaps.
+### What it costs now
 
-## A burst
+`bench/write_toll.py --nodes 3 --seconds 30 --spells 18`, 300 users, on four cores of a machine with a load average of 160. One run, with no spell without writes at its end, so drift is not ruled out.
+Ten answers were checked, and all were right. The build had the [trial below](#a-trial-that-is-not-in-the-tree). The earlier build was not run beside it; its own figure was 40% to 50%.
 
-Ten times the full rate for 4 s on 32 machines, at 10 arrivals a second, took the jobs' p99 from 0.2 s to 1.7, which **misses the target of 1 s added**. The one cell delivers 36,000 records a second, bound by its relays.
-I guessed that the opening window of 24 MiB, a second's worth, was the cause. With 6 MiB two bursts gave 1.2 and 2.1 s, and a seventh fewer records got through, so it was not kept.
-A node's next chunk now goes ahead of its credit if the last credit came within 120 ms, not 30. That did not move the write p99 beyond its noise.
-
-## The simulator beside machines
-
-`simulate_scale 128 load jobs both burst --batches 128 --batch-bytes 157000 --jobs 0 --in-flight 40 --job-ms 4.7 --unevenness 2 --ranges-per-node 3 --burst 10 --patience 2`, one seed, with cores that now pay for flushes and compactions:
-
-| | simulator | 128 machines, earlier builds |
+| | jobs a second | processor ms for each job and node |
 |---|--:|--:|
-| jobs a second, without and with writes | 110, 116 | 84, 66 |
-| write p50 / p99, ms | 36 / 72 | 30 / 111 |
-| a relay's core, besides jobs | 59% | 53% |
-| a tenfold burst adds to the jobs' p99 | 0.8 s | 1.2 s |
+| no writes | 71.7 | 13.6 |
+| first 30 s | 61.0 | 15.9 |
+| minutes 2 to 4 | 52.7 to 54.8 | 18.0 to 18.7 |
+| minutes 7 to 9 | 48.0 to 51.6 | 19.6 to 20.9 |
+| all nine | 53.0 | |
 
-It is close on the write path. **It is still too kind to jobs**, as it charges nothing for drivers, merges or what writes cost a scan.
+**So writes cost 26%, and the aim of 15% is missed.** The table has 5% more records on average. A profile of 10 s at 6% more records gave these extra milliseconds for each job and node, on top of 12.6:
+
+| where | ms | why |
+|---|--:|---|
+| the node | 2.0 | taking 40 batches a second: disk threads, syncs and the log. Functions of the delta's writer are about 0.15 of it |
+| a worker's reset between users | 0.6 | more pages to look up and copy back |
+| checksums of a delta | 0.43 | most samples are on a slice's first loads, so this is probably waiting for memory that the scan needs anyway |
+| the cursor | 0.45 | a third is its burst of prefetches |
+| spreading a block's rows, less the widening that it replaces | 0.37 | |
+
+The first row does not depend on storage, and alone is most of the aim. Only one design was measured. Not tried: huge pages for deltas, and fewer syncs for small batches.
+
+**A new delta ended the workers that had kept the old one across their resets**, and a young one wore out after 1 MiB and its recent writes.
+
+### Many ranges
+
+With ranges of 2 MiB and writes, the event loop spent 8.6% of its time in the store's read, and 5.3% in planning compactions, since each move of the retention epoch planned every replica again.
+Of the rest, 7.4% was in the subscriber's view, 4.6% in costing pieces and 3.4% in noting reads.
+
+### A trial that is not in the tree
+
+It made four small changes, none of which was measured by itself:
+
+- A delta got 24 bytes of room for each record of its range, so that it is made afresh less often.
+- A job's pages set `ReadPurpose::only_scans`, unless they ask for changed keys. **Without that, each page encodes a layer of the recent writes in its keys.**
+- The store's read returned only layers, with no copy of the schema.
+- A replica was planned again only when its layers changed, when retention passed one of them, or if its table had expiries.
+
+With it, seed 2 of `Conflicts.NoChangeIsUndoneAndNoSaveStarvesUnderFaults` failed: a save's outcome was unknown, which that test does not allow. The test pauses the saving node for 4 s, so a
+changed schedule probably put a pause inside a commit. That was not confirmed.
