@@ -86,6 +86,10 @@ The figures above are from the build in which this was first written. Its tests 
 | 16 rounds behind 60 scans: 969 ms, against 472 without `few_holders` | a late round hardly queues, so giving it to few holders only made it longer | few holders are for a job's first two rounds |
 | on real processes, a paused node's retry never ended | it had gone whole to a holder that was stalled too | a retry keeps its old place in the queue as well, so it is shared by all the other holders |
 
+The test of the slow node failed again once other changes had moved its seeds, and for 2 seeds of 30, by doing too much twice. Shares that go to few holders differ threefold, so a healthy holder of a large one seemed slow and was hedged.
+It is now allowed three times its own predicted time. None of 42 seeds then does too much twice, but seed 18, which the test does not run, takes 1.65 times an even round against the bound of 1.5.
+Also sparing any holder that fresh news shows to be keeping up was no better there, and failed the test of stuck shares.
+
 ## Starting early
 
 That build also let a job start before its node had pulled the newest writes, by sending the epoch of the layout's last change with each read index. Its gain was never measured, and it is left out.
