@@ -403,8 +403,10 @@ class Gathering {
     const size_t half = (requests_.size() + 1) / 2;
     if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
     // Shares that went to few holders are far from equal.
-    const Duration own = from_seconds(request.predicted_seconds * context_.load.slowness(request.node));
-    return env_.now() - request.sent > kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin;
+    const Duration own =
+        from_seconds(request.predicted_seconds * context_.load.slowness(request.node));
+    return env_.now() - request.sent >
+           kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin;
   }
 
   Refusal refusal_of(const KeyInterval& keys) const {
