@@ -449,6 +449,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
 - [A client was told of a loss that never was](promise-70-a-stamp-that-only-the-voter-had.md)
 - [Five small faults at the node's edges](promise-71-five-small-faults.md)
+- [A hot key's heap came back in another layout](wrong-hot-key-heap-layout.md)
 
 ## Bugs: methods and decisions
 

@@ -43,6 +43,8 @@ LIST_ENDS = [
     "try:\n    v = s[40] + max(s)\nexcept IndexError as error:\n    out.append(str(error))",
     "v = len(prior) - len(s)\nprior = s",
     "for x in s:\n    if x == 7.0:\n        s[-1] = 5\n    v += x",
+    "h = []\nfor x in s:\n    heappush(h, x - len(s))\n    if len(h) > 6:\n        heappop(h)\n"
+    "out.append(h)",
     "v = spread(s)",
     "v = Summary(s).middle()",
     "w = [x for x in s if x > 0]\nv = sum(b > a for a, b in pairwise(w)) + (w[-1] if w else 0)",
@@ -191,6 +193,7 @@ def write(seed):
     code = put(code, "LAST", r.choice(["pass", "kept[k] = s"]))
     return f"""
 from collections import Counter, defaultdict, namedtuple
+from heapq import heappop, heappush
 from itertools import groupby, pairwise
 from statistics import fmean, median, pstdev, quantiles
 

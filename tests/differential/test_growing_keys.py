@@ -50,6 +50,7 @@ SPLITTABLE = {
 def run_body(body):
     source = f"""
 from collections import defaultdict
+from heapq import heappop, heappush, heappushpop, heapreplace
 from itertools import groupby, pairwise
 from statistics import median
 def job(txns):
@@ -123,6 +124,27 @@ def test_a_stand_in_that_a_traceback_keeps_outlives_its_hot_key():
         options = dict(native=False, piece_records=20, seed=seed, threshold=0)
         run = harness.split(source, awkward(4000), **options)
         assert run.exception[0] == "builtins.TypeError"
+
+
+@pytest.mark.parametrize(
+    "turnover",
+    [
+        "heappush(top, e)\nif len(top) > 9:\n    heappop(top)",
+        "if len(top) < 9:\n    heappush(top, e)\nelse:\n    heappushpop(top, e)",
+        "if len(top) < 9:\n    heappush(top, e)\nelif e > top[0]:\n    heapreplace(top, e)",
+    ],
+)
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "xs = []\n    for t in rows:\n        xs.append(t.shop)\n        e = t.x, t.ts",
+        "xs = [t.x for t in rows]\n    m = median(xs)\n    for x in xs:\n        e = x - m",
+    ],
+)
+def test_a_heap_keeps_its_layout(loop, turnover):
+    start = "for k, rows in groupby(txns, lambda t: t.k):\n    top = []\n    "
+    end = "\n    out.append((list(top), median(xs)))"
+    run_body(f"{start}{loop}\n{textwrap.indent(turnover, 8 * ' ')}{end}")
 
 
 def test_random_hot_keys_give_cpythons_answer():

@@ -26,6 +26,16 @@ bool holds_unordered(const Value& value) {
          std::ranges::any_of(value.items(), holds_unordered);
 }
 
+bool uses_heaps(const Program& program) {
+  bool uses = false;
+  for (const Function& function : program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& step) {
+      uses |= step.op == Op::kCallLibrary && step.name.text().starts_with("heapq.heap");
+    });
+  }
+  return uses;
+}
+
 VariableFacts facts_of_calls() {
   return {.value = Value::of_items(Kind::kList, {}), .elements_escape = false, .may_hold = true};
 }
@@ -109,7 +119,7 @@ std::optional<Key> Workspace::run_key(const Value& key, const KeyInterval& keys,
     loop.facts.push_back(
         {.value = values_[index],
          .used_after = is_wanted,
-         .layout_seen = orders_sets(),
+         .layout_seen = shows_layout(loop.program, values_[index]),
          .elements_escape = !is_carried,
          .may_hold = is_collection,
          // Only its rows say in which order a set's members came.
@@ -124,9 +134,14 @@ std::optional<Key> Workspace::run_key(const Value& key, const KeyInterval& keys,
   return stop;
 }
 
+// The pass's plan does not say who sees a heap's layout, so it is always kept.
+bool Workspace::shows_layout(const Program& excerpt, const Value& value) const {
+  return orders_sets() || (value.kind() != Kind::kSet && uses_heaps(excerpt));
+}
+
 VariableFacts Workspace::facts_of(py::handle object, Holding& holding, VariableIndex index,
                                   std::map<const void*, VariableIndex>& owners) {
-  VariableFacts facts{.layout_seen = orders_sets()};
+  VariableFacts facts;
   std::vector<const void*> mutables = {object.ptr()};
   if (object && is_stand_in(object)) {
     const HeldRemote::Ptr remote = StandIn::of(object) ? HeldRemote::of(object) : nullptr;
@@ -183,6 +198,7 @@ std::optional<Key> Workspace::run_loop(const Function& function, const Instructi
     } else {
       const py::object& object = state[index];
       VariableFacts& facts = lowered.facts.emplace_back(facts_of(object, holding, index, owners));
+      facts.layout_seen = shows_layout(lowered.program, facts.container());
       facts.may_hold = object && !facts.held && is_empty_collection(object) && is_alone(object);
       facts.elements_escape = !facts.may_hold && !facts.held;
       if (facts.held && !is_alone(object)) watched[index] = holding.variables.at(index);

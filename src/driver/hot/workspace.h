@@ -55,6 +55,7 @@ class Workspace {
   class KeepingLink;
   struct Surroundings;
 
+  bool shows_layout(const Program& excerpt, const Value& value) const;
   VariableFacts facts_of(py::handle object, Holding& holding, VariableIndex index,
                          std::map<const void*, VariableIndex>& owners);
   std::optional<Key> run(const LoweredLoop& loop, TableLink& table, const KeySet& keys,
