@@ -122,6 +122,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A node for every eight cores](a-node-for-every-eight-cores.md)
 - [Far holder sets, carried in the command](far-holder-sets.md)
 - [Pacing a table that outruns one range](pacing-a-table.md)
+- [300 users on 64 one-core machines](sixty-four-machines.md)
 
 ## Bugs: lost data
 

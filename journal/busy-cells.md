@@ -94,3 +94,10 @@ Also sparing any holder that fresh news shows to be keeping up was no better the
 
 That build also let a job start before its node had pulled the newest writes, by sending the epoch of the layout's last change with each read index. Its gain was never measured, and it is left out.
 A node that lags now also fetches schemas before it opens a table, and drafts are published by other commands than they were, so the old argument for its safety no longer covers it.
+
+## A test that held a round open with a stuck share
+
+`test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts` timed out in 6 of 10 runs on a busy machine, waiting for the second result. No answer was wrong. It freezes every worker, and relies on node 0's frozen share to keep the round open.
+
+My first guess was that backlogs sent the whole retry to node 0. Ignoring backlogs for lost shares changed nothing (5 of 12), and was dropped. The counters showed the cause: node 0's share was recalled and asked of the others as stuck,
+which is right, and then the round ended before the second result came. The test now runs without `stuck_shares`, with its limits and steps unchanged, and passed 12 of 12. A second test has the same faults with that on, and checks the answer.

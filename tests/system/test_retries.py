@@ -48,7 +48,9 @@ def start_stalled_job(start_cluster):
     return cluster, ledger, submit_stalled(cluster, ledger.table)
 
 
-def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster):
+def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster, monkeypatch):
+    # Otherwise the others would do node 0's share too, and the round could end with one result.
+    monkeypatch.setenv("CHUNKWISE_WITHOUT", "stuck_shares")
     cluster, ledger, job = start_stalled_job(start_cluster)
     hedges = probe(cluster, "jobs.hedged_silent", [0])
     duplicates = count_duplicates(cluster)
@@ -60,6 +62,16 @@ def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cl
     wait_until(lambda: count_duplicates(cluster) > duplicates, what="the second result")
     cluster.release(0)
     assert ledger.check(job, slow_audit)["dropped"] >= 1
+
+
+def test_a_stuck_share_and_a_paused_node_s_are_done_elsewhere_and_count_once(start_cluster):
+    cluster, ledger, job = start_stalled_job(start_cluster)
+    retries = probe(cluster, "jobs.retried", [0])
+    cluster.pause(2)
+    wait_until(lambda: probe(cluster, "jobs.retried", [0]) > retries, what="the retry")
+    cluster.resume(2)
+    cluster.release(2, 1, 0)
+    assert ledger.check(job, slow_audit)["mode"] == "parallel"
 
 
 def count_duplicates(cluster):
