@@ -123,6 +123,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Far holder sets, carried in the command](far-holder-sets.md)
 - [Pacing a table that outruns one range](pacing-a-table.md)
 - [300 users on 64 one-core machines](sixty-four-machines.md)
+- [The history checker has several users, and back-fills](history-users-and-back-fills.md)
 
 ## Bugs: lost data
 

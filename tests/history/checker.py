@@ -3,7 +3,7 @@
 import re
 from collections import Counter, defaultdict, namedtuple
 
-from . import answers, jobs, rules
+from . import answers, backfill, jobs, rules
 from .model import NEVER, Model, is_unknown
 from .record import BATCH_KINDS, READ_KINDS
 
@@ -69,6 +69,8 @@ def _count_read(figures, op, verdict):
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1
         figures["reads"]["jobs picked up after detaching"] += bool(op.get("collector"))
+        if op.get("user") is not None:
+            figures["jobs by user"][f"analyst{op['user']}"] += 1
         if save := op.get("save"):
             figures["reads"][f"jobs read back from a saved table: {save['mode']}"] += 1
         for note in {re.sub(r"\d[\d,]*", "N", note) for note in op.get("collections", ())}:
@@ -87,6 +89,8 @@ def _count_setting(figures, ops):
             figures["tables"][op["what"]] += 1
         elif op["kind"] == "column":
             figures["columns"]["added"] += 1
+        elif op["kind"] in backfill.KINDS:
+            figures["back-fills"][f"{op['kind']}: {op.get('error', 'done')}"] += 1
         elif "error" in op:
             kind = "read" if op["kind"] in READ_KINDS else "batch"
             kind = "hoarding job" if op.get("job") == jobs.MUST_BE_STOPPED else kind

@@ -9,6 +9,7 @@ import traceback
 from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
+from . import backfill
 from .keeper import Keeper
 from .record import COLUMNS, KEY, TABLE, Failure, Log
 from .steward import Steward
@@ -27,6 +28,8 @@ class Options:
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
     stewards: int = 0  # In each process; see steward.py.
     keepers: int = 0  # Of the processes, how many have one; see keeper.py.
+    backfillers: int = 0  # In each process; see backfill.py.
+    users: int = 0  # Who take turns at jobs. With none, the administrator runs them all.
     timeout: float = 9.0
     recovery_seconds: float = 90.0
     # The cluster's snapshot_retention, or 0 if clocks jump, which may expire snapshots early.
@@ -44,7 +47,6 @@ def _repeat(role, pause, rng, log, stop):
 def _run_client(cluster, folder, options, number, began, ready, stop):
     log = Log(folder, f"client{number}", number)
     client = Client(cluster, log, options, began)
-    ready.wait()
     rngs = [random.Random(f"{options.seed} {number} {role}") for role in range(7)]
     roles = [
         (Writer(client, rngs[0], over_http=False), 2),
@@ -61,6 +63,10 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     if number <= options.keepers:
         rngs.append(random.Random(f"{options.seed} {number} keeper"))
         roles.append((Keeper(cluster, log), 1))
+    for backfiller in range(options.backfillers):
+        rngs.append(random.Random(f"{options.seed} {number} backfiller {backfiller}"))
+        roles.append((backfill.Backfiller(cluster.connect(), log, rngs[-1], options.timeout), 1))
+    ready.wait()
     threads = [
         threading.Thread(
             target=_repeat, args=(role, pauses * options.pause, rng, log, stop), daemon=True
@@ -153,11 +159,23 @@ def _write_through(client, node):
     )
 
 
+def _add_users(database, count):
+    """Returns their tokens."""
+    tokens = []
+    for name in (f"analyst{number}" for number in range(count)):
+        tokens.append(database.users.add(name))
+        database.users.grant(name, "read", TABLE)
+    return tuple(tokens)
+
+
 def record(cluster, folder, options, disturb=None):
     """Records into a new folder. `disturb(log, seconds)` must leave the cluster healed."""
     Path(folder).mkdir(parents=True)
     with cluster.connect() as database:
         database.create_table(TABLE, columns=COLUMNS, key=KEY)
+        cluster = replace(cluster, user_tokens=_add_users(database, options.users))
+        if options.backfillers:
+            backfill.create(database)
     log = Log(folder, "main", 0)
     log.note("options", **asdict(options))
     began = time.monotonic()

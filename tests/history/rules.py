@@ -5,10 +5,10 @@ import itertools
 import math
 import re
 
-from . import jobs
+from . import backfill, jobs
 from .record import BATCH_KINDS, NO_REPLY, READ_KINDS, UNREACHABLE
 
-OPERATION_KINDS = (*BATCH_KINDS, *READ_KINDS, "resend")
+OPERATION_KINDS = (*BATCH_KINDS, *READ_KINDS, "resend", *backfill.KINDS)
 # How long after its timeout an operation may still end, on a machine that is very busy.
 LATE_SECONDS = 10
 NAMES_A_CAUSE = re.compile(r"\brange|\blog\b|\bnodes?\b|\bwrites\b|\S:\d+", re.IGNORECASE)
@@ -65,8 +65,10 @@ def _permitted_errors(op):
     if op["via"] == "http":
         permitted |= {UNREACHABLE, NO_REPLY}
     permitted |= {"SnapshotExpired"} if op["kind"] in READ_KINDS else {"OutcomeUnknown"}
-    if op["kind"] == "job":
-        permitted.add("LimitExceeded")
+    if op["kind"] in ("job", "backfill", "audit"):
+        permitted |= {"LimitExceeded", "SnapshotExpired"}
+    if op["kind"] == "backfill" and backfill.UNDOES_A_CHANGE in op["message"]:
+        permitted.add("InvalidInput")
     if op.get("save"):
         permitted.add("OutcomeUnknown")
     if op.get("job") == jobs.MUST_BE_REFUSED:
@@ -151,4 +153,5 @@ RULES = (
     recovery,
     copies,
     node_exits,
+    backfill.backfills,
 )

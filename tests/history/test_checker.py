@@ -36,6 +36,7 @@ def sound_record():
 
     unavailable = dict(error="Unavailable", message="range 3 of history has no majority")
     unknown = dict(error="OutcomeUnknown", message="")
+    filled = dict(changed=[[1200, 7]], missing=[1201], fills=[[1], [0]])
     statuses = "{'ok': 2, 'declined': 1}"
     ops = {
         "options": dict(kind="options", retention_seconds=15),
@@ -63,6 +64,10 @@ def sound_record():
         "closing job": job("count", {}, node="n", closing=True, snapshot=50, answer="(5, 24, 5)"),
         "closing write": write(8, [row(A, 8)], nodes=["n"], closing=True, snapshot=60),
         "last": scan(60, [row(A, 8), b2, d4, e4, shared, other], closing=True),
+        "amend": dict(kind="amend", key=1200, version=7, snapshot=70),
+        "remove": dict(kind="amend", key=1201, version=None, snapshot=71),
+        "backfill": dict(kind="backfill", group=0, saved=300),
+        "audit": dict(kind="audit", snapshot=80, **filled),
         "repaired": dict(kind="layout", ranges=2, short=0, leader="n", down=[], closing=True),
     }
     return {
@@ -138,6 +143,12 @@ DOCTORED = {
     "a node does not recover": ("healed", change(nodes=["n", "m"]), "recovery"),
     "the last read is missing": ("last", change(closing=False), "recovery"),
     "a copy is not replaced": ("repaired", change(short=1), "copies"),
+    "a back-fill undoes a write": ("audit", change(changed=[]), "backfills"),
+    "a back-fill undoes a delete": ("audit", change(missing=[]), "backfills"),
+    "a back-fill is lost": ("audit", change(fills=[[0], [0]]), "backfills"),
+    "a back-fill is made twice": ("audit", change(fills=[[2], [0]]), "backfills"),
+    "half a back-fill shows": ("audit", change(fills=[[0, 1], [0]]), "backfills"),
+    "a refused back-fill shows": ("audit", change(fills=[[1], [1]]), "backfills"),
     "a node stops": ("resend", change(kind="exit", node="n"), "node_exits"),
 }
 

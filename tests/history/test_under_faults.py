@@ -17,6 +17,8 @@ def folder(tmp_path_factory):
         processes=2,
         records=4000,
         tide_seconds=20,
+        users=3,
+        backfillers=1,
         retention_seconds=nemesis.RETENTION_SECONDS,
     )
     with nemesis.LocalCluster(folder / "cluster", nodes=4) as cluster:
@@ -34,6 +36,9 @@ def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
     assert figures["batches"]["acknowledged: write"] > 50, str(report)
     for kind in record.READ_KINDS:
         assert figures["reads"][f"{kind}: exact"] > len(jobs.PARAMETERS), str(report)
+    assert len(figures["jobs by user"]) == 3, str(report)
+    assert figures["back-fills"]["backfill: done"], str(report)
+    assert figures["back-fills"]["audit: done"], str(report)
 
     ops = record.read(folder)
     write = next(

@@ -29,10 +29,12 @@ IMPORTS = "import collections, hashlib, time\n"
 class Cluster:
     addresses: list
     credentials: Path
+    user_tokens: tuple = ()  # Of the users who take turns at jobs.
+    own_token: str = ""  # Instead of the administrator's.
 
     @property
     def token(self):
-        return (self.credentials / "token").read_text().strip()
+        return self.own_token or (self.credentials / "token").read_text().strip()
 
     @property
     def ca_file(self):

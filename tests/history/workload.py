@@ -10,6 +10,7 @@ import contextlib
 import math
 import random
 import time
+from dataclasses import replace
 
 from . import jobs
 from .record import TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Failure
@@ -29,6 +30,8 @@ class Client:
         self.addresses = cluster.addresses
         self.http = Http(cluster)
         self.library = Library(cluster.connect())
+        users = [replace(cluster, own_token=token) for token in cluster.user_tokens]
+        self.users = [(Library(user.connect()), Http(user)) for user in users]
         self.snapshots = collections.deque(maxlen=20000)
         self.newest = 0
         self.unknown = collections.deque()
@@ -65,7 +68,7 @@ class Client:
         return outcome
 
     def read(self, rng, transport, **request):
-        if transport is self.http:
+        if transport.name == Http.name:
             request = {"node": self.node(rng), "timeout": self.options.timeout / 3, **request}
         return self.perform(transport, **request)
 
@@ -274,13 +277,16 @@ class Analyst:
         else:
             name = rng.choice(list(jobs.PARAMETERS))
             parameters = jobs.PARAMETERS[name](rng, client.account(rng))
-        transport = rng.choice([client.library, client.http])
-        detached = transport is client.http and rng.random() < 0.1
+        user = rng.randrange(len(client.users)) if client.users else None
+        library, http = client.users[user] if client.users else (client.library, client.http)
+        transport = rng.choice([library, http])
+        detached = transport is http and rng.random() < 0.1
         client.read(
             rng,
             transport,
             kind="job",
             job=name,
+            user=user,
             collector=client.node(rng) if detached else None,
             parameters=parameters,
             at=client.some_snapshot(rng),
