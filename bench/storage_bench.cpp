@@ -128,8 +128,10 @@ class Bench {
     for (const ColumnIndex index : columns) {
       read.columns.set(index);
     }
-    return simulator_.run_on(
-        *node_, [&] { return store().read(replica_, {}, replica_->complete(), read); });
+    const Epoch snapshot = replica_->complete();
+    return {kTable, Txns::schema(), {}, snapshot, simulator_.run_on(*node_, [&] {
+              return store().read(replica_, {}, snapshot, read);
+            })};
   }
 
   // The median time of a scan, in nanoseconds a record.

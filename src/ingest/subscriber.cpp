@@ -382,9 +382,10 @@ Task<View> Subscriber::view_of(TableId table, const KeyInterval& keys, Epoch sna
   const ColumnsRead columns{columns_needed(whole), purpose.recurring, purpose.only_scans,
                             whole.expiries};
   for (const ReplicaPtr& replica : replicas) {
-    View part =
+    std::vector<Layer> layers =
         co_await node_.store.read(replica, keys.intersect(replica->keys()), snapshot, columns);
-    std::ranges::move(part.layers, std::back_inserter(whole.layers));
+    if (whole.layers.empty()) std::swap(whole.layers, layers);
+    std::ranges::move(layers, std::back_inserter(whole.layers));
   }
   co_return whole;
 }

@@ -39,7 +39,8 @@ ReadPurpose purpose_of(const Round& round) {
   for (const ColumnBounds& bounds : round.bounds) {
     columns.push_back(bounds.column);
   }
-  return {std::move(columns), /*recurring=*/round.page_records == 0};
+  return {std::move(columns), /*recurring=*/round.page_records == 0,
+          /*only_scans=*/!round.changed_after};
 }
 
 // All at once, as each may have to wait.

@@ -22,6 +22,8 @@ constexpr size_t kMostDeltas = 4096;
 // Making one opens a block of each.
 constexpr size_t kMostUpperLayers = 64;
 constexpr size_t kRoomBytes = 1 << 20;
+// Each new delta must be sent to every worker, and ends those that keep it across their resets.
+constexpr size_t kRoomPerRecord = 24;
 // Wider text is kept only while there is little. Its scans take so long that splicing adds little.
 constexpr uint64_t kWidestText = 64;
 // What a field takes in a delta of middling age, besides its text.
@@ -164,7 +166,7 @@ bool DeltaKeeper::has_room_for(uint64_t bytes) const {
 }
 
 Task<> DeltaKeeper::make(ReplicaPtr replica, KeptDeltaPtr delta, DeltaSource source) {
-  const size_t room = kRoomBytes + replica->recent_.extent().bytes;
+  const size_t room = kRoomBytes + kRoomPerRecord * replica->records();
   auto made = co_await attempt(env_.offload(
       [source = std::move(source), room] { return std::make_shared<DeltaWriter>(source, room); }));
   delta->is_being_made = false;

@@ -150,6 +150,14 @@ std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, dou
   return plan(layers, {.percent = percent, .growth = 4}, horizon);
 }
 
+Epoch next_horizon_that_matters(std::span<const HeldLayer> layers, Epoch horizon) {
+  Epoch next{UINT64_MAX};
+  for (const HeldLayer& held : layers) {
+    if (held.layer.through > horizon) next = std::min(next, held.layer.through);
+  }
+  return next;
+}
+
 std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon) {
   return plan(layers, {.percent = 100, .growth = 1, .free_layers = kMaxUpperLayers}, horizon);
 }

@@ -56,7 +56,10 @@ size_t layers_to_absorb(std::span<const uint64_t> sizes, uint64_t records, uint6
 // reach `percent` of its size, or when that frees much space.
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, double percent,
                                           Epoch horizon);
-// The same, for when writes come too fast for that: only what bounds the layers and the space.
+// The least horizon above this one at which that plan may be another for the same layers.
+Epoch next_horizon_that_matters(std::span<const HeldLayer> layers, Epoch horizon);
+// As plan_compaction, for when writes come too fast for that: only what bounds the layers and the
+// space.
 std::optional<LayerRange> plan_least_compaction(std::span<const HeldLayer> layers, Epoch horizon);
 
 // The part of `wanted` to merge now, if any. A merge holds a block of each input, and puts all

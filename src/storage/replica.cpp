@@ -92,6 +92,7 @@ void Replica::retire() {
 void Replica::push_layer(Layer layer, FileId file) {
   layer.keys = layer.keys.intersect(keys());
   if (layer.keys.empty()) return;
+  tidy_below_ = {};
   auto held = capture([&] { return HeldLayer::measure(layer, file); });
   if (!held) {
     mark_damaged(held.error());
@@ -112,31 +113,29 @@ void Replica::set_schema(const Schema& schema) {
 }
 
 View Replica::view(const KeyInterval& keys, Epoch snapshot) const {
-  View view = view_without_layers(keys, snapshot);
-  add_layers(view);
+  check_readable(keys, snapshot);
+  View view{label_.table, *label_.schema, keys, snapshot, layers_at(keys, snapshot)};
   if (recent_.has_any_through(snapshot)) {
-    view.layers.push_back(plan_own_layer(view, ColumnSet().set())());
+    view.layers.push_back(plan_own_layer(keys, snapshot, ColumnSet().set())());
   }
   return view;
 }
 
-std::function<Layer()> Replica::plan_own_layer(const View& view, const ColumnSet& columns) const {
+std::function<Layer()> Replica::plan_own_layer(const KeyInterval& keys, Epoch snapshot,
+                                               const ColumnSet& columns) const {
   CW_PROBE("storage.layer_for_one_read");
-  MergeRules rules{label_.table, *label_.schema, view.keys, merge_rules(0).options};
+  MergeRules rules{label_.table, *label_.schema, keys, merge_rules(0).options};
   rules.options.columns = columns;
   const std::vector<Change>& all = recent_.batches();
-  std::vector batches(all.begin(),
-                      std::ranges::upper_bound(all, view.snapshot, {}, &Change::epoch));
+  std::vector batches(all.begin(), std::ranges::upper_bound(all, snapshot, {}, &Change::epoch));
   return [rules = std::move(rules), batches = std::move(batches)] {
     return merge_versions(rules, {}, batches).in_memory();
   };
 }
 
-View Replica::view_without_layers(const KeyInterval& keys, Epoch snapshot) const {
+void Replica::check_readable(const KeyInterval& keys, Epoch snapshot) const {
   check_sound();
-  View view{label_.table, *label_.schema, label_.keys, snapshot};
-  view.require(keys);
-  view.keys = keys;
+  if (!label_.keys.contains(keys)) View{label_.table, *label_.schema, label_.keys}.require(keys);
   if (snapshot > complete()) {
     throw Error(ErrorCode::kStale, "range {} is complete here only through epoch {}, not {}",
                 label_.range, complete(), snapshot);
@@ -145,16 +144,15 @@ View Replica::view_without_layers(const KeyInterval& keys, Epoch snapshot) const
     throw Error(ErrorCode::kSnapshotExpired, "snapshot {} has expired; the oldest one kept is {}",
                 snapshot, oldest_snapshot_);
   }
-  return view;
 }
 
-void Replica::add_layers(View& view) const {
-  view.layers.reserve(layers_.size());
+std::vector<Layer> Replica::layers_at(const KeyInterval& keys, Epoch snapshot) const {
+  std::vector<Layer> layers;
+  layers.reserve(layers_.size());
   for (const HeldLayer& held : layers_) {
-    if (held.layer.after < view.snapshot && held.layer.keys.overlaps(view.keys)) {
-      view.layers.push_back(held.layer);
-    }
+    if (held.layer.after < snapshot && held.layer.keys.overlaps(keys)) layers.push_back(held.layer);
   }
+  return layers;
 }
 
 ReplicaState Replica::export_state() {
@@ -226,6 +224,7 @@ void Replica::seal() {
 void Replica::replace(std::span<const Layer> inputs, size_t batches, const Layer& output,
                       FileId file, Epoch horizon) {
   HeldLayer merged = HeldLayer::measure(output, file);
+  tidy_below_ = {};
   const auto is_same = [](const HeldLayer& held, const Layer& input) {
     return held.layer.segment == input.segment && held.layer.keys == input.keys &&
            held.layer.through == input.through;

@@ -103,11 +103,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // It takes only what is inside its keys.
   void push_layer(Layer layer, FileId file);
   // Throws as `view` does.
-  View view_without_layers(const KeyInterval& keys, Epoch snapshot) const;
+  void check_readable(const KeyInterval& keys, Epoch snapshot) const;
   // Those that it has, which lack the recent writes.
-  void add_layers(View& view) const;
+  std::vector<Layer> layers_at(const KeyInterval& keys, Epoch snapshot) const;
   // The making of a layer of recent writes for one view alone. It may run on any thread.
-  std::function<Layer()> plan_own_layer(const View& view, const ColumnSet& columns) const;
+  std::function<Layer()> plan_own_layer(const KeyInterval& keys, Epoch snapshot,
+                                        const ColumnSet& columns) const;
 
   std::vector<Layer> layers_in(LayerRange range) const;
   // For a merge whose oldest input is the layer at `first`.
@@ -140,6 +141,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   std::vector<std::shared_ptr<KeptDelta>> deltas_;  // Oldest first.
   bool flush_wanted_ = false;                       // By a reader.
   bool compacting_ = false;
+  Epoch tidy_below_;  // While the retention epoch is below this, only an expiry needs a compaction.
   double rewrite_share_ = 0;  // Of compaction_percent, at which it is rewritten.
   Epoch weighed_expiry_;      // The last one that was found to free too little for a compaction.
 };

@@ -116,8 +116,8 @@ void ReplicaStore::keep_remnants_of(const std::map<TableId, KeySet>& lacking) {
   if (lacking.empty() && manifest_.has_unread_aside()) manifest_.release_aside();
 }
 
-Task<View> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
-                              ColumnsRead columns) {
+Task<std::vector<Layer>> ReplicaStore::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
+                                            ColumnsRead columns) {
   return upkeep_->read(std::move(replica), std::move(keys), snapshot, std::move(columns));
 }
 

@@ -64,9 +64,10 @@ class ReplicaStore {
   // In the order in which they were made. The store does not mind if they overlap.
   const std::vector<ReplicaPtr>& replicas() const { return replicas_; }
 
-  // As Replica::view, but with a delta if one serves, and any heavy encoding runs on another
-  // thread. Throws kOverloaded while it has too many parts of a load to map at once.
-  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
+  // The layers of Replica::view, but with a delta if one serves, and any heavy encoding runs on
+  // another thread. Throws kOverloaded while it has too many parts of a load to map at once.
+  Task<std::vector<Layer>> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
+                                ColumnsRead columns);
   // Encodes its recent writes on another thread, ahead of export_state or choose_cut.
   Task<> seal(ReplicaPtr replica);
   // Returns the batch, which counts toward memory_bytes until its last replica lets go of it.

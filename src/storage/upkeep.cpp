@@ -125,7 +125,7 @@ Task<> Upkeep::tend_memory() {
 Task<> Upkeep::tend_files() {
   std::vector<ReplicaPtr> replicas;
   std::ranges::copy_if(store_.replicas_, std::back_inserter(replicas),
-                       [](const ReplicaPtr& replica) { return !replica->layers_.empty(); });
+                       [&](const ReplicaPtr& replica) { return may_need_compaction(*replica); });
   store_.env_.random().shuffle(replicas);  // The budget may not reach them all.
   for (size_t seen = 0; const ReplicaPtr& replica : replicas) {
     if (++seen % kPlansInOneTurn == 0) co_await store_.env_.yield();
@@ -164,6 +164,11 @@ Task<> Upkeep::tend_mappings() {
   }
 }
 
+bool Upkeep::may_need_compaction(const Replica& replica) const {
+  return !replica.layers_.empty() && (store_.retention_ >= replica.tidy_below_ ||
+                                      store_.expiries_.contains(replica.label_.table));
+}
+
 // Fewer layers make faster scans, but under heavy writes they would cost more than all else.
 std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   const StorageSettings& settings = store_.settings_;
@@ -175,6 +180,7 @@ std::optional<LayerRange> Upkeep::plan(Replica& replica) {
   }
   auto range = plan_compaction(replica.layers_,
                                settings.compaction_percent * replica.rewrite_share_, horizon);
+  if (!range) replica.tidy_below_ = next_horizon_that_matters(replica.layers_, horizon);
   if (range && now < store_.budget().paid_at()) {
     CW_PROBE("storage.compaction_deferred");
     range = plan_least_compaction(replica.layers_, horizon);
@@ -220,7 +226,8 @@ std::optional<LayerRange> Upkeep::plan_expiry(Replica& replica) {
   return std::nullopt;
 }
 
-Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns) {
+Task<std::vector<Layer>> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
+                                      ColumnsRead columns) {
   const auto is_part = [](const HeldLayer& held) { return held.layer.bulk; };
   if (replica->layers_.size() > SegmentFiles::kManyFiles &&
       std::cmp_greater(std::ranges::count_if(replica->layers_, is_part),
@@ -234,20 +241,16 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
   // The delta that is being made may lack the columns, but the next will not.
   constexpr int kMostMakings = 2;
   for (int makings = 0;;) {
-    View view = replica->view_without_layers(keys, snapshot);
+    replica->check_readable(keys, snapshot);
     if (const auto delta =
             takes_delta ? store_.deltas_.find(*replica, snapshot, columns) : nullptr) {
       if (delta->lags(snapshot)) {
         co_await store_.deltas_.progress();
         continue;
       }
-      view.layers = delta->layers;
-      co_return view;
+      co_return delta->layers;
     }
-    if (!recent.has_any_through(snapshot)) {
-      replica->add_layers(view);
-      co_return view;
-    }
+    if (!recent.has_any_through(snapshot)) co_return replica->layers_at(keys, snapshot);
     // A layer of recent writes for each waiting job would cost far more than the delta.
     if (const auto coming = DeltaKeeper::being_made(*replica);
         coming && columns.recurring && makings++ < kMostMakings) {
@@ -257,17 +260,17 @@ Task<View> Upkeep::read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, Co
       continue;
     }
     const uint64_t bytes = recent.bytes_in(
-        keys, SegmentOptions{.columns = columns.columns}.stored_columns(view.schema));
+        keys, SegmentOptions{.columns = columns.columns}.stored_columns(*replica->label_.schema));
     if (has_room_to_encode(*replica, bytes)) {
       // So that the next reader need not do the same.
       if (bytes > RecentWrites::kMuchBytes && is_active(*replica)) {
         replica->flush_wanted_ = true;
         memory_wanted_.notify();
       }
-      replica->add_layers(view);
-      view.layers.push_back(
-          co_await encode_own_layer(replica->plan_own_layer(view, columns.columns), bytes));
-      co_return view;
+      std::vector<Layer> layers = replica->layers_at(keys, snapshot);
+      auto encode = replica->plan_own_layer(keys, snapshot, columns.columns);
+      layers.push_back(co_await encode_own_layer(std::move(encode), bytes));
+      co_return layers;
     }
     if (can_flush()) {
       co_await within(kReadersRecheck, flush_for_reader(*replica, snapshot));

@@ -20,7 +20,8 @@ class Upkeep {
   // Puts in files all that the replica holds now. Returns early if it is retired or damaged.
   Task<> flush(ReplicaPtr replica);
   // See ReplicaStore.
-  Task<View> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot, ColumnsRead columns);
+  Task<std::vector<Layer>> read(ReplicaPtr replica, KeyInterval keys, Epoch snapshot,
+                                ColumnsRead columns);
   Task<> seal(ReplicaPtr replica);
 
   uint64_t flushed_bytes() const { return flushed_bytes_; }
@@ -33,6 +34,7 @@ class Upkeep {
   Task<> tend_memory();
   Task<> tend_files();
   Task<> tend_mappings();
+  bool may_need_compaction(const Replica& replica) const;
   std::optional<LayerRange> plan(Replica& replica);
   Task<> look_again();
   static std::optional<LayerRange> plan_expiry(Replica& replica);

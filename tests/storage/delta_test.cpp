@@ -75,10 +75,7 @@ class DeltaTest : public testing::TestWithParam<uint64_t> {
 
   View read(Epoch snapshot) {
     const ColumnsRead read{.recurring = true, .expiries = expiries_at(expiries_, snapshot)};
-    View view =
-        simulator_.run_on(node_, [&] { return store().read(replica_, {}, snapshot, read); });
-    view.expiries = read.expiries;
-    return view;
+    return simulator_.run_on(node_, [&] { return read_view(store(), replica_, snapshot, read); });
   }
 
   void check(const View& view) {
@@ -168,7 +165,8 @@ TEST_P(DeltaTest, JobsThatComeTogetherShareOneDeltaAtAllTheirSnapshots) {
     std::vector<Task<View>> reads;
     for (uint64_t job = 0; job < 40; ++job) {
       const ColumnSet columns = job < 6 ? ColumnSet().set(job) : ColumnSet().set();
-      reads.push_back(store().read(replica_, {}, Epoch{100 - job}, {columns, /*recurring=*/true}));
+      reads.push_back(
+          read_view(store(), replica_, Epoch{100 - job}, {columns, /*recurring=*/true}));
     }
     return when_all(std::move(reads));
   });
@@ -219,7 +217,7 @@ TEST_P(DeltaTest, OnlyAReadThatJustScansGetsOne) {
   ASSERT_TRUE(has_delta(read(replica_->complete())));
   for (const bool only_scans : {false, true}) {
     const View view = simulator_.run_on(node_, [&] {
-      return store().read(replica_, {}, replica_->complete(), {.only_scans = only_scans});
+      return read_view(store(), replica_, replica_->complete(), {.only_scans = only_scans});
     });
     EXPECT_EQ(has_delta(view), only_scans);
   }

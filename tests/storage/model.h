@@ -8,6 +8,7 @@
 #include <map>
 
 #include "io/random.h"
+#include "storage/replica_store.h"
 #include "storage/scanner.h"
 
 namespace chunkwise {
@@ -86,6 +87,14 @@ inline ModelRecords scan_records(Scanner& scanner, const Schema& schema, const K
 inline ModelRecords scan_records(const View& view) {
   Scanner scanner(view);
   return scan_records(scanner, view.schema, KeySet(view.keys));
+}
+
+inline Task<View> read_view(ReplicaStore& store, ReplicaPtr replica, Epoch snapshot,
+                            ColumnsRead read) {
+  std::vector<Layer> layers = co_await store.read(replica, replica->keys(), snapshot, read);
+  const ReplicaLabel& label = replica->label();
+  co_return View{label.table, *label.schema,     label.keys,
+                 snapshot,    std::move(layers), read.expiries};
 }
 
 inline bool has_delta(const View& view) {

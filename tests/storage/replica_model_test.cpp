@@ -142,11 +142,11 @@ class Trial {
 
   // With any later replicas that can serve the snapshot too.
   View read_from(const ReplicaPtr& first, Epoch snapshot, const ColumnsRead& read) {
-    View whole = run([&] { return store().read(first, first->keys(), snapshot, read); });
+    View whole = run([&] { return read_view(store(), first, snapshot, read); });
     for (const ReplicaPtr& next : std::vector(store().replicas())) {
       if (whole.keys.end != next->keys().begin || snapshot > next->complete()) continue;
       next->set_schema(model_.schema);
-      auto part = run([&] { return attempt(store().read(next, next->keys(), snapshot, read)); });
+      auto part = run([&] { return attempt(read_view(store(), next, snapshot, read)); });
       if (!part && part.error().code() == ErrorCode::kSnapshotExpired) continue;
       std::ranges::copy(part.take().layers, std::back_inserter(whole.layers));
       whole.keys.end = next->keys().end;

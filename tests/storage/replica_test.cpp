@@ -125,7 +125,7 @@ TEST_F(ReplicaTest, ReadersThatStayHoldOnlyTheirShareOfMemory) {
   for (int64_t count = kRecords; count <= 40 * kRecords; count += kRecords) {
     write(count - kRecords, count);
     const View view =
-        run([&] { return store().read(replica_, {}, replica_->complete(), {ColumnSet()}); });
+        run([&] { return read_view(store(), replica_, replica_->complete(), {ColumnSet()}); });
     uint64_t records = 0;
     for (const Layer& layer : view.layers) {
       records += layer.segment->records();
@@ -150,8 +150,8 @@ TEST_F(ReplicaTest, JobsThatStayHoldOnlyTheirShareOfMemoryInDeltas) {
   std::vector<View> held;
   for (int64_t count = 3000; count <= 240'000; count += 3000) {
     write(count - 3000, count);
-    held.push_back(
-        run([&] { return store().read(replica_, {}, replica_->complete(), {.recurring = true}); }));
+    held.push_back(run(
+        [&] { return read_view(store(), replica_, replica_->complete(), {.recurring = true}); }));
   }
   EXPECT_TRUE(has_delta(held.front()));
   EXPECT_EQ(scan_records(held.back()).size(), 240'000);
@@ -165,11 +165,23 @@ TEST_F(ReplicaTest, ReadersDoNotWaitForADiskThatIsFull) {
   const Time began = simulator_.now();
   for (int64_t count = 3000; count <= 12'000; count += 3000) {
     write(count - 3000, count);
-    const View view =
-        run([&] { return store().read(replica_, {}, replica_->complete(), {.recurring = true}); });
+    const View view = run(
+        [&] { return read_view(store(), replica_, replica_->complete(), {.recurring = true}); });
     EXPECT_EQ(scan_records(view).size(), count);
   }
   EXPECT_LT(simulator_.now() - began, 1s);
+}
+
+TEST_F(ReplicaTest, DeadRecordsAreFreedOnceRetentionPassesThemHoweverOftenItMovedBefore) {
+  write(0, 1000);
+  write(0, 900, hundreds, /*is_delete=*/true);
+  settle();
+  for (const uint64_t epoch : {1, 2}) {
+    EXPECT_EQ(replica_->records(), 1900);
+    run([&]() -> Task<> { co_return store().set_retention(Epoch{epoch}); });
+    settle();
+  }
+  EXPECT_EQ(replica_->records(), 100);
 }
 
 TEST_F(ReplicaTest, ASplitCopiesNothing) {
