@@ -12,10 +12,19 @@ using testing::HasSubstr;
 // Records with n = 0 of these accounts. Their neighbours are other keys within the same bounds.
 using Accounts = std::vector<int64_t>;
 
+constexpr int64_t kSavedValue = 700;
+
+// The accounts whose records hold what a save writes, at a snapshot.
+struct Sighting {
+  Epoch snapshot;
+  Accounts saved;
+};
+
 struct Save {
   Epoch snapshot;
   Epoch committed;
   std::optional<JobFailure> failure;
+  std::optional<Sighting> sighting;  // Only if the job could not tell its outcome.
 };
 
 class Backfill : public JobCluster {
@@ -60,7 +69,7 @@ class Backfill : public JobCluster {
                                  .entries = accounts.size(),
                                  .total_entries = accounts.size(),
                                  .schema = schema,
-                                 .records = records(accounts, 0, 700)});
+                                 .records = records(accounts, 0, kSavedValue)});
     };
     ReadPoint point = co_await node(i).jobs.open("t", {.snapshot = snapshot});
     ChangeAttempt sent = point.attempt = resent.value_or(node(i).store.client().new_attempt());
@@ -68,11 +77,31 @@ class Backfill : public JobCluster {
     request.save_as = {.table = "t", .mode = mode};
     Save save{point.snapshot.epoch};
     save.failure = (co_await node(i).jobs.run(point, "", request)).outcome.failure;
+    if (save.failure && save.failure->code == ErrorCode::kOutcomeUnknown) {
+      const auto outcome = co_await node(i).store.client().end_attempt(sent, soon(i));
+      if (outcome) save.committed = outcome->epoch;
+      save.sighting =
+          co_await look(i, accounts, outcome ? std::optional(outcome->epoch) : std::nullopt);
+      co_return save;
+    }
     ++sent.number;  // A refusal ends its attempt.
     const auto outcome = co_await node(i).store.client().recall(sent, point.deadline);
     if (outcome) save.committed = outcome->epoch;
     EXPECT_NE(save.failure.has_value(), outcome.has_value());
     co_return save;
+  }
+
+  Task<Sighting> look(size_t i, Accounts accounts, std::optional<Epoch> snapshot) {
+    const ReadPoint point = co_await node(i).jobs.open("t", {.snapshot = snapshot});
+    Sighting sighting{point.snapshot.epoch};
+    for (const int64_t account : accounts) {
+      const KeyInterval keys{key(account, 0), key(account, 1)};
+      const Page page = co_await node(i).jobs.read_page(point, {KeySet(keys), {2}, 1});
+      if (page.records.size == 0) continue;
+      const Field value = page.records.columns[0].view().field(ColumnType::kInt, 0);
+      if (std::get<int64_t>(value) == kSavedValue) sighting.saved.push_back(account);
+    }
+    co_return sighting;
   }
 
   template <class Work>
@@ -228,6 +257,20 @@ Task<> reshape(Backfill& cluster, Random& random) {
   co_await cluster.node(0).store.client().submit(command, cluster.soon(0));
 }
 
+// Those of `accounts` that no change has touched since the last save, at this snapshot.
+Accounts left_as_saved(Accounts accounts, Epoch snapshot, const std::vector<Save>& saves,
+                       const std::map<Epoch, int64_t>& changes) {
+  Epoch last;
+  for (const Save& save : saves) {
+    if (save.committed <= snapshot) last = std::max(last, save.committed);
+  }
+  if (!last) return {};
+  for (const auto& [epoch, account] : changes) {
+    if (epoch >= last && epoch <= snapshot) std::erase(accounts, account);
+  }
+  return accounts;
+}
+
 // Node 0 saves keys that nobody else changes, and node 1 ones that others do. Both lie among keys
 // that are written and loaded without a pause.
 void check_history(uint64_t seed) {
@@ -247,16 +290,18 @@ void check_history(uint64_t seed) {
     });
   };
   const Accounts contested{3, 70, 150};
-  std::set<Epoch> changes;
+  std::map<Epoch, int64_t> changes;  // With their accounts.
   std::vector<Save> saves;
   int lone_saves = 0;
+  int pauses = 0;
   for (int writer = 0; writer < 2; ++writer) {
     repeat(0, 4ms, [&]() -> Task<> { co_await cluster.change({1, 70, 199}, 1); });
   }
   repeat(0, 50ms, [&]() -> Task<> { co_await attempt(cluster.load({2, 70, 198}, 2)); });
   repeat(0, 200ms, [&]() -> Task<> {
     const Accounts one{random.pick(contested)};
-    changes.insert(co_await cluster.change(one, 0, random.chance(0.5)));
+    const Epoch epoch = co_await cluster.change(one, 0, random.chance(0.5));
+    changes.emplace(epoch, one.front());
   });
   repeat(0, 1s, [&]() -> Task<> { co_await attempt(reshape(cluster, random)); });
   repeat(0, 500ms, [&]() -> Task<> {
@@ -264,7 +309,12 @@ void check_history(uint64_t seed) {
     EXPECT_FALSE(save.failure) << save.failure->message;
     ++lone_saves;
   });
-  repeat(1, 50ms, [&]() -> Task<> { saves.push_back(co_await cluster.save(1, contested, {})); });
+  repeat(1, 50ms, [&]() -> Task<> {
+    const int pauses_before = pauses;
+    saves.push_back(co_await cluster.save(1, contested, {}));
+    // A pause may use up the time that a job has to learn its outcome. No other fault here may.
+    if (saves.back().sighting) EXPECT_GT(pauses, pauses_before) << saves.back().failure->message;
+  });
 
   simulator.run_for(2s);
   simulator.network_faults() = {.drop = 0.001, .duplicate = 0.02, .straggle = 0.002};
@@ -276,6 +326,7 @@ void check_history(uint64_t seed) {
     // Long enough that writers go past its hold.
     ASSERT_TRUE(
         simulator.run_until([held = ProbeCount("ingest.write_held")] { return held() > 0; }, 5min));
+    ++pauses;
     cluster.machine(1).pause();
     simulator.run_for(4s);
     cluster.machine(1).resume();
@@ -288,13 +339,21 @@ void check_history(uint64_t seed) {
   for (size_t i = 0; i < saves.size(); ++i) {
     const Save& save = saves[i];
     const auto next = changes.upper_bound(save.snapshot);
+    if (save.sighting) {
+      EXPECT_EQ(save.sighting->saved,
+                left_as_saved(contested, save.sighting->snapshot, saves, changes));
+    }
     if (save.committed) {
-      EXPECT_TRUE(next == changes.end() || *next >= save.committed) << "undone: " << next->value;
+      EXPECT_TRUE(next == changes.end() || next->first >= save.committed)
+          << "undone: " << next->first.value;
       continue;
     }
-    EXPECT_THAT(save.failure->message, HasSubstr(", 0) of table 't' was written or deleted"));
+    if (!save.sighting) {
+      EXPECT_THAT(save.failure->message, HasSubstr(", 0) of table 't' was written or deleted"));
+    }
     ASSERT_NE(next, changes.end());
-    if (i + 1 < saves.size()) EXPECT_LE(*next, saves[i + 1].snapshot) << "refused for nothing";
+    if (i + 1 < saves.size())
+      EXPECT_LE(next->first, saves[i + 1].snapshot) << "refused for nothing";
   }
   EXPECT_TRUE(std::ranges::any_of(saves, [](const Save& save) { return !save.failure; }));
 }
