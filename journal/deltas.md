@@ -82,7 +82,7 @@ The first estimate of a reader's own layer left out the key, and the test of the
 ### What it costs now
 
 `bench/write_toll.py --nodes 3 --seconds 30 --spells 18`, 300 users, on four cores of a machine with a load average of 160. One run, with no spell without writes at its end, so drift is not ruled out.
-Ten answers were checked, and all were right. The build had the [trial below](#a-trial-that-is-not-in-the-tree). The earlier build was not run beside it; its own figure was 40% to 50%.
+Ten answers were checked, and all were right. The build had the [four changes below](#four-small-changes). The earlier build was not run beside it; its own figure was 40% to 50%.
 
 | | jobs a second | processor ms for each job and node |
 |---|--:|--:|
@@ -111,14 +111,23 @@ The first row does not depend on storage, and alone is most of the aim. Only one
 With ranges of 2 MiB and writes, the event loop spent 8.6% of its time in the store's read, and 5.3% in planning compactions, since each move of the retention epoch planned every replica again.
 Of the rest, 7.4% was in the subscriber's view, 4.6% in costing pieces and 3.4% in noting reads.
 
-### A trial that is not in the tree
+### Four small changes
 
-It made four small changes, none of which was measured by itself:
+None was measured by itself.
 
-- A delta got 24 bytes of room for each record of its range, so that it is made afresh less often.
-- A job's pages set `ReadPurpose::only_scans`, unless they ask for changed keys. **Without that, each page encodes a layer of the recent writes in its keys.**
-- The store's read returned only layers, with no copy of the schema.
-- A replica was planned again only when its layers changed, when retention passed one of them, or if its table had expiries.
+- A delta has 24 bytes of room for each record of its range, so that it is made afresh less often. Old versions may thus take more of the deltas' eighth of memory. If that fills, the deltas end and are made again.
+- A job's pages set `ReadPurpose::only_scans`, unless they ask for changed keys. Without that, each page encoded a layer of the recent writes in its keys.
+- The store's read returns only layers, with no copy of the schema.
+- A replica is planned again only when its layers change, when retention passes one of them, or if its table has expiries.
 
-With it, seed 2 of `Conflicts.NoChangeIsUndoneAndNoSaveStarvesUnderFaults` failed: a save's outcome was unknown, which that test does not allow. The test pauses the saving node for 4 s, so a
-changed schedule probably put a pause inside a commit. That was not confirmed.
+### A save whose outcome was unknown
+
+With those changes, seed 2 of `Conflicts.NoChangeIsUndoneAndNoSaveStarvesUnderFaults` failed: a save ended in `OutcomeUnknown`, and the test allowed only success or a conflict.
+The first guess, a pause inside a commit, was wrong. The save had been refused for a conflict. A copy of the request could still commit, so the job must end its attempt in the log before it says that nothing was saved,
+and it has 3 s for that (`ResultTaker::settle`). The test paused its node for 4 s just then, and the error came at the instant that the node resumed. The changes had only moved the schedule.
+
+Seeds 1 to 44 gave eight such saves, in seven seeds. Each ended as a pause did, and none had committed. **The test was wrong**, as `docs/http-api.md` allows this outcome and the client sends the job again under the same id.
+It now allows an unknown outcome only for a save that spans a pause. It ends that attempt itself, reads the save's records, and requires all or none of them, as the log says. The checks that no change is undone and
+that no save is refused for nothing apply as before. Its faults, workload and seeds are the same, and all 44 seeds pass. No seed reached an unknown save that had committed.
+
+The other option was to let `settle` wait until the job's deadline. It would spare the client a second run after a long stall, but a cancelled job, or one on a node that is cut off, would then hang for minutes. It was not built.
