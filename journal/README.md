@@ -452,6 +452,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A client was told of a loss that never was](promise-70-a-stamp-that-only-the-voter-had.md)
 - [Five small faults at the node's edges](promise-71-five-small-faults.md)
 - [A hot key's heap came back in another layout](wrong-hot-key-heap-layout.md)
+- [A worker outlived its user's right](bug-a-worker-outlived-its-users-right.md)
 
 ## Bugs: methods and decisions
 

@@ -12,6 +12,9 @@ class ApiServer {
             const std::filesystem::path& folder);
 
   Task<> flush_audit() { return context_.audit.flush(); }
+  bool may_read(const std::string& user, TableId table) const {
+    return context_.access.right_on(user, table) >= Right::kRead;
+  }
 
  private:
   Task<> serve_connection(Stream stream);

@@ -86,7 +86,8 @@ class Node {
             env, store_.member(), store_.view(), store_.client(), settings.store.cluster,
             [] { return std::time(nullptr); }, std::bind_front(&Node::check_retention, this),
             boot_id()),
-        executor_(make_process_executor(env, settings.worker, options.folder)),
+        executor_(make_process_executor(
+            env, settings.worker, std::bind_front(&ApiServer::may_read, &api_), options.folder)),
         jobs_(env, store_, *executor_, settings.jobs),
         api_(env, store_, jobs_, settings, options.folder) {
     // On the event loop, so that the new log answers nobody meanwhile.

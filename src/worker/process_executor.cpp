@@ -117,7 +117,7 @@ Task<> pace(Env& env, Nursery::Child& driver, const MemoryWatch::Seat& seat, Job
 
 class ProcessExecutor final : public Executor {
  public:
-  ProcessExecutor(Env& env, const WorkerSettings& settings)
+  ProcessExecutor(Env& env, const WorkerSettings& settings, MayRead may_read)
       : env_(env),
         settings_(settings),
         slots_(settings.workers),
@@ -131,7 +131,8 @@ class ProcessExecutor final : public Executor {
         workers_(env, nursery_, memory_, std::max(kLeastIdleWorkers, kIdleWorkersPerSlot * slots_),
                  settings.worker_idle_time,
                  std::min(settings.kept_addend_bytes * slots_,
-                          env.memory().limit() / kMemoryPerAddendByte)) {
+                          env.memory().limit() / kMemoryPerAddendByte),
+                 std::move(may_read)) {
     tasks_.spawn(follow_library_files());
   }
 
@@ -291,11 +292,11 @@ class ProcessExecutor final : public Executor {
 }  // namespace
 }  // namespace worker
 
-std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings,
+std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings, MayRead may_read,
                                                 std::filesystem::path folder) {
   settings.folder = std::move(folder);
   if (settings.workers == 0) settings.workers = usable_cores();
-  return std::make_unique<worker::ProcessExecutor>(env, settings);
+  return std::make_unique<worker::ProcessExecutor>(env, settings, std::move(may_read));
 }
 
 }  // namespace chunkwise

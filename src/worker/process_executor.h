@@ -11,7 +11,10 @@
 
 namespace chunkwise {
 
-std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings,
+// Whether a user may still read a table. An idle worker is ended once its last user may not.
+using MayRead = std::function<bool(const std::string& user, TableId table)>;
+
+std::unique_ptr<Executor> make_process_executor(Env& env, WorkerSettings settings, MayRead may_read,
                                                 std::filesystem::path folder = {});
 
 }  // namespace chunkwise

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <set>
+
 #include "base/probe.h"
 #include "worker/worker_images.h"
 
@@ -11,6 +13,8 @@ namespace {
 // An unwanted piece may finish, which is cheaper than warming another worker, but not run on.
 constexpr Duration kDrainTime = 100ms;
 constexpr Duration kTidyInterval = 2s;
+// Less than the second that a change of rights takes.
+constexpr Duration kRightsInterval = 500ms;
 // Linux allows a process 65,530 mappings by default.
 constexpr size_t kMaxMappings = 30'000;
 // A shelf's pages are new for each user, so it pays only in a long turn.
@@ -74,6 +78,12 @@ class WorkerPool::Worker {
            child->may_serve(task.round->user);
   }
 
+  // Its user's code may still be running in it, and a delta that it has mapped gets new records.
+  bool is_forbidden(const MayRead& may_read) const {
+    return std::ranges::any_of(
+        tables_read_, [&](TableId table) { return table != TableId() && !may_read(user, table); });
+  }
+
   Task<> hand_to(std::string next) {
     co_await child->reset();
     user = std::move(next);
@@ -89,6 +99,7 @@ class WorkerPool::Worker {
   const WorkerImages& images() const { return images_; }
 
   Task<> start(PieceTask& task) {
+    tables_read_.insert(table_of(task));
     // The task is lent to the message, and is needed again if the piece must be run again.
     ToWorker message = RunPiece{std::move(task.piece), std::move(task.views), std::move(task.sides),
                                 task.first_run};
@@ -178,6 +189,7 @@ class WorkerPool::Worker {
   }
 
   TableId table_;
+  std::set<TableId> tables_read_;  // Only one with a page file reads others than its own.
   Shelves& shelves_;
   Time born_;
   size_t pieces_ = 0;  // In this user's turn.
@@ -185,13 +197,14 @@ class WorkerPool::Worker {
 };
 
 WorkerPool::WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit,
-                       Duration idle_time, uint64_t shelf_bytes)
+                       Duration idle_time, uint64_t shelf_bytes, MayRead may_read)
     : env_(env),
       nursery_(nursery),
       memory_(memory),
       idle_limit_(idle_limit),
       idle_time_(idle_time),
-      shelves_(env, shelf_bytes) {}
+      shelves_(env, shelf_bytes),
+      may_read_(std::move(may_read)) {}
 
 // The most recently used are kept.
 void WorkerPool::fit_idle(exchange::SpaceId job, uint64_t room) {
@@ -325,9 +338,16 @@ Task<> WorkerPool::drain(WorkerPtr worker) {
   }
 }
 
+Task<> WorkerPool::enforce_rights_for(Duration time) {
+  for (const Time end = env_.now() + time; env_.now() < end;) {
+    co_await env_.sleep(kRightsInterval);
+    idle_.remove_if([&](const WorkerPtr& worker) { return worker->is_forbidden(may_read_); });
+  }
+}
+
 Task<> WorkerPool::tidy() {
   while (!idle_.empty()) {
-    co_await env_.sleep(kTidyInterval);
+    co_await enforce_rights_for(kTidyInterval);
     shelves_.trim();
     const Time now = env_.now();
     idle_.remove_if([&](const WorkerPtr& worker) {

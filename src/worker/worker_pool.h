@@ -6,6 +6,7 @@
 #include <list>
 
 #include "worker/memory_watch.h"
+#include "worker/process_executor.h"
 #include "worker/shelves.h"
 
 namespace chunkwise::worker {
@@ -14,7 +15,7 @@ class WorkerPool {
  public:
   // It keeps at most `idle_limit` workers that have nothing to do.
   WorkerPool(Env& env, Nursery& nursery, MemoryWatch& memory, size_t idle_limit, Duration idle_time,
-             uint64_t shelf_bytes);
+             uint64_t shelf_bytes, MayRead may_read);
   ~WorkerPool();
 
   // As Executor::run_piece.
@@ -39,6 +40,7 @@ class WorkerPool {
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();
+  Task<> enforce_rights_for(Duration time);
 
   Env& env_;
   Nursery& nursery_;
@@ -46,6 +48,7 @@ class WorkerPool {
   size_t idle_limit_;
   Duration idle_time_;
   Shelves shelves_;
+  MayRead may_read_;
   std::list<WorkerPtr> idle_;  // The most recently used first.
   bool tidying_ = false;
   TaskGroup tasks_;

@@ -179,6 +179,28 @@ def test_a_user_who_loses_a_right_never_gets_that_tables_worker_again(scene):
     assert not has_in_memory(used, secret)
 
 
+@pytest.mark.parametrize("loss", ["grant", "remove"])
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_idle_worker_ends_when_its_user_loses_the_right(start_cluster, request, is_shared, loss):
+    """It has the table's delta mapped, so it would go on seeing new records."""
+    scene = request.getfixturevalue("scene") if is_shared else Scene(start_cluster(1, workers=1))
+    db = chunkwise.connect(scene.cluster.folder, token=scene.db.users.add("ann"))
+    workers = {}
+    for name in ("kept", "closed"):
+        scene.table(name).write([{"n": -1, "text": "new"}])
+        scene.db.users.grant("ann", "read", name)
+        before = set(scene.cluster.processes(0))
+        db.table(name).run(MATCHES, word="")
+        (workers[name],) = set(scene.cluster.processes(0)) - before
+    if loss == "grant":
+        scene.db.users.grant("ann", "none", "closed")
+    else:
+        scene.db.users.remove("ann")
+    wait_until(lambda: workers["closed"] not in scene.cluster.processes(0), seconds=20)
+    if loss == "grant":
+        assert workers["kept"] in scene.cluster.processes(0)
+
+
 def test_what_a_job_changes_is_undone(scene):
     change = """
 math.pi = 3

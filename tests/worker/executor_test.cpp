@@ -61,7 +61,8 @@ class ExecutorTest : public testing::Test {
 
   void with_executor(const std::function<Task<>()>& test) {
     env->run(as_task([&]() -> Task<> {
-      const auto owned = make_process_executor(*env, {.job_memory_bytes = 100 << 20});
+      const auto owned = make_process_executor(*env, {.job_memory_bytes = 100 << 20},
+                                               [](const std::string&, TableId) { return true; });
       executor = owned.get();
       co_await test();
     }));
