@@ -105,11 +105,13 @@ class Job:
         if len(text) > MAX_JOB_BYTES:
             raise _too_large(function, params, len(text))
         request = Request("POST", f"{table_path}/jobs", text)
-        request.short_bodies[name] = b'{"support": "%b", %b' % (name.encode(), rest)
+        saves = "save_as" in members
+        if not saves:  # The cluster makes a change once only if all attempts have the same body.
+            request.short_bodies[name] = b'{"support": "%b", %b' % (name.encode(), rest)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
         job = cls(transport, request, timeout, packed.definitions)
-        job._saves = "save_as" in members
+        job._saves = saves
         return job
 
     @classmethod

@@ -7,13 +7,14 @@ import http.client
 import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 from faulty_link import FaultyLink
 from local_cluster import LocalCluster, wait_until
 
 import chunkwise
+from chunkwise.transport import NodeFailure
 
 COLUMNS = {"key": "int", "value": "int"}
 FEE = "def fee(t): return {r.key: r.value - 5 for r in t}\n"
@@ -434,3 +435,26 @@ def test_cancel_does_not_say_that_a_retried_save_had_ended(cluster):
         job = json.load(link.getresponse())["id"]
     assert "is ending" in cluster.command("cancel", job).stdout
     assert "cancelled" in cluster.command("result", job, check=False).stderr
+
+
+def test_a_save_is_made_once_by_a_client_that_knows_the_built_in_support(cluster, monkeypatch):
+    db = cluster.connect()
+    source = db.load("fees_from", [{"key": 1, "value": 100}], "key")
+    target = db.load("fees_to", [{"key": 1, "value": 0}], "key")
+    fee = chunkwise.Source(FEE, "fee")
+    for _ in range(3):  # Each node's connection learns the name.
+        source.run(fee)
+    exchange, lost = db._transport.exchange, []
+
+    @contextmanager
+    def losing_the_first_reply(attempt, request, time_limit):
+        with exchange(attempt, request, time_limit) as made:
+            if request.path.endswith("/jobs") and not lost:
+                lost.append(made.response.read())
+                target.write([{"key": 1, "value": 7}])
+                raise NodeFailure(attempt.address, TimeoutError("lost"), sent=True)
+            yield made
+
+    monkeypatch.setattr(db._transport, "exchange", losing_the_first_reply)
+    assert source.save(fee, to="fees_to", mode="append") == 1
+    assert lost and [record.value for record in target.scan()] == [7]
