@@ -40,6 +40,14 @@ def start_cluster(tmp_path_factory, request):
                 cluster.check_stalls()
 
 
+@pytest.fixture
+def stalled_shares_stay(monkeypatch):
+    """For a test that needs a share to wait for `release`, however late that comes.
+
+    Otherwise a small share that is stalled is soon asked of the other holders too."""
+    monkeypatch.setenv("CHUNKWISE_WITHOUT", "stuck_shares", prepend=",")
+
+
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("shared"), 3, {"range_bytes": 256 << 10})

@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from ledgers import (
     FIXED_RANGES,
     SHARED_ROUNDS,
@@ -58,6 +59,7 @@ def test_a_span_stands_in_for_many_small_ranges(start_cluster):
     assert sum(receipt["chunks"].values()) < 200
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_a_hot_range_is_covered_by_blocks_on_all_its_holders(start_cluster):
     cluster = start_cluster(3, workers=2, **SHARED_ROUNDS, **FIXED_RANGES)
     ledger = Ledger(connect_through(cluster, 0), accounts=1_000, ranges=10)

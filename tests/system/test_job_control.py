@@ -109,6 +109,7 @@ def test_the_command_line_detaches_lists_cancels_and_picks_up(shared_cluster, nu
     assert "had ended" in shared_cluster.command("cancel", short).stdout
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys):
     cluster = start_cluster(workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
     ledger = Ledger(connect_through(cluster, 0), accounts=600, ranges=30)

@@ -115,6 +115,7 @@ def test_state_of_five_times_the_limit_outlives_a_node_killed_in_mid_exchange(st
     assert probe(cluster, "jobs.started_again", [0]) + probe(cluster, "jobs.retried", [0]) > 0
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(start_cluster):
     cluster = start_cluster(3, workers=1, hold_above=0, **SHARED_ROUNDS, **FIXED_RANGES)
     records = payments(2_000, 10)

@@ -48,9 +48,8 @@ def start_stalled_job(start_cluster):
     return cluster, ledger, submit_stalled(cluster, ledger.table)
 
 
-def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster, monkeypatch):
-    # Otherwise the others would do node 0's share too, and the round could end with one result.
-    monkeypatch.setenv("CHUNKWISE_WITHOUT", "stuck_shares")
+@pytest.mark.usefixtures("stalled_shares_stay")
+def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster):
     cluster, ledger, job = start_stalled_job(start_cluster)
     hedges = probe(cluster, "jobs.hedged_silent", [0])
     duplicates = count_duplicates(cluster)
@@ -65,10 +64,19 @@ def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cl
 
 
 def test_a_stuck_share_and_a_paused_node_s_are_done_elsewhere_and_count_once(start_cluster):
-    cluster, ledger, job = start_stalled_job(start_cluster)
-    retries = probe(cluster, "jobs.retried", [0])
+    cluster, ledger = start_ledger(start_cluster)
+    silent, stuck = (probe(cluster, f"jobs.hedged_{why}", [0]) for why in ("silent", "stuck"))
+    job = submit_stalled(cluster, ledger.table)
     cluster.pause(2)
-    wait_until(lambda: probe(cluster, "jobs.retried", [0]) > retries, what="the retry")
+
+    def is_passed_over():
+        # Node 0's own share is the first to seem stuck. One that seemed so is not hedged again.
+        return (
+            probe(cluster, "jobs.hedged_silent", [0]) > silent
+            or probe(cluster, "jobs.hedged_stuck", [0]) > stuck + 1
+        )
+
+    wait_until(is_passed_over, what="the retry")
     cluster.resume(2)
     cluster.release(2, 1, 0)
     assert ledger.check(job, slow_audit)["mode"] == "parallel"
@@ -79,6 +87,7 @@ def count_duplicates(cluster):
     return sum(probe(cluster, name, [0]) for name in names)
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluster):
     cluster, ledger, job = start_stalled_job(start_cluster)
     retries = probe(cluster, "jobs.retried", [0])
@@ -88,6 +97,7 @@ def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluste
     assert ledger.check(job, slow_audit)["mode"] == "parallel"
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
     cluster, ledger, job = start_stalled_job(start_cluster)
     stalled = [pid for pid in cluster.processes(2) if name_and_state(pid)[1] == "T"]
@@ -99,6 +109,7 @@ def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
     assert probe(cluster, "worker.killed") <= len(stalled)
 
 
+@pytest.mark.usefixtures("stalled_shares_stay")
 def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster):
     cluster, ledger = start_ledger(start_cluster)
 
