@@ -64,10 +64,10 @@ One draw of parameters each. Respellings ran on the product in turn with the ori
 | `reissue_candidates` | 988-1,069 | 453-545 | | |
 | `merchant_underwriting_features` | 486-561 | 429-494 | | |
 
-So the first two of these, and `reissue_candidates`, take 1.3 to 3 times CPython's time **in native code**. The floor is not only a matter of falling back.
+So the first two of these, and `reissue_candidates`, take about 1.3 to 3.5 times CPython's time, **almost wholly in native code**. The floor is not only a matter of falling back.
 
 A stand-alone C++ program then ran three jobs on the same records and parameters (clang 19, `-O3 -march=native`, one core, load 60). Its columns are plain arrays, with no checksums, and a text is 16 bytes
-in the row. "Sent" rows pass once through a Unix socket, unencrypted. Each figure is the range of three runs' medians of five; the worst single run is in brackets. The first row of each answer has CPython's values.
+in the row. "Sent" rows pass once through a Unix socket, unencrypted. Each figure is the range of three runs' medians of five; the worst single run is in brackets. Some fields of each answer's first row were compared, and have CPython's values.
 
 | job | design | ns a record |
 |---|---|--:|
@@ -93,7 +93,7 @@ These are estimates, in ns a record. They overlap, so they do not add up.
 | typed flat dicts, sets and lists, in the machine only | 7 | 3 | 6 | 60% of *tables* and *boxed*, the trial's ratio. Without `weight_of_evidence` it is 3 in each |
 | reused buffers | under 5 | under 4 | under 4 | all samples in page faults and in freeing pages. mimalloc keeps freed memory for 2 s already |
 | text keys that are not interned | under 5 | under 4 | under 4 | all of *text* |
-| falling back for one operation | 1.1 | 1.4 | 0.7 | all of the Python engine. Only 2 of the 78 jobs gave it records |
+| falling back for one operation | 1.1 | 1.4 | 0.7 | all of the Python engine. At the first draw, only 2 of the 78 jobs gave it records |
 | fixed attribute slots | 0.4 | 0.3 | 0.4 | 14 ns in three jobs. Their worth is that an object can then travel as columns |
 
 With the first, second and fourth, and in the remaining jobs 60% off *tables*, *boxed* and *dispatch* and half off *text*, the mixes take **24, 23 and 26**. About 5 of that is the driver and about half is the 63 light jobs.
