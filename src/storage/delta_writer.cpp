@@ -18,8 +18,10 @@ using namespace delta;
 constexpr size_t kMostBytes = size_t{1} << 30;
 // Besides its first contents, it takes this many times as much before it is worn.
 constexpr size_t kWear = 2;
-// A scan copies a leaf's texts, and nothing reserves memory for that.
+// A scan copies a leaf's texts, and nothing reserves memory for that. A read of a few records does
+// it on the node's thread.
 constexpr size_t kMostTextBytes = 64 << 10;
+constexpr size_t kMostTextBytesInLeaf = 4 << 20;
 constexpr uint32_t kRecordsInBlock = 4096;
 constexpr size_t kMostEditsAtOnce = 1024;
 // A leaf with fewer entries of its own than this does not repeat them.
@@ -370,6 +372,7 @@ void DeltaWriter::move_rows(Draft& draft, size_t capacity) {
   };
   gather(0, Text());
   std::vector<uint32_t> new_codes;
+  draft.filling.text_bytes = 0;
   for (size_t i = 0; i < kept_.size(); ++i) {
     const DeltaColumn& places = kept_[i].places;
     if (places.nulls != 0) gather(places.nulls, uint8_t());
@@ -386,8 +389,9 @@ void DeltaWriter::move_rows(Draft& draft, size_t capacity) {
       if (code < kOwnEntry) continue;
       uint32_t& known = new_codes[code - kOwnEntry];
       if (known == 0) {
-        array<Text>(leaf, places.entries)[entries] =
-            array<Text>(old, places.entries)[code - kOwnEntry];
+        const Text entry = array<Text>(old, places.entries)[code - kOwnEntry];
+        array<Text>(leaf, places.entries)[entries] = entry;
+        draft.filling.text_bytes += entry.size;
         known = kOwnEntry + entries++;
       }
       code = known;
@@ -445,6 +449,10 @@ uint32_t DeltaWriter::code_of(size_t column, std::string_view entry) {
     if (entries[code].checksum == sum && text_at(image(), entries[code]) == entry) {
       return kOwnEntry + code;
     }
+  }
+  draft_.filling.text_bytes += entry.size();
+  if (draft_.filling.text_bytes > kMostTextBytesInLeaf) {
+    throw Error(ErrorCode::kLimitExceeded, "neighbouring records have too much text");
   }
   entries[count] = store(entry);
   return kOwnEntry + count++;

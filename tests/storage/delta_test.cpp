@@ -212,6 +212,37 @@ TEST_P(DeltaTest, WritesDoNotHideDamageAndAScrubEndsIt) {
   }
 }
 
+TEST_P(DeltaTest, ReadingOneRecordCopiesLittleThoughTextsHaveGrownWide) {
+  const auto append = [&](size_t count, size_t width) {
+    RecordBatch records = RecordBatch::with_all_columns(model_.schema);
+    for (; records.size < count; ++records.size) {
+      const std::string note = fmt::format("{:{}}", ++hot_, width);
+      const std::array<Field, 6> fields{int64_t{7}, hot_, Field(), "", note, Field()};
+      for (size_t i = 0; i < fields.size(); ++i) {
+        records.columns[i].append(fields[i]);
+      }
+    }
+    const Change change{replica_->complete().next(),
+                        std::make_shared<WriteBatch>(
+                            WriteBatch::make(model_.schema, std::move(records), Bytes(count, 0)))};
+    apply(change.epoch, {&change, 1});
+  };
+  append(150'000, 1);  // So that its delta has room for all that follows.
+  simulator_.run_on(node_, [&] { return store().sync(); });
+  append(1, 1);
+  ASSERT_TRUE(has_delta(read(replica_->complete())));
+  for (int step = 0; step < 12; ++step) {
+    append(10, 60'000);
+    const View view = read(replica_->complete());
+    Scanner scanner(view);
+    const auto cursor = scanner.scan(KeySet(KeyInterval{key(7, hot_)}), std::array{ColumnIndex{4}});
+    const ColumnView& note = cursor->next()->columns[4];
+    ASSERT_EQ(note.field(ColumnType::kStr, 0), Field(fmt::format("{:60000}", hot_)));
+    // A layer's footer tells its reader how much there is, and a delta's does not.
+    if (has_delta(view)) ASSERT_LT(note.offsets[note.dictionary_size], 5 << 20);
+  }
+}
+
 TEST_P(DeltaTest, OnlyAReadThatJustScansGetsOne) {
   write(100, 0);
   ASSERT_TRUE(has_delta(read(replica_->complete())));
