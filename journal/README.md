@@ -456,6 +456,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Five small faults at the node's edges](promise-71-five-small-faults.md)
 - [A hot key's heap came back in another layout](wrong-hot-key-heap-layout.md)
 - [A worker outlived its user's right](bug-a-worker-outlived-its-users-right.md)
+- [A get copied all of a leaf's text](bug-a-get-copied-all-of-a-leafs-text.md)
 
 ## Bugs: methods and decisions
 

@@ -45,7 +45,7 @@ class DeltaWriter {
   // What only the writer needs of a leaf.
   struct Filling {
     std::vector<uint16_t> entries;  // Of its own, for each kept column.
-    size_t text_bytes = 0;  // Of all those entries.
+    size_t text_bytes = 0;          // Of all those entries.
   };
   // A leaf while it changes.
   struct Draft {
