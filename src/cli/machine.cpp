@@ -10,6 +10,7 @@
 
 #include "cli/commands.h"
 #include "cluster/host.h"
+#include "io/real/folder.h"
 #include "io/real/machine_memory.h"
 #include "server/logging.h"
 #include "server/settings.h"
@@ -27,7 +28,7 @@ constexpr Duration kStopTimeout = 10s;
 
 // The first keeps the folder itself, so that a folder of `chunkwise node` serves as it is.
 fs::path folder_of(const fs::path& first, uint32_t index) {
-  return index == 0 ? first : first / fmt::format("node{}", index + 1);
+  return index == 0 ? first : first / fmt::format("{}{}", Folder::kOtherNodePrefix, index + 1);
 }
 
 Address shifted(const Address& first, uint32_t index) {

@@ -134,6 +134,18 @@ def test_a_lone_node_s_folder_stays_one_node_until_more_are_asked_for(machines):
         stop(machine)
 
 
+def test_the_first_node_clears_away_only_its_own_unfinished_files(machines):
+    host = HOSTS[0]
+    names = ["a.partial~", "segments/a.partial~", "node2/a.partial~", "node2/segments/a.partial~"]
+    paths = [machines.folder / host / name for name in names]
+    for path in paths:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.touch()
+    machines.start(host, "--found", command="node")
+    wait_until(lambda: machines.nodes_up(host))
+    assert [path.exists() for path in paths] == [False, False, True, True]
+
+
 def test_a_node_s_failure_domain_is_its_host(machines):
     name, listen = socket.gethostname(), f"{HOSTS[0]}:{machines.port}"
     line = machines.line(name, "--found", f"--listen={listen}", command="node")

@@ -119,9 +119,11 @@ Folder::Folder(const fs::path& root) : root_(fs::absolute(root)) {
   if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
     throw Error(ErrorCode::kInvalidInput, "another node is running in {}", root_.string());
   }
-  for (const auto& entry :
-       fs::recursive_directory_iterator(root_, fs::directory_options::skip_permission_denied)) {
-    if (entry.path().native().ends_with(posix::kPartialSuffix)) unlink(entry.path().c_str());
+  fs::recursive_directory_iterator entry(root_, fs::directory_options::skip_permission_denied);
+  for (; entry != fs::recursive_directory_iterator(); ++entry) {
+    const std::string name = entry->path().filename();
+    if (entry.depth() == 0 && name.starts_with(kOtherNodePrefix)) entry.disable_recursion_pending();
+    if (name.ends_with(posix::kPartialSuffix)) unlink(entry->path().c_str());
   }
 }
 

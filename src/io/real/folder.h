@@ -14,6 +14,9 @@ namespace chunkwise {
 
 class Folder {
  public:
+  // A subfolder whose name begins so belongs to another node of the machine, which may be running.
+  static constexpr std::string_view kOtherNodePrefix = "node";
+
   // Creates it if need be, and locks it against other nodes.
   explicit Folder(const posix::Path& root);
 
