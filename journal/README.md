@@ -458,6 +458,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A worker outlived its user's right](bug-a-worker-outlived-its-users-right.md)
 - [A get copied all of a leaf's text](bug-a-get-copied-all-of-a-leafs-text.md)
 - [A machine's first node removed files that its other nodes were writing](bug-a-node-removed-its-neighbour-s-files.md)
+- [`can-stop` let a machine go while the log was gaining members](bug-can-stop-while-the-log-grows.md)
 
 ## Bugs: methods and decisions
 

@@ -116,7 +116,8 @@ std::string CopyCounter::why_needed(const std::set<NodeId>& stopping, const Roll
   if (std::cmp_less(voters, majority_of(member_.voters().size()))) {
     return "the commit log would have no majority of sound members without it";
   }
-  // The log gains members one by one, so a machine with one seat of three may soon have two of four.
+  // The log gains members one by one, so a machine with one seat of three may soon have two of
+  // four.
   const size_t seated = member_.voters().size();
   const size_t wanted = wanted_voters(layout, [&](const NodeInfo& node) {
     return stopping.contains(node.id) || others.present.contains(node.id);
