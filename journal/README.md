@@ -27,6 +27,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [What a written record costs](ingest-cost.md)
 - [Balancing without shuffling](balancing.md)
 - [1,000 node processes on one machine](thousand-processes.md)
+- [One append-only delta for each replica](deltas.md)
 
 ## Running jobs
 
@@ -47,6 +48,12 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Jobs that return a long list](large-results.md)
 - [What still ran in the driver](drivers-share.md)
 - [A safety net for loops that cannot be split](picking-records.md)
+- [Many users on one node](many-users.md)
+- [Fewer messages on a busy cell](busy-cells.md)
+- [Ordering jobs across users, and shedding load](order-across-users.md)
+- [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
+- [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
+- [Hash buckets in place of sorted parts](hash-buckets.md)
 
 ## The splitter
 
@@ -74,6 +81,11 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Fewer instructions for each record](vector-scans.md)
 - [Float sums with one scan](kept-addends.md)
 - [Specialising on structure, and which optimisations earn their place](specialising.md)
+- [One table of operations](table-of-operations.md)
+- [Reading less, and computing on fewer rows](late-columns.md)
+- [Splitting a hot key whose state grows](hot-keys.md)
+- [A trial and a design for lazy collections](lazy-collections.md)
+- [A trial and a design for flat state](flat-state.md)
 
 ## The service
 
@@ -87,6 +99,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A second table in a job](second-tables.md)
 - [Replacing a saved table](saving-again.md)
 - [Fuzzing the decoders](fuzzing.md)
+- [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
+- [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)
 
 ## Checking and measuring
 
@@ -104,28 +118,14 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [An analyst's trial](analysts-trial.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [A review of the design, the defaults and the docs](design-review.md)
-- [No value is changed, and no row left out, on a guess](no-guesses-in-loading.md)
-- [The loader's and the models' last guesses, reviewed](no-guesses-reviewed.md)
 - [300 users in every benchmark](benchmark-users.md)
 - [Counting what grows with the cluster](growth-benchmark.md)
-- [One table of operations](table-of-operations.md)
-- [Many users on one node](many-users.md)
-- [Fewer messages on a busy cell](busy-cells.md)
-- [Reading less, and computing on fewer rows](late-columns.md)
-- [One append-only delta for each replica](deltas.md)
-- [One-step shuffles, mirrored broadcasts and cheaper rows](shuffles-and-broadcasts.md)
-- [Splitting a hot key whose state grows](hot-keys.md)
-- [A trial and a design for lazy collections](lazy-collections.md)
-- [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
-- [Hash buckets in place of sorted parts](hash-buckets.md)
-- [Ordering jobs across users, and shedding load](order-across-users.md)
 - [A node for every eight cores](a-node-for-every-eight-cores.md)
 - [Far holder sets, carried in the command](far-holder-sets.md)
 - [Pacing a table that outruns one range](pacing-a-table.md)
 - [300 users on 64 one-core machines](sixty-four-machines.md)
 - [The history checker has several users, and back-fills](history-users-and-back-fills.md)
 - [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
-- [A trial and a design for flat state](flat-state.md)
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
 
 ## Bugs: lost data

@@ -5,3 +5,50 @@
 On one machine, the ports and the cheaper users were measured by processor time, with nodes that share cores and a loopback network. Three things show only on separate machines: what a message costs a one-core node,
 how long a round waits for the slowest of many queues, and whether 300 users' processes fit in 4 GiB. So: with 300 users, TLS and full writes, how far is the fixed mix from 100 jobs a second with an interactive p99 of 1 s,
 how far is the everyday mix from 50 and 2 s, and what limits each now? 64 machines are the fewest that make two cells.
+
+## A run that gave nothing
+
+The first try cost 12 core-hours and has no figures. Jobs' processes do not inherit `LD_LIBRARY_PATH`, so none could start; the libraries must be in a `lib/` beside `bin/`, as in the tarball. My trial on three machines had shown only that
+the scripts ended, and I had not read its report. The nodes' logs then grew past what could be fetched, and I gave the machines back without looking at the fetch. Run one job and read its answer before any plan, and fetch before giving back.
+
+## The runs
+
+80 million records, TLS, default settings, 40 in flight, 16,000 records a second. Both builds ran on the same machines, the new one (dad97ad3) first, each on a table just loaded. Each figure is one phase of 20 or 30 s, and the builds did not alternate.
+Jobs a second, and the interactive p99 in seconds:
+
+| | b98f5f5f | p99 | dad97ad3 | p99 |
+|---|--:|--:|--:|--:|
+| fixed mix, all 11, 300 users | 16.2, 13.8 | 10.3, 11.5 | **62.0, 59.5** | **1.90, 1.92** |
+| the same, one user | 48.2 | 4.2 | 84.2 | 1.35 |
+| without `account_rank`, 300 users | 16.4 | 9.8 | 73.0 | 1.15 |
+| everyday mix of `batch3` and `batch4`, 300 users | 3.9 | over 30 | 4.5 | over 30 |
+| the same, one user | 5.6 | over 30 | 6.4 | over 30 |
+
+No job of the fixed mix failed, and 22 of the new build's answers were checked and exact. The everyday mix's answers were not checked at this size. Its timeout was 30 s, which 15 of 373 jobs passed on the old build, and **24 of 407 on the new**.
+Its interactive median went from 5.8 s to 3.3. It is a heavier mix than the unseen one that gave 8 a second with 40 users, so the two are not comparable.
+
+## What limits each now
+
+**The fixed mix** misses 100 and 1 s. 300 users keep 72% of one user's rate, against 31% before and a goal of 90. One node's profile, with all 11 jobs:
+
+| share of the core | % |
+|---|--:|
+| idle | 33 (the mean node: 20) |
+| compiled loops | 10 |
+| the workers' own code: decoding, deltas, folds; 2 of it restores pages between users | 18 |
+| checksums in workers | 7 |
+| the kernel in workers; 3 of it finds written pages for a reset | 9 |
+| the node | 13 |
+| the network's tunnel and the rest | 10 |
+
+- The leader and the relays are at 89 to 100% while others idle, and each round waits for its slowest holder. The leader still takes shares of scans.
+- A node sends 21 recalls a second. That is about a tenth of its orders.
+- Checksums are verified again by each worker after a reset. Sharing the knowledge that a block is sound would be worth up to 7 points, if it can be made safe.
+- `account_rank` is 2% of the jobs, and takes the p99 from 1.15 s to 1.9.
+
+**The everyday mix** hardly moved, as expected: it is bound by plans and state, not by users or the queue. The node's process, which deals and sorts shuffled rows, takes 39% of a core, more than the workers' 36, and each node sends 10 MB/s.
+Fresh pages are 6% of the core. The jobs that timed out were mostly `weight_of_evidence`, `growth_accounting`, `fit_standard_scaler`, `dense_core` and `league_table`. [Lazy collections](lazy-collections.md),
+[hash buckets](hash-buckets.md) and [flat state](flat-state.md) have the designs.
+
+**Leads, not traced.** With no fault, four jobs (two on the old build) lost time to attempts that failed, and nodes sent 47 pings a second: a node that is busy with a shuffle seems to be taken for a silent one.
+On both builds, writes in the first phase of a run waited up to 4 s on the fixed mix's table and 12 s on the other. The clients were still making their 300 users then, so it may be theirs.
