@@ -66,7 +66,7 @@ One draw of parameters each. Respellings ran on the product in turn with the ori
 
 So the first two of these, and `reissue_candidates`, take about 1.3 to 3.5 times CPython's time, **almost wholly in native code**. The floor is not only a matter of falling back.
 
-A stand-alone C++ program then ran three jobs on the same records and parameters (clang 19, `-O3 -march=native`, one core, load 60). Its columns are plain arrays, with no checksums, and a text is 16 bytes
+A stand-alone C++ program (`bench/flat_state_trial.cpp` at e47b5290, which reads dumped columns) then ran three jobs on the same records and parameters (clang 19, `-O3 -march=native`, one core, load 60). Its columns are plain arrays, with no checksums, and a text is 16 bytes
 in the row. "Sent" rows pass once through a Unix socket, unencrypted. Each figure is the range of three runs' medians of five; the worst single run is in brackets. Some fields of each answer's first row were compared, and have CPython's values.
 
 | job | design | ns a record |
