@@ -52,3 +52,21 @@ Fresh pages are 6% of the core. The jobs that timed out were mostly `weight_of_e
 
 **Leads, not traced.** With no fault, four jobs (two on the old build) lost time to attempts that failed, and nodes sent 47 pings a second: a node that is busy with a shuffle seems to be taken for a silent one.
 On both builds, writes in the first phase of a run waited up to 4 s on the fixed mix's table and 12 s on the other. The clients were still making their 300 users then, so it may be theirs.
+
+## The same two builds on one quiet machine
+
+16 cores of an AMD EPYC, 3 nodes, 20 million records, 300 users, 40 in flight, seed 1. Three runs each, in turn, with the new build's scripts and each build's own client.
+
+| | b98f5f5f | dad97ad3 |
+|---|--:|--:|
+| fixed mix, 4,000 records written a second: jobs a second | 47.9, 38.4, 46.5 | 118.5, 108.0, 114.1 |
+| its interactive p99, s | 2.95, 3.54, 2.89 | 0.83, 0.98, 0.82 |
+| its p99 for a few accounts, s | 0.57, 0.60, 0.63 | **0.72, 0.83, 0.76** |
+| `batch4`'s everyday mix: jobs a second | 11.3, 11.1, 10.7 | 11.3, 10.7, 11.0 |
+| its interactive p99, s | 39.8, 41.9, 43.6 | 25.9, 27.1, 30.3 |
+| its interactive median, s | 1.30, 1.60, 1.50 | **1.49, 1.67, 1.71** |
+
+All 66 checked answers of the fixed mix were exact; the everyday mix's were not checked in these runs. On 300,000 records, each of the 246 jobs of the four tuning batches gave CPython's answer.
+
+Walks from a few accounts got a quarter slower, at 2.5 times the load, and the everyday median a tenth. My guess is the [one order across users](order-across-users.md), which favours old jobs over short ones; it was not isolated.
+The everyday rate did not move although shuffles got cheaper alone. I did not find out why; a few jobs of 20 s or more take most of the cores in a run of 30 s.
