@@ -76,3 +76,8 @@ On real processes, with 40 arrivals a second, a timeout of 15 s and 300 users:
 
 The simulator had hidden the first row's loss: a refused job had already cost about 55 ms in its driver and the compiler, a third of a whole job on so small a table.
 An overload of code that never repeats would still pay that. Whether a job is a lookup is not known before its driver has run, so refusing all on arrival would refuse lookups too.
+
+## A leak for each job
+
+The sanitizers found 152 bytes lost for every job. The refusal was written `throw error(co_await ...)`. The exception is allocated before its operand is evaluated, and a job that ends in time cancels that wait, so it was never freed.
+The wait now comes first. No other `throw` has a `co_await` in it.

@@ -212,8 +212,10 @@ struct JobService::Parts {
   template <class T>
   Task<T> refuse_if_late(const ReadPoint& point, const JobRequest& request,
                          jobs::LoadShedder::Forecaster forecaster) {
-    throw overloaded_error(
-        point, co_await shedder.until_refused(to_judge(point, request), std::move(forecaster)));
+    // Not within the `throw`, whose exception would leak if this were cancelled meanwhile.
+    const auto queue =
+        co_await shedder.until_refused(to_judge(point, request), std::move(forecaster));
+    throw overloaded_error(point, queue);
   }
 
   void refuse_if_bound_to_be_late(const ReadPoint& point, const JobRequest& request,
