@@ -17,6 +17,7 @@ import math
 import os
 import pathlib
 import pickle
+import re
 import select
 import struct
 import subprocess
@@ -137,7 +138,7 @@ def reference(module, source, table, function, parameters):
             arguments = eval(parameters_source(parameters), vars(module))
             answer = canonical(getattr(module, function)(table.records(), **arguments))
         except Exception as error:
-            message = str(error).replace("'Record'", "'chunkwise.Record'")
+            message = re.sub(r"(?<=')Record(?=')|(?<=not )Record$", "chunkwise.Record", str(error))
             answer = "raised", type(error).__qualname__, message
     return answer, printed.getvalue()
 

@@ -1,6 +1,7 @@
 """A collection that stays in the driver passes trivially, so tests count those that did not."""
 
 import random_collections
+import random_demands
 import random_picks
 import random_searches
 import random_sets
@@ -44,3 +45,7 @@ def test_queues_and_frontiers_become_passes():
 
 def test_lazy_iterators_and_sort_keys_see_changes_when_cpython_does():
     assert outcomes_of(random_timings, 300).count("held") >= 60
+
+
+def test_a_reader_that_wants_little_sees_what_cpythons_would():
+    assert sum("held" in outcome for outcome in outcomes_of(random_demands, 250)) >= 100
