@@ -25,10 +25,12 @@ and asked for the bound of 200 ms. It noted that pages which the node's own thre
 - Unpacking the newer Pythons during the build, and no longer beside the cluster tests, did not end it.
 - A clock that counts timer ticks gave the same figures, so the time is not the hypervisor's.
 
-## The same work in a soft interrupt (open)
+## The same work in a soft interrupt
 
 `test_ten_thousand_chunks_are_covered_while_ranges_split_merge_and_move` once showed a stall of 72 ms, while a large link ran beside it. I suspected the lasting catalogs, but twelve runs each gave a longest turn of 18 to 31 ms,
 and 20 to 28 on release 0.3. In 48 more under `perf`, with turns cut at `epoll_wait`, the two worst took 50 and 41 ms. Of those, 44 and 35 were in the kernel's unlocking, beside `tlb_remove_table_rcu` and `free_frozen_page_commit`.
 
-So the kernel hands back the same list when a soft interrupt frees other processes' page tables, on the time of whichever thread it interrupts. That is outside any socket call, so `own_time.cpp` counts it, and it can fail any cluster test.
-Neither the measure nor the limit was changed. Leaving out the core's time in soft interrupts, from `/proc/stat`, should end it.
+So the kernel hands back the same list when a soft interrupt frees other processes' page tables, on the time of whichever thread it interrupts. That is outside any socket call, so `own_time.cpp` counted it, and it could fail any cluster test.
+
+A turn of over 25 ms is now excused what `/proc/stat` shows for its core in soft interrupts, since a count that is at most 50 ms older than the turn. The limit is unchanged. The measure is looser by whatever soft interrupts
+took on that core in those 50 ms, or while the node waited for it, rounded to 10 ms. No test forces such an interrupt, so that this ends the failure is reasoned and not shown.

@@ -3,14 +3,22 @@
 //
 // Linux keeps freed pages in a list for each core, up to hundreds of megabytes. The first thread to
 // free a socket's buffers on that core hands the whole list back, and is charged for it. So a call
-// on a socket counts for at most what its bytes could cost. Everything else counts in full.
+// on a socket counts for at most what its bytes could cost. A soft interrupt can hand the list
+// back too, so a long turn of the main thread is excused its core's time in those. Everything else
+// counts in full.
 #include <dlfcn.h>
+#include <sched.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
+#include <cstdio>
 #include <ctime>
+#include <fstream>
+#include <map>
+#include <string>
 
 namespace {
 
@@ -18,6 +26,8 @@ constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr int64_t kMostPerCall = 1'000'000;
 constexpr int64_t kMostPerByte = 4;            // Fresh memory costs up to 3 in a virtual machine.
 constexpr int64_t kMostLeftOut = 200'000'000;  // Twice the longest that was seen.
+constexpr int64_t kLongTurn = 25'000'000;
+constexpr int64_t kBetweenCounts = 50'000'000;
 
 thread_local int64_t not_its_own = 0;
 
@@ -31,10 +41,47 @@ int read_clock(clockid_t clock, timespec* time) {
   return next(clock, time);
 }
 
-int64_t thread_time() {
+int64_t read_clock(clockid_t clock) {
   timespec time{};
-  read_clock(CLOCK_THREAD_CPUTIME_ID, &time);
+  read_clock(clock, &time);
   return (time.tv_sec * kNanosecondsPerSecond) + time.tv_nsec;
+}
+
+int64_t thread_time() {
+  return read_clock(CLOCK_THREAD_CPUTIME_ID);
+}
+
+// By core. It is empty if the process has no descriptor left.
+std::map<int, int64_t> time_in_soft_interrupts() {
+  std::map<int, int64_t> times;
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // All cores together.
+  int core = 0;
+  long ticks = 0;  // NOLINT(google-runtime-int)
+  while (std::getline(file, line) &&
+         std::sscanf(line.c_str(), "cpu%d %*d %*d %*d %*d %*d %*d %ld", &core, &ticks) == 2) {
+    times[core] = ticks * kNanosecondsPerSecond / sysconf(_SC_CLK_TCK);
+  }
+  return times;
+}
+
+// For the main thread, each time that it reads its clock.
+void excuse_soft_interrupts() {
+  static auto& counted = *new std::map<int, int64_t>;
+  static int64_t counted_at = 0;
+  static int64_t last_reading = 0;
+  const int64_t turn = thread_time() - not_its_own - last_reading;
+  if (turn > kLongTurn || read_clock(CLOCK_MONOTONIC) - counted_at > kBetweenCounts) {
+    std::map<int, int64_t> now = time_in_soft_interrupts();
+    if (const int core = sched_getcpu(); turn > kLongTurn && counted.contains(core) && now.contains(core)) {
+      const int64_t most = std::min(turn - kLongTurn, kMostLeftOut);
+      not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
+    }
+    counted = std::move(now);
+    counted_at = read_clock(CLOCK_MONOTONIC);
+  }
+  last_reading = thread_time() - not_its_own;
 }
 
 template <typename Function, typename... Arguments>
@@ -55,6 +102,8 @@ extern "C" {
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock != CLOCK_THREAD_CPUTIME_ID) return read_clock(clock, time);
+  static thread_local const bool is_main = gettid() == getpid();
+  if (is_main) excuse_soft_interrupts();
   const int64_t own = thread_time() - not_its_own;
   *time = {own / kNanosecondsPerSecond, own % kNanosecondsPerSecond};
   return 0;
