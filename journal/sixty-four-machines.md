@@ -43,7 +43,7 @@ Its interactive median went from 5.8 s to 3.3. It is a heavier mix than the unse
 
 - The leader and the relays are at 89 to 100% while others idle, and each round waits for its slowest holder. The leader still takes shares of scans.
 - A node sends 21 recalls a second. That is about a tenth of its orders.
-- Checksums are verified again by each worker after a reset. Sharing the knowledge that a block is sound would be worth up to 7 points, if it can be made safe.
+- I first blamed resets for the checksums. That was wrong: a block is checked at every read, for one user too, and the check is what first loads it into the cache.
 - `account_rank` is 2% of the jobs, and takes the p99 from 1.15 s to 1.9.
 
 **The everyday mix** hardly moved, as expected: it is bound by plans and state, not by users or the queue. The node's process, which deals and sorts shuffled rows, takes 39% of a core, more than the workers' 36, and each node sends 10 MB/s.

@@ -8,6 +8,7 @@ class Error(Exception):
     """The base of all errors from Chunkwise."""
 
     settled = False  # It holds for the earlier attempts of its request too.
+    final = False  # And for all later ones.
 
 
 class Refused(Error):

@@ -117,7 +117,9 @@ def _refusal(address: str, response: http.client.HTTPResponse) -> Error:
             "or use the client of its release"
         )
     error.settled = response.getheader("Chunkwise-Settled") is not None
-    return _Overtaken(error) if error.settled and isinstance(error, Unavailable) else error
+    error.final = response.getheader("Chunkwise-Final") is not None
+    is_overtaken = isinstance(error, Unavailable) and error.settled and not error.final
+    return _Overtaken(error) if is_overtaken else error
 
 
 def _trusting(ca_file: str | os.PathLike[str]) -> ssl.SSLContext:
@@ -218,6 +220,8 @@ class Transport:
                 silent = address
                 cause = cause if isinstance(cause, Error) else failure  # A node's word says more.
             except (Unavailable, OutcomeUnknown) as error:
+                if error.final:
+                    raise
                 unanswered |= isinstance(error, OutcomeUnknown)
                 if remaining > MOMENT or not isinstance(cause, Error):
                     cause = error

@@ -74,6 +74,11 @@ Task<std::optional<Epoch>> ClusterClient::recall(BatchId batch, Time deadline) {
   co_return decode<AskBatch::Answer>(reply.bytes);
 }
 
+Task<bool> ClusterClient::is_abandoned(LoadId load, Time deadline) {
+  const LogReply reply = co_await log_.query(encode(Question(AskIfAbandoned{load})), deadline);
+  co_return decode<AskIfAbandoned::Answer>(reply.bytes);
+}
+
 CreateTable ClusterClient::plan_table(std::string name, Schema schema, std::string creator,
                                       DraftId draft) const {
   validate_table_name(name);

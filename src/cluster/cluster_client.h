@@ -36,6 +36,7 @@ class ClusterClient {
   Task<std::optional<ChangeOutcome>> recall(ChangeAttempt& attempt, Time deadline);
   // The epoch of a batch, if the log remembers that it has committed.
   Task<std::optional<Epoch>> recall(BatchId batch, Time deadline);
+  Task<bool> is_abandoned(LoadId load, Time deadline);
 
   // Bad names and schemas get kInvalidInput.
   CreateTable plan_table(std::string name, Schema schema, std::string creator, DraftId draft) const;

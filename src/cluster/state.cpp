@@ -435,4 +435,9 @@ AskLoadParts::Answer ClusterState::answer(const AskLoadParts& ask) const {
   return staged;
 }
 
+bool ClusterState::answer(const AskIfAbandoned& ask) const {
+  const Load* load = writes_.loads.find(ask.load, {});
+  return load != nullptr && load->closed && !load->committed;
+}
+
 }  // namespace chunkwise

@@ -50,6 +50,12 @@ struct AskLoadParts {
   CW_FIELDS(load, lost)
 };
 
+struct AskIfAbandoned {
+  using Answer = bool;
+  LoadId load;
+  CW_FIELDS(load)
+};
+
 // Whether a change has been made. The answer may be a refusal, as for MakeChange.
 struct AskOutcome {
   using Answer = CommandResult;
@@ -72,7 +78,7 @@ struct AskNewestSchema {
 };
 
 using Question = std::variant<AskNewestSchema, AskOutcome, AskIncarnation, AskNeededParts,
-                              AskLoadParts, AskBatch>;
+                              AskLoadParts, AskBatch, AskIfAbandoned>;
 
 class ClusterState final : public StateMachine {
  public:
@@ -175,6 +181,7 @@ class ClusterState final : public StateMachine {
   Incarnation answer(const AskIncarnation& ask) const;
   std::set<ChunkId> answer(const AskNeededParts& ask) const;
   AskLoadParts::Answer answer(const AskLoadParts& ask) const;
+  bool answer(const AskIfAbandoned& ask) const;
 
   Layout layout_;
   WriteState writes_;

@@ -124,6 +124,7 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
     if (error.code() == ErrorCode::kDenied && !call.user.empty()) response.status = 403;
   }
   if (call.is_settled) response.headers["chunkwise-settled"] = "true";
+  if (call.is_final) response.headers["chunkwise-final"] = "true";
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
   record(*route, call, audited_body, response.status);
   co_return response;

@@ -5,23 +5,27 @@ import dataclasses
 import pytest
 
 import chunkwise
-from chunkwise.transport import Transport
+from chunkwise.transport import NodeFailure, Transport
 
 
-@pytest.mark.known_issue("hang-72", raises=AssertionError)
-def test_its_commit_is_not_tried_again(table, monkeypatch):
+@pytest.mark.parametrize("step", ["stage", "commit"])
+def test_its_requests_are_not_tried_again(table, monkeypatch, step):
     numbers = table({"n": "int"}, "n")
-    send, commits = Transport.send, []
+    send, attempts = Transport.send, []
 
-    def abandon_first(transport, attempt, request):
-        if request.path.endswith("/commit"):
-            commits.append(request)
-            path = request.path.removesuffix("commit") + "abandon"
-            query = {name: request.query[name] for name in ("id", "load")}
-            send(transport, attempt, dataclasses.replace(request, path=path, query=query))
+    def abandon_during_first(transport, attempt, request):
+        if request.path.endswith(f"/{step}"):
+            attempts.append(request)
+            if len(attempts) == 1:
+                path = request.path.removesuffix(step) + "abandon"
+                query = {name: request.query[name] for name in ("id", "load")}
+                abandon = dataclasses.replace(request, path=path, query=query, body=None)
+                send(transport, attempt, abandon)
+                raise NodeFailure(attempt.address, TimeoutError(), sent=True)
         return send(transport, attempt, request)
 
-    monkeypatch.setattr(Transport, "send", abandon_first)
+    monkeypatch.setattr(Transport, "send", abandon_during_first)
     with pytest.raises(chunkwise.Unavailable, match="was abandoned"):
-        numbers.load([{"n": 1}], timeout=2)
-    assert len(commits) == 1
+        numbers.load([{"n": 1}], timeout=10)
+    assert len(attempts) == 2
+    assert list(numbers.scan()) == []

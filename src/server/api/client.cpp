@@ -54,7 +54,7 @@ HttpResponse ApiClient::send_change(std::string method, std::string target, Byte
     request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
     auto response = capture([&] { return persist(request, kDefaultSilence, /*is_change=*/true); });
     const bool was_overtaken =
-        !response && is_settled_ && response.error().code() == ErrorCode::kUnavailable;
+        !response && is_settled_ && !is_final_ && response.error().code() == ErrorCode::kUnavailable;
     if (!was_overtaken || scheduler_.now() > deadline) return response.take();
   }
 }
@@ -130,6 +130,7 @@ Task<HttpResponse> ApiClient::exchange(const HttpRequest& request, Duration sile
   race.add(throw_if_in_vain(std::string(request.header(kAttemptHeader))));
   HttpResponse response = (co_await race.next()).result.take();
   is_settled_ = response.headers.contains("chunkwise-settled");
+  is_final_ = response.headers.contains("chunkwise-final");
   if (response.status != 200) throw error_in(response);
   co_return response;
 }

@@ -231,6 +231,18 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   co_return json_response({{"records", records}});
 }
 
+// Clients try again after Unavailable, which is in vain once the load has been abandoned.
+Task<HttpResponse> on_load(ApiCall& call, Task<HttpResponse> step) {
+  Result<HttpResponse> response = co_await attempt(std::move(step));
+  if (!response && response.error().code() == ErrorCode::kUnavailable &&
+      call.context.env.now() < call.deadline()) {
+    Result<bool> is_abandoned =
+        co_await attempt(call.context.store.client().is_abandoned(load_id(call), call.deadline()));
+    if (is_abandoned && *is_abandoned) call.is_settled = call.is_final = true;
+  }
+  co_return response.take();
+}
+
 }  // namespace
 
 Task<HttpResponse> write(ApiCall& call) {
@@ -246,7 +258,7 @@ Task<HttpResponse> presplit(ApiCall& call) {
 }
 
 Task<HttpResponse> stage(ApiCall& call) {
-  return on_table(call, stage_page);
+  return on_load(call, on_table(call, stage_page));
 }
 
 Task<HttpResponse> commit(ApiCall& call) {
@@ -259,8 +271,8 @@ Task<HttpResponse> commit(ApiCall& call) {
     co_return ChangeOutcome{
         co_await call.context.store.commit_load(load, pages, call.deadline(), change, fence)};
   };
-  co_return co_await call.acknowledge(doubt_failure(
-      as_task([&]() -> Task<Epoch> { co_return (co_await call.change_once(act)).epoch; })));
+  co_return co_await on_load(call, call.acknowledge(doubt_failure(
+      as_task([&]() -> Task<Epoch> { co_return (co_await call.change_once(act)).epoch; }))));
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {
