@@ -128,7 +128,7 @@ class ApiCall {
   std::string audited_table;  // If the path does not name it.
   Json audited_tables;        // A job's second tables, by parameter.
   bool is_settled = false;    // Its refusal holds for its earlier attempts too.
-  bool is_final = false;  // And for all later ones.
+  bool is_final = false;      // And for all later ones.
 
  private:
   TableId wanted_table() const;

@@ -64,7 +64,9 @@ def own_time_library():
     folder = tempfile.mkdtemp(prefix="chunkwise-own-time-")
     atexit.register(shutil.rmtree, folder)
     source, library = Path(__file__).with_name("own_time.cpp"), f"{folder}/own_time.so"
-    subprocess.run(["clang++-19", "-std=c++20", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+    subprocess.run(
+        ["clang++-19", "-std=c++20", "-O2", "-shared", "-fPIC", source, "-o", library], check=True
+    )
     return library
 
 

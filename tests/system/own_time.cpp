@@ -74,7 +74,8 @@ void excuse_soft_interrupts() {
   const int64_t turn = thread_time() - not_its_own - last_reading;
   if (turn > kLongTurn || read_clock(CLOCK_MONOTONIC) - counted_at > kBetweenCounts) {
     std::map<int, int64_t> now = time_in_soft_interrupts();
-    if (const int core = sched_getcpu(); turn > kLongTurn && counted.contains(core) && now.contains(core)) {
+    if (const int core = sched_getcpu();
+        turn > kLongTurn && counted.contains(core) && now.contains(core)) {
       const int64_t most = std::min(turn - kLongTurn, kMostLeftOut);
       not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
     }

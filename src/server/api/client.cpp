@@ -53,8 +53,8 @@ HttpResponse ApiClient::send_change(std::string method, std::string target, Byte
   for (const Time deadline = scheduler_.now() + patience_; true;) {
     request.headers["chunkwise-began"] = fmt::to_string(latest_snapshot());
     auto response = capture([&] { return persist(request, kDefaultSilence, /*is_change=*/true); });
-    const bool was_overtaken =
-        !response && is_settled_ && !is_final_ && response.error().code() == ErrorCode::kUnavailable;
+    const bool was_overtaken = !response && is_settled_ && !is_final_ &&
+                               response.error().code() == ErrorCode::kUnavailable;
     if (!was_overtaken || scheduler_.now() > deadline) return response.take();
   }
 }

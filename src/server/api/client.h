@@ -66,7 +66,7 @@ class ApiClient {
   size_t moves_ = 0;
   bool has_been_answered_ = false;
   bool is_settled_ = false;  // The last refusal holds for the earlier attempts too.
-  bool is_final_ = false;  // And for all later ones.
+  bool is_final_ = false;    // And for all later ones.
   Doubts doubts_;
   Time heard_at_;
   SteadyScheduler scheduler_;

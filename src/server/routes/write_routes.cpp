@@ -271,8 +271,9 @@ Task<HttpResponse> commit(ApiCall& call) {
     co_return ChangeOutcome{
         co_await call.context.store.commit_load(load, pages, call.deadline(), change, fence)};
   };
-  co_return co_await on_load(call, call.acknowledge(doubt_failure(
-      as_task([&]() -> Task<Epoch> { co_return (co_await call.change_once(act)).epoch; }))));
+  co_return co_await on_load(call, call.acknowledge(doubt_failure(as_task([&]() -> Task<Epoch> {
+    co_return (co_await call.change_once(act)).epoch;
+  }))));
 }
 
 Task<HttpResponse> abandon(ApiCall& call) {
