@@ -69,7 +69,8 @@ struct VariableFacts {
 
   // For a list that the loop only appends to.
   std::optional<BestOnly> best_only;
-  bool exact_sum_only = false;  // Only math.fsum reads it.
+  // Lists in it that the loop only appends numbers or times to may get summaries in their place.
+  bool is_summarised = false;
   // Later code only takes the lengths of this dict's values, so ranges may stand for them. Set only
   // if the pass may be given up where it stops.
   bool values_measured = false;

@@ -33,18 +33,17 @@ Strategy strategy_of(const Sink& sink) {
   switch (sink.fold) {
     case Fold::kAll:
       return Strategy::kList;
-    case Fold::kSum:
-      return Strategy::kSum;
     case Fold::kFirst:
       return sink.limit ? Strategy::kFirstFew : Strategy::kDistinct;
     case Fold::kLast:
       return Strategy::kLast;
     case Fold::kBest:
       return sink.limit || sink.keep_displaced ? Strategy::kBestFew : Strategy::kBestOne;
-    case Fold::kExactSum:
+    case Fold::kSum:
+    case Fold::kSummary:
       break;
   }
-  return Strategy::kCollector;
+  return Strategy::kSum;
 }
 
 uint32_t count_cells(std::span<const Form> forms) {

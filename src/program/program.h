@@ -52,12 +52,17 @@ enum class Fold : uint8_t {
   // One call a group. Its first operand stands for all the group's first operands, and is for
   // kAddAll alone. Its other operands are those of the first call.
   kSum,
-  // One call a group. Its first operand is a tuple of floats whose exact sum is that of the
-  // group's first operands, as math.fsum reads them.
-  kExactSum,
+  // One call a group. Its first operand is the bytes of a Summary of the group's first operands
+  // (runtime/summary.h). Its other operands are those of the first call.
+  kSummary,
   // The `limit` calls of each group with the best first operands, in their order in the log.
   kBest,
 };
+
+// Whether one call stands for all the first operands of its group.
+inline bool is_total(Fold fold) {
+  return fold == Fold::kSum || fold == Fold::kSummary;
+}
 
 struct Sink {
   std::string name;  // The analyst's, for messages.

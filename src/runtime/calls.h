@@ -92,7 +92,7 @@ struct FloatRun {
   CW_FIELDS(position, binade, delta, low, high)
 };
 
-// One row for each call that the fold keeps; for kSum and kExactSum, one for each group.
+// One row for each call that the fold keeps; for kSum and kSummary, one for each group.
 struct CallTable {
   // Positions, rising, from one counter that all sinks of a stretch share. Only their order counts.
   std::vector<uint64_t> ticks;

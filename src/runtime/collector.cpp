@@ -162,8 +162,8 @@ std::unique_ptr<SinkFolder> make_folder(const FoldContext& context) {
       return std::make_unique<LastFolder>(context);
     case Fold::kSum:
       return make_sum_folder(context);
-    case Fold::kExactSum:
-      return make_exact_sum_folder(context);
+    case Fold::kSummary:
+      return make_summary_folder(context);
     case Fold::kBest:
       return make_best_folder(context);
     case Fold::kAll:

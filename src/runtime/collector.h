@@ -8,6 +8,7 @@
 #include "program/leaders.h"
 #include "program/program.h"
 #include "runtime/calls.h"
+#include "runtime/summary.h"
 
 namespace chunkwise {
 
@@ -24,13 +25,14 @@ struct SinkOptions {
   // If not zero, also if they grow as if that many records would make too many
   // (runtime/group_forecast.h).
   uint64_t all_records = 0;
+  SummaryRequest summary;  // For kSummary.
 
   bool is_too_many(uint64_t rows, uint64_t records) const {
     return rows > most_rows ||
            (rows > trial_rows && double(rows) > most_per_record * double(records));
   }
 
-  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records)
+  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records, summary)
 };
 
 class SinkFolder;

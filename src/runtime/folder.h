@@ -61,7 +61,7 @@ class SinkFolder {
 };
 
 std::unique_ptr<SinkFolder> make_sum_folder(const FoldContext& context);
-std::unique_ptr<SinkFolder> make_exact_sum_folder(const FoldContext& context);
+std::unique_ptr<SinkFolder> make_summary_folder(const FoldContext& context);
 std::unique_ptr<SinkFolder> make_best_folder(const FoldContext& context);
 
 }  // namespace chunkwise

@@ -325,7 +325,7 @@ class PieceRunner {
   void stream_addends(Engine& engine) {
     for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
       const FloatAddends addends = engine.float_addends(sink);
-      if (addends.values.empty()) continue;
+      if (addends.values.empty() || program_.sinks[sink].fold != Fold::kSum) continue;
       std::unique_ptr<AddendStream>& stream = streams_[sink];
       if (!stream && worth_summarising(addends, arguments_.min_summarised) && !has_output(sink)) {
         stream = open_stream(*position_, sink);

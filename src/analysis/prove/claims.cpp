@@ -138,6 +138,10 @@ class Reconciler {
     }
   }
 
+  bool only_adds(const Claim& claim) const {
+    return claim.access <= Access::kFillNone || sites_[claim.site].update->appends_one();
+  }
+
   bool settle(const Claim& left, const Claim& right) {
     if (!may_alias(terms_, left.path, right.path)) return true;
     Site& first = sites_[left.site];
@@ -157,6 +161,8 @@ class Reconciler {
              !includes(first.update->overwritten, other.path.back());
     }
     first.is_only_use = second.is_only_use = false;
+    first.only_grows &= only_adds(right);
+    second.only_grows &= only_adds(left);
     if (first.region == second.region && first.update->comes_first &&
         (left.is_beside ||
          (first.update->counts && right.access == Access::kSum && left.path == right.path)) &&

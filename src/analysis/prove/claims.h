@@ -15,6 +15,7 @@ struct Site {
   size_t family = 0;
   bool has_family = false;
   bool is_only_use = true;  // No other site may meet it.
+  bool only_grows = true;   // Those that may meet it only make its slot, or append to it.
   bool commutes = false;    // A sum of ints, whose order does not matter.
   // Another update may have created the slots that this one sets beside its first.
   bool checks_absence = false;

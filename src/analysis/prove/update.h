@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "analysis/prove/evaluator.h"
+#include "program/operations.h"
 
 namespace chunkwise::analysis {
 
@@ -56,6 +57,11 @@ struct Update {
   TermList replayed;
   TermList overwritten;         // Those of them that it writes.
   bool reads_anything = false;  // Of its first slot's variable.
+
+  bool appends_one() const {
+    return action == Action::kAppend && values[0]->changes({Operation::kAppend}) &&
+           values[0]->parts[0] == slots[0];
+  }
 };
 
 // A record-dependent term that a piece must evaluate if the tree `when` is true, to see it raise.

@@ -144,7 +144,7 @@ bool Layouts::is_possible() const {
     const Sink& sink = loop_.program.sinks[call.sink];
     // A cell's sink has no position, and state that the job's methods use can put it in any log.
     const bool lacks_position = !log_.has_entries && call.position >= call.arguments.size();
-    return lacks_position || sink.fold == Fold::kExactSum ||
+    return lacks_position || sink.fold == Fold::kSummary ||
            (sink.fold == Fold::kSum && has_kind(call.arguments[sink.keys].type, Kind::kList)) ||
            std::ranges::any_of(call.arguments, [&](const Argument& argument) {
              return holds_code(argument.type) || (shows_sets_ && argument.holds_loose_set);

@@ -6,6 +6,7 @@
 
 #include "analysis/edit.h"
 #include "analysis/route/logs.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise::analysis {
@@ -26,6 +27,7 @@ bool is_order_free(const Loop& loop, const Sink& sink, const std::vector<Argumen
   switch (sink.fold) {
     case Fold::kFirst:
     case Fold::kLast:
+    case Fold::kSummary:
       return true;
     case Fold::kSum:
       return !needs_each_addend(sink, loop.program.functions[sink.handler]);
@@ -61,7 +63,10 @@ Sink ranking(Loop& loop, const Sink& sink, Function handler, bool greatest) {
 // The sink for each group's first calls, which make its entry.
 Sink earliest(Loop& loop, const Sink& sink) {
   Function handler = loop.program.functions[sink.handler];
-  for_each_instruction(handler.body, [](Instruction& step) {
+  for_each_instruction(handler.body, [&](Instruction& step) {
+    if (sink.fold == Fold::kSummary && step.op == Op::kCallMethod && step.name == Operation::kAppend) {
+      step = {.op = Op::kConstant, .result = step.result, .constant = Value::none()};
+    }
     if (step.op != Op::kAddAll) return;
     step.op = Op::kMove;
     step.arguments.pop_back();
@@ -73,7 +78,7 @@ Sink earliest(Loop& loop, const Sink& sink) {
 
 // The sink for what each group comes to. A sum is replayed after all else.
 Sink outcome(Loop& loop, const Sink& sink) {
-  if (sink.fold == Fold::kSum) return sink;
+  if (is_total(sink.fold)) return sink;
   Sink best = ranking(loop, sink, loop.program.functions[sink.handler],
                       sink.fold == Fold::kLast || sink.greatest);
   best.limit = sink.limit;
@@ -144,7 +149,7 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
     if (!outcomes.contains(emit.index) || outcomes[emit.index] != emit.index) {
       emit_ranked(emit.index, sink, arguments.back(), arguments, out);
     }
-    if (sink.fold == Fold::kSum) {
+    if (is_total(sink.fold)) {
       arguments.back() = out.constant(Value::integer(INT64_MAX));
       out.emit(outcomes[emit.index], std::move(arguments));
     } else if (sink.fold != Fold::kFirst) {

@@ -233,20 +233,24 @@ bool always_compares(const Terms& terms, const Abstract& value, int depth = 0, b
              });
 }
 
+// The item that the site appends, if its list is to get a summary instead.
+const Term* summarised_item(const Terms& terms, const Site& site) {
+  const Update& update = *site.update;
+  if (!terms.loop().facts[update.slots[0]->variable()].is_summarised || !site.only_grows ||
+      !update.appends_one() || terms.object_kinds(update.slots[0]) != kinds_of(Kind::kList)) {
+    return nullptr;
+  }
+  const Term* item = update.values[0]->parts[1];
+  return item->type.only(kNumbers | kDecimal | kMoments | kTimedelta | kNone) ? item : nullptr;
+}
+
 // Only part of an appended list may matter to the code after the loop.
 void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& draft) {
   const Term* slot = update.slots[0];
-  const Term* change = update.values[0];
   const VariableFacts& facts = terms.loop().facts[slot->variable()];
-  if (slot->form != Form::kRoot || !change->changes({Operation::kAppend}) ||
-      change->parts[0] != slot)
-    return;
-  const Term* item = change->parts[1];
-  if (facts.exact_sum_only) {
-    handler.sink.fold = Fold::kExactSum;
-    const Register partials = draft.writer.parameter(item);
-    draft.out.call_method("extend", {draft.writer.value(slot), partials});
-  } else if (facts.best_only) {
+  if (slot->form != Form::kRoot || !update.appends_one()) return;
+  const Term* item = update.values[0]->parts[1];
+  if (facts.best_only) {
     const Value first = Value::integer(0);
     const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
     if (facts.best_only->sorts_all && !always_compares(terms, keys)) return;
@@ -311,7 +315,11 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
     writer.bind(key, writer.parameter(key));
   }
   handler.sink.keys = writer.parameters.size();
-  if (update.action == Action::kAppend) {
+  const Term* const summarised = summarised_item(terms, site);
+  const Register summary = summarised != nullptr ? writer.parameter(summarised) : kNoRegister;
+  if (summarised != nullptr) {
+    handler.sink.fold = Fold::kSummary;
+  } else if (update.action == Action::kAppend) {
     if (site.is_only_use) narrow_append(terms, update, handler, draft);
     handler.sink.keys = 0;
   }
@@ -336,7 +344,9 @@ Handler write_handler(Terms& terms, const Site& site, const std::vector<const Si
     copy_region(terms, *site.region, draft);
   } else if (update.action == Action::kSum) {
     write_sum(update, first, draft);
-  } else if (handler.sink.fold != Fold::kExactSum) {
+  } else if (summarised != nullptr) {
+    draft.out.call_method("append", {writer.value(update.slots[0]), summary});
+  } else {
     write_update(terms, site, draft);
   }
   if (update.limit) handler.limit = write_limit(terms, update, line);

@@ -18,8 +18,9 @@ std::string merge_of(const Update& update, const Sink& sink) {
       return "is appended to in record order";
     case Fold::kLast:
       return "keeps its last value";
+    case Fold::kSummary:
+      return "keeps exact sums and a histogram of its items";
     case Fold::kSum:
-    case Fold::kExactSum:
       return update.more_keys.empty() ? "is a sum" : "is an exclusive or";
     case Fold::kBest:
       if (update.action == Action::kAppend && sink.later_wins) return "keeps the last few";

@@ -61,10 +61,10 @@ bool coarsen(Form& form, const Form& other) {
 const std::vector<Form>& forms_for(Flow& f, SinkIndex index, const Refs& arguments) {
   const Sink& sink = f.program.sinks[index];
   std::vector<Form> own(arguments.size());
-  if (sink.fold != Fold::kBest && sink.fold != Fold::kExactSum && CW_OPTIMISE("spread_calls")) {
+  if (sink.fold != Fold::kBest && CW_OPTIMISE("spread_calls")) {
     std::ranges::transform(arguments, own.begin(), form_of);
   }
-  if (sink.fold == Fold::kSum) own[sink.keys] = {};
+  if (is_total(sink.fold)) own[sink.keys] = {};
   std::vector<Form>& forms = f.knowledge.forms.try_emplace(index, own).first->second;
   for (size_t i = 0; i < forms.size(); ++i)
     f.types.changed |= coarsen(forms[i], own[i]);
@@ -107,8 +107,6 @@ class SinkEmitter {
     switch (strategy_of(sink_)) {
       case Strategy::kList:
         return keep_or_stage();
-      case Strategy::kCollector:
-        return keep();
       case Strategy::kSum:
         return add();
       case Strategy::kDistinct:

@@ -54,7 +54,7 @@ void prepare_replay(const Plan& plan, std::span<CallTable> calls) {
     CallTable& table = calls[index];
     if (table.size() == 0) continue;
     const size_t operands = plan.program.functions[sink.handler].parameters - sink.keys;
-    if (plan.stride != 0 && sink.fold == Fold::kSum) {
+    if (plan.stride != 0 && is_total(sink.fold)) {
       std::ranges::fill(table.ticks, INT64_MAX);
     } else if (plan.stride != 0) {
       table = sorted_by(table, table.operands.at(operands));

@@ -6,6 +6,7 @@
 #include "cpython/objects.h"
 #include "frontend/hooks/hooks.h"
 #include "frontend/hooks/versioned_sum.h"
+#include "frontend/remote/summaries.h"
 #include "frontend/source/scopes.h"
 
 namespace chunkwise {
@@ -39,6 +40,7 @@ bool accepts(const Node& function, size_t positional, std::span<const std::strin
 Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSource}}, {})) {
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
+  namespace_["exact_sums"] = py::cpp_function(exact_sums_in);
   py::module_::import("builtins").attr("exec")(unit_->code.front(), namespace_);
 
   for (py::handle entry : namespace_["MODELS"]) {

@@ -228,7 +228,7 @@ void Lowerer::describe_model_lists() {
     }
     result_.lowered.facts.resize(origins_.size());
     result_.lowered.facts[index].best_only = best;
-    result_.lowered.facts[index].exact_sum_only = name.starts_with("exact_");
+    result_.lowered.facts[index].is_summarised = name == "summaries";
   }
 }
 

@@ -4,9 +4,9 @@ Each model does what the real function does, in the same order. Where a call cou
 single item, the model calls the real function so that the message is CPython's own.
 
 The lowering goes by some of the names here: only the `limit` best of `greatest_pairs` and
-`least_pairs` matter (see BestOnly for `sorts_all`), and only the exact sum of a list whose name
-begins with `exact_`. A parameter called `real_function` is given the function that the model stands
-for.
+`least_pairs` matter (see BestOnly for `sorts_all`), and a list called `summaries` may get
+summaries in place of its items. A parameter called `real_function` is given the function that the
+model stands for.
 
 The build joins the files of this folder into one module, without their imports of each other.
 """
@@ -23,6 +23,7 @@ Items = Iterable[Any]
 Function = Callable[..., Any]
 
 MODELS: list[tuple[str, Any, bool, bool, str]] = []
+exact_sums: Function  # The driver's own: see remote/summaries.h.
 
 
 class Unfaithful(BaseException):

@@ -1,12 +1,13 @@
 """Models of the functions that reduce an iterable to a value, or to its best few items."""
 
+import decimal
 import functools
 import heapq
 import math
 import operator
 from typing import Any
 
-from .containers import Function, Items, is_subclassed, model, unfaithful
+from .containers import Function, Items, exact_sums, is_subclassed, model, unfaithful
 
 
 def length(iterable: Items) -> int:
@@ -86,12 +87,24 @@ def sum_of_3_14(iterable: Items, /, start: Any = 0) -> Any:
     return neumaier_sum(iterable, start, True)
 
 
+def count_and_fsum(iterable: Items) -> tuple[int, float]:
+    """With such addends, no order of them overflows on the way."""
+    count = 0
+    summaries = []
+    for item in iterable:
+        if not isinstance(item, (int, float, decimal.Decimal)) or is_subclassed(item):
+            unfaithful()
+        addend = float(item)
+        if not abs(addend) < 1e270:
+            unfaithful()
+        count += 1
+        summaries.append(addend)
+    return count, float(exact_sums(summaries)[0])
+
+
 @model("math.fsum", errors_differ=True, only="driver")
 def fsum(iterable: Items, /) -> float:
-    exact_addends = []
-    for item in iterable:
-        exact_addends.append(item)
-    return math.fsum(exact_addends)
+    return count_and_fsum(iterable)[1]
 
 
 @model("math.prod")

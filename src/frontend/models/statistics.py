@@ -1,51 +1,31 @@
 """Models of the statistics module. Its results are exact ratios rounded once, so exact sums do."""
 
-import math
 import statistics
 from fractions import Fraction
 from typing import Any
 
-from .containers import Function, Items, is_subclassed, model, to_counter, to_list, unfaithful
+from .containers import Function, Items, exact_sums, is_subclassed, model, unfaithful
+from .containers import to_counter, to_list
+from .reductions import count_and_fsum
 
 
 @model("statistics.fmean", errors_differ=True, only="driver")
 def fmean(data: Items) -> float:
-    count = 0
-    exact_addends = []
-    for item in data:
-        count += 1
-        exact_addends.append(item)
-    return math.fsum(exact_addends) / count
-
-
-def as_fraction(addends: list[float]) -> Fraction:
-    """Their exact sum."""
-    total = Fraction(0)
-    while part := math.fsum(addends):
-        total += Fraction(part)
-        addends.append(-part)
-    return total
+    count, total = count_and_fsum(data)
+    return total / count
 
 
 def moments(data: Items, squared: bool) -> tuple[int, Fraction, Fraction, bool, list[Any]]:
-    """The count, sum and sum of squares of the ints and ordinary floats; whether any was a float;
+    """The count, sum and sum of squares of the ints and finite floats; whether any was a float;
     and the other items."""
     count = floats = whole = whole_squares = 0
-    exact_addends, exact_highs, exact_middles, exact_lows, others = [], [], [], [], []
+    summaries, others = [], []
     for item in data:
         if is_subclassed(item):
             others.append(item)
-        elif isinstance(item, float) and (1e-120 < abs(item) < 1e120 or item == 0):
+        elif isinstance(item, float) and abs(item) < 1e120:
             floats += 1
-            exact_addends.append(item)
-            if squared:
-                # Veltkamp's split, after which each product is exact.
-                scaled = 134217729.0 * item
-                high = scaled - (scaled - item)
-                low = item - high
-                exact_highs.append(high * high)
-                exact_middles.append(2.0 * high * low)
-                exact_lows.append(low * low)
+            summaries.append(item)
         elif isinstance(item, int):
             count += 1
             whole += item
@@ -53,8 +33,8 @@ def moments(data: Items, squared: bool) -> tuple[int, Fraction, Fraction, bool, 
                 whole_squares += item * item
         else:
             others.append(item)
-    squares = whole_squares + as_fraction(exact_highs + exact_middles + exact_lows)
-    return count + floats, whole + as_fraction(exact_addends), squares, floats > 0, others
+    total, squares = exact_sums(summaries)
+    return count + floats, whole + total, whole_squares + squares, floats > 0, others
 
 
 MOMENTS = ["statistics." + name for name in "mean variance pvariance stdev pstdev".split()]

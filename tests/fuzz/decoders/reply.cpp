@@ -66,7 +66,7 @@ Bytes conversation(Fold fold, Form form) {
 std::vector<Bytes> seeds() {
   std::vector<Bytes> seeds;
   for (const Fold fold :
-       {Fold::kAll, Fold::kFirst, Fold::kLast, Fold::kSum, Fold::kExactSum, Fold::kBest}) {
+       {Fold::kAll, Fold::kFirst, Fold::kLast, Fold::kSum, Fold::kSummary, Fold::kBest}) {
     for (const Form form : {Form::kInts, Form::kFloats, Form::kTooMany}) {
       seeds.push_back(conversation(fold, form));
     }

@@ -41,7 +41,7 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
       key_cells_(count_cells(forms_.first(sink_.keys))),
       width_(strategy_ == Strategy::kList ? 0 : state_width(sink_, forms_)),
       columns_(count_cells(forms_)),
-      addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]), options.ordered),
+      addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]), options.ordered || sink_.fold == Fold::kSummary),
       contenders_(machine, sink_, options.limit) {
   if (sink_.keys > 0 && !has_distinct_words(manifest, index)) {
     groups_.emplace(sink_.keys, machine.program().classes);
@@ -58,7 +58,7 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
 void NativeSink::clear() {
   if (groups_) groups_->take_keys();
   collector_.reset();
-  if (strategy_ == Strategy::kCollector || strategy_ == Strategy::kBestFew) {
+  if (strategy_ == Strategy::kBestFew) {
     collector_.emplace(sink_, index_, options_, machine_.program().classes);
   }
   for (ColumnBuilder& column : columns_)
@@ -165,8 +165,7 @@ uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
 void NativeSink::collect(std::span<const Cell> arguments) {
   scratch_.clear();
   for (const Cell argument : arguments)
-    scratch_.push_back(sink_.fold == Fold::kBest ? machine_.to_value(argument)
-                                                 : machine_.to_tree(argument));
+    scratch_.push_back(machine_.to_value(argument));
   collector_->emit(clock_++, scratch_);
 }
 
@@ -176,7 +175,6 @@ void NativeSink::keep(std::span<const Cell> arguments) {
     state_.threshold = states_[0];
     return;
   }
-  if (collector_) return collect(arguments);
   flush();
   ticks_.push_back(clock_++);
   for (size_t i = 0; i < arguments.size(); ++i)
@@ -255,7 +253,10 @@ CallTable NativeSink::take() {
     if (strategy_ == Strategy::kSum) addends_.fill(table);
   }
   clear();
-  return table;
+  if (sink_.fold != Fold::kSummary) return table;
+  Collector summaries(sink_, index_, options_, machine_.program().classes);
+  summaries.absorb(table, 0);
+  return summaries.take();
 }
 
 }  // namespace chunkwise::codegen
