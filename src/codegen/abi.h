@@ -26,8 +26,8 @@ inline constexpr size_t kMostLinesPerGroup = 4;
 
 // How a sink's fold is carried out.
 enum class Strategy : uint8_t {
-  kList,       // kAll.
-  kSum,  // Also kSummary, whose items are listed as addends.
+  kList,      // kAll.
+  kSum,       // Also kSummary, whose items are listed as addends.
   kDistinct,  // kFirst without a limit.
   kFirstFew,  // kFirst with one. A group's state is its count.
   kLast,      // A group's state is its operands.

@@ -102,7 +102,8 @@ void Histogram::drop_bits(int bits) {
   shift_ += bits;
   size_t kept = 0;
   for (const auto [prefix, count] : buckets_) {
-    if (kept == 0 || buckets_[kept - 1].prefix != prefix >> bits) buckets_[kept++] = {prefix >> bits};
+    if (kept == 0 || buckets_[kept - 1].prefix != prefix >> bits)
+      buckets_[kept++] = {prefix >> bits};
     buckets_[kept - 1].count += count;
   }
   buckets_.resize(kept);

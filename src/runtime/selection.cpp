@@ -157,12 +157,14 @@ bool Selection::run_round(std::span<const std::vector<uint64_t>> wanted, const S
       request.windows[name] = windows[i];
     }
   }
-  request.buckets = std::clamp(kBucketsInRound / std::max<size_t>(count, 1), kFewestBuckets, kMostBuckets);
+  request.buckets =
+      std::clamp(kBucketsInRound / std::max<size_t>(count, 1), kFewestBuckets, kMostBuckets);
   std::vector<Parts> found = scan(request);
   if (found.size() != lists_.size()) return false;
   for (size_t i = 0; i < lists_.size(); ++i) {
     if (windows[i].empty()) continue;
-    if (!lists_[i].refine(windows[i], merged(std::move(found[i]), request).histograms)) return false;
+    if (!lists_[i].refine(windows[i], merged(std::move(found[i]), request).histograms))
+      return false;
   }
   return true;
 }

@@ -1,6 +1,6 @@
 // Finds the items at a few ranks of some lists, from histograms alone. Each round counts the keys
-// inside the buckets that hold a wanted rank, until those buckets have one key each. The lists share
-// their rounds. Pure.
+// inside the buckets that hold a wanted rank, until those buckets have one key each. The lists
+// share their rounds. Pure.
 #pragma once
 
 #include <functional>
@@ -26,8 +26,8 @@ class Selection {
   const Summary& summary(size_t list) const { return lists_[list].whole; }
 
   // What sorted(list) has at these indexes, which are in its range. None if that takes a sort. The
-  // other lists are expected to be asked for the same quantiles, and those are found too. So are the
-  // usual ones, if the job `may_ask_more`.
+  // other lists are expected to be asked for the same quantiles, and those are found too. So are
+  // the usual ones, if the job `may_ask_more`.
   std::optional<std::vector<Value>> select(size_t list, std::span<const uint64_t> ranks,
                                            const Scan& scan, bool may_ask_more = false);
 

@@ -35,7 +35,8 @@ class Accumulator {
     ExactSum sum;
     for (int exponent = kBase; const Wide limb : limbs_) {
       if (limb != 0) {
-        sum.parts.push_back({exponent, static_cast<int64_t>(limb >> 64), static_cast<uint64_t>(limb)});
+        sum.parts.push_back(
+            {exponent, static_cast<int64_t>(limb >> 64), static_cast<uint64_t>(limb)});
       }
       exponent += kLimbBits;
     }
@@ -123,7 +124,8 @@ bool has_key(Kind kind) {
 
 void ExactSum::add(const Part& part) {
   auto own = std::ranges::lower_bound(parts, part.exponent, {}, &Part::exponent);
-  if (own == parts.end() || own->exponent != part.exponent) own = parts.insert(own, {part.exponent});
+  if (own == parts.end() || own->exponent != part.exponent)
+    own = parts.insert(own, {part.exponent});
   const auto wide = [](const Part& each) { return Wide(each.high) << 64 | each.low; };
   const Wide both = wide(*own) + wide(part);
   own->high = static_cast<int64_t>(both >> 64);

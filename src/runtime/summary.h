@@ -1,8 +1,8 @@
 // What is kept of a list of numbers or times in place of its items, when their order does not
 // matter: its length, its ends, exact sums and histograms. Summaries merge in any order. Pure.
 //
-// Each item has a *key*, an unsigned number that is in the same order. runtime/selection.h finds the
-// item at a rank from histograms of the keys.
+// Each item has a *key*, an unsigned number that is in the same order. runtime/selection.h finds
+// the item at a rank from histograms of the keys.
 #pragma once
 
 #include <map>
@@ -18,8 +18,8 @@ namespace chunkwise {
 // What a round is to find out about its lists.
 struct SummaryRequest {
   uint32_t buckets = 0;  // In each histogram. With under 2 there are none.
-  // By Summary::name, or under no name for all lists; in rising order. If there are any, each gets a
-  // histogram, and nothing is summed.
+  // By Summary::name, or under no name for all lists; in rising order. If there are any, each gets
+  // a histogram, and nothing is summed.
   std::map<Bytes, std::vector<KeyWindow>> windows;
 
   CW_FIELDS(buckets, windows)

@@ -64,7 +64,8 @@ Sink ranking(Loop& loop, const Sink& sink, Function handler, bool greatest) {
 Sink earliest(Loop& loop, const Sink& sink) {
   Function handler = loop.program.functions[sink.handler];
   for_each_instruction(handler.body, [&](Instruction& step) {
-    if (sink.fold == Fold::kSummary && step.op == Op::kCallMethod && step.name == Operation::kAppend) {
+    if (sink.fold == Fold::kSummary && step.op == Op::kCallMethod &&
+        step.name == Operation::kAppend) {
       step = {.op = Op::kConstant, .result = step.result, .constant = Value::none()};
     }
     if (step.op != Op::kAddAll) return;

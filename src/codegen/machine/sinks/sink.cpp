@@ -41,7 +41,8 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
       key_cells_(count_cells(forms_.first(sink_.keys))),
       width_(strategy_ == Strategy::kList ? 0 : state_width(sink_, forms_)),
       columns_(count_cells(forms_)),
-      addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]), options.ordered || sink_.fold == Fold::kSummary),
+      addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]),
+               options.ordered || sink_.fold == Fold::kSummary),
       contenders_(machine, sink_, options.limit) {
   if (sink_.keys > 0 && !has_distinct_words(manifest, index)) {
     groups_.emplace(sink_.keys, machine.program().classes);
