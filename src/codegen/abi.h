@@ -20,6 +20,7 @@ inline constexpr size_t kMaxSinks = 256;
 inline constexpr size_t kMaxKeyIndexes = 512;
 inline constexpr size_t kMaxEntryTables = 256;
 inline constexpr size_t kMaxMemos = 128;
+inline constexpr size_t kMaxNamePlaces = 256;
 inline constexpr size_t kMaxMemoKeys = 6;
 inline constexpr size_t kMaxTallyArrays = 96;
 inline constexpr size_t kMostLinesPerGroup = 4;
@@ -147,6 +148,8 @@ struct Frame {
   std::array<Cell*, kMaxEntryTables> entry_tables{};
   const int64_t* characters = nullptr;  // The words of the strs of one ASCII character.
   std::array<MemoState, kMaxMemos> memos;
+  // By a use of an attribute or a literal key: the row in which it was last found. Only a guess.
+  std::array<uint64_t, kMaxNamePlaces> name_places{};
   std::array<double, 256> decimal_divisors = kDecimalDivisors;
   std::array<SinkState, kMaxSinks> sinks;
   std::array<KeyIndexState, kMaxKeyIndexes> indexes;

@@ -153,6 +153,8 @@ inline constexpr Tags kSized = kIndexables | kSets | kDicts | Tag::kStr | Tag::k
 inline constexpr Tags kMutables = Tag::kList | Tag::kDeque | Tag::kSet | kDicts | Tag::kObject;
 // Two of these are equal exactly when their tags and words are.
 inline constexpr Tags kExactWords = Tag::kInt | Tag::kStr | Tag::kBytes | kTimes;
+// Looking one of these up cannot fail.
+inline constexpr Tags kPlainKeys = kExactWords | Tag::kNone | Tag::kBool;
 inline constexpr Tags kAnyValue =
     (kImmediates | kAtoms | kCompounds | Tag::kException) - Tag::kUnbound;
 

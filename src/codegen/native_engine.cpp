@@ -95,8 +95,9 @@ class NativeEngine : public Engine {
           busy_rows_ > rows / 8 ? scouting_.rows_needed(batch, base, rows) : nullptr;
       const int64_t reached = run_block(rows, begin == 0 && end <= kBlockRows, scouted);
       if (reached < 0) {
-        return base + session_.dictionaries.origin(
-                          std::min<size_t>(session_.frame.selection[~reached], rows - 1));
+        return base +
+               session_.dictionaries.origin(std::min<size_t>(
+                   session_.frame.selection[std::min<size_t>(~reached, rows - 1)], rows - 1));
       }
       settle();
       passing_.advance(batch, base + rows, session_.frame, session_.indexes);

@@ -185,6 +185,87 @@ TEST(NativeState, GarbageIsCollected) {
   EXPECT_GT(probe_counts()["codegen.collection"], before + 3);
 }
 
+TEST(NativeState, TablesOfEverySizeGrowShrinkAndOutlastCollections) {
+  const uint64_t before = probe_counts()["codegen.collection"];
+  check(R"(
+    tables, members, lists, total = defaultdict(dict), set(), defaultdict(list), 0
+    for t in txns:
+        own = tables[t.k]
+        key = (t.row % (1 << t.k), t.s) if t.m else t.row % (1 << t.k)
+        own[key] = [t.s * (t.row % 1500 if t.row % 50 == 0 else 1)] * (t.row % 5 * t.k * 2)
+        if t.row % 3 == 0:
+            total += len(own.pop(next(iter(own))))
+        if t.row % 7001 == 0:
+            own.clear()
+            members.clear()
+        members.add((t.row % 900, t.m))
+        members.discard((t.row * 7 % 900, t.m))
+        lists[t.k].append({"row": t.row, "text": f"{t.s}{t.row}"})
+        if len(lists[t.k]) > 1 << t.k:
+            lists[t.k] = lists[t.k][-2:]
+        total += len(members) + len(own) + len(lists[t.k][0]["text"])
+    return tables, lists, total)",
+        30'000);
+  EXPECT_GT(probe_counts()["codegen.collection"], before + 3);
+}
+
+TEST(NativeState, EqualKeysOfOtherKindsFindOneEntry) {
+  check(R"(
+    counts, members, found = Counter(), set(), []
+    for t in txns:
+        key = [t.k, t.k / 1, t.k > 0, t.m, t.s][t.row % 5]
+        counts[key] += 1
+        counts[key, t.m] += 1
+        members.add((t.s, key))
+        found.append((counts[t.k], counts[t.k > 5], counts[t.m], counts[t.k, t.m], len(members),
+                      (t.s, t.k > 5) in members, (t.s, t.k / 1) in members, (t.k,) in counts))
+    return counts, found)");
+}
+
+TEST(NativeState, DictsThatAreMadeAlikeChangeApart) {
+  check(R"(
+    kept, total = deque(maxlen=50), 0
+    for t in txns:
+        made = {"a": t.k, "b": t.x, "c": t.s} if t.m else {"b": t.row, "a": 0}
+        if t.k == 1:
+            made["d"] = 1
+        elif t.k == 2:
+            del made["a"]
+        elif t.k == 3:
+            made.clear()
+        elif t.k == 4:
+            made["b"] = made.pop("b")
+        kept.append(made)
+        total += kept[0].get("a", 7) + made.get("b", 9) + ("d" in made)
+    return kept, total)");
+}
+
+TEST(NativeState, TextThatWaitsInAVariableIsThatOfItsOwnRow) {
+  check(R"(
+    previous, word, found = None, 0, []
+    for t in txns:
+        if previous is not None and t.k == 3:
+            found.append((previous.s, word, word == t.s))
+        if t.m is not None:
+            word = t.k if t.m == 0 else previous.s if t.m == 1 and previous is not None else t.s
+        if t.row % 5000 < 4000:
+            previous = t
+    return found)",
+        20'000);
+  EXPECT_GT(probe_counts()["optimisation.waiting_texts"], 0);
+}
+
+TEST(NativeState, NumbersAmongValuesOfManyKinds) {
+  check(R"(
+    found = []
+    for t in txns:
+        mixed = [t.k, t.x, t.k > 3, t.row * 1_000_003, 2**53 + t.k, None, t.s, (), [], b""]
+        a, b = mixed[t.row % 5], mixed[t.k % 4]
+        found.append((a + b, a - b, b * b / 7 if t.k % 4 < 3 else 0, a / b if b else 0, a < b, a == b))
+    return found)");
+  EXPECT_GT(probe_counts()["optimisation.likely_numbers"], 0);
+}
+
 std::string loop_with_rules(int rules) {
   std::string body = "    z = 0\n    for t in txns:";
   for (int i = 2; i < rules; ++i) {

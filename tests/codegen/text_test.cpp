@@ -127,7 +127,7 @@ TEST(NativeText, LooseAndRememberedTextLastsAsLongAsItIsUsed) {
             kept.append(found.groups()))";
   for (const size_t distinct : {20, 100'000}) {
     TextTable table;
-    for (size_t row = 0; row < 30'000; ++row) {
+    for (size_t row = 0; row < 40'000; ++row) {
       std::mt19937_64 random(row % distinct);
       table.add(
           {random_text(random, 12), random_text(random, 2), static_cast<int64_t>(row % 7), 0.0});

@@ -1,6 +1,6 @@
-"""Random jobs whose state changes its layout late in a piece: a value's kind, a key's kind, a tuple's
-length, an object's attributes or a small dict's keys. Later loops read and change that state, and
-the result shows every order.
+"""Random jobs whose state changes its layout late in a piece: a value's kind, a key's kind, a
+tuple's length, an object's attributes or a small dict's keys. Later loops read and change that
+state, and the result shows every order.
 
 random_layouts.py FIRST_SEED COUNT [PROCESSES]    checks each against plain CPython
 random_layouts.py SEED                            prints and checks one
@@ -37,7 +37,7 @@ def show(x):
         return [(name, show(getattr(x, name, 'unset'))) for name in x.__slots__]
     if isinstance(x, (Data, Plain)):
         return type(x).__name__, show(vars(x))
-    if isinstance(x, dict):
+    if type(x) is dict:
         return type(x).__name__, [(k, show(v)) for k, v in x.items()]
     if isinstance(x, set):
         return sorted(map(repr, x))
@@ -93,7 +93,8 @@ LOGS = [
     "out.append({{'at': t.seq, 'value': {value}}})",
     "out.append(Plain(t.seq, {value}))",
     "if {late} and before is not None:\n    out.append((before.tag, before.note))\nbefore = t",
-    "if before is not None and before.note == t.note:\n    total += 1\nif not ({late}):\n    before = t",
+    "if before is not None and before.note == t.note:\n    total += 1\n"
+    "if not ({late}):\n    before = t",
 ]
 READERS = [
     "out = [(k, {n}) for k, s in state.items() if {n} > 1]",
@@ -102,7 +103,8 @@ READERS = [
     "out = {{k: {{'n': {n}, 'v': {v}, 'size': len({bag})}} for k, s in state.items()}}",
     "total = sum({n} * len({bag}) for s in state.values())",
     "for s in state.values():\n    {n} += 1",
-    "for t in txns:\n    s = state.get({key})\n    if s is not None:\n        out.append(({n}, {v}))",
+    "for t in txns:\n    s = state.get({key})\n    if s is not None:\n"
+    "        out.append(({n}, {v}))",
     "for t in txns:\n    s = state.get({key})\n    if s is not None:\n        {n} += t.small",
     "pass",
 ]

@@ -1,6 +1,7 @@
 """Native code's stand-ins for CPython, on edge values, and inner loops that leave values behind."""
 
 import random_columns
+import random_layouts
 import random_leftovers
 import random_operations
 import random_values
@@ -21,3 +22,7 @@ def test_variables_that_keep_what_an_earlier_turn_gave_them():
 
 def test_kept_values_that_change_their_kind():
     assert outcomes_of(random_columns, 150).count("native") >= 75
+
+
+def test_state_that_changes_its_layout_late_in_a_piece():
+    assert outcomes_of(random_layouts, 100).count("native") >= 75

@@ -1,6 +1,7 @@
 // Python's operators on numbers. An int that leaves 64 bits gives the record up.
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/times.h"
 #include "codegen/machine/builtins.h"
@@ -115,6 +116,24 @@ Ref narrowed_binary(Flow& f, const Name& name, Ref left, Ref right) {
   return apply(f, operation(Op::kBinary, name), {left, right});
 }
 
+// + - * or / of ints and floats. The machine has room for an int that leaves 64 bits.
+Ref on_any_numbers(Flow& f, const Name& name, Ref left, Ref right, Flow::Path by_machine) {
+  const auto on_ints = [&] {
+    const auto is_short = [&](Ref value) {
+      const int64_t most = name == Operation::kTimes ? INT32_MAX : kExactInFloat;
+      return f.in_range(f.as_word(value), -most, most);
+    };
+    const auto inline_path = [&] {
+      return integer_binary(f, name, f.narrow(left, Tag::kInt), f.narrow(right, Tag::kInt));
+    };
+    return f.choose(f.both(is_short(left), is_short(right)), inline_path, by_machine,
+                    Odds::kLikely);
+  };
+  return f.choose(f.both(f.has_tag(left, Tag::kInt), f.has_tag(right, Tag::kInt)), on_ints, [&] {
+    return float_binary(f, name, f.real(f.as_double(left)), f.real(f.as_double(right)));
+  });
+}
+
 Ref split_for_arithmetic(Flow& f, Ref value, Ref other, llvm::function_ref<Ref(Ref)> path) {
   if (value->tags().count() > kMostTagsToSplit) return path(value);
   // Beside a float, every number becomes a float without a branch.
@@ -146,6 +165,22 @@ Wire floor_remainder(Flow& f, Wire dividend, Wire divisor) {
                      f.CreateSelect(needs_adjusting(f, remainder, divisor), divisor, f.word(0)));
 }
 
+Ref try_as_numbers(Flow& f, Ref left, Ref right, llvm::function_ref<Ref(Ref, Ref)> on_numbers,
+                   Flow::Path otherwise) {
+  constexpr Tags kUsual = Tag::kInt | Tag::kFloat;
+  // A long loop must not become too long to optimise.
+  constexpr size_t kMostBlocks = 600;
+  if (std::max(left->tags().count(), right->tags().count()) <= kMostTagsToSplit ||
+      !left->tags().has(kUsual) || !right->tags().has(kUsual) ||
+      f.function().size() > kMostBlocks || !CW_OPTIMISE("likely_numbers")) {
+    return nullptr;
+  }
+  return f.choose(
+      f.both(f.has_tag(left, kUsual), f.has_tag(right, kUsual)),
+      [&] { return on_numbers(f.narrow(left, kUsual), f.narrow(right, kUsual)); }, otherwise,
+      Odds::kLikely);
+}
+
 Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place) {
   if (in_place && left->tags().has(kMutables)) {
     return f.split(left, {kMutables}, [&](Ref target) {
@@ -154,6 +189,11 @@ Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place) {
     });
   }
   if (const Ref wide = emit_wide_binary(f, name, left, right)) return wide;
+  if (among(name, {Operation::kPlus, Operation::kMinus, Operation::kTimes, Operation::kDivide})) {
+    const auto in_general = [&] { return apply(f, operation(Op::kBinary, name), {left, right}); };
+    const auto on_numbers = [&](Ref a, Ref b) { return on_any_numbers(f, name, a, b, in_general); };
+    if (const Ref result = try_as_numbers(f, left, right, on_numbers, in_general)) return result;
+  }
   return split_for_arithmetic(f, left, right, [&](Ref a) {
     return split_for_arithmetic(f, right, a, [&](Ref b) { return narrowed_binary(f, name, a, b); });
   });

@@ -2,6 +2,7 @@
 #include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
+#include "codegen/emit/tables.h"
 #include "codegen/emit/texts.h"
 #include "program/operations.h"
 
@@ -108,16 +109,17 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
 
 Wire relate(Flow& f, const Relation& relation, Ref left, Ref right) {
   if (&relation == &kEqual && words_decide_equality(left, right)) return same_words(f, left, right);
+  const auto compare = [&](Ref a, Ref b) { return f.boolean(relate_narrowed(f, relation, a, b)); };
+  if (const Ref result =
+          try_as_numbers(f, left, right, compare, [&] { return compare(left, right); })) {
+    return result->payload;
+  }
   const auto split = [&](Ref value, llvm::function_ref<Ref(Ref)> path) {
     if (value->tags().count() > kMostTagsToSplit) return path(value);
     return f.split(value, {kNumbers, Tag::kNone, Tag::kTimestamp, Tag::kTimedelta, Tag::kDate},
                    path);
   };
-  return split(left,
-               [&](Ref a) {
-                 return split(right,
-                              [&](Ref b) { return f.boolean(relate_narrowed(f, relation, a, b)); });
-               })
+  return split(left, [&](Ref a) { return split(right, [&](Ref b) { return compare(a, b); }); })
       ->payload;
 }
 
@@ -125,7 +127,12 @@ Ref identical(Flow& f, Ref left, Ref right) {
   if (left->is(Tag::kNone)) return emit_tag_test(f, right, Tag::kNone);
   if (right->is(Tag::kNone)) return emit_tag_test(f, left, Tag::kNone);
   const Tags shared = left->tags() & right->tags();
-  if (shared.within(Tag::kNone | Tag::kBool | Tag::kLibrary | kMutables)) {
+  // Each of the program's classes has one atom.
+  const auto is_class = [](Ref side) {
+    return side->is(Tag::kBuilt) && side->constant.text() == "class";
+  };
+  if (shared.within(Tag::kNone | Tag::kBool | Tag::kLibrary | kMutables) || is_class(left) ||
+      is_class(right)) {
     return f.boolean(same_words(f, left, right));
   }
   // The analysis allows it only where one is live, and those are equal only to themselves.

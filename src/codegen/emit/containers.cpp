@@ -4,6 +4,7 @@
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/fixed_lookups.h"
+#include "codegen/emit/tables.h"
 #include "codegen/machine/objects.h"
 #include "program/operations.h"
 
@@ -11,38 +12,6 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr Tags kGrowable = Tag::kList | Tag::kDeque;
-
-// The machine hashes None as it does -1.
-Wire key_word(Flow& f, Ref key) {
-  const Wire none = f.has_tag(key, Tag::kNone);
-  return none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key));
-}
-
-// The address of a literal key's value if it is where such tables usually have it; else `search`'s.
-Wire at_usual_place(Flow& f, Ref table, Ref key, llvm::function_ref<Wire()> search) {
-  const auto place = f.knowledge.places.find(key->constant.text());
-  if (key->constant.kind() != Kind::kStr || place == f.knowledge.places.end()) return search();
-  Join found(f);
-  f.when(
-      f.CreateICmpUGT(f.size_of(table), f.getInt64(place->second)),
-      [&] {
-        const Wire entries = f.load_word(table->payload, offsetof(Table, entry_data));
-        const Wire entry = f.CreateAdd(entries, f.getInt64(place->second * sizeof(Table::Entry)));
-        const Wire same =
-            f.both(f.CreateICmpEQ(f.load_word(entry), key->tag),
-                   f.CreateICmpEQ(f.load_word(entry, offsetof(Cell, word)), key->payload));
-        f.when(
-            same,
-            [&] {
-              found.arrive(f.integer(f.CreateAdd(entry, f.word(offsetof(Table::Entry, value)))));
-              throw DeadEnd();
-            },
-            Odds::kLikely);
-      },
-      Odds::kLikely);
-  found.take([&] { return f.integer(search()); });
-  return found.finish()->payload;
-}
 
 Wire checked_position(Flow& f, Ref sequence, Ref index) {
   const Wire size = f.size_of(sequence);
@@ -79,11 +48,7 @@ Ref load_constant_item(Flow& f, Ref sequence, Ref index, StaticType type) {
 }
 
 Ref store_entry(Flow& f, Ref table, Ref key, Ref value) {
-  const Site site = std::exchange(f.site, subsite(f.site, 1));
-  key = f.boxed(key);
-  f.site = site;
   value = f.boxed(value);
-  f.types.store(table->type.node, kKeys, key->type);
   f.types.store(table->type.node, part_for(key), value->type);
   f.store_cell(value, emit_place(f, table, key));
   return value;
@@ -103,8 +68,7 @@ Ref missing_entry(Flow& f, Ref table, Ref key) {
   return f.split(table, {Tag::kCounter, Tag::kDefaultDict}, [&](Ref one) {
     if (one->is(Tag::kCounter)) return f.literal(Value::integer(0));
     if (!one->is(Tag::kDefaultDict)) f.raise(Failure::kKeyError);
-    const Wire cell = f.call("factory_of", {one->payload});
-    const Ref factory = f.from_cell(f.CreateExtractValue(cell, 0), f.CreateExtractValue(cell, 1),
+    const Ref factory = f.load_cell(f.at(one->payload, offsetof(Table, factory)),
                                     f.types.load(one->type.node, kFactory));
     f.require(f.CreateNot(f.has_tag(factory, Tag::kNone)), Failure::kKeyError);
     const Site site = std::exchange(f.site, subsite(f.site, 0));
@@ -156,7 +120,6 @@ Ref get_narrowed(Flow& f, Ref container, Ref key) {
     return f.load_cell(checked_address(f, container, key), type);
   }
   if (container->is(kDicts) && !hoistable) {
-    key = f.boxed(key);
     return find_entry(
         f, container, key, [&] { return missing_entry(f, container, key); }, Odds::kLikely);
   }
@@ -209,26 +172,6 @@ Ref pop(Flow& f, Ref sequence, bool first) {
 }
 
 }  // namespace
-
-void note_place(Flow& f, Ref key, size_t place) {
-  if (key->constant.kind() != Kind::kStr) return;
-  f.types.changed |= f.knowledge.places.emplace(key->constant.text(), place).second;
-}
-
-Wire emit_lookup(Flow& f, Ref table, Ref key) {
-  return at_usual_place(f, table, key, [&] {
-    if (key->is(kExactWords | Tag::kNone))
-      return f.call("lookup", {table->payload, key->tag, key_word(f, key)});
-    key = f.boxed(key);
-    return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});
-  });
-}
-
-Wire emit_place(Flow& f, Ref table, Ref key) {
-  return at_usual_place(f, table, key, [&] {
-    return f.call_checked("place", {f.frame(), table->payload, key->tag, f.as_word(key)});
-  });
-}
 
 Ref emit_get_item(Flow& f, Ref container, Ref key) {
   if (container->tags().count() > kMostTagsToSplit) {
@@ -297,11 +240,9 @@ Ref emit_container_method(Flow& f, const Instruction& call, const Refs& argument
     if (name == Operation::kPopLeft && count == 1 && self->is(Tag::kDeque))
       return pop(f, self, true);
   }
-  if (self->is(Tag::kSet) && name == Operation::kAdd && count == 2 &&
-      arguments[1]->is(kExactWords | Tag::kNone)) {
-    return f.choose(
-        f.CreateIsNotNull(emit_lookup(f, self, arguments[1])), [&] { return f.none(); },
-        [&] { return apply(f, call, arguments); });
+  if (self->is(Tag::kSet) && name == Operation::kAdd && count == 2) {
+    emit_add_member(f, self, arguments[1]);
+    return f.none();
   }
   if (self->is(kDicts) && (count == 2 || count == 3) &&
       !std::ranges::all_of(arguments, &Operand::invariant)) {

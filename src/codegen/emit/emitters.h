@@ -47,6 +47,10 @@ std::string part_for(Ref key);
 // arithmetic.cpp
 Ref emit_binary(Flow& f, const Name& name, Ref left, Ref right, bool in_place = false);
 Ref emit_unary(Flow& f, const Name& name, Ref value);
+// For operands that may be too many things to split: `on_numbers` gets them if both turn out to be
+// ints or floats. Null for other operands.
+Ref try_as_numbers(Flow& f, Ref left, Ref right, llvm::function_ref<Ref(Ref, Ref)> on_numbers,
+                   Flow::Path otherwise);
 // Python's // and % on words.
 Wire floor_quotient(Flow& f, Wire dividend, Wire divisor);
 Wire floor_remainder(Flow& f, Wire dividend, Wire divisor);
@@ -81,11 +85,6 @@ Ref emit_unpack(Flow& f, const Instruction& instruction, Ref iterable);
 Ref emit_list(Flow& f, const Refs& items);
 // Null if it is not one that is done inline.
 Ref emit_container_method(Flow& f, const Instruction& call, const Refs& arguments);
-// The address of a key's value in a table, or zero; and the same, adding the key if it is new.
-Wire emit_lookup(Flow& f, Ref table, Ref key);
-Wire emit_place(Flow& f, Ref table, Ref key);
-// Says where tables that are made alike have this key, so that lookups can try there first.
-void note_place(Flow& f, Ref key, size_t place);
 
 // iteration.cpp: `turn` gets each item, and the join at which to go round again.
 void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,
@@ -93,6 +92,7 @@ void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done,
 
 // objects.cpp
 Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& arguments);
+Ref emit_type_of(Flow& f, const Instruction& call, Ref value);
 Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object);
 void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref value);
 Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments);

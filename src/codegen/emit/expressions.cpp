@@ -1,6 +1,7 @@
 // Sends each instruction to its emitter.
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/entry_runs.h"
+#include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "program/forest.h"
@@ -105,10 +106,10 @@ Ref emit_expression(Flow& f, const Instruction& instruction, const Refs& argumen
       return f.aggregate({Tag::kSlice}, arguments);
     case Op::kMakeFunction:
       return f.aggregate({Tag::kFunction, instruction.index}, arguments);
-    case Op::kMakeDict:
-      for (size_t i = 0; i < arguments.size(); i += 2)
-        note_place(f, arguments[i], i / 2);
-      return apply(f, instruction, arguments);
+    case Op::kMakeDict: {
+      const Ref dict = emit_dict_of_names(f, arguments);
+      return dict != nullptr ? dict : apply(f, instruction, arguments);
+    }
     case Op::kFormat: {
       const Ref value = name.empty() ? coarsened_for(f, arguments[0], arguments[1]) : arguments[0];
       return apply(f, instruction, {value, arguments[1]});

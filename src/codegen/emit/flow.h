@@ -29,7 +29,7 @@ struct Knowledge {
   std::map<SinkIndex, std::vector<Form>> forms;  // Those that suit all its calls.
   // Of the current emission's manifest, by sink and form of keys.
   std::map<std::pair<SinkIndex, std::string>, size_t> key_indexes;
-  std::map<std::string, size_t, std::less<>> places;  // See note_place().
+  size_t name_places = 0;  // How many of the frame's the current emission has used.
   std::map<FunctionIndex, Liveness> liveness;
   uint64_t work = 0;
   SourceLine line;  // Where the compiler is.

@@ -141,6 +141,7 @@ std::unique_ptr<llvm::Module> emit_once(llvm::LLVMContext& context,
   auto module = std::make_unique<llvm::Module>("piece", context);
   manifest = {.variable_tags = std::vector<uint64_t>(program.variables.size())};
   knowledge.key_indexes.clear();
+  knowledge.name_places = 0;
   knowledge.types.changed = false;
   Flow body(*module, kBodySymbol, program, knowledge, manifest);
   emit_body(body, rewritten);

@@ -5,6 +5,7 @@
 
 #include "codegen/emit/built.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
@@ -86,6 +87,7 @@ Ref builtin(Flow& f, const Instruction& call, const Refs& arguments) {
                                     : emit_library_call(f, call, {one});
     });
   }
+  if (name == Operation::kType && count == 1) return emit_type_of(f, call, arguments[0]);
   if (name == Operation::kBool && count == 1) return emit_unary(f, "bool", arguments[0]);
   if (name == Operation::kRange && count >= 1 && count <= 3) return make_range(f, arguments);
   if (name == Operation::kPow && count == 2)
@@ -213,6 +215,11 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
   if (result == nullptr) result = emit_ip_address(f, call, arguments);
   if (result == nullptr) result = emit_decimal_rounding(f, call, arguments);
   if (result == nullptr && call.keywords.empty()) {
+    if (const std::optional<Kind> kind = container_made_by(name);
+        arguments.empty() &&
+        (kind == Kind::kSet || kind == Kind::kDict || kind == Kind::kCounter)) {
+      return emit_table(f, static_cast<Tag>(*kind));
+    }
     if (name.text().starts_with(kBuiltins)) result = builtin(f, call, arguments);
     if (among(name, {Operation::kOperatorItemgetter, Operation::kOperatorAttrgetter}))
       result = make_getter(f, call, arguments);

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
 #include "codegen/emit/unsupported.h"
 #include "program/operations.h"
@@ -144,9 +145,8 @@ Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& argume
   const Class& type = f.program.classes[instruction.index];
   if (type.kind == ClassKind::kException) return f.make({Tag::kException}, f.word(0));
   if (type.kind == ClassKind::kEnum) f.give_up();
-  const NodeId node = f.types.node_at(f.site);
   if (type.has_fixed_fields()) {
-    f.types.note_number(node, tag_of_instances(type), instruction.index);
+    f.types.note_number(f.types.node_at(f.site), tag_of_instances(type), instruction.index);
     Refs fields;
     for (const std::string& field : type.fields) {
       const auto given = std::ranges::find(instruction.keywords, field);
@@ -155,17 +155,17 @@ Ref emit_make_object(Flow& f, const Instruction& instruction, const Refs& argume
     }
     return f.aggregate({tag_of_instances(type), instruction.index}, std::move(fields));
   }
-  f.types.note_number(node, Tag::kObject, instruction.index);
-  const Site site = f.site;
-  Refs pairs;
-  for (size_t i = 0; i < arguments.size(); ++i) {
-    f.site = subsite(site, i);
-    pairs.insert(pairs.end(),
-                 {f.literal(Value::str(instruction.keywords[i])), f.boxed(arguments[i])});
-    note_place(f, pairs[2 * i], i);
-    f.types.store(node, part_named(instruction.keywords[i]), pairs.back()->type);
-  }
-  return apply(f, {.op = Op::kMakeObject, .index = instruction.index}, pairs, {Tag::kObject, node});
+  return emit_table(f, Tag::kObject, instruction.index, instruction.keywords, arguments);
+}
+
+Ref emit_type_of(Flow& f, const Instruction& call, Ref value) {
+  constexpr Tags kOwn = Tag::kObject | Tag::kNamedTuple;
+  return f.split(value, {kOwn}, [&](Ref one) {
+    if (!one->is(kOwn)) return apply(f, call, {one});
+    return by_number(f, one->tags().count() == 1 ? one : f.boxed(one), [&](int64_t number) {
+      return f.literal(Value::of_text(Kind::kBuilt, "class", {Value::integer(number)}));
+    });
+  });
 }
 
 Ref emit_get_attribute(Flow& f, const Instruction& instruction, Ref object) {

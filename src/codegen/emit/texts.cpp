@@ -1,10 +1,12 @@
 #include "codegen/emit/texts.h"
 
+#include <llvm/ADT/MapVector.h>
 #include <llvm/IR/Dominators.h>
 #include <llvm/IR/Module.h>
 
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "codegen/emit/text_uses.h"
 
 namespace chunkwise::codegen {
@@ -26,6 +28,21 @@ void delay(llvm::CallInst& placeholder, const llvm::DominatorTree& dominators) {
   if (latest != nullptr) placeholder.moveBefore(latest);
 }
 
+// Goes on to `after`, at whose start the result is.
+llvm::PHINode* load_atom(Flow& f, const TextRead& read, Wire atoms, const char* helper,
+                         llvm::BasicBlock& after) {
+  auto* const atom = llvm::PHINode::Create(f.getInt64Ty(), 2, "", after.begin());
+  const Wire known = f.load_word(f.element(atoms, read.code, sizeof(int64_t)));
+  atom->addIncoming(known, f.GetInsertBlock());
+  llvm::BasicBlock* intern = f.new_block();
+  f.branch(f.CreateIsNull(known), intern, &after, Odds::kUnlikely);
+  f.SetInsertPoint(intern);
+  const Wire interned = f.call_checked(helper, {f.frame(), read.column, read.code});
+  atom->addIncoming(interned, f.GetInsertBlock());
+  f.CreateBr(&after);
+  return atom;
+}
+
 void expand(Flow& f, llvm::CallInst& placeholder, const char* helper) {
   const TextRead read = *as_text_read(&placeholder);
   const Wire atoms = f.hoist([&] {
@@ -34,19 +51,96 @@ void expand(Flow& f, llvm::CallInst& placeholder, const char* helper) {
   });
   llvm::BasicBlock* before = placeholder.getParent();
   llvm::BasicBlock* after = before->splitBasicBlock(&placeholder);
-  llvm::BasicBlock* intern = f.new_block();
   before->getTerminator()->eraseFromParent();
   f.SetInsertPoint(before);
-  const Wire known = f.load_word(f.element(atoms, read.code, sizeof(int64_t)));
-  f.branch(f.CreateIsNull(known), intern, after, Odds::kUnlikely);
-  f.SetInsertPoint(intern);
-  const Wire interned = f.call_checked(helper, {f.frame(), read.column, read.code});
-  f.CreateBr(after);
-  auto* atom = llvm::PHINode::Create(f.getInt64Ty(), 2, "", after->begin());
-  atom->addIncoming(known, before);
-  atom->addIncoming(interned, f.GetInsertBlock());
-  placeholder.replaceAllUsesWith(atom);
+  placeholder.replaceAllUsesWith(load_atom(f, read, atoms, helper, *after));
 }
+
+// A field that goes into a variable, as with `previous = record`, is mostly replaced before
+// anything reads it. So each phi that it reaches gets a twin with its *place*: its column plus one
+// above its code, or zero where the phi has a true word. Other uses of the phi then intern it. One
+// of those is the store of the carry, so no place outlasts its batch.
+class WaitingTexts {
+ public:
+  explicit WaitingTexts(Flow& f) : f_(f) {}
+
+  void add(llvm::CallInst& read) {
+    // Otherwise it is likely to be interned in any case.
+    const auto is_near = [&](const llvm::User* user) {
+      return !llvm::isa<llvm::PHINode>(user) &&
+             llvm::cast<llvm::Instruction>(user)->getParent() == read.getParent();
+    };
+    if (llvm::none_of(read.users(), llvm::IsaPred<llvm::PHINode>) ||
+        llvm::any_of(read.users(), is_near) || places_.size() > kMostPhis ||
+        !CW_OPTIMISE("waiting_texts")) {
+      return;
+    }
+    reads_.insert(&read);
+    reach(read);
+  }
+
+  void rewrite() {
+    std::vector<llvm::Use*> uses;
+    for (const auto [phi, place] : places_) {
+      for (llvm::Use& use : phi->uses()) {
+        if (!llvm::isa<llvm::PHINode>(use.getUser())) uses.push_back(&use);
+      }
+      for (llvm::Use& incoming : phi->incoming_values()) {
+        place->addIncoming(take_place(incoming), phi->getIncomingBlock(incoming));
+      }
+    }
+    for (llvm::Use* use : uses) {
+      resolve(*use);
+    }
+  }
+
+ private:
+  static constexpr size_t kMostPhis = 48;
+
+  void reach(llvm::Value& word) {
+    for (llvm::User* user : word.users()) {
+      auto* const phi = llvm::dyn_cast<llvm::PHINode>(user);
+      if (phi == nullptr || places_.contains(phi)) continue;
+      places_[phi] = llvm::PHINode::Create(f_.getInt64Ty(), phi->getNumIncomingValues(), "",
+                                           phi->getIterator());
+      reach(*phi);
+    }
+  }
+
+  Wire take_place(llvm::Use& incoming) {
+    if (const Wire place = places_.lookup(llvm::dyn_cast<llvm::PHINode>(incoming))) return place;
+    if (!reads_.contains(incoming)) return f_.word(0);
+    const TextRead read = *as_text_read(incoming);
+    f_.SetInsertPoint(llvm::cast<llvm::Instruction>(incoming));
+    incoming.set(f_.word(0));
+    return f_.CreateOr(read.code, f_.getInt64((column_of(read) + 1) << kFieldCodeBits));
+  }
+
+  void resolve(llvm::Use& use) {
+    auto* const word = llvm::cast<llvm::PHINode>(use);
+    const Wire place = places_[word];
+    auto* const user = llvm::cast<llvm::Instruction>(use.getUser());
+    llvm::BasicBlock* const before = user->getParent();
+    llvm::BasicBlock* const after = before->splitBasicBlock(user);
+    llvm::BasicBlock* const waiting = f_.new_block();
+    before->getTerminator()->eraseFromParent();
+    f_.SetInsertPoint(before);
+    f_.branch(f_.CreateIsNull(place), after, waiting);
+    f_.SetInsertPoint(waiting);
+    const TextRead read{f_.CreateSub(f_.CreateLShr(place, kFieldCodeBits), f_.word(1)),
+                        f_.CreateAnd(place, UINT32_MAX)};
+    const Wire columns = f_.load_pointer(f_.frame(), offsetof(Frame, texts));
+    llvm::PHINode* const atom =
+        load_atom(f_, read, f_.load_pointer(f_.element(columns, read.column, sizeof(int64_t*))),
+                  "read_text", *after);
+    atom->addIncoming(word, before);
+    use.set(atom);
+  }
+
+  Flow& f_;
+  llvm::SmallPtrSet<Wire, 8> reads_;
+  llvm::MapVector<llvm::PHINode*, llvm::PHINode*> places_;
+};
 
 void test_truth_by_length(Flow& f, llvm::CallInst& placeholder) {
   const TextRead read = *as_text_read(&placeholder);
@@ -104,6 +198,7 @@ void expand_text_reads(Flow& f) {
   if (placeholder == nullptr) return;
   // Each read, and the helper that it calls if the entry has no atom yet.
   std::vector<std::pair<llvm::CallInst*, const char*>> reads;
+  WaitingTexts waiting(f);
   for (llvm::User* user : llvm::to_vector(placeholder->users())) {
     auto* const kept = llvm::cast<llvm::CallInst>(user);
     test_truth_by_length(f, *kept);
@@ -112,8 +207,10 @@ void expand_text_reads(Flow& f) {
     kept->replaceUsesWithIf(f.word(0),
                             [](llvm::Use& use) { return use_of(use) == TextUse::kNone; });
     kept->replaceUsesWithIf(viewed, [](llvm::Use& use) { return use_of(use) != TextUse::kKept; });
+    waiting.add(*kept);
     reads.insert(reads.end(), {{kept, "read_text"}, {viewed, "view_text"}});
   }
+  waiting.rewrite();
   const llvm::DominatorTree dominators(f.function());
   for (const auto& [call, helper] : reads)
     delay(*call, dominators);

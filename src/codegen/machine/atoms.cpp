@@ -3,6 +3,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -15,16 +16,40 @@ constexpr uint64_t kAddressMask = (uint64_t{1} << 48) - 1;
 
 constexpr size_t kStep = AtomSet::kShortBytes;
 
-size_t size_class(size_t length) {
-  return (length + kStep - 1) / kStep;
+// Up to this many bytes follow their atom. A longer one is followed by the address of its bytes.
+constexpr size_t kMostInline = Blocks::kMostBytes - sizeof(Atom);
+static_assert(kTextPadding <= Blocks::kPadding);
+
+char* bytes_of(Atom& atom) {
+  return atom.length <= kMostInline ? reinterpret_cast<char*>(&atom + 1)
+                                    : *reinterpret_cast<char**>(&atom + 1);
 }
 
-size_t footprint(size_t length) {
-  return sizeof(Atom) + size_class(length) * kStep;
+// As a number that is lower only if the text is.
+int64_t first_bytes(std::string_view text) {
+  uint64_t bytes = 0;
+  std::memcpy(&bytes, text.data(), sizeof bytes);
+  bytes &= (uint64_t{1} << 8 * std::min<size_t>(text.size(), 7)) - 1;
+  return static_cast<int64_t>(__builtin_bswap64(bytes) >> 8);
+}
+
+// Touches no more than kStep bytes or the text's own. Returns whether it surely is ASCII.
+bool copy_bytes(std::string_view text, char* out) {
+  const auto copy_step = [&](size_t at) -> unsigned {
+    const Bytes16 bytes = load_bytes(text.data() + at);
+    _mm_storeu_si128(reinterpret_cast<Bytes16*>(out + at), bytes);
+    return _mm_movemask_epi8(bytes);
+  };
+  if (text.size() <= kStep) return (copy_step(0) & ((1U << text.size()) - 1)) == 0;
+  unsigned high_bits = copy_step(text.size() - kStep);
+  for (size_t at = 0; at + kStep < text.size(); at += kStep) {
+    high_bits |= copy_step(at);
+  }
+  return high_bits == 0;
 }
 
 // XXH3 branches on the length, which words make hard to predict.
-uint64_t hash_of(std::string_view bytes) {
+[[gnu::always_inline]] inline uint64_t hash_of(std::string_view bytes) {
   if (bytes.size() > kStep) return XXH3_64bits(bytes.data(), bytes.size());
   const Bytes16 places = _mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
   const Bytes16 wanted = _mm_cmplt_epi8(places, _mm_set1_epi8(static_cast<char>(bytes.size())));
@@ -36,117 +61,103 @@ uint64_t hash_of(std::string_view bytes) {
 
 }  // namespace
 
-char* AtomSet::allocate(size_t length) {
-  if (size_class(length) >= kSizeClasses) return new char[footprint(length) + kTextPadding];
-  char*& spare = spare_[size_class(length)];
-  char* place = spare;
-  if (place != nullptr) {
-    std::memcpy(static_cast<void*>(&spare), place, sizeof(char*));
-  } else if ((place = arena_.take(footprint(length))) == nullptr) {
-    arena_.add_chunk(0);
-    place = arena_.take(footprint(length));
-  }
-  return place;
-}
-
-void AtomSet::destroy(Atom* atom) {
-  const size_t size = size_class(atom->length);
-  atom->~Atom();
-  char* const place = reinterpret_cast<char*>(atom);
-  if (size >= kSizeClasses) return delete[] place;
-  std::memcpy(place, static_cast<void*>(&spare_[size]), sizeof(char*));
-  spare_[size] = place;
-}
-
-AtomSet::~AtomSet() {
-  for (Atom* atom : live_)
-    destroy(atom);
-}
-
-void AtomSet::link(Atom& atom) {
-  const size_t mask = slots_.size() - 1;
-  size_t slot = atom.hash() & mask;
-  while (slots_[slot] != 0)
-    slot = (slot + 1) & mask;
-  slots_[slot] = (atom.hash() & ~kAddressMask) | reinterpret_cast<uint64_t>(&atom);
-}
-
 void AtomSet::rebuild(size_t slots) {
   slots_.assign(slots, 0);
-  for (Atom* atom : live_)
-    link(*atom);
+  for (const auto [atom, hash] : live_) {
+    size_t slot = hash & (slots - 1);
+    while (slots_[slot] != 0) {
+      slot = (slot + 1) & (slots - 1);
+    }
+    slots_[slot] = (hash & ~kAddressMask) | reinterpret_cast<uint64_t>(atom);
+  }
 }
 
-std::pair<Atom&, bool> AtomSet::intern(Tag tag, std::string_view bytes) {
-  // Equal bytes with different tags are sure to have different hashes.
-  const uint64_t hash = hash_of(bytes) + static_cast<uint64_t>(tag);
+[[gnu::always_inline]] inline Atom& AtomSet::find_or_add(Tag tag, std::string_view bytes,
+                                                         uint64_t hash) {
   const size_t mask = slots_.size() - 1;
   size_t slot = hash & mask;
   for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
     if ((slots_[slot] ^ hash) > kAddressMask) continue;
     Atom& atom = atom_of({tag, static_cast<int64_t>(slots_[slot] & kAddressMask)});
-    if (atom.hash() == hash && atom.length == bytes.size() &&
-        same_bytes(atom.bytes().data(), bytes.data(), bytes.size())) {
-      return {atom, false};
+    if (atom.length == bytes.size() && static_cast<Tag>(atom.tag) == tag &&
+        same_bytes(bytes_of(atom), bytes.data(), bytes.size())) {
+      return atom;
     }
   }
-  return {add(bytes, hash, slot), true};
+  return add(tag, bytes, hash, slot);
 }
 
-void AtomSet::prefetch(Tag tag, std::span<const std::string_view> texts) const {
-  const size_t mask = slots_.size() - 1;
-  std::array<const uint64_t*, kMostPrefetched> slots{};
-  for (size_t i = 0; i < texts.size(); ++i) {
-    slots[i] = &slots_[(hash_of(texts[i]) + static_cast<uint64_t>(tag)) & mask];
-    __builtin_prefetch(slots[i]);
-  }
-  for (const uint64_t* slot : std::span(slots).first(texts.size())) {
-    for (const size_t offset : {offsetof(Object, version), sizeof(Atom) + kStep - 1}) {
+Atom& AtomSet::intern(Tag tag, std::string_view bytes) {
+  return find_or_add(tag, bytes, hash_of(bytes));
+}
+
+void AtomSet::intern_all(Tag tag, const char* text, const uint32_t* offsets,
+                         std::span<int64_t> words) {
+  std::array<uint64_t, 64> hashes{};
+  for (size_t first = 0; first < words.size(); first += hashes.size()) {
+    const size_t count = std::min(hashes.size(), words.size() - first);
+    const auto entry = [&](size_t i) {
+      return std::string_view(text + offsets[first + i], text + offsets[first + i + 1]);
+    };
+    const size_t mask = slots_.size() - 1;
+    for (size_t i = 0; i < count; ++i) {
+      hashes[i] = hash_of(entry(i));
+      __builtin_prefetch(&slots_[hashes[i] & mask]);
+    }
+    for (size_t i = 0; i < count; ++i) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr)
-      __builtin_prefetch(reinterpret_cast<const char*>((*slot & kAddressMask) + offset));
+      __builtin_prefetch(
+          reinterpret_cast<const char*>((slots_[hashes[i] & mask] & kAddressMask) + sizeof(Atom)));
+    }
+    for (size_t i = 0; i < count; ++i) {
+      words[first + i] = cell_of(tag, find_or_add(tag, entry(i), hashes[i])).word;
     }
   }
 }
 
-Atom& AtomSet::add(std::string_view bytes, uint64_t hash, size_t slot) {
+Atom& AtomSet::add(Tag tag, std::string_view bytes, uint64_t hash, size_t slot) {
   if (bytes.size() > UINT32_MAX) give_up();
-  Atom& atom = *live_.emplace_back(new (allocate(bytes.size())) Atom);
-  char* const text = reinterpret_cast<char*>(&atom + 1);
-  if (bytes.size() > kStep) {
-    std::ranges::copy(bytes, text);
-  } else if (!bytes.empty()) {
-    copy_text(bytes, text);
-  }
+  const bool is_long = bytes.size() > kMostInline;
+  Atom& atom = *new (blocks_.take(sizeof(Atom) + std::max(kStep, is_long ? 0 : bytes.size()))) Atom;
+  atom.tag = static_cast<uint8_t>(tag);
   atom.length = bytes.size();
-  atom.text = atom.bytes();
-  atom.version = static_cast<int64_t>(hash);
+  if (is_long) {
+    *reinterpret_cast<char**>(&atom + 1) = blocks_.take_buffer(bytes.size());
+    long_.push_back(&atom);
+  }
+  atom.text = {bytes_of(atom), bytes.size()};
+  const bool is_ascii = copy_bytes(bytes, bytes_of(atom));
+  atom.size = is_ascii || tag != Tag::kStr ? std::ssize(bytes) : count_characters(atom.text);
+  atom.number = first_bytes(bytes);
+  added_bytes_ += sizeof(Atom) + bytes.size();
+  live_.push_back({&atom, hash});
   slots_[slot] = (hash & ~kAddressMask) | reinterpret_cast<uint64_t>(&atom);
   if (2 * live_.size() >= slots_.size()) rebuild(4 * slots_.size());
   return atom;
 }
 
-void AtomSet::keep_for_good() {
-  for (; permanent_ < live_.size(); ++permanent_)
-    live_[permanent_]->marked = true;
+void AtomSet::remember(Atom& atom, Value value) const {
+  atom.value = values_.emplace_back(&atom, std::make_unique<Value>(std::move(value))).second.get();
 }
 
 size_t AtomSet::sweep() {
-  size_t live_bytes = permanent_ * footprint(0);
-  size_t kept = permanent_;
-  for (Atom* atom : std::span(live_).subspan(permanent_)) {
-    if (std::exchange(atom->marked, false)) {
-      live_bytes += footprint(atom->length);
-      live_[kept++] = atom;
-    } else {
-      destroy(atom);
-    }
+  std::erase_if(values_, [](const auto& each) { return !Blocks::is_marked(each.first); });
+  std::erase_if(long_, [](const Atom* atom) { return !Blocks::is_marked(atom); });
+  for (Atom* atom : long_) {
+    Blocks::mark_buffer(bytes_of(*atom), atom->length);
   }
-  if (kept == live_.size()) return live_bytes;
-  // About as many will be made before the next sweep.
-  const size_t slots = std::bit_ceil(3 * live_.size());
-  live_.resize(kept);
-  rebuild(slots);
-  return live_bytes;
+  size_t kept = permanent_;
+  for (const Live each : std::span(live_).subspan(permanent_)) {
+    live_[kept] = each;
+    kept += Blocks::is_marked(each.atom) ? 1 : 0;
+  }
+  if (kept < live_.size()) {
+    // About as many will be made before the next sweep.
+    const size_t slots = std::bit_ceil(3 * live_.size());
+    live_.resize(kept);
+    rebuild(slots);
+  }
+  return permanent_ * sizeof(Atom) + kept * sizeof(Live);
 }
 
 void Arena::add_chunk(size_t least_bytes) {

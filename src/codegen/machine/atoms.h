@@ -4,8 +4,10 @@
 #include <array>
 #include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "codegen/machine/blocks.h"
 #include "codegen/machine/objects.h"
 
 namespace chunkwise::codegen {
@@ -31,6 +33,7 @@ class Arena {
   Mark mark() const { return {next_, end_, bytes_, chunks_.size()}; }
   // Takes back what has been given out since.
   void rewind(const Mark& mark) {
+    if (mark.next == next_) return;
     if (mark.chunks == 0) return clear();
     if (mark.chunks < chunks_.size()) chunks_.resize(mark.chunks);
     next_ = mark.next;
@@ -52,42 +55,42 @@ class Arena {
 
 class AtomSet {
  public:
-  AtomSet() = default;
+  explicit AtomSet(Blocks& blocks) : blocks_(blocks) {}
   AtomSet(const AtomSet&) = delete;
-  ~AtomSet();
 
-  // The one atom with this tag and these bytes, and whether it is new. If there are at most
-  // kShortBytes of them, that many must be readable.
-  std::pair<Atom&, bool> intern(Tag tag, std::string_view bytes);
+  // The one atom with this tag and these bytes. If there are at most kShortBytes of them, that many
+  // must be readable.
+  Atom& intern(Tag tag, std::string_view bytes);
   static constexpr size_t kShortBytes = 16;
+  // The same for the entries of a dictionary, which then wait for the cache together.
+  void intern_all(Tag tag, const char* text, const uint32_t* offsets, std::span<int64_t> words);
+  // The size of the atoms that have been made since this was last asked.
+  size_t take_added_bytes() { return std::exchange(added_bytes_, 0); }
+  // Gives an interned atom its `value`.
+  void remember(Atom& atom, Value value) const;
 
-  // Whether looking an atom up is likely to miss the cache.
-  bool is_large() const { return live_.size() > kCachedAtoms; }
-  // Fetches what interning these will need, all at once. They are as for intern().
-  void prefetch(Tag tag, std::span<const std::string_view> texts) const;
-  static constexpr size_t kMostPrefetched = 64;
-
-  // Makes all the atoms so far permanent.
-  void keep_for_good();
-  // Drops the atoms that are not marked, and returns the size of the others.
+  // These go just before their namesakes in Blocks. sweep() returns the size of the set itself.
+  void keep_for_good() { permanent_ = live_.size(); }
   size_t sweep();
 
  private:
-  static constexpr size_t kCachedAtoms = 4096;
-  static constexpr size_t kSizeClasses = 16;  // By length, in steps of kShortBytes.
+  struct Live {
+    Atom* atom;
+    uint64_t hash;
+  };
 
-  Atom& add(std::string_view bytes, uint64_t hash, size_t slot);
-  char* allocate(size_t length);
-  void destroy(Atom* atom);
-  void link(Atom& atom);
+  Atom& find_or_add(Tag tag, std::string_view bytes, uint64_t hash);
+  Atom& add(Tag tag, std::string_view bytes, uint64_t hash, size_t slot);
   void rebuild(size_t slots);
 
-  Arena arena_;
-  std::array<char*, kSizeClasses> spare_{};  // Each place starts with the address of the next.
-  std::vector<Atom*> live_;
-  size_t permanent_ = 0;  // These come first, and stay marked.
+  Blocks& blocks_;
+  std::vector<Live> live_;
+  size_t permanent_ = 0;  // These come first.
+  size_t added_bytes_ = 0;
+  std::vector<Atom*> long_;  // Those whose bytes are in a buffer.
+  mutable std::vector<std::pair<const Atom*, std::unique_ptr<Value>>> values_;
   // Open addressing, at most half full. A slot is an address under the top bits of its hash.
-  std::vector<uint64_t> slots_ = std::vector<uint64_t>(64);
+  std::vector<uint64_t> slots_ = std::vector<uint64_t>(1024);
 };
 
 }  // namespace chunkwise::codegen

@@ -105,7 +105,7 @@ Value Machine::to_value(Cell cell, int depth) const {
     Atom& atom = atom_of(cell);
     if (atom.value != nullptr) return *atom.value;
     Value value = Value::of_text(static_cast<Kind>(cell.tag), std::string(atom.text));
-    if (!atom.is_loose) atom.value = std::make_unique<Value>(value);
+    if (!atom.is_loose) heap_.atoms().remember(atom, value);
     return value;
   }
   if (cell.tag == Tag::kMatch) return call_of_match(*this, cell);

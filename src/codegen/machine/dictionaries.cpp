@@ -235,20 +235,14 @@ Cell Dictionaries::view(ColumnIndex column, uint32_t code) {
 
 // One by one, each would wait for the cache twice.
 void Dictionaries::read_all(ColumnIndex column) {
-  Heap& heap = machine_.heap();
-  if (tag_of_column(column) != Tag::kStr || !heap.atoms().is_large() ||
-      !CW_OPTIMISE("intern_ahead"))
-    return;
-  std::array<std::string_view, AtomSet::kMostPrefetched> texts;
-  for (uint32_t first = 0; first + texts.size() <= frame_.columns[column].dictionary_size &&
-                           is_padded(column, first + texts.size() - 1);
-       first += texts.size()) {
-    for (uint32_t i = 0; i < texts.size(); ++i)
-      texts[i] = entry(column, first + i);
-    heap.atoms().prefetch(Tag::kStr, texts);
-    for (uint32_t i = 0; i < texts.size(); ++i)
-      dictionaries_[column].words[first + i] = heap.padded_str(texts[i]).word;
+  if (tag_of_column(column) == Tag::kDecimal || !CW_OPTIMISE("intern_ahead")) return;
+  const ColumnView& view = frame_.columns[column];
+  uint32_t padded = view.dictionary_size;
+  while (padded > 0 && !is_padded(column, padded - 1)) {
+    --padded;
   }
+  machine_.heap().intern_all(tag_of_column(column), view.text, view.offsets,
+                             std::span(dictionaries_[column].words).first(padded));
 }
 
 void Dictionaries::intern_if_few(ColumnIndex column) {

@@ -12,90 +12,28 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr size_t kMostBetweenCollections = size_t{512} << 20;
-constexpr size_t kLargestSpareBuffer = 64;
+constexpr int64_t kLeastQueueCells = 32;
 // A collection costs as much as is live, so a small heap may grow to three times that.
 constexpr size_t kMostExtraAllowance = size_t{16} << 20;
-constexpr size_t kAhead = 8;
-
-void prefetch_object(const Object* object) {
-  constexpr size_t kLineBytes = 64;
-  __builtin_prefetch(object);
-  __builtin_prefetch(reinterpret_cast<const char*>(object) + kLineBytes);
-}
-
-void prefetch_items(Cell compound) {
-  if (is(compound, kSequences)) return __builtin_prefetch(sequence_of(compound).items);
-  __builtin_prefetch(table_of(compound).entries.data());
-}
-
-size_t footprint(const Sequence& sequence) {
-  return sizeof sequence + sequence.capacity() * sizeof(Cell);
-}
-
-size_t footprint(const Table& table) {
-  return sizeof table + table.entries.capacity() * sizeof(Table::Entry);
-}
-
-// As a number that is lower only if the text is.
-int64_t first_bytes(const Atom& atom) {
-  uint64_t bytes = 0;
-  std::memcpy(&bytes, atom.text.data(), sizeof bytes);
-  bytes &= (uint64_t{1} << 8 * std::min<size_t>(atom.text.size(), 7)) - 1;
-  return static_cast<int64_t>(__builtin_bswap64(bytes) >> 8);
-}
+// What a table without keys reads. Nothing writes them.
+std::array<uint64_t, 2> no_slots;
+std::array<Cell, 2> no_row;
 
 }  // namespace
 
 Heap::Heap(int64_t& alarm) : alarm_(alarm) {
   for (size_t code = 0; code < characters_.size(); ++code)
     characters_[code] = str(std::string(1, static_cast<char>(code))).word;
-  atoms_.keep_for_good();
-}
-
-template <class T>
-T& Heap::Pool<T>::take() {
-  if (used == objects.size()) objects.push_back(std::make_unique<T>());
-  if (used + kAhead < objects.size()) prefetch_object(objects[used + kAhead].get());
-  return *objects[used++];
-}
-
-template <class T>
-template <class Recycle>
-size_t Heap::Pool<T>::sweep(Recycle recycle) {
-  size_t kept = permanent;
-  size_t live = 0;
-  for (size_t i = permanent; i < used; ++i) {
-    if (i + kAhead < used) prefetch_object(objects[i + kAhead].get());
-    if (std::exchange(objects[i]->marked, false)) {
-      live += footprint(*objects[i]);
-      std::swap(objects[kept++], objects[i]);
-    } else {
-      recycle(objects[i]);
-    }
-  }
-  used = kept;
-  return live;
-}
-
-template <class T>
-void Heap::Pool<T>::keep_for_good() {
-  for (; permanent < used; ++permanent) {
-    objects[permanent]->marked = true;
-  }
 }
 
 void Heap::keep_for_good() {
-  sequences_.keep_for_good();
-  tables_.keep_for_good();
   atoms_.keep_for_good();
+  blocks_.keep_for_good();
   allocated_ = 0;
   allowance_ = kLeastAllowance;
 }
 
-void Heap::charge(size_t bytes) {
-  meter.note_allocation(bytes);
-  allocated_ += bytes;
-  if (allocated_ <= allowance_) return;
+void Heap::sound_alarm() {
   alarm_ = 0;
   if (allocated_ > allowance_ + kMostBetweenCollections) give_up();
 }
@@ -109,14 +47,10 @@ Cell Heap::text(Tag tag, std::string_view text) {
   return intern(tag, {padded.data(), text.size()});
 }
 
-Cell Heap::intern(Tag tag, std::string_view text) {
-  const auto [atom, added] = atoms_.intern(tag, text);
-  if (added) {
-    atom.size = tag == Tag::kStr ? count_characters(atom.text) : std::ssize(text);
-    atom.number = first_bytes(atom);
-    charge(sizeof(Atom) + text.size());
-  }
-  return cell_of(tag, atom);
+void Heap::intern_all(Tag tag, const char* text, const uint32_t* offsets,
+                      std::span<int64_t> words) {
+  atoms_.intern_all(tag, text, offsets, words);
+  charge(atoms_.take_added_bytes());
 }
 
 Cell Heap::atom(const Value& value) {
@@ -124,7 +58,7 @@ Cell Heap::atom(const Value& value) {
   if (tag != Tag::kBuilt) return text(tag, value.text());
   const Cell cell = text(tag, encode(value));
   Atom& atom = atom_of(cell);
-  if (atom.value == nullptr) atom.value = std::make_unique<Value>(value);
+  if (atom.value == nullptr) atoms_.remember(atom, value);
   atom.text = atom.value->text();
   return cell;
 }
@@ -163,17 +97,6 @@ Cell Heap::intern_loose(Cell cell) {
   return cell;
 }
 
-Cell Heap::blank_sequence(Tag tag, int64_t size, int64_t number) {
-  charge(sizeof(Sequence) + size * sizeof(Cell));
-  Sequence& sequence = sequences_.take();
-  sequence.size = 0;
-  sequence.number = number;
-  sequence.items = sequence.storage;
-  if (sequence.capacity() < size) move_items(sequence, size, 0);
-  sequence.size = size;
-  return cell_of(tag, sequence);
-}
-
 Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
   const Cell cell = blank_sequence(tag, std::ssize(items), number);
   Cell* next = sequence_of(cell).items;
@@ -182,45 +105,97 @@ Cell Heap::sequence(Tag tag, std::span<const Cell> items, int64_t number) {
   return cell;
 }
 
-Cell Heap::table(Tag tag, int64_t number) {
-  charge(sizeof(Table));
-  Table& table = tables_.take();
-  table.size = 0;
+void Heap::drop_rows(Table& table) {
+  table.rows = no_row.data();
+  table.slots = no_slots.data();
+  table.shift = std::countl_zero(no_slots.size()) + 1;
+  table.capacity = 0;
+  table.has_buffer = false;
+}
+
+Table& Heap::blank_table(Tag tag, int64_t number, size_t rows) {
+  const size_t bytes = sizeof(Table) + rows * 2 * sizeof(Cell);
+  charge(bytes);
+  Table& table = *new (blocks_.take(bytes)) Table;
   table.number = number;
-  table.entries.clear();
-  table.slots.clear();
-  table.first = 0;
-  table.factory = Cell::none();
-  table.sealed = nullptr;
+  drop_rows(table);
+  table.width = kSets.has(tag) ? 1 : 2;
   table.in_python_order = !kSets.has(tag);
   table.first_slots = kNewSetSlots;
+  return table;
+}
+
+Cell Heap::table(Tag tag, int64_t number) {
+  return cell_of(tag, blank_table(tag, number, 0));
+}
+
+Cell Heap::table_like(Tag tag, int64_t number, const Table& model) {
+  const bool is_small = model.used <= kMostInlineCells / 2;
+  Table& table = blank_table(tag, number, is_small ? model.used : 0);
+  if (model.used == 0) return cell_of(tag, table);
+  if (is_small) {
+    table.rows = reinterpret_cast<Cell*>(&table + 1);
+    table.slots = model.slots;
+    table.shift = model.shift;
+    table.capacity = model.used;
+  } else {
+    allocate(table, model.slot_count(), model.used);
+    std::copy_n(model.slots, model.slot_count(), table.slots);
+  }
+  table.size = table.used = model.used;
+  for (size_t place = 0; place < model.used; ++place) {
+    table.rows[2 * place] = model.rows[2 * place];
+    table.rows[2 * place + 1] = Cell::none();
+  }
   return cell_of(tag, table);
 }
 
+void Heap::allocate(Table& table, size_t slots, size_t capacity) {
+  if (slots > UINT32_MAX) give_up();
+  const size_t bytes = slots * sizeof(uint64_t) + capacity * table.width * sizeof(Cell);
+  charge(bytes);
+  table.slots = reinterpret_cast<uint64_t*>(blocks_.take_buffer(bytes));
+  table.rows = reinterpret_cast<Cell*>(table.slots + slots);
+  table.shift = std::countl_zero(slots) + 1;
+  table.capacity = capacity;
+  table.has_buffer = true;
+}
+
+void Heap::give_back(const Table& old) {
+  if (old.has_buffer) give_back(old.slots, old.buffer_bytes());
+}
+
+void Heap::give_back(void* buffer, size_t bytes) {
+  blocks_.give_back(buffer, bytes);
+  // A small one may lie unused until the next sweep.
+  if (bytes > Blocks::kMostBytes && !collection_due()) allocated_ -= std::min(allocated_, bytes);
+}
+
 void Heap::move_items(Sequence& sequence, int64_t capacity, int64_t offset) {
-  Cell* storage = sequence.storage;
-  if (capacity > sequence.capacity()) {
+  const int64_t old_capacity = sequence.capacity();
+  Cell* old = nullptr;
+  if (capacity > old_capacity) {
     charge(capacity * sizeof(Cell));
-    storage = new Cell[capacity];
-    sequence.limit = storage + capacity;
+    old = std::exchange(sequence.storage,
+                        reinterpret_cast<Cell*>(blocks_.take_buffer(capacity * sizeof(Cell))));
+    sequence.limit = sequence.storage + capacity;
   }
-  if (sequence.size > 0)
-    std::memmove(storage + offset, sequence.items, sequence.size * sizeof(Cell));
-  if (storage != sequence.storage) delete[] std::exchange(sequence.storage, storage);
-  sequence.items = storage + offset;
+  std::memmove(sequence.start() + offset, sequence.items, sequence.size * sizeof(Cell));
+  sequence.items = sequence.start() + offset;
+  if (old != nullptr) give_back(old, old_capacity * sizeof(Cell));
 }
 
 void Heap::reserve_back(Sequence& sequence, int64_t extra) {
   if (sequence.limit - sequence.items >= sequence.size + extra) return;
   // A queue creeps through its buffer. Given room, it seldom has to be moved back.
-  const bool creeps = sequence.items != sequence.storage;
-  const int64_t least = creeps ? kLargestSpareBuffer : 4;
+  const bool creeps = sequence.items != sequence.start();
+  const int64_t least = creeps ? kLeastQueueCells : 4;
   const int64_t needed = std::max(2 * sequence.size + extra, least);
   move_items(sequence, needed > sequence.capacity() ? needed + needed / 2 : 0, 0);
 }
 
 void Heap::reserve_front(Sequence& sequence) {
-  if (sequence.items != sequence.storage) return;
+  if (sequence.items != sequence.start()) return;
   const int64_t room = sequence.size + 8;
   move_items(sequence, sequence.size + 2 * room, room);
 }
@@ -228,50 +203,50 @@ void Heap::reserve_front(Sequence& sequence) {
 void Heap::mark(Tag tag, std::span<const int64_t> words) {
   root_bytes_ += words.size_bytes();
   for (const int64_t word : words) {
-    if (word != 0 && is_object({tag, word})) object_of({tag, word}).marked = true;
+    if (word != 0 && is_object({tag, word})) Blocks::mark(&object_of({tag, word}));
   }
+}
+
+void Heap::reach(std::span<const Cell> cells) {
+  for (const Cell cell : cells) {
+    if (!is_object(cell)) continue;
+    if (Blocks::mark(&object_of(cell)) && is(cell, kCompounds)) pending_.push_back(cell);
+  }
+}
+
+void Heap::mark_parts(Cell compound) {
+  if (is(compound, kSequences)) {
+    Sequence& sequence = sequence_of(compound);
+    if (sequence.storage != nullptr)
+      Blocks::mark_buffer(sequence.storage, sequence.capacity() * sizeof(Cell));
+    return reach(sequence.cells());
+  }
+  const Table& table = table_of(compound);
+  if (table.has_buffer) Blocks::mark_buffer(table.slots, table.buffer_bytes());
+  reach({&table.factory, 1});
+  reach({table.row(table.first), table.row(table.used)});
 }
 
 void Heap::mark(std::span<const Cell> roots) {
   root_bytes_ += roots.size_bytes();
-  // Objects wait their turn, so that each and then its items can be fetched ahead.
-  std::deque<Cell>& pending = pending_;
-  const auto visit = [&](Cell cell) {
-    if (!is_object(cell)) return;
-    if (is(cell, kCompounds)) {
-      pending.push_back(cell);
-    } else {
-      object_of(cell).marked = true;
+  reach(roots);
+  // A few at a time, so that they wait for the cache together.
+  std::array<Cell, 16> some;
+  while (!pending_.empty()) {
+    size_t count = 0;
+    for (; count < some.size() && !pending_.empty(); pending_.pop_back()) {
+      __builtin_prefetch(&object_of(some[count++] = pending_.back()) + 1);
     }
-  };
-  std::ranges::for_each(roots, visit);
-  for (; !pending.empty(); pending.pop_front()) {
-    if (pending.size() > 2 * kAhead) {
-      prefetch_object(&object_of(pending[2 * kAhead]));
-      prefetch_items(pending[kAhead]);
-    }
-    const Cell cell = pending.front();
-    if (std::exchange(object_of(cell).marked, true)) continue;
-    if (is(cell, kSequences)) {
-      std::ranges::for_each(sequence_of(cell).cells(), visit);
-      continue;
-    }
-    visit(table_of(cell).factory);
-    for (const Table::Entry& entry : table_of(cell).entries) {
-      visit(entry.key);
-      visit(entry.value);
+    for (const Cell compound : std::span(some).first(count)) {
+      mark_parts(compound);
     }
   }
 }
 
 void Heap::sweep() {
+  mark(Tag::kStr, characters_);
   size_t live = std::exchange(root_bytes_, 0) + atoms_.sweep();
-  live += sequences_.sweep([](std::unique_ptr<Sequence>& spare) {
-    if (spare->capacity() > 2 * int64_t{kLargestSpareBuffer}) spare = std::make_unique<Sequence>();
-  });
-  live += tables_.sweep([](std::unique_ptr<Table>& spare) {
-    if (spare->entries.capacity() > kLargestSpareBuffer) spare = std::make_unique<Table>();
-  });
+  live += blocks_.sweep();
   allocated_ = 0;
   allowance_ = std::max(kLeastAllowance, live + std::min(live, kMostExtraAllowance));
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <memory>
 #include <span>
 #include <string>
@@ -25,12 +24,34 @@ class Heap {
   // Quicker, for text that is padded as an atom's is.
   Cell padded_str(std::string_view text) { return intern(Tag::kStr, text); }
   const AtomSet& atoms() const { return atoms_; }
+  void intern_all(Tag tag, const char* text, const uint32_t* offsets, std::span<int64_t> words);
   Cell atom(const Value& value);
   Cell sequence(Tag tag, std::span<const Cell> items = {}, int64_t number = 0);
   // Its items must be set before anything reads it.
-  Cell blank_sequence(Tag tag, int64_t size, int64_t number);
+  Cell blank_sequence(Tag tag, int64_t size, int64_t number) {
+    const int64_t room = size > 0 && size <= kMostInlineCells ? size : kFirstCells;
+    charge(sizeof(Sequence) + room * sizeof(Cell));
+    Sequence& sequence = *new (blocks_.take(sizeof(Sequence) + room * sizeof(Cell))) Sequence;
+    sequence.number = number;
+    sequence.items = sequence.start();
+    sequence.limit = sequence.items + room;
+    if (size > room) move_items(sequence, size, 0);
+    sequence.size = size;
+    return cell_of(tag, sequence);
+  }
   Cell table(Tag tag, int64_t number = 0);
-  void charge(size_t bytes);
+  // With None at the keys of `model`, which must outlast it unchanged.
+  Cell table_like(Tag tag, int64_t number, const Table& model);
+  // Gives it a new buffer, of which nothing is set. The old one must be given back, through a copy.
+  void allocate(Table& table, size_t slots, size_t capacity);
+  void give_back(const Table& old);
+  // Leaves it with no room, as a new one is.
+  static void drop_rows(Table& table);
+  void charge(size_t bytes) {
+    meter.note_allocation(bytes);
+    allocated_ += bytes;
+    if (allocated_ > allowance_) sound_alarm();
+  }
   Meter meter;
 
   // Loose strs (see Atom). A blank one's text and size are for the caller to write.
@@ -83,17 +104,11 @@ class Heap {
   void sweep();
 
  private:
-  template <class T>
-  struct Pool {
-    std::vector<std::unique_ptr<T>> objects;
-    size_t used = 0;       // The rest are spare, with their buffers.
-    size_t permanent = 0;  // These come first, and stay marked.
-
-    T& take();
-    void keep_for_good();
-    template <class Recycle>
-    size_t sweep(Recycle recycle);
-  };
+  void sound_alarm();
+  void give_back(void* buffer, size_t bytes);
+  Table& blank_table(Tag tag, int64_t number, size_t rows);
+  void mark_parts(Cell compound);
+  void reach(std::span<const Cell> cells);
 
   char* take_loose(size_t bytes) {
     char* const place = arena_.take(bytes);
@@ -108,9 +123,15 @@ class Heap {
     return cell_of(Tag::kStr, atom);
   }
   Cell intern_loose(Cell cell);
-  Cell intern(Tag tag, std::string_view text);
+  Cell intern(Tag tag, std::string_view text) {
+    const Atom& atom = atoms_.intern(tag, text);
+    if (const size_t added = atoms_.take_added_bytes()) charge(added);
+    return cell_of(tag, atom);
+  }
   void move_items(Sequence& sequence, int64_t capacity, int64_t offset);
 
+  static constexpr int64_t kMostInlineCells = 64;
+  static constexpr int64_t kFirstCells = 3;  // An empty sequence is about to grow.
   // Objects are reused while they are still in the second-level cache.
   static constexpr size_t kLeastAllowance = size_t{256} << 10;
 
@@ -118,10 +139,9 @@ class Heap {
   size_t allocated_ = 0;             // Bytes since the last sweep.
   size_t root_bytes_ = 0;            // Likewise. Marking them takes time too.
   size_t allowance_ = SIZE_MAX / 2;  // There is no limit on what is kept for good.
-  Pool<Sequence> sequences_;
-  Pool<Table> tables_;
-  AtomSet atoms_;
-  std::deque<Cell> pending_;
+  Blocks blocks_;
+  AtomSet atoms_{blocks_};
+  std::vector<Cell> pending_;  // Marked, but not yet looked into.
   Arena arena_;
   std::array<int64_t, 128> characters_{};
 };

@@ -120,8 +120,21 @@ int64_t reserve(Frame* frame, Sequence* sequence) {
 }
 
 // It counts as only reading, since opening a sealed value changes nothing that was read before.
-Cell* lookup(Table* table, Tag tag, int64_t word) {
-  return find_exact(*table, {tag, word});
+Cell* lookup(Frame* frame, Table* table, Tag tag, int64_t word) {
+  return find_plain(frame->session->machine, *table, {tag, word});
+}
+
+// Likewise, since code checks the `place` that it reads.
+Cell* lookup_name(Frame* frame, Table* table, int64_t name, uint64_t* place) {
+  Cell* const value = lookup(frame, table, Tag::kStr, name);
+  if (value != nullptr) *place = (value - table->rows) / 2;
+  return value;
+}
+
+int64_t lookup_spread(Frame* frame, Table* table, const Cell* items, size_t count) {
+  return guarded_word(frame, [&](Session& s) {
+    return reinterpret_cast<int64_t>(find_spread(s.machine, *table, {{items, count}}));
+  });
 }
 
 int64_t lookup_any(Frame* frame, Table* table, Tag tag, int64_t word) {
@@ -130,13 +143,50 @@ int64_t lookup_any(Frame* frame, Table* table, Tag tag, int64_t word) {
   });
 }
 
+int64_t address_of(Cell& value) {
+  if (!value.bound()) value = Cell::none();
+  return reinterpret_cast<int64_t>(&value);
+}
+
 // The address of the key's value, which is None if the key is new.
 int64_t place(Frame* frame, Table* table, Tag tag, int64_t word) {
+  return guarded_word(
+      frame, [&](Session& s) { return address_of(insert(s.machine, *table, {tag, word})); });
+}
+
+int64_t place_name(Frame* frame, Table* table, int64_t name, uint64_t* place) {
   return guarded_word(frame, [&](Session& s) {
-    Cell& value = insert(s.machine, *table, {tag, word});
-    if (!value.bound()) value = Cell::none();
-    return reinterpret_cast<int64_t>(&value);
+    Cell& value = insert(s.machine, *table, {Tag::kStr, name});
+    *place = (&value - table->rows) / 2;
+    return address_of(value);
   });
+}
+
+int64_t place_spread(Frame* frame, Table* table, const Cell* items, size_t count, Tag tag,
+                     int64_t number) {
+  return guarded_word(frame, [&](Session& s) {
+    return address_of(insert_spread(s.machine, *table, {{items, count}, tag, number}));
+  });
+}
+
+int64_t add_member(Frame* frame, Table* set, Tag tag, int64_t word) {
+  return guarded_word(frame, [&](Session& s) {
+    if (insert_member(s.machine, *set, {tag, word})) forget_given_order(*set);
+  });
+}
+
+int64_t add_member_spread(Frame* frame, Table* set, const Cell* items, size_t count, Tag tag,
+                          int64_t number) {
+  return guarded_word(frame, [&](Session& s) {
+    if (insert_spread_member(s.machine, *set, {{items, count}, tag, number}))
+      forget_given_order(*set);
+  });
+}
+
+// Compiled code fills in the values.
+int64_t new_table(Frame* frame, Tag tag, int64_t number, const Table* model) {
+  return guarded_word(
+      frame, [&](Session& s) { return s.machine.heap().table_like(tag, number, *model).word; });
 }
 
 int64_t part_of_built(Frame* frame, BuiltForm form, Tag tag, int64_t word, int64_t part) {
@@ -201,10 +251,6 @@ Cell apply_for_period(Frame* frame, uint64_t operation, int64_t key, uint64_t ex
   return guarded(frame, [&](Session& s) {
     return s.periods.apply(operation, key, Tags::of_bits(expected), {cells, count});
   });
-}
-
-Cell factory_of(const Table* table) {
-  return table->factory;
 }
 
 Cell advance(Frame* frame, int64_t iterator) {
@@ -324,6 +370,13 @@ std::vector<Helper> all_helpers() {
       helper("lookup", lookup, Effects::kReads),
       helper("lookup_any", lookup_any),
       helper("place", place),
+      helper("lookup_name", lookup_name, Effects::kReads),
+      helper("lookup_spread", lookup_spread),
+      helper("place_name", place_name),
+      helper("place_spread", place_spread),
+      helper("add_member", add_member),
+      helper("add_member_spread", add_member_spread),
+      helper("new_table", new_table),
       helper("built_part", part_of_built),
       helper("make_built", new_built),
       helper("ipv4_is_in", is_in_network, Effects::kReads),
@@ -336,7 +389,6 @@ std::vector<Helper> all_helpers() {
       helper("decimal_rounding", rounding_of),
       helper("period_table", period_table),
       helper("apply_for_period", apply_for_period),
-      helper("factory_of", factory_of, Effects::kReads),
       helper("advance", advance),
       helper("snapshot", snapshot),
       helper("read_text", read_text),

@@ -35,11 +35,11 @@ Cell pair(Machine& machine, Cell first, Cell second) {
 
 Cell next_entry(Machine& machine, Walk walk, const Table& table, int64_t& position) {
   position = std::max<int64_t>(position, static_cast<int64_t>(table.first));
-  while (position < std::ssize(table.entries)) {
-    const Table::Entry& entry = table.entries[position++];
-    if (!entry.key.bound()) continue;
-    if (walk == Walk::kItems) return pair(machine, entry.key, entry.value);
-    return walk == Walk::kKeys ? entry.key : entry.value;
+  while (position < table.used) {
+    const Cell* const row = table.row(position++);
+    if (!row->bound()) continue;
+    if (walk == Walk::kItems) return pair(machine, row[0], row[1]);
+    return row[walk == Walk::kKeys ? 0 : 1];
   }
   return {};
 }

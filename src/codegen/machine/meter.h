@@ -17,7 +17,7 @@ class Meter {
   void note_python_call() { ++current().python_calls; }
   void note_allocation(size_t bytes) {
     unsampled_ += bytes;
-    if (unsampled_ >= kSampleBytes) current().allocated_bytes += std::exchange(unsampled_, 0);
+    if (unsampled_ >= kSampleBytes) sample();
   }
 
   // Hands over what it has counted since the last time.
@@ -31,6 +31,7 @@ class Meter {
  private:
   static constexpr size_t kSampleBytes = 4099;
 
+  [[gnu::noinline]] void sample() { current().allocated_bytes += std::exchange(unsampled_, 0); }
   LineCost& current() { return lines_[line_ != nullptr ? *line_ : SourceLine()]; }
 
   const SourceLine* line_ = nullptr;

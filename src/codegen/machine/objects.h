@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -26,8 +25,7 @@ struct Raised {
 struct Object {
   int64_t size = 0;     // What len() gives.
   int64_t number = 0;   // A class, function, maxlen, kind of view or iterator, or first bytes.
-  int64_t version = 0;  // Counts the changes that CPython forbids during iteration; or a hash.
-  bool marked = false;
+  int64_t version = 0;  // Counts the changes that CPython forbids during iteration.
 };
 
 // This many bytes after an atom's text may be read, so that vectors need not stop short of its end.
@@ -37,14 +35,12 @@ inline constexpr size_t kTextPadding = 64;
 // The exception is a *loose* str or bytes, which lasts only until the kernel returns. It is made
 // only for code that will read its text and do nothing else with it.
 struct Atom : Object {
-  bool is_loose = false;
-  uint32_t length = 0;           // Of bytes().
-  std::unique_ptr<Value> value;  // Null until one is needed, except for a kBuilt.
+  const Value* value = nullptr;  // Null until one is needed, except for a kBuilt.
   std::string_view text;
+  bool is_loose = false;
+  uint8_t tag = 0;
+  uint32_t length = 0;  // Of what identifies an interned one: the text, or a kBuilt's encoding.
 
-  // What identifies an interned one: the text, or a kBuilt's encoding.
-  std::string_view bytes() const { return {reinterpret_cast<const char*>(this + 1), length}; }
-  uint64_t hash() const { return version; }
   bool is_ascii() const { return size == std::ssize(text); }
 };
 
@@ -52,14 +48,11 @@ struct Atom : Object {
 struct Sequence : Object {
   Cell* items = nullptr;
   Cell* limit = nullptr;
-  Cell* storage = nullptr;
-
-  Sequence() = default;
-  Sequence(const Sequence&) = delete;
-  ~Sequence() { delete[] storage; }
+  Cell* storage = nullptr;  // A buffer, or null while the cells follow the sequence in its block.
 
   std::span<Cell> cells() const { return {items, static_cast<size_t>(size)}; }
-  int64_t capacity() const { return limit - storage; }
+  Cell* start() { return storage != nullptr ? storage : reinterpret_cast<Cell*>(this + 1); }
+  int64_t capacity() { return limit - start(); }
 };
 
 // The number of a tuple that isocalendar() made. It is of a subclass, so it cannot become a Value.
@@ -74,26 +67,35 @@ class SealedValues {
   virtual void open(Cell& value) noexcept = 0;
 };
 
-// A dict, a set or an object's attributes, in the order of insertion.
+// A dict, a set or an object's attributes, as rows in the order of insertion. A row is a key,
+// which is unbound once deleted, and then a value unless it is a set's.
 struct Table : Object {
-  struct Entry {
-    Cell key;  // Unbound once deleted.
-    Cell value;
-    uint64_t hash = 0;
-  };
-
-  Entry* entry_data = nullptr;  // entries.data(), for compiled code.
-  std::vector<Entry> entries;
-  std::vector<uint32_t> slots;  // Open addressing: an entry's place plus one. Empty while small.
-  size_t first = 0;             // No live entry comes before this one.
-  Cell factory;                 // A defaultdict's.
-  SealedValues* sealed = nullptr;
+  Cell* rows = nullptr;  // If there are none, it still leads to an unbound key.
+  // Open addressing, at most half full. A slot is zero, or the top half of a key's hash above its
+  // row's place plus one.
+  uint64_t* slots = nullptr;
+  uint32_t used = 0;  // Rows, deleted ones too.
+  uint32_t capacity = 0;
+  uint32_t first = 0;  // No live row comes before this one.
+  uint8_t shift = 63;  // A hash shifted right by this is its first slot.
+  uint8_t width = 2;   // Cells in a row.
+  // The slots and the rows are one buffer. Otherwise the rows follow the table in its block, and
+  // the slots are those of another with the same keys.
+  bool has_buffer = false;
   bool in_python_order = true;  // False for a set that CPython might iterate differently.
 
   // Of such a set: the size of CPython's table before the first entry came (set_layout.h), or:
   static constexpr uint64_t kUnknownLayout = 0;
   static constexpr uint64_t kOnlyListed = 1;  // Its entries are in CPython's order until one comes.
   uint64_t first_slots = kUnknownLayout;
+  Cell factory = Cell::none();  // A defaultdict's.
+  SealedValues* sealed = nullptr;
+
+  Cell* row(size_t place) const { return rows + place * width; }
+  size_t slot_count() const { return (UINT64_MAX >> shift) + 1; }
+  size_t buffer_bytes() const {
+    return slot_count() * sizeof *slots + size_t{capacity} * width * sizeof(Cell);
+  }
 };
 
 // NOLINTBEGIN(performance-no-int-to-ptr): a cell's word is an address.

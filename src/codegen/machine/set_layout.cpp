@@ -41,7 +41,7 @@ uint64_t slots_of(const Table& table) {
 
 void add_all(Machine& machine, Table& table, std::span<const Cell> members) {
   for (const Cell member : members) {
-    insert(machine, table, member) = Cell::none();
+    insert_member(machine, table, member);
   }
 }
 

@@ -11,8 +11,10 @@
 namespace chunkwise::codegen {
 namespace {
 
-// Up to this many entries are searched one by one.
-constexpr size_t kSmallTable = 6;
+constexpr uint64_t kPlaceMask = UINT32_MAX;  // Of a slot.
+constexpr size_t kFirstRows = 4;
+// Most tables are small and short-lived, and growing is most of what they cost.
+constexpr size_t kMostRowsToQuadruple = 64;
 
 uint64_t mix(int64_t word) {
   return static_cast<uint64_t>(word) * kHashMultiplier;
@@ -31,25 +33,41 @@ uint64_t hash_decimal(Cell key) {
   return hash_float(*value);
 }
 
-uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
-  if (is(key, kExactWords | Tag::kBool)) return mix(key.word);
+uint64_t hash_plain(Cell key) {
+  return mix(key.tag == Tag::kNone ? -1 : key.word);
+}
+
+uint64_t hash_other(const Machine& machine, Cell key, int depth);
+
+[[gnu::always_inline]] inline uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
+  return is(key, kPlainKeys) ? hash_plain(key) : hash_other(machine, key, depth);
+}
+
+uint64_t with_item(uint64_t combined, uint64_t item_hash) {
+  return (std::rotl(combined, 23) + item_hash) * kHashMultiplier;
+}
+
+[[gnu::always_inline]] inline uint64_t hash_items(const Machine& machine,
+                                                  std::span<const Cell> items, int depth = 0) {
+  uint64_t combined = 1;
+  for (const Cell item : items) {
+    combined = with_item(combined, hash(machine, item, depth + 1));
+  }
+  return combined;
+}
+
+uint64_t hash_other(const Machine& machine, Cell key, int depth) {
   if (key.tag == Tag::kFloat) return hash_float(key.as_float());
-  if (key.tag == Tag::kNone) return mix(-1);
   if (key.tag == Tag::kDecimal) return hash_decimal(key);
   // An address equals only itself, and has one atom.
   if (key.tag == Tag::kBuilt && atom_of(key).text == "ipaddress.IPv4Address") return mix(key.word);
   if (machine.is_live_function(key)) return mix(object_of(key).number);
   if (depth > kMaxNesting) give_up();
+  if (is(key, kTuples)) return hash_items(machine, sequence_of(key).cells(), depth);
   uint64_t combined = 1;
-  const auto add = [&](Cell item) {
-    combined = (std::rotl(combined, 23) + hash(machine, item, depth + 1)) * kHashMultiplier;
-  };
-  if (is(key, kTuples)) {
-    for (const Cell item : sequence_of(key).cells())
-      add(item);
-  } else if (key.tag == Tag::kSecondRecord) {
+  if (key.tag == Tag::kSecondRecord) {
     for (const ColumnIndex column : machine.class_of(key).table->key)
-      add(sequence_of(key).items[column]);
+      combined = with_item(combined, hash(machine, sequence_of(key).items[column], depth + 1));
   } else if (key.tag == Tag::kFrozenSet) {
     for_each_entry(table_of(key),
                    [&](Cell item, Cell) { combined += hash(machine, item, depth + 1); });
@@ -58,105 +76,185 @@ uint64_t hash(const Machine& machine, Cell key, int depth = 0) {
     return value == key ? mix(key.word) : hash(machine, value, depth + 1);
   } else if (key.tag == Tag::kObject && machine.class_of(key).frozen &&
              machine.class_of(key).equality) {
-    for (const Cell item : compared_fields(machine, key))
-      add(item);
+    combined = hash_items(machine, compared_fields(machine, key), depth);
   } else {
     give_up();
   }
   return combined;
 }
 
-size_t first_slot(const Table& table, uint64_t hash) {
-  return hash >> (std::countl_zero(table.slots.size()) + 1);
+// `own` is, or is in, a key of a table. It has been hashed, so nothing here gives up.
+[[gnu::noinline]] bool equals_plain(const Machine& machine, Cell key, Cell own) noexcept {
+  own = compared_form(machine, own);
+  if (own.tag == key.tag) return key.tag == Tag::kNone || own.word == key.word;
+  if (!is(key, kIntegers)) return false;
+  key.tag = Tag::kInt;
+  return is(own, kNumbers) ? compare_numbers(key, own) == 0
+                           : compare_decimals(key, own) == std::strong_ordering::equal;
 }
 
-template <class Matches>
-Table::Entry* search(Table& table, uint64_t hash, Matches matches) {
-  if (table.slots.empty()) {
-    for (Table::Entry& entry : table.entries) {
-      if (entry.hash == hash && matches(entry.key)) return &entry;
+// Comparing may give up, so it waits until the whole hashes agree.
+[[gnu::noinline]] bool equals_other(const Machine& machine, Cell key, Cell own) {
+  return own.bound() && hash(machine, key) == hash(machine, own) && equal(machine, key, own);
+}
+
+[[gnu::always_inline]] inline bool is_same_key(const Machine& machine, Cell key, Cell own) {
+  return key == own ||
+         (is(key, kPlainKeys) ? equals_plain(machine, key, own) : equals_other(machine, key, own));
+}
+
+[[gnu::always_inline]] inline bool is_same_key(const Machine& machine, const SpreadKey& key,
+                                               Cell own) {
+  if (!is(own, kTuples) || sequence_of(own).size != std::ssize(key.items)) return false;
+  for (const Cell* next = sequence_of(own).items; const Cell item : key.items) {
+    if (!is_same_key(machine, item, *next++)) return false;
+  }
+  return true;
+}
+
+struct Found {
+  Cell* row;
+  uint64_t* slot;  // If there is no row: where a new one is to be linked.
+};
+
+template <class Key>
+[[gnu::always_inline]] inline Found search(const Machine& machine, const Table& table,
+                                           const Key& key, uint64_t hash) {
+  uint64_t* deleted = nullptr;  // A key that comes and goes must not lengthen its own search.
+  for (size_t at = hash >> table.shift;; at = (at + 1) & (UINT64_MAX >> table.shift)) {
+    uint64_t* const slot = table.slots + at;
+    if (*slot == 0) return {nullptr, deleted != nullptr ? deleted : slot};
+    if ((*slot ^ hash) > kPlaceMask) continue;
+    Cell* const row = table.row((*slot & kPlaceMask) - 1);
+    if (is_same_key(machine, key, *row)) [[likely]] {
+      return {row, slot};
     }
-    return nullptr;
+    if (!row->bound()) deleted = slot;
   }
-  const size_t mask = table.slots.size() - 1;
-  for (size_t slot = first_slot(table, hash); table.slots[slot] != 0; slot = (slot + 1) & mask) {
-    Table::Entry& entry = table.entries[table.slots[slot] - 1];
-    if (entry.hash == hash && matches(entry.key)) return &entry;
+}
+
+uint64_t* free_slot(const Table& table, uint64_t hash) {
+  size_t at = hash >> table.shift;
+  while (table.slots[at] != 0) {
+    at = (at + 1) & (UINT64_MAX >> table.shift);
   }
-  return nullptr;
+  return table.slots + at;
 }
 
-Table::Entry* search(const Machine& machine, Table& table, Cell key, uint64_t hash) {
-  return search(table, hash, [&](Cell other) {
-    return other == key || (other.bound() && equal(machine, key, other));
-  });
+// Drops deleted rows too. No key is hashed again, since its slot has all the bits that count.
+[[gnu::noinline]] void reserve(Heap& heap, Table& table, size_t capacity) {
+  const Table old = table;
+  const size_t slots = std::bit_ceil(2 * capacity);
+  heap.allocate(table, slots, capacity);
+  std::fill_n(table.slots, slots, 0);
+  *table.rows = Cell();
+  table.used = table.first = 0;
+  if (old.size == 0) return heap.give_back(old);
+  const bool has_gaps = old.size < old.used;
+  if (has_gaps) {
+    // An old row is left with its new place plus one, or zero.
+    for (Cell* row = old.rows; row != old.row(old.used); row += old.width) {
+      if (row->bound()) std::copy_n(row, old.width, table.row(table.used++));
+      row->word = row->bound() ? table.used : 0;
+    }
+  } else {
+    std::copy(old.rows, old.row(table.used = old.used), table.rows);
+  }
+  // Which slots are free cannot be predicted, so they are left out without a branch.
+  std::array<uint64_t, 256> taken;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  for (size_t first = 0; first < old.slot_count(); first += taken.size()) {
+    size_t count = 0;
+    for (const uint64_t slot :
+         std::span(old.slots + first, std::min(taken.size(), old.slot_count()))) {
+      taken[count] = slot;
+      count += slot != 0 ? 1 : 0;
+    }
+    for (uint64_t slot : std::span(taken).first(count)) {
+      if (has_gaps) slot = (slot & ~kPlaceMask) | old.row((slot & kPlaceMask) - 1)->word;
+      if ((slot & kPlaceMask) != 0) *free_slot(table, slot) = slot;
+    }
+  }
+  heap.give_back(old);
 }
 
-// An object with the hash of an int or str is an enum member that stands for its value.
-bool is_member_with_value(Cell object, Cell value) {
-  return std::ranges::any_of(table_of(object).entries, [&](const Table::Entry& attribute) {
-    return attribute.value == value && atom_of(attribute.key).text == "value";
-  });
+Cell* add_row(Heap& heap, Table& table, Cell key, uint64_t hash, uint64_t* slot) {
+  if (table.used == table.capacity) [[unlikely]] {
+    const size_t size = table.size;
+    reserve(heap, table,
+            std::bit_ceil(std::max(kFirstRows, size * (size <= kMostRowsToQuadruple ? 4 : 2))));
+    slot = free_slot(table, hash);
+  }
+  Cell* const row = table.row(table.used++);
+  *slot = (hash & ~kPlaceMask) | table.used;
+  row[table.width - 1] = Cell();
+  row[0] = key;
+  ++table.size;
+  ++table.version;
+  return row;
 }
 
-Cell* value_in(Table& table, Table::Entry* entry) noexcept {
-  if (entry == nullptr) return nullptr;
-  if (entry->value.tag == Tag::kFailed) table.sealed->open(entry->value);
-  return &entry->value;
+[[gnu::always_inline]] inline Cell* row_for(Machine& machine, Table& table, Cell key) {
+  const uint64_t key_hash = hash(machine, key);
+  const auto [row, slot] = search(machine, table, key, key_hash);
+  return row != nullptr ? row : add_row(machine.heap(), table, key, key_hash, slot);
 }
 
-void link(Table& table, size_t place) {
-  size_t slot = first_slot(table, table.entries[place].hash);
-  while (table.slots[slot] != 0)
-    slot = (slot + 1) & (table.slots.size() - 1);
-  table.slots[slot] = place + 1;
+[[gnu::always_inline]] inline Cell* row_for(Machine& machine, Table& table, const SpreadKey& key) {
+  const uint64_t key_hash = hash_items(machine, key.items);
+  const auto [row, slot] = search(machine, table, key, key_hash);
+  if (row != nullptr) return row;
+  Heap& heap = machine.heap();
+  return add_row(heap, table, heap.sequence(key.tag, key.items, key.number), key_hash, slot);
 }
 
-void rebuild(Table& table) {
-  std::erase_if(table.entries, [](const Table::Entry& entry) { return !entry.key.bound(); });
-  table.first = 0;
-  table.slots.clear();
-  if (table.entries.size() < kSmallTable) return;
-  table.slots.resize(std::bit_ceil(table.entries.size() * 4));
-  for (size_t place = 0; place < table.entries.size(); ++place)
-    link(table, place);
+Cell* value_in(Table& table, Cell* row) noexcept {
+  if (row == nullptr) return nullptr;
+  Cell& value = row[table.width - 1];
+  if (value.tag == Tag::kFailed) table.sealed->open(value);
+  return &value;
 }
 
-}  // namespace
-
-Table::Entry* find_entry(const Machine& machine, Table& table, Cell key) {
-  return search(machine, table, key, hash(machine, key));
-}
-
-Cell* find(const Machine& machine, Table& table, Cell key) {
-  Cell* const value = value_in(table, find_entry(machine, table, key));
+Cell* opened(Cell* value) {
   if (value != nullptr && value->tag == Tag::kFailed) give_up();
   return value;
 }
 
-Cell* find_exact(Table& table, Cell key) noexcept {
-  Table::Entry* entry = search(table, mix(key.word), [key](Cell other) {
-    // Mixing is one to one, so equal hashes mean equal words.
-    if (other.tag == key.tag) return true;
-    if (other.tag == Tag::kObject) return is_member_with_value(other, key);
-    if (key.tag != Tag::kInt) return false;
-    return is(other, kNumbers) ? compare_numbers(key, other) == 0
-                               : compare_decimals(key, other) == std::strong_ordering::equal;
-  });
-  return value_in(table, entry);
+}  // namespace
+
+const Cell* find_row(const Machine& machine, const Table& table, Cell key) {
+  return search(machine, table, key, hash(machine, key)).row;
+}
+
+Cell* find(const Machine& machine, Table& table, Cell key) {
+  return opened(value_in(table, search(machine, table, key, hash(machine, key)).row));
+}
+
+Cell* find_spread(const Machine& machine, Table& table, const SpreadKey& key) {
+  return opened(value_in(table, search(machine, table, key, hash_items(machine, key.items)).row));
+}
+
+Cell* find_plain(const Machine& machine, Table& table, Cell key) noexcept {
+  return value_in(table, search(machine, table, key, hash_plain(key)).row);
 }
 
 Cell& insert(Machine& machine, Table& table, Cell key) {
-  const uint64_t key_hash = hash(machine, key);
-  if (Table::Entry* entry = search(machine, table, key, key_hash)) return entry->value;
-  machine.heap().charge(2 * sizeof(Table::Entry));
-  if (table.entries.size() >= std::max(kSmallTable, table.slots.size() / 2)) rebuild(table);
-  table.entries.push_back({key, Cell(), key_hash});
-  table.entry_data = table.entries.data();
-  if (!table.slots.empty()) link(table, table.entries.size() - 1);
-  ++table.size;
-  ++table.version;
-  return table.entries.back().value;
+  return row_for(machine, table, key)[1];
+}
+
+Cell& insert_spread(Machine& machine, Table& table, const SpreadKey& key) {
+  return row_for(machine, table, key)[1];
+}
+
+bool insert_member(Machine& machine, Table& table, Cell member) {
+  const int64_t before = table.size;
+  row_for(machine, table, member);
+  return table.size > before;
+}
+
+bool insert_spread_member(Machine& machine, Table& table, const SpreadKey& member) {
+  const int64_t before = table.size;
+  row_for(machine, table, member);
+  return table.size > before;
 }
 
 Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell> items) {
@@ -167,38 +265,41 @@ Cell make_table(Machine& machine, Tag tag, int64_t number, std::span<const Cell>
     table.factory = items.back();
     items = items.first(items.size() - 1);
   }
-  const size_t stride = kSets.has(tag) ? 1 : 2;
-  const size_t entries = items.size() / stride;
-  table.entries.reserve(entries);
-  if (entries > kSmallTable) table.slots.assign(std::bit_ceil(entries * 2 + 2), 0);
-  for (size_t i = 0; i + stride <= items.size(); i += stride) {
+  if (items.size() >= table.width) reserve(machine.heap(), table, items.size() / table.width);
+  for (size_t i = 0; i + table.width <= items.size(); i += table.width) {
     if (i + kPrefetchDistance < items.size()) {
-      __builtin_prefetch(&table.slots[first_slot(table, mix(items[i + kPrefetchDistance].word))]);
+      __builtin_prefetch(&table.slots[mix(items[i + kPrefetchDistance].word) >> table.shift]);
     }
-    insert(machine, table, items[i]) = stride == 1 ? Cell::none() : items[i + 1];
+    Cell* const row = row_for(machine, table, items[i]);
+    if (table.width > 1) row[1] = items[i + 1];
   }
   return cell;
 }
 
 std::optional<Cell> erase(const Machine& machine, Table& table, Cell key) {
-  Table::Entry* entry = find_entry(machine, table, key);
-  if (entry == nullptr) return std::nullopt;
-  entry->key = Cell();
+  Cell* const row = search(machine, table, key, hash(machine, key)).row;
+  if (row == nullptr) return std::nullopt;
+  *row = Cell();
   if (table.first_slots != Table::kOnlyListed) table.first_slots = Table::kUnknownLayout;
   --table.size;
   ++table.version;
-  while (table.first < table.entries.size() && !table.entries[table.first].key.bound()) {
+  while (table.first < table.used && !table.row(table.first)->bound()) {
     ++table.first;
   }
-  return std::exchange(entry->value, Cell());
+  return table.width == 1 ? Cell::none() : std::exchange(row[1], Cell());
 }
 
 void clear(Table& table) {
-  table.entries.clear();
-  table.slots.clear();
-  table.first = 0;
+  if (table.used > 0) *table.rows = Cell();
+  // Slots that are shared stay as they are, and so do those that would be dear to clear each time.
+  constexpr size_t kMostRowsPerUsed = 16;
+  if (table.has_buffer && table.capacity <= kMostRowsPerUsed * (size_t{table.used} + 1)) {
+    std::fill_n(table.slots, table.slot_count(), 0);
+  } else {
+    Heap::drop_rows(table);
+  }
+  table.size = table.used = table.first = 0;
   table.first_slots = kNewSetSlots;
-  table.size = 0;
   ++table.version;
 }
 

@@ -103,11 +103,11 @@ Cell pop_item(const Call& call) {
   if (table.size == 0) return Cell::failed(Failure::kKeyError);
   size_t place = table.first;
   if (call.arguments.size() == 1 || truth(call.machine, call[1])) {
-    place = table.entries.size() - 1;
-    while (!table.entries[place].key.bound())
+    place = table.used - 1;
+    while (!table.row(place)->bound())
       --place;
   }
-  const Cell pair[] = {table.entries[place].key, table.entries[place].value};
+  const Cell pair[] = {table.row(place)[0], table.row(place)[1]};
   erase(call.machine, table, pair[0]);
   return call.machine.heap().sequence(Tag::kTuple, pair);
 }
@@ -115,11 +115,11 @@ Cell pop_item(const Call& call) {
 Cell move_to_end(const Call& call) {
   if (!call.takes(2) || call[0].tag != Tag::kOrderedDict) return kDeclined;
   Table& table = table_of(call[0]);
-  const Table::Entry* found = find_entry(call.machine, table, call[1]);
+  const Cell* found = find_row(call.machine, table, call[1]);
   if (found == nullptr) return Cell::failed(Failure::kKeyError);
-  const Table::Entry entry = *found;
-  erase(call.machine, table, entry.key);
-  insert(call.machine, table, entry.key) = entry.value;
+  const auto [key, value] = std::pair(found[0], found[1]);
+  erase(call.machine, table, key);
+  insert(call.machine, table, key) = value;
   return Cell::none();
 }
 

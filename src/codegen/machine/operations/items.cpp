@@ -121,7 +121,8 @@ Cell get_attribute(const Call& call) {
   if (is(call[0], kFixedFields)) {
     const int64_t position = std::ranges::find(type.fields, name.text()) - type.fields.begin();
     if (position < sequence_of(call[0]).size) return sequence_of(call[0]).items[position];
-  } else if (const Cell* value = find_exact(table_of(call[0]), call.machine.heap().str(name))) {
+  } else if (const Cell* value =
+                 find_plain(call.machine, table_of(call[0]), call.machine.heap().str(name))) {
     return *value;
   }
   const auto constant = type.constants.find(name);
@@ -180,14 +181,6 @@ Cell unpack(const Call& call) {
   return Cell::failed(call[0].tag == Tag::kIterator ? Failure::kGiveUp : Failure::kValueError);
 }
 
-Cell make_object(const Call& call) {
-  const Cell object = call.machine.heap().table(Tag::kObject, call.operation.index);
-  for (size_t i = 0; i < call.arguments.size(); i += 2) {
-    insert(call.machine, table_of(object), call[i]) = call[i + 1];
-  }
-  return object;
-}
-
 Cell make_iterator(const Call& call) {
   return call.takes(1) ? iterate(call.machine, call[0]) : kDeclined;
 }
@@ -232,7 +225,6 @@ constexpr BuiltinEntry kBuiltins[] = {
     {Op::kGetAttribute, "", get_attribute},
     {Op::kCompare, "", compare},
     {Op::kUnpack, "", unpack},
-    {Op::kMakeObject, "", make_object},
     {Op::kCallLibrary, "builtins.len", length},
     {Op::kCallLibrary, "builtins.iter", make_iterator},
     {Op::kCallLibrary, "builtins.next", next},

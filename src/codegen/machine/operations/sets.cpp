@@ -14,11 +14,9 @@ namespace {
 
 void add_all(Machine& machine, Cell set, std::span<const Cell> items) {
   Table& table = table_of(set);
-  if (std::exchange(table.in_python_order, false) || table.first_slots == Table::kOnlyListed) {
-    table.first_slots = Table::kUnknownLayout;
-  }
+  forget_given_order(table);
   for (const Cell item : items)
-    insert(machine, table, item) = Cell::none();
+    insert_member(machine, table, item);
 }
 
 bool shows_order(const Call& call) {
@@ -40,10 +38,10 @@ Cell as_set(Machine& machine, Cell iterable) {
 std::vector<Cell> select(Machine& machine, std::span<const Cell> members, Cell other, bool shared) {
   std::vector<Cell> selected;
   for (const Cell key : members) {
-    const Table::Entry* twin = find_entry(machine, table_of(other), key);
+    const Cell* twin = find_row(machine, table_of(other), key);
     // Of 1 and 1.0, which an intersection keeps depends on the sets' sizes.
-    if (shared && twin != nullptr && twin->key != key && !is(key, Tag::kNone)) {
-      if (!is(key, kTuples) || machine.to_value(key) != machine.to_value(twin->key)) give_up();
+    if (shared && twin != nullptr && *twin != key && !is(key, Tag::kNone)) {
+      if (!is(key, kTuples) || machine.to_value(key) != machine.to_value(*twin)) give_up();
     }
     if ((twin != nullptr) == shared) selected.push_back(key);
   }

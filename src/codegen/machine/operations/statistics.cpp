@@ -12,27 +12,22 @@
 namespace chunkwise::codegen {
 namespace {
 
-// False unless all are numbers that a double holds exactly, far from overflow and underflow.
-bool read_floats(std::span<const Cell> cells, std::vector<double>& floats) {
-  for (const Cell cell : cells) {
-    if (!is(cell, kNumbers)) return false;
-    const double value = to_float(cell);
-    const double size = std::fabs(value);
-    if (!(size < (cell.tag == Tag::kFloat ? 1e100 : 0x1p53)) || (size != 0 && size < 1e-100))
-      return false;
-    floats.push_back(value);
-  }
-  return true;
+// Whether it is a number that a double holds exactly, far from overflow and underflow.
+[[gnu::always_inline]] inline bool is_moderate(Cell cell) {
+  if (!is(cell, kNumbers)) return false;
+  const double size = std::fabs(to_float(cell));
+  return size < (cell.tag == Tag::kFloat ? 1e100 : 0x1p53) && (size >= 1e-100 || size == 0);
 }
 
 // CPython's hypot is right to far less than a hundredth of an ulp before its last rounding, so it
 // agrees with this unless the true value lies next to a tie.
 Cell hypotenuse(const Call& call) {
-  std::vector<double> sides;
-  if (!call.takes(2, 3) || !read_floats(call.arguments, sides)) return kDeclined;
+  if (!call.takes(2, 3) || !std::ranges::all_of(call.arguments, is_moderate)) return kDeclined;
   long double squares = 0;
-  for (const long double side : sides)
+  for (const Cell argument : call.arguments) {
+    const long double side = to_float(argument);
     squares += side * side;
+  }
   const long double length = std::sqrt(squares);
   constexpr long double kMargin = 0x1p-59L;
   const auto low = static_cast<double>(length * (1 - kMargin));
@@ -66,14 +61,12 @@ Cell median(const Call& call) {
   const std::span<const Cell> items = sequence_of(call[0]).cells();
   // Which of two equal items is in the middle must not show: 1 and 1.0, or 0.0 and -0.0.
   const auto is_plain = [&](Cell item) {
-    return item.tag == items[0].tag && item != Cell::real(-0.0);
+    return item.tag == items[0].tag && item != Cell::real(-0.0) && is_moderate(item);
   };
-  std::vector<double> floats;
-  floats.reserve(items.size());
-  if (items[0].tag == Tag::kBool || !std::ranges::all_of(items, is_plain) ||
-      !read_floats(items, floats))
-    return kDeclined;
-  const auto middle = floats.begin() + std::ssize(floats) / 2;
+  if (items[0].tag == Tag::kBool || !std::ranges::all_of(items, is_plain)) return kDeclined;
+  absl::InlinedVector<double, 128> floats(items.size());
+  std::ranges::transform(items, floats.begin(), [](Cell item) { return to_float(item); });
+  auto* const middle = floats.begin() + std::ssize(floats) / 2;
   std::ranges::nth_element(floats, middle);
   if (floats.size() % 2 == 0)
     return Cell::real((*std::max_element(floats.begin(), middle) + *middle) / 2);
@@ -83,11 +76,7 @@ Cell median(const Call& call) {
 
 // The sum is kept as a double and its rounding errors, which almost always add up exactly.
 Cell exact_sum(const Call& call) {
-  std::vector<double> floats;
-  if (!call.takes(1) || !is(call[0], kIndexables) ||
-      !read_floats(sequence_of(call[0]).cells(), floats)) {
-    return kDeclined;
-  }
+  if (!call.takes(1) || !is(call[0], kIndexables)) return kDeclined;
   const auto add_to = [](double& total, double addend) {
     const double before = std::exchange(total, total + addend);
     const double taken = total - before;
@@ -95,13 +84,15 @@ Cell exact_sum(const Call& call) {
   };
   double total = 0;
   double errors = 0;
-  for (const double addend : floats) {
-    if (add_to(errors, add_to(total, addend)) != 0) return kDeclined;
+  for (const Cell addend : sequence_of(call[0]).cells()) {
+    if (!is_moderate(addend) || add_to(errors, add_to(total, to_float(addend))) != 0)
+      return kDeclined;
   }
   total += errors;
   if (total == 0) return kDeclined;  // Its sign has rules of its own.
-  return Cell::real(
-      call.operation.name == "math.fsum" ? total : total / static_cast<double>(floats.size()));
+  return Cell::real(call.operation.name == "math.fsum"
+                        ? total
+                        : total / static_cast<double>(sequence_of(call[0]).size));
 }
 
 constexpr BuiltinEntry kBuiltins[] = {

@@ -315,7 +315,8 @@ Cell translate(const Call& call) {
   fmt::memory_buffer result;
   for (std::string_view rest = text_of(call[0]); !rest.empty();) {
     const std::string_view character = take_character(rest);
-    const Cell* to = find_exact(table_of(call[1]), Cell::integer(code_point_of(character)));
+    const Cell* to =
+        find_plain(call.machine, table_of(call[1]), Cell::integer(code_point_of(character)));
     if (to == nullptr || is_str(*to)) {
       result.append(to == nullptr ? character : text_of(*to));
     } else if (to->tag == Tag::kInt && to->word >= 0 && to->word < 0xd800) {
