@@ -50,16 +50,18 @@ void join(State& into, const State& other) {
 
 class SafetyProof {
  public:
-  SafetyProof(const Loop& loop, const Inference& inference, const Function& function)
-      : loop_(loop), inference_(inference), definitions_(sole_definitions(function)) {}
+  SafetyProof(const Loop& loop, const Inference& inference, const Function& function,
+              const Taint* only)
+      : loop_(loop), inference_(inference), only_(only), definitions_(sole_definitions(function)) {}
 
   bool holds_for(const Block& block, State& state) {
     for (const Instruction& instruction : block) {
       const auto found = inference_.behaviours.find(&instruction);
       if (!state || found == inference_.behaviours.end() || !found->second.reached) break;
       const Behaviour& behaviour = found->second;
-      if (instruction.op == Op::kStop || !behaviour.unsafe.empty() ||
-          (behaviour.may_raise && !is_safe(instruction, behaviour, *state)) ||
+      const bool counts = only_ == nullptr || only_->has(instruction);
+      if ((counts && instruction.op == Op::kStop) || !behaviour.unsafe.empty() ||
+          (counts && behaviour.may_raise && !is_safe(instruction, behaviour, *state)) ||
           !follow(instruction, state)) {
         return false;
       }
@@ -227,6 +229,7 @@ class SafetyProof {
 
   const Loop& loop_;
   const Inference& inference_;
+  const Taint* const only_;
   const std::vector<const Instruction*> definitions_;
   std::map<uint32_t, State> leaving_;  // By label.
   // The last instruction, if it asked for an entry: that, and the answer if it is there.
@@ -265,7 +268,7 @@ bool holds_signalling_nan(const Value& value) {
 
 }  // namespace
 
-bool always_finishes(const Loop& loop, const Inference& inference) {
+bool always_finishes(const Loop& loop, const Inference& inference, const Taint* only) {
   bool signals = std::ranges::any_of(loop.facts, holds_signalling_nan, &VariableFacts::value);
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
     signals |= holds_signalling_nan(instruction.constant);
@@ -273,7 +276,8 @@ bool always_finishes(const Loop& loop, const Inference& inference) {
   if (signals || may_double(loop, inference)) return false;
   return std::ranges::all_of(loop.program.functions, [&](const Function& function) {
     State state = Facts{};
-    return SafetyProof(loop, inference, function).holds_for(function.body, state);
+    return SafetyProof(loop, inference, function, &function == &loop.body() ? only : nullptr)
+        .holds_for(function.body, state);
   });
 }
 

@@ -1,5 +1,6 @@
 #include "driver/loop_runner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <chrono>
@@ -8,10 +9,11 @@
 #include "base/probe.h"
 #include "driver/held/held_loop.h"
 #include "driver/held/solo.h"
+#include "driver/lazy/lazy_pass.h"
+#include "driver/lazy/semi_join.h"
+#include "driver/lazy/sweep.h"
 #include "driver/picker.h"
 #include "driver/plan_cache.h"
-#include "driver/put_off_dicts.h"
-#include "driver/view.h"
 #include "frontend/hooks/deferred.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
@@ -64,6 +66,8 @@ bool only_stops(const Plan& plan) {
          !why_it_stops(plan.program).empty();
 }
 
+}  // namespace
+
 std::string what_it_keeps(const Program& program, uint32_t line) {
   constexpr size_t kMostNames = 5;
   std::set<std::string> names;
@@ -73,8 +77,6 @@ std::string what_it_keeps(const Program& program, uint32_t line) {
   return fmt::format("the loop at line {} keeps {}", line,
                      names.empty() ? "its state" : fmt::to_string(fmt::join(names, ", ")));
 }
-
-}  // namespace
 
 bool LoopRunner::take_asker(const Asker& asker) {
   const uint64_t identity = asker.identity();
@@ -115,6 +117,8 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
   if (source_ != nullptr) receipt().source = StandIn::of(source_->owner)->name();
   Strategy::Lasting& lasting =
       context_.setbacks[{nest.empty() ? 0 : nest.front().loop->id, position.line}];
+  if (sweep_ != nullptr && (passes_ == kMaxPasses || lasting.caution == Caution::kSequential))
+    throw NotSwept();
   if (++passes_ > kMaxPasses) return unlowered(nest, too_many_stops_);
   const Clock::time_point start = Clock::now();
   Strategy strategy{.lasting = lasting, .closes_groups = closes_groups_};
@@ -125,8 +129,10 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
     } catch (const PassFailed& failure) {
       strategy.learn(failure);
       const bool is_hopeless = strategy.is_sequential() || !strategy.closes_groups ||
-                               !strategy.regroups || strategy.traces;
-      if (put_off_ != nullptr && is_hopeless) put_off_->give_up();
+                               !strategy.regroups || strategy.traces ||
+                               failure.remedy == PassFailed::Remedy::kWithdrawn;
+      if (sweep_ != nullptr && is_hopeless && failure.spoiled) sweep_->recipe()->give_up();
+      if (sweep_ != nullptr && is_hopeless) throw NotSwept();
       lasting = strategy.lasting;
       closes_groups_ = strategy.closes_groups;
       if (failure.spoiled) throw StartOver{};
@@ -137,14 +143,15 @@ LoopRunner::Result LoopRunner::run(const Asker& asker, const KeySet& keys) {
 }
 
 std::variant<LiveLoop, NotLowered> LoopRunner::lower(const Nest& nest, const Strategy& strategy) {
-  if (put_off_ == nullptr) {
+  if (sweep_ == nullptr) {
     return lower_nest(nest, context_.source, context_.records,
                       source_ != nullptr ? std::optional(source_->for_lowering()) : std::nullopt,
                       strategy.closes_groups ? LastGroup::kClosed : LastGroup::kLeftOpen);
   }
-  auto lowered = lower_nest(nest, context_.source, context_.records, put_off_->for_lowering());
-  if (std::holds_alternative<NotLowered>(lowered)) put_off_->give_up();
-  put_off_->fuse_into(std::get<LiveLoop>(lowered));
+  auto lowered = lower_nest(nest, context_.source, context_.records, sweep_->for_lowering());
+  auto* const loop = std::get_if<LiveLoop>(&lowered);
+  if (loop == nullptr || !why_it_stops(loop->lowered.program).empty()) throw NotSwept();
+  sweep_->fuse_into(*loop);
   return lowered;
 }
 
@@ -159,12 +166,15 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     return unlowered(nest, failure->reason);
   }
   auto& loop = std::get<LiveLoop>(lowered);
+  if (source_ == nullptr && sweep_ == nullptr)
+    excerpt_lazy_variables(context_, loop, keys, *receipt_);
+  if (build_lazy_variables(loop)) return std::nullopt;
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
   loop.lowered.most_sent = Holding::threshold;
   const auto planned = plan_for(loop, held.obstacle());
   const Plan& plan = *planned;
-  if (put_off_ != nullptr && plan.mode != Mode::kParallel) put_off_->give_up();
+  if (sweep_ != nullptr && plan.mode != Mode::kParallel) throw NotSwept();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
     throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   }
@@ -183,22 +193,21 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
   if (plan.mode == Mode::kSequential) return plan.reason;
-  const bool is_plain = source_ == nullptr && put_off_ == nullptr && loop.stand_ins.empty();
+  const bool is_plain = source_ == nullptr && sweep_ == nullptr && loop.stand_ins.empty();
   if (is_plain && only_stops(plan) && Picker::pays(context_)) return why_it_stops(plan.program);
-  if (is_plain && make_views(context_, nest, loop, plan, keys, *receipt_)) return PassOutcome();
-  const std::optional<BuiltDicts> built =
-      is_plain && plan.mode == Mode::kParallel ? find_dicts_to_put_off(nest, loop) : std::nullopt;
-  const auto skip = [&] { return put_off(context_, loop, *built, keys, *receipt_), PassOutcome(); };
-  if (built && built->at_leading_key) return skip();
   if (std::string reason = why_it_stops(plan.program); !reason.empty()) {
     too_many_stops_ = std::move(reason);
   }
   try {
     Holding holding = held.holding();
-    if (built) holding.better_put_off = built->variables;
-    return run_plan(plan, strategy, keys, loop, std::move(holding), held);
+    if (source_ != nullptr) return run_plan(plan, strategy, keys, loop, std::move(holding), held);
+    holding.must_finish = sweep_ != nullptr && !sweep_->may_stop();
+    const auto run = [&](const Plan& chosen, Holding own) {
+      return run_plan(chosen, strategy, keys, loop, std::move(own), held);
+    };
+    return run_lazily(
+        {context_, nest, loop, plan, keys, *receipt_, sweep_, std::move(holding), run});
   } catch (const PassFailed& failure) {
-    if (failure.remedy == PassFailed::Remedy::kPutOff) return skip();
     const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
     if (failure.remedy != PassFailed::Remedy::kFill || has_filled) throw;
     throw PassFailed{.reason = failure.reason};
@@ -228,6 +237,8 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
   PassReceipt updated = receipt();
   const MemoryUse use(what_it_keeps(plan.program, updated.line));
   const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
+  // A try that fails has had its rounds too.
+  const absl::Cleanup count_rounds = [&] { receipt().rounds = updated.rounds; };
   PassOutcome outcome = run_pass(plan, strategy, keys,
                                  source_ != nullptr ? *source_->rows.held->table : context_.table,
                                  loop.definitions, variables, holding, updated);
@@ -236,7 +247,7 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
     updated.mode = "partly";
     updated.reason = receipt().reason;
   }
-  receipt() = std::move(updated);
+  receipt() = updated;
   for (size_t i = 0; i < loop.places.size(); ++i) {
     if (!loop.places[i].is_fixed()) loop.places[i].set(variables[i]);
   }

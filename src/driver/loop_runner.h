@@ -13,15 +13,18 @@ namespace chunkwise {
 
 struct HeldSource;
 class HeldLoop;
-class PutOffSource;
+class Sweep;
+
+// A clause for MemoryUse, about the pass of the loop at `line`.
+std::string what_it_keeps(const Program& program, uint32_t line);
 
 class LoopRunner {
  public:
-  // The iterator is over a `source`, a dict that was `put_off`, or else the job's table. All must
-  // outlive this.
+  // The iterator is over a `source`, a lazy collection for a `sweep`, or else the job's table. All
+  // must outlive this.
   explicit LoopRunner(const StreamContext& context, HeldSource* source = nullptr,
-                      PutOffSource* put_off = nullptr)
-      : context_(context), source_(source), put_off_(put_off) {}
+                      Sweep* sweep = nullptr)
+      : context_(context), source_(source), sweep_(sweep) {}
 
   // To be told who is asking for each item. True if it is not the loop that asked last.
   bool take_asker(const Asker& asker);
@@ -55,7 +58,7 @@ class LoopRunner {
 
   const StreamContext& context_;
   HeldSource* source_;
-  PutOffSource* put_off_;
+  Sweep* sweep_;
   uint64_t asker_ = 0;
   std::string out_of_step_;  // A model that may have read ahead, so that no other loop can follow.
   std::optional<size_t> receipt_;

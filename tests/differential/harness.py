@@ -107,9 +107,9 @@ def parameters_source(parameters):
 
 
 def split(source, table=None, function="job", parameters=None, **options):
-    """One run. Options: native, piece_records, seed, explain, python_minor, threshold."""
+    """One run. Options: native, piece_records, seed, explain, python_minor, threshold, scale."""
     request = dict(native=True, piece_records=100, seed=1, explain=False, python_minor=0)
-    request.update(threshold=NEVER_HELD)
+    request.update(threshold=NEVER_HELD, scale=1)
     request.update(
         options,
         source=textwrap.dedent(source),

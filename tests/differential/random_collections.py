@@ -52,8 +52,8 @@ def dive(edges, node, order):
 CONDITIONS = ["t.flag", "t.small > 1", "t.x > floor", "t.tag != 'a'", "t.k != 2", "t.k in chosen"]
 PROBES = {
     "driver.held": "held",
-    "driver.view": "view",
-    "driver.view_given_up": "given up",
+    "driver.recipe_sought": "view",
+    "driver.recipe_given_up": "given up",
     "frontend.stand_in_filled": "filled",
 }
 MISHAPS = ["t.seq == 41 and 1 // 0", "t.maybe > 0", "1 / (t.k - 5)"]

@@ -131,7 +131,7 @@ def check(source, seed):
     cuts = r.choice([2, 10, 40, 150])
     harness.check(source, table, seed=seed, cuts=[cuts], thresholds=(0, 8))
     run = harness.split(source, table, piece_records=cuts, threshold=8)
-    if any("never built" in str(note) for note in run.collections):
+    if any("is not built" in str(note) for note in run.collections):
         return "fused"
     return "counted" if any("the keys in d" in each for each in run.programs) else "built"
 

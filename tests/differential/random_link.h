@@ -12,7 +12,8 @@ namespace chunkwise {
 struct CutOptions {
   size_t piece_records = 1;  // On average.
   bool native = true;
-  bool shelf = true;  // A small one, so that it is often full.
+  bool shelf = true;   // A small one, so that it is often full.
+  uint64_t scale = 1;  // The table says that it has this many times its records.
 };
 
 class RandomLink : public TableLink {
@@ -23,7 +24,7 @@ class RandomLink : public TableLink {
   const Schema& schema() const override { return table_.schema(); }
   RoundResult run_round(const RoundRequest& request) override;
   Page read_page(const PageRequest& request) override;
-  uint64_t rough_size() const override { return table_.size(); }
+  uint64_t rough_size() const override { return table_.size() * options_.scale; }
   Bytes machine_code(const Bytes& program) override { return compiled(program).object; }
   ScratchSpace* scratch() override { return &scratch_; }
 

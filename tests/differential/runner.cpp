@@ -74,7 +74,7 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   Holding::threshold = request["threshold"].cast<uint64_t>();
   RandomLink link(table, worker,
                   {request["piece_records"].cast<size_t>(), request["native"].cast<bool>(),
-                   request["seed"].cast<uint64_t>() % 3 != 1});
+                   request["seed"].cast<uint64_t>() % 3 != 1, request["scale"].cast<uint64_t>()});
   py::dict reply = describe(run_job(job, link));
   reply["programs"] = link.programs();
   return reply;

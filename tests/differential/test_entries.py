@@ -28,7 +28,7 @@ def run_of(factory, update, later):
 
 
 def is_fused(run):
-    return any("never built" in str(note) for note in run.collections)
+    return any("is not built" in str(note) for note in run.collections)
 
 
 @pytest.mark.parametrize("key", ["t.k", "t.k, t.tag", "t.seq % 50", "t.tag, t.small"])

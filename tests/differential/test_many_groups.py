@@ -14,7 +14,7 @@ def job(txns):
     d = {start}
     for t in txns:
         {step}
-    return list(d.items())
+    return d
 """
 
 

@@ -1,4 +1,4 @@
-"""Dicts and sets by the leading key that are never built; see src/driver/view.h."""
+"""Dicts and sets by the leading key that are only looked into; see src/driver/lazy/lookups.h."""
 
 import functools
 import pickle

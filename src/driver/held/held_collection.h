@@ -2,6 +2,7 @@
 // a pass that changes it makes another. For the driver's thread only.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -13,6 +14,7 @@
 
 namespace chunkwise {
 
+struct LogRoute;
 struct StreamContext;
 
 struct HeldCollection {
@@ -52,6 +54,13 @@ void fill(const HeldCollection& held, py::handle container);
 // The encoding of all of it as one Value.
 Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
 
+// A log that has proved too large for the driver.
+struct LargeLog {
+  const Log* log = nullptr;
+  const LogRoute* route = nullptr;
+  double calls_per_record = 0;  // In the pieces that found that out. Zero if only a merge did.
+};
+
 // What a pass needs to read and make held collections.
 struct Holding {
   // State with more entries than this stays in the cluster if it can.
@@ -77,8 +86,10 @@ struct Holding {
   // What the job's earlier passes have found too large, by their programs.
   std::map<Bytes, Misfit>* lessons = nullptr;
   Sieves* sieves = nullptr;
-  // Dicts whose loop gains by being put off (put_off_dicts.h) if they must be regrouped.
-  std::vector<VariableIndex> better_put_off;
+  // Asked before the first stage writes rows. If it says no, the pass is withdrawn.
+  using Review = std::function<bool(std::span<const LargeLog>)>;
+  Review review;
+  bool must_finish = false;  // It is withdrawn if it stops, too.
   const StreamContext* stream = nullptr;
   int hot_keys_around = 0;   // Those that the pass is a part of (hot/hot_key.h).
   bool reads_again = false;  // The job seems to make more passes over its table.

@@ -112,11 +112,6 @@ void Outlets::find_route(Outlet& outlet) {
   outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
   context_.has_regrouped |= outlet.route.has_value();
-  if (outlet.route && outlet.is_forced && outlet.route->way == LogRoute::Way::kByKey &&
-      !outlet.route->groups && outlet.route->cells == analysis::IndexSet(outlet.log->variables) &&
-      outlet.log->variables == context_.holding.better_put_off) {
-    throw PassFailed{PassFailed::Remedy::kPutOff};
-  }
   if (!outlet.route && outlet.log->must_stay) {
     throw CannotRegroup{"its state holds values that cannot be regrouped"};
   }
@@ -178,6 +173,18 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
       arguments.outputs.push_back(std::move(output));
     }
   }
+}
+
+std::vector<LargeLog> Outlets::large_logs() const {
+  std::vector<LargeLog> logs;
+  for (const Outlet& outlet : outlets_) {
+    if (!outlet.route || !outlet.is_forced) continue;
+    LargeLog& large = logs.emplace_back(outlet.log, &*outlet.route);
+    for (const CallSighting& seen : seen_.sightings) {
+      if (has_sink(*outlet.log, seen.sink)) large.calls_per_record += 1;
+    }
+  }
+  return logs;
 }
 
 void Outlets::adapt(const Misfit& misfit) {

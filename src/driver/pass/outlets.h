@@ -51,6 +51,7 @@ class Outlets {
   void configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const;
   // Throws CannotRegroup.
   void adapt(const Misfit& misfit);
+  std::vector<LargeLog> large_logs() const;
 
   // Drops the groups that the job will not see. False if the rounds must be run again, as they have
   // dropped some that it may.

@@ -30,6 +30,8 @@ class Pass {
     stage.prepare(keys);
     const Link& link = stage.link();
     const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
+    if (outcome.stop && context_.holding.must_finish)
+      throw PassFailed{PassFailed::Remedy::kWithdrawn};
     report(stage.records(), stage.verdict());
     spoiled_ = true;
     stage.commit();

@@ -107,6 +107,10 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
   Outlets outlets(plan_, table_, source_, context_);
   if (may_sift()) context_.holding.sieves->count_pass(narrowing);
   while (true) {
+    if (const auto large = outlets.large_logs();
+        is_first_ && !large.empty() && context_.holding.review && !context_.holding.review(large)) {
+      throw PassFailed{PassFailed::Remedy::kWithdrawn};
+    }
     const ScratchLink::Ptr sifted = sift(narrowing, outlets);
     TableLink& table = sifted ? *sifted : table_;
     Rounds rounds(outlets.program(), plan_.values, context_.caution, narrowing, table, interpreter_,

@@ -16,7 +16,7 @@ void Strategy::learn(const PassFailed& failure) {
                  failure.reason};
       break;
     case kFill:
-    case kPutOff:
+    case kWithdrawn:
       *this = afresh;
       break;
     case kNoRegrouping:

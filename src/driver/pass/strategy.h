@@ -21,9 +21,9 @@ struct PassFailed {
     kFill,             // Plan it again, with the held variables in `fill` brought to the driver.
     kNoRegrouping,     // Let all logs come to the driver.
     kLeaveGroupsOpen,  // A piece could not close one of its groups.
-    kPutOff,  // It was about to regroup its records for the dicts of Holding::better_put_off.
-    kTrace,   // A later stage has stopped, at a record that only a traced plan can name.
-    kStopAt,  // That record is `stop`, so all stages must end before it.
+    kWithdrawn,        // As Holding::review or must_finish asks. Whoever set those has another way.
+    kTrace,            // A later stage has stopped, at a record that only a traced plan can name.
+    kStopAt,           // That record is `stop`, so all stages must end before it.
   };
 
   Remedy remedy = Remedy::kMoreCaution;

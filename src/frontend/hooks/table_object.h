@@ -66,6 +66,8 @@ struct TableRun {
   // The bans of the loops that were put off, and might yet prove to raise. None may be left at the
   // end.
   std::multiset<std::string> put_off_loops;
+  // These see to that for loops that were kept as recipes, unless a demand has.
+  std::vector<std::function<void()>> owed_checks;
   WalkCount walk;
   SoleArguments arguments;
   HoldingCall holding;

@@ -449,6 +449,7 @@ std::variant<LiveLoop, NotLowered> lower(const Nest& nest, const JobSource& sour
   current_run().may_hold_copies = true;
   Assumptions assumptions{.closes_groups = last_group == LastGroup::kClosed &&
                                            !(entries && entries->write_back)};
+  assumptions.keeps_lazy = rest == nullptr && !may_yield;
   for (const NestedLoop& level : nest) {
     assumptions.closed_over.merge(Place::closed_over_in(level.frame));
   }

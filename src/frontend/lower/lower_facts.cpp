@@ -6,6 +6,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/lower/sharing.h"
+#include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/entry_uses.h"
@@ -151,10 +152,15 @@ void Lowerer::describe_stand_in(VariableIndex index, py::object object) {
     mutables_.emplace_back();
     return;
   }
-  const HeldEntries::Ptr entries =
-      StandIn::of(object) != nullptr ? HeldEntries::of(object) : nullptr;
+  const StandIn* const owner = StandIn::of(object);
+  const auto lazy = owner != nullptr && assumptions_.keeps_lazy
+                        ? std::dynamic_pointer_cast<LazyEntries>(owner->remote())
+                        : nullptr;
+  const HeldEntries::Ptr entries = owner != nullptr && !lazy ? HeldEntries::of(object) : nullptr;
   // Its classes' methods may add variables.
-  const auto shape = entries ? std::optional(entries->shape(result_.definitions)) : std::nullopt;
+  std::optional<HeldShape> shape;
+  if (lazy) shape = lazy->shape(result_.definitions);
+  if (entries) shape = entries->shape(result_.definitions);
   result_.lowered.facts.resize(origins_.size());
   VariableFacts& facts = result_.lowered.facts[index];
   facts.held = shape;

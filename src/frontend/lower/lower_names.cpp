@@ -56,7 +56,10 @@ bool is_cheap_twice(const Operand& operand) {
 
 // Once filled, a stand-in is only in the way.
 void drop_filled_stand_in(const Place& place) {
-  if (const py::object held = place.get(); held && is_stand_in(held) && !stand_in_behind(held)) {
+  const py::object held = place.get();
+  if (!held || !is_stand_in(held)) return;
+  const StandIn* const owner = stand_in_behind(held);
+  if (owner == nullptr || (owner->remote() && owner->remote()->is_in_driver())) {
     place.set(real_object(held, ""));
   }
 }

@@ -41,7 +41,8 @@ struct Assumptions {
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
   bool iterators_are_real = false;    // Likewise some other iterator of the library's.
   bool closes_groups = false;         // A pass leaves no group of groupby to the driver.
-  Names members;                      // The names in those paths.
+  bool keeps_lazy = false;  // Lazy collections are described as held, and the caller sees to them.
+  Names members;            // The names in those paths.
 };
 
 class Lowerer {

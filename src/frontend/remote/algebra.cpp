@@ -166,6 +166,7 @@ py::object update_in_cluster(const Operator& operation, py::handle left, py::han
 HeldEntries::Ptr HeldEntries::of(py::handle object) {
   StandIn* const owner = stand_in_behind(object);
   if (owner == nullptr) return nullptr;
+  owner->build();
   Ptr entries = std::dynamic_pointer_cast<HeldEntries>(owner->remote());
   if (entries && (owner->is_written() || !entries->is_intact())) {
     entries = entries->amended(owner->overlay(), owner->name());

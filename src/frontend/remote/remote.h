@@ -51,12 +51,21 @@ struct Overlay {
 // Adds and discards a set's members as the job did.
 void replay_arrivals(const Overlay& overlay, py::handle set);
 
+class StandIn;
+
 class Remote {
  public:
   // What one fetch costs, in entries that could be filled in that time.
   static constexpr uint64_t kTripCost = 2000;
 
   virtual ~Remote() = default;
+
+  // Lazy entries have not been computed. Where a call below gives none, they must be built instead.
+  virtual bool is_lazy() const { return false; }
+  // Computes them, and has `owner` adopt entries that are not lazy.
+  virtual void build(StandIn& /*owner*/) {}
+  // They proved few when they were built, so filling costs nothing.
+  virtual bool is_in_driver() const { return false; }
 
   // For each key a new object with its value, or null if it is absent. A set gives any object, and
   // a list takes indexes in its range. The keys are distinct scalars or tuples of them; the first
@@ -75,6 +84,9 @@ class Remote {
 
   // None if only filling can tell.
   virtual std::optional<uint64_t> size() { return std::nullopt; }
+
+  // A guess, which runs no pass.
+  virtual uint64_t rough_size() { return size().value_or(0); }
 
   // Whether loops over it can be passes, and the stream for one.
   virtual bool can_stream() const { return false; }

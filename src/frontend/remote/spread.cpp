@@ -57,7 +57,7 @@ class Site {
     for (const py::object& used : values_named()) {
       if (StandIn* stand_in = StandIn::of(used); stand_in != nullptr && work_in(*stand_in) > 0) {
         work = std::max(work, items * work_in(*stand_in));
-        entries += *stand_in->size();
+        entries += stand_in->remote()->rough_size();
       } else if (PyDict_Check(used.ptr()) || PySet_Check(used.ptr()) || PyList_Check(used.ptr())) {
         entries += py::len(used);
       }
@@ -69,7 +69,8 @@ class Site {
   // Whether so many turns would take longer in CPython than reading the held collections does.
   bool is_long_walk(uint64_t turns) const {
     const auto is_large = [&](StandIn* each) {
-      return work_in(*each) > 0 && *each->size() / Spreader::kEntriesPerSoloTurn <= turns;
+      return work_in(*each) > 0 &&
+             each->remote()->rough_size() / Spreader::kEntriesPerSoloTurn <= turns;
     };
     return loop_ != nullptr && is_many_turns(turns) &&
            std::ranges::any_of(current_run().stand_ins, is_large);

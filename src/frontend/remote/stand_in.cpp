@@ -64,7 +64,9 @@ py::handle StandIn::fill(std::string_view why, std::string_view advice) {
     }
   }
   if (!remote_) return original_;
-  CW_PROBE("frontend.stand_in_filled");
+  build();
+  const bool is_far = !remote_->is_in_driver();
+  if (is_far) CW_PROBE("frontend.stand_in_filled");
   const auto line = position_of({}, current_run().source).line;
   const MemoryUse use(fmt::format("{}`{}` must be brought to one node for {} ({})",
                                   line > 0 ? fmt::format("at line {}, ", line) : "", name_, why,
@@ -80,9 +82,23 @@ py::handle StandIn::fill(std::string_view why, std::string_view advice) {
     // Half of it is there, and the job would not have raised here.
     give_up_holding(name_, "bringing it to the driver raised an exception");
   }
-  note_collection(name_, fmt::format("is brought to the driver for {}", why));
+  if (is_far) note_collection(name_, fmt::format("is brought to the driver for {}", why));
   replace(nullptr);
   return original_;
+}
+
+bool StandIn::build() {
+  if (!remote_ || !remote_->is_lazy()) return false;
+  std::shared_ptr(remote_)->build(*this);
+  return true;
+}
+
+void StandIn::adopt(std::shared_ptr<Remote> built, bool has_lent) {
+  remote_ = std::move(built);
+  trips_ = spent_ = 0;
+  for (auto [key, value] : has_lent ? known_ : py::dict()) {
+    if (!value.is(absent())) written_.add(key);
+  }
 }
 
 void StandIn::apply_overlay() {
@@ -128,7 +144,7 @@ void StandIn::catch_up(std::shared_ptr<Remote> remote) {
 }
 
 void StandIn::replace(std::shared_ptr<Remote> remote) {
-  // What it lets go of may be all that holds it, as a put-off loop does through a function's cell.
+  // What it lets go of may be all that holds it, as a recipe does through a function's cell.
   const py::object alive = borrowed(object_);
   catch_up(std::move(remote));
   known_.clear();
@@ -156,12 +172,22 @@ std::optional<py::object> StandIn::find(py::handle key) {
   return value == absent().ptr() ? py::object() : borrowed(value);
 }
 
-void StandIn::prefetch(py::handle keys) {
+std::vector<py::object> StandIn::unknown_among(py::handle keys) const {
   std::vector<py::object> unknown;
   for (py::handle key : py::set(borrowed(keys))) {
     if (is_plain_key(key) && !known_.contains(key)) unknown.push_back(borrowed(key));
   }
+  return unknown;
+}
+
+void StandIn::prefetch(py::handle keys) {
+  const std::vector<py::object> unknown = unknown_among(keys);
   if (remote_ && !unknown.empty()) fetch(unknown);
+}
+
+bool StandIn::prefetch_lazily(py::handle keys) {
+  const std::vector<py::object> unknown = unknown_among(keys);
+  return unknown.empty() || ask_for(unknown);
 }
 
 // Fetches are paid for until they have cost what filling would have: at most twice the best.
@@ -169,11 +195,15 @@ bool StandIn::fetch(std::span<const py::object> keys) {
   spent_ += Remote::kTripCost + (2 + remote_->weight_of_entry()) * keys.size() +
             ahead_.take_effort() / kSearchedPerEntry;
   const bool worthwhile = ++trips_ <= kFreeTrips || spent_ < remote_->fill_cost();
-  const auto values = worthwhile ? std::shared_ptr(remote_)->fetch(keys) : std::nullopt;
-  if (!values) {
-    fill("the lookups that the driver makes");
-    return false;
-  }
+  if (worthwhile && ask_for(keys)) return true;
+  if (build()) return fetch(keys);
+  fill("the lookups that the driver makes");
+  return false;
+}
+
+bool StandIn::ask_for(std::span<const py::object> keys) {
+  const auto values = std::shared_ptr(remote_)->fetch(keys);
+  if (!values) return false;
   CW_PROBE("frontend.stand_in_fetch");
   for (size_t i = 0; i < keys.size(); ++i) {
     known_[keys[i]] = (*values)[i] ? py::handle((*values)[i]) : absent();
@@ -208,6 +238,7 @@ bool StandIn::merge(py::handle members, bool adds, binaryfunc apply) {
 std::optional<uint64_t> StandIn::size() {
   if (!remote_) return std::nullopt;
   if (const auto size = std::shared_ptr(remote_)->size()) return *size + growth_;
+  if (build()) return size();
   fill("its length");
   return std::nullopt;
 }
@@ -275,11 +306,13 @@ py::handle unless_filled(py::handle object) {
 }
 
 void note_collection(const std::string& name, std::string text) {
+  SourcePosition position = position_of({}, current_run().source);
+  note_collection({std::move(position.filename), position.line, name, std::move(text)});
+}
+
+void note_collection(CollectionNote note) {
   constexpr size_t kMaxNotes = 200;
-  TableRun& run = current_run();
-  if (run.notes.size() == kMaxNotes) return;
-  SourcePosition position = position_of({}, run.source);
-  run.notes.push_back({std::move(position.filename), position.line, name, std::move(text)});
+  if (current_run().notes.size() < kMaxNotes) current_run().notes.push_back(std::move(note));
 }
 
 void give_up_holding(const std::string& name, std::string_view why) {

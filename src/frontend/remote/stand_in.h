@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "base/job.h"
 #include "frontend/native_type.h"
 #include "frontend/remote/look_ahead.h"
 #include "frontend/remote/remote.h"
@@ -51,6 +52,12 @@ class StandIn {
   py::handle fill(std::string_view why,
                   std::string_view advice = "loop over it or look keys up instead");
 
+  // Computes its entries if they are lazy, and says so. That does not fill it.
+  bool build();
+  // For the same entries, once they are built. With `has_lent`, the job may have changed the values
+  // that it got.
+  void adopt(std::shared_ptr<Remote> built, bool has_lent);
+
   // Whether the job has set or deleted an entry. It may also have changed a value that it got.
   bool is_written() const { return !written_.empty() || !merges_.empty(); }
   Overlay overlay() const;
@@ -64,6 +71,8 @@ class StandIn {
   std::optional<uint64_t> size();
   // Fetches the keys or indexes that are about to be looked up.
   void prefetch(py::handle keys);
+  // The same, for lazy entries and plain keys. False if they must be built instead.
+  bool prefetch_lazily(py::handle keys);
   // To be asked before each pass that makes all of it anew, for a change that the driver has.
   bool is_worth_rewriting();
   // Whether it is too large to be filled by choice.
@@ -82,6 +91,8 @@ class StandIn {
       : original_(std::move(original)), name_(std::move(name)) {}
 
   bool fetch(std::span<const py::object> keys);
+  bool ask_for(std::span<const py::object> keys);
+  std::vector<py::object> unknown_among(py::handle keys) const;
   void apply_overlay();
 
   py::handle object_;  // The one that this is in.
@@ -121,6 +132,7 @@ py::handle unless_filled(py::handle object);
 
 // For the receipt, at the line that is running.
 void note_collection(const std::string& name, std::string text);
+void note_collection(CollectionNote note);
 
 // Starts the job again with no stand-ins. `why` is a clause about the collection `name`.
 [[noreturn]] void give_up_holding(const std::string& name, std::string_view why);

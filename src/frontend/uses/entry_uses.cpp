@@ -18,10 +18,6 @@ const Node* method_call(const Node& value, std::initializer_list<std::string_vie
   return calls ? attribute.parent : nullptr;
 }
 
-const std::string& method_of(const Node& call) {
-  return call.at("func").word("attr");
-}
-
 bool is_tested(const Node& value) {
   return value.role == "test" ||
          (value.parent->kind == Syntax::kUnaryOp && value.parent->word("op") == "Not");
@@ -134,87 +130,6 @@ class Measures {
   const Resolver& resolve_;
 };
 
-class LoopFinder {
- public:
-  LoopFinder(const Node& function, uint32_t line, const Names& dicts)
-      : function_(function), line_(line), dicts_(dicts) {}
-
-  bool note(const Node& use) {
-    if (use.parent->kind == Syntax::kReturn) return found.returns = dicts_.size() == 1;
-    if (use.parent->kind == Syntax::kSubscript || is_searched(use) || method_call(use, {"get"})) {
-      return note_lookup(use);
-    }
-    ++found.count;
-    const Node* const view = method_call(use, {"keys", "values", "items"});
-    return !is_repeated(use) && is_gone_through(view != nullptr ? *view : use, view != nullptr);
-  }
-
-  EntryLoops found;
-
- private:
-  bool is_gone_through(const Node& value, bool is_view) {
-    static const Names takers = {"len",      "sum",       "min",   "max",   "map",    "filter",
-                                 "nlargest", "nsmallest", "mean",  "fmean", "median", "sorted",
-                                 "fsum",     "quantiles", "stdev", "pstdev"};
-    if (value.role == "iter" || is_tested(value)) return true;
-    if (value.role != "args") return false;
-    const Node& call = *value.parent;
-    const std::string_view name = last_name(call.at("func"));
-    // What takes every entry whole gains nothing.
-    if (name == "sorted" && !is_sliced(call)) {
-      found.sorts = true;
-      return is_view && method_of(value) == "values";
-    }
-    return takers.contains(name) || (is_view && among(name, {"Counter", "set"}));
-  }
-
-  // The name of the dict that the loop or comprehension goes through, if it is one of them.
-  const Node* dict_of(const Node& loop) const {
-    const Node* source = loop.child("iter");
-    if (source != nullptr && source->kind == Syntax::kCall &&
-        source->at("func").kind == Syntax::kAttribute && method_of(*source) != "values") {
-      source = source->at("func").child("value");
-    }
-    const bool is_ours =
-        source != nullptr && source->kind == Syntax::kName && dicts_.contains(source->word("id"));
-    return is_ours ? source : nullptr;
-  }
-
-  // It must be at the key of a turn of a loop over one of them.
-  bool note_lookup(const Node& use) {
-    const Node& user = *use.parent;
-    const Node* const key = user.kind == Syntax::kSubscript ? user.child("slice")
-                            : user.kind == Syntax::kCompare ? user.child("left")
-                                                            : user.parent->child("args");
-    if (key == nullptr || key->kind != Syntax::kName || user.word("ctx") == "Store" ||
-        user.word("ctx") == "Del") {
-      return false;
-    }
-    for (const Node* outer = &user; outer != &function_; outer = outer->parent) {
-      const Node* const dict = dict_of(*outer);
-      if (dict == nullptr) continue;
-      const Node* target = target_for(outer->at("iter"));
-      if (!target->list("elts").empty()) target = target->list("elts")[0];
-      return target->is_name(key->word("id"));
-    }
-    return false;
-  }
-
-  bool is_repeated(const Node& use) const {
-    for (const Node* inner = &use; inner->parent != &function_; inner = inner->parent) {
-      const Node& outer = *inner->parent;
-      if ((outer.is_loop() || outer.scope) && inner->role != "iter" && outer.line > line_) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  const Node& function_;
-  const uint32_t line_;
-  const Names& dicts_;
-};
-
 }  // namespace
 
 bool values_only_measured(const Node& loop, std::string_view name, const Resolver& resolve) {
@@ -229,41 +144,6 @@ bool values_only_measured(const Node& loop, std::string_view name, const Resolve
                        [&](const Node& use) { only = only && measures.of_dict(use); });
   }
   return only;
-}
-
-std::optional<EntryLoops> find_entry_loops(const Node& function, uint32_t line,
-                                           const Names& dicts) {
-  LoopFinder finder(function, line, dicts);
-  bool only = true;
-  walk(function, [&](const Node& node) {
-    if (node.kind == Syntax::kName && node.line > line && node.word("ctx") != "Store" &&
-        dicts.contains(node.word("id")) &&
-        owner_of(node.word("id"), node.enclosing_scope()) == &function) {
-      only = only && finder.note(node);
-    }
-    return only;
-  });
-  const bool is_read = finder.found.returns != (finder.found.count > 0);
-  return only && is_read ? std::optional(finder.found) : std::nullopt;
-}
-
-std::optional<EntryLoops> find_entry_loops_of_result(const Node& function, uint32_t line) {
-  std::optional<EntryLoops> found;
-  walk(function, [&](const Node& node) {
-    if (line < node.line || (line > node.end_line && node.end_line != 0)) return false;
-    if (node.kind != Syntax::kCall && !node.is_comprehension()) return true;
-    const Node& user = *node.parent;
-    if (user.kind == Syntax::kAssign && user.list("targets").size() == 1 &&
-        user.at("targets").kind == Syntax::kName) {
-      found = find_entry_loops(function, user.end_line, {user.at("targets").word("id")});
-    } else if (user.kind == Syntax::kReturn || method_call(node, {"keys", "values", "items"})) {
-      const Names none = {""};
-      LoopFinder finder(function, line, none);
-      if (finder.note(node)) found = finder.found;
-    }
-    return true;
-  });
-  return found;
 }
 
 }  // namespace chunkwise

@@ -1,0 +1,43 @@
+// Whether to run a recipe for one demand, or to build its collections. Pure. A wrong choice costs
+// only time.
+//
+// Costs are nanoseconds of the whole cluster's processors. Demands are served until they have cost
+// what building would, so a job pays at most about twice the best.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace chunkwise {
+
+// What is known of a recipe's work.
+struct Estimate {
+  uint64_t records = 0;  // That its loop reads.
+  uint64_t nodes = 1;    // That have them.
+  // That building writes, from what the first pieces saw. None until it has proved too large for
+  // the driver.
+  std::optional<uint64_t> rows;
+  bool is_regrouped = false;  // Those rows go through an exchange.
+};
+
+enum class Way : uint8_t { kRunDemand, kBuild, kBuildIfSmall };
+
+double cost_of_scan(const Estimate& recipe);
+double cost_of_building(const Estimate& recipe);
+double cost_of_sweep(const Estimate& recipe);
+// Of reading these `records` of so many leading `keys`, for the driver.
+double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t records);
+
+// With more, building costs less than a scan that every node is sent them for.
+uint64_t most_keys_to_send(const Estimate& recipe);
+
+// `cost` is that of the lookup, and `spent` that of the recipe's demands so far.
+Way choose_for_lookup(const Estimate& recipe, double cost, double spent);
+Way choose_for_sweep(const Estimate& recipe, bool is_used_again, double spent);
+
+// Whether a list is worth leaving out of a pass that must run all the same.
+bool is_worth_another_scan(const Estimate& list);
+// Whether to scan the recipe's table just to learn which keys a pass over it will look up.
+bool is_worth_finding_keys(const Estimate& recipe);
+
+}  // namespace chunkwise

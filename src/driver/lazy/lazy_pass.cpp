@@ -1,0 +1,222 @@
+#include "driver/lazy/lazy_pass.h"
+
+#include <algorithm>
+
+#include "analysis/classify/cell_writer.h"
+#include "analysis/lazy/restrict.h"
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "driver/lazy/sweep.h"
+#include "driver/pass/outlets.h"
+#include "driver/plan_cache.h"
+#include "frontend/hooks/table_object.h"
+#include "frontend/remote/later_uses.h"
+#include "frontend/uses/liveness.h"
+
+namespace chunkwise {
+namespace {
+
+using analysis::IndexSet;
+
+// Until a round has shown how many nodes there are.
+constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
+
+Estimate estimate_for(const StreamContext& context) {
+  Estimate estimate{.records = context.table.rough_size()};
+  estimate.nodes += estimate.records / kUsualRecordsPerNode;
+  for (const PassReceipt& receipt : context.receipts) {
+    estimate.nodes = std::max<uint64_t>(estimate.nodes, receipt.statistics.nodes.size());
+  }
+  return estimate;
+}
+
+// A guess: whether another loop over the same source uses the name.
+bool is_read_by_another_pass(const Nest& nest, const std::string& name) {
+  const Node& first = *nest.front().loop;
+  const Node& own = first.parent->is_comprehension() ? *first.parent : first;
+  const std::string& source = own.at("iter").word("id");
+  return !source.empty() && std::ranges::any_of(own.tree->nodes, [&](const Node& other) {
+    const Node* iterable = other.child("iter");
+    return &other != &own && iterable != nullptr && iterable->is_name(source) &&
+           mentions(other, name);
+  });
+}
+
+// Whether one stage completes the entries of all the log's variables.
+bool completes_entries(const LargeLog& large) {
+  return large.route->way == LogRoute::Way::kByKey &&
+         large.route->cells == IndexSet(large.log->variables);
+}
+
+class LazyPass {
+ public:
+  explicit LazyPass(const PlannedLoop& planned) : planned_(planned) {}
+
+  PassOutcome run() {
+    if (!may_be_lazy()) return planned_.run(planned_.plan, planned_.holding);
+    choose_at_once();
+    while (true) {
+      try {
+        return run_as_chosen();
+      } catch (const PassFailed& failure) {
+        if (std::exchange(has_chosen_more_, false)) continue;
+        if (!choice_ || failure.spoiled) throw;
+        return planned_.run(planned_.plan, planned_.holding);
+      }
+    }
+  }
+
+ private:
+  struct Choice {
+    LoopResults results;
+    Estimate estimate;
+    bool is_one_stage = false;
+    std::shared_ptr<const Plan> rest;  // Null if the loop does nothing else.
+  };
+
+  bool is_candidate(VariableIndex variable) const {
+    if (!loop_.spots.contains(variable)) return false;
+    const VariableFacts& facts = loop_.lowered.facts[variable];
+    return facts.may_hold && facts.used_after && !facts.held &&
+           analysis::entries_of(facts.value).empty() && facts.leaders.count == 0 &&
+           !facts.best_only && !facts.is_summarised;
+  }
+
+  bool seems_only_looked_up(VariableIndex variable) const {
+    const StandInSpot& spot = loop_.spots.at(variable);
+    return spot.seems_only_looked_up() && !is_read_by_another_pass(planned_.nest, spot.name());
+  }
+
+  bool may_be_lazy() const {
+    return planned_.plan.mode == Mode::kParallel && loop_.stand_ins.empty() &&
+           !may_end_early(planned_.nest) && loop_.shortlists.empty() &&
+           !current_run().holds_any_size &&
+           std::ranges::any_of(loop_.spots, [&](auto& spot) { return is_candidate(spot.first); }) &&
+           !current_run().banned.contains(Recipe::ban_of(loop_.lowered));
+  }
+
+  // Entries that end with their leading keys are cheap to sweep or to look up, however many they
+  // are. So a loop that makes nothing else is not even tried.
+  void choose_at_once() {
+    IndexSet variables;
+    for (const auto& [variable, spot] : loop_.spots) {
+      if (!is_candidate(variable)) continue;
+      const auto has_it = [&](const Log& log) {
+        return log.grows_steadily && std::ranges::count(log.variables, variable) > 0;
+      };
+      if (loop_.lowered.facts[variable].value.kind() == Kind::kList ||
+          std::ranges::none_of(planned_.plan.logs, has_it) ||
+          is_read_by_another_pass(planned_.nest, spot.name())) {
+        return;
+      }
+      variables.insert(variable);
+    }
+    auto results = loop_.lowered.fusion ? std::nullopt : find_results(loop_.lowered, variables);
+    if (results && !results->has_others && results->end_with_leading_keys() &&
+        CW_OPTIMISE("recipes_at_once")) {
+      choice_ = {std::move(*results), estimate_for(planned_.context)};
+    }
+  }
+
+  bool choose_for(std::span<const LargeLog> logs) {
+    IndexSet variables = choice_ ? choice_->results.variables() : IndexSet();
+    for (const LargeLog& large : logs) {
+      const auto can_be = [&](VariableIndex variable) { return is_candidate(variable); };
+      if (large.route->groups || large.route->way == LogRoute::Way::kOneOwner ||
+          !std::ranges::all_of(large.log->variables, can_be)) {
+        return false;
+      }
+      variables.merge(IndexSet(large.log->variables));
+    }
+    std::optional<LoopResults> results = find_results(loop_.lowered, variables);
+    if (!results) return false;
+    Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_.context),
+                  !choice_ && logs.size() == 1 && completes_entries(logs[0])};
+    learn_size(choice.estimate, logs);
+    if (loop_.lowered.fusion && (choice.results.has_others || !is_one_list(choice))) return false;
+    if ((choice.results.has_others && !plan_rest(choice)) || !CW_OPTIMISE("recipes")) return false;
+    choice_ = std::move(choice);
+    return true;
+  }
+
+  static bool is_one_list(const Choice& choice) {
+    return choice.results.lazy.size() == 1 && choice.results.lazy[0].is_list();
+  }
+
+  // The loop must run all the same, so a recipe costs a scan more if it is built after all.
+  bool plan_rest(Choice& choice) const {
+    const IndexSet lazy = choice.results.variables();
+    const auto is_looked_up = [&](VariableIndex each) { return seems_only_looked_up(each); };
+    const bool gains = is_one_list(choice) ? is_worth_another_scan(choice.estimate)
+                                           : std::ranges::all_of(lazy, is_looked_up) &&
+                                                 at_keys(loop_.lowered, lazy);
+    const auto rest = gains ? without_results(loop_.lowered, lazy) : std::nullopt;
+    if (rest) choice.rest = cached_plan(*rest);
+    return rest && choice.rest->mode == Mode::kParallel && carries_no_more(*choice.rest);
+  }
+
+  // The job's own containers have been checked only for the first plan's use of them.
+  bool carries_no_more(const Plan& rest) const {
+    for (VariableIndex i = 0; i < loop_.places.size(); ++i) {
+      if (rest.program.variables[i].role != Role::kConstant && !loop_.why_not_refilled(i).empty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  PassOutcome run_as_chosen() {
+    Holding holding = planned_.holding;
+    holding.review = [&](auto logs) { return !(has_chosen_more_ = choose_for(logs)); };
+    if (!choice_) return planned_.run(planned_.plan, std::move(holding));
+    holding.must_finish = true;
+    if (const auto rest = choice_->rest) planned_.run(*rest, std::move(holding));
+    install();
+    return {};
+  }
+
+  void install() const {
+    CW_PROBE("driver.recipe");
+    const bool has_run = choice_->rest != nullptr;
+    const IndexSet lazy = choice_->results.variables();
+    LoweredLoop loop = has_run ? only_results(loop_.lowered, lazy) : loop_.lowered;
+    const LoopResults results =
+        (has_run ? find_results(loop, lazy) : std::nullopt).value_or(choice_->results);
+    const auto recipe = std::make_shared<Recipe>(
+        planned_.context, loop_,
+        Recipe::Parts{.loop = std::move(loop),
+                      .results = results,
+                      .keys = planned_.keys,
+                      .estimate = choice_->estimate,
+                      .can_sweep = choice_->is_one_stage || is_one_list(*choice_) ||
+                                   results.end_with_leading_keys(),
+                      .receipt = planned_.receipt,
+                      .source = planned_.sweep != nullptr ? planned_.sweep->recipe() : nullptr});
+    for (const LazyRemote::Ptr& remote : LazyRemote::make_all(recipe)) {
+      loop_.spots.at(remote->result().variable).install(remote);
+    }
+    if (has_run) {
+      CW_PROBE("driver.recipe_beside_pass");
+      return recipe->note_checked();
+    }
+    if (!recipe->is_checked())
+      current_run().owed_checks.emplace_back([recipe] { recipe->check(); });
+    if (planned_.sweep != nullptr) planned_.sweep->note_skipped();
+    PassReceipt& receipt = planned_.context.receipts[planned_.receipt];
+    if (receipt.mode.empty())
+      std::tie(receipt.mode, receipt.engine) = std::pair("parallel", "native");
+  }
+
+  const PlannedLoop& planned_;
+  LiveLoop& loop_ = planned_.loop;
+  std::optional<Choice> choice_;
+  bool has_chosen_more_ = false;
+};
+
+}  // namespace
+
+PassOutcome run_lazily(const PlannedLoop& planned) {
+  return LazyPass(planned).run();
+}
+
+}  // namespace chunkwise

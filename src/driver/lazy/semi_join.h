@@ -1,0 +1,18 @@
+// Lazy collections that a pass looks into. For the driver's thread only.
+#pragma once
+
+#include "driver/table_stream.h"
+#include "frontend/lower/lower.h"
+
+namespace chunkwise {
+
+// For a loop over `keys` of the context's table. If a first pass finds that it looks up few keys in
+// its lazy variables, each gives way to a constant with just those entries. That pass goes on the
+// receipt with this index.
+void excerpt_lazy_variables(const StreamContext& context, LiveLoop& loop, const KeySet& keys,
+                            size_t receipt);
+
+// Builds those that remain. True if there were any, so that the loop must be lowered again.
+bool build_lazy_variables(const LiveLoop& loop);
+
+}  // namespace chunkwise

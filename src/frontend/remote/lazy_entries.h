@@ -1,0 +1,18 @@
+// Remote entries that a recipe would compute (driver/lazy/recipe.h). For the driver's thread only.
+#pragma once
+
+#include "analysis/plan.h"
+#include "cpython/convert.h"
+#include "frontend/remote/remote.h"
+
+namespace chunkwise {
+
+class LazyEntries : public Remote {
+ public:
+  bool is_lazy() const final { return true; }
+
+  // Only its types, which is enough to lower a loop that uses it, but not to plan one.
+  virtual HeldShape shape(Definitions& definitions) = 0;
+};
+
+}  // namespace chunkwise
