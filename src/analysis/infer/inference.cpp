@@ -507,7 +507,7 @@ bool Inferrer::has_known_layout(uint32_t set) const {
   }
   // Other hashes may depend on an address.
   const Abstract members = heap_.everything_in(object.rest);
-  return (members.kinds & ~(kScalars - kNone - kBuilt)) == 0 &&
+  return (members.kinds & ~(kScalars - kBuilt)) == 0 &&
          (heap_.object_kinds(members.objects) & ~kinds_of(Kind::kTuple)) == 0;
 }
 

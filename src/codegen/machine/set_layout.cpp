@@ -18,7 +18,7 @@ int64_t python_hash(Machine& machine, Cell member) {
     return hash.finish();
   }
   static const Instruction kHash{.op = Op::kCallLibrary, .name = "builtins.hash"};
-  if (is(member, kCompounds | Tag::kNone)) give_up();
+  if (is(member, kCompounds)) give_up();
   return checked(machine.evaluate({machine, kHash, {&member, 1}})).word;
 }
 
