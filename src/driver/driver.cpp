@@ -21,6 +21,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
+#include "frontend/lower/whole_records.h"
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
@@ -221,6 +222,7 @@ class Job {
   }
 
   std::vector<ColumnIndex> eager_columns(const py::dict& parameters) const {
+    if (lessons_.banned_models.contains(kNamedColumns)) return table_.schema().all_columns();
     const std::vector<ColumnIndex> named =
         source_.columns_named(table_.schema(), request_.function);
     std::set<ColumnIndex> columns(named.begin(), named.end());

@@ -54,7 +54,8 @@ enum class Op : uint8_t {
   kConcatenate,   // Of strs.
   kUnbox,         // A fresh copy of the value that the bytes a0 encode, as box `index` describes.
   kMakeRecord,    // A record of the job's table, whose columns `keywords` are the arguments.
-  // The current record's column that the str a0 names. The analysis leaves none.
+  // The current record's column that the str a0 names; or that of the record a1, whose columns are
+  // the tuple `constant`. Any other name stops. The analysis leaves none.
   kFieldByName,
   // The float a1 plus a leaf of each tree in the table a0 (program/forest.h), given the features
   // a2, a3, ... Raises unless each is None, or a number that a float holds exactly.

@@ -35,7 +35,7 @@ const OpTraits& traits_of(Op op) {
       {"concatenate", 0, kAny},
       {"unbox", 1, 1, kBox},
       {"make_record", 0, kAny},
-      {"field_by_name", 1, 1},
+      {"field_by_name", 1, 2},
       {"decide", 2, kAny},
       {"call_library", 0, kAny},
       {"call_method", 1, kAny},

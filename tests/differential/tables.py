@@ -23,11 +23,18 @@ class Table:
 
     def records(self):
         names = list(self.columns)
-        # A scanned record's text and length are a dict's.
-        members = {
-            "__repr__": lambda record: repr({c: getattr(record, c) for c in names}),
-            "__len__": lambda record: len(names),
-        }
+
+        def as_dict(value):
+            return {c: getattr(value, c) for c in names} if isinstance(value, record) else value
+
+        def of_dict(method):
+            return lambda *values: getattr(dict, method)(*map(as_dict, values))
+
+        # A scanned record is read as a dict too.
+        methods = "__repr__ __getitem__ __contains__ __iter__ __reversed__ __or__ __ror__"
+        members = {name: of_dict(name) for name in f"{methods} copy get items keys values".split()}
+        members = {name: member for name, member in members.items() if name not in names}
+        members["__len__"] = lambda record: len(names)
         record = dataclasses.make_dataclass(
             "Record", names, namespace=members, frozen=True, slots=True, eq=False
         )

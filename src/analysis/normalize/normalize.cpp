@@ -210,7 +210,7 @@ void normalize(Loop& loop) {
         !reuse_branches(loop, inference) && !skip_key_views(loop, inference) &&
         !split_records(loop, inference) && !freeze_defaultdicts(loop, inference) &&
         !test_before_lookups(loop, inference) && !freeze_keys(loop, inference) &&
-        !spell_out_updates(loop, inference) && !spell_out_literals(loop, inference) &&
+        !spell_out_updates(loop, inference) && !separate_choices(loop, inference) &&
         !spell_out_walks(loop, inference) && !test_for_none(loop, inference) &&
         !recompute_memos(loop, inference) && !create_by_setdefault(loop, inference) &&
         !read_held(loop, inference)) {

@@ -43,12 +43,11 @@ bool test_for_none(Loop& loop, const Inference& inference);
 // `key in d.keys()` asks the dict itself.
 bool skip_key_views(Loop& loop, const Inference& inference);
 
-// `update` becomes the changes that it makes one by one.
+// The `update` of a Counter or a set becomes a loop over its items.
 bool spell_out_updates(Loop& loop, const Inference& inference);
 
-// Likewise `update` and `|=` with a set that is written out, if no order can show, and a Counter's
-// `update` with such a dict of ints.
-bool spell_out_literals(Loop& loop, const Inference& inference);
+// Code that changes whichever of several containers a branch has chosen is copied into its sides.
+bool separate_choices(Loop& loop, const Inference& inference);
 
 // A loop over `enumerate`, `pairwise` or `combinations` of a list, or over the list without its
 // first item or zipped with that, goes over the list itself.

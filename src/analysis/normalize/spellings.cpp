@@ -40,38 +40,23 @@ bool skip_key_views(Loop& loop, const Inference& inference) {
 bool spell_out_updates(Loop& loop, const Inference& inference) {
   const Heap& heap = inference.heap;
   std::map<const Instruction*, bool> counts;
-  std::map<const Instruction*, std::vector<Register>> literals;
-  const auto definitions = sole_definitions(loop.body());
   for_each_instruction(loop.body().body, [&](const Instruction& call) {
     if (call.op != Op::kCallMethod || call.name != Operation::kUpdate ||
         call.arguments.size() != 2 || !call.keywords.empty())
       return;
     const std::vector<Abstract>& types = inference.of(call).arguments;
     const Kinds receiver = heap.object_kinds(types[0].objects);
-    const Instruction* source = definitions[call.arguments[1]];
-    if (types[0].kinds == 0 && (receiver & ~kinds_of(Kind::kDict, Kind::kDefaultDict)) == 0 &&
-        source != nullptr && source->op == Op::kMakeDict &&
-        !inference.mutated.intersects(types[1].objects) &&
-        std::ranges::all_of(source->arguments,
-                            [&](Register r) { return definitions[r] != nullptr; })) {
-      literals[&call] = source->arguments;
-    }
     // A set that is given another makes room for all of it first.
-    const Kinds one_by_one = receiver == kinds_of(Kind::kCounter) ? kSequences | kSets : kSequences;
+    const Kinds one_by_one =
+        kSequences | kinds_of(kIterator) | (receiver == kinds_of(Kind::kCounter) ? kSets : 0);
     if (types[0].kinds == 0 &&
         (receiver == kinds_of(Kind::kSet) || receiver == kinds_of(Kind::kCounter)) &&
         (types[1].kinds & ~kStr) == 0 && (heap.object_kinds(types[1].objects) & ~one_by_one) == 0) {
       counts[&call] = receiver == kinds_of(Kind::kCounter);
     }
   });
-  if (counts.empty() && literals.empty()) return false;
+  if (counts.empty()) return false;
   rewrite(loop.body(), loop.body().body, [&](const Instruction& call, Builder& out) {
-    if (const auto literal = literals.find(&call); literal != literals.end()) {
-      for (size_t i = 0; i < literal->second.size(); i += 2) {
-        out.set_item(call.arguments[0], literal->second[i], literal->second[i + 1]);
-      }
-      return out.move(call.result, out.constant(Value::none())), true;
-    }
     const auto found = counts.find(&call);
     if (found == counts.end()) return false;
     const Register container = call.arguments[0];

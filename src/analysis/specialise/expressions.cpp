@@ -146,6 +146,11 @@ Fact Specialiser::apply(const Instruction& instruction, const Facts& arguments) 
   if ((op == Op::kBinary || op == Op::kInPlace) && instruction.name == Operation::kPlus) {
     if (const Fact sum = add_tree(arguments[0], arguments[1])) return sum;
   }
+  if (op == Op::kFieldByName && arguments[0]->is_fixed(kStr) &&
+      std::ranges::count(instruction.constant.items(), arguments[0]->value) > 0) {
+    note_gain();
+    return apply(Op::kGetAttribute, std::string(arguments[0]->value.text()), {arguments[1]});
+  }
   if (const Fact value = evaluate(instruction, arguments)) {
     // The analysis knows equal keys by their register. What turns out not to be used is dropped.
     const auto is_at_hand = [](Fact item) { return item->reg != kNoRegister; };
@@ -158,8 +163,10 @@ Fact Specialiser::apply(const Instruction& instruction, const Facts& arguments) 
   }
   for (const auto attempt :
        {&Specialiser::make_local, &Specialiser::update_local, &Specialiser::make_iterator,
-        &Specialiser::copy_into_local, &Specialiser::consume, &Specialiser::join_texts,
-        &Specialiser::bisect, &Specialiser::distance, &Specialiser::call_known}) {
+        &Specialiser::use_entry, &Specialiser::pick_entry, &Specialiser::merge_into,
+        &Specialiser::copy_into_list, &Specialiser::copy_into_dict, &Specialiser::consume,
+        &Specialiser::join_texts, &Specialiser::bisect, &Specialiser::distance,
+        &Specialiser::call_known}) {
     if (const Fact value = (this->*attempt)(instruction, arguments)) return value;
   }
   return emit(instruction, arguments);

@@ -149,34 +149,26 @@ Register Specialiser::items_to_loop_over(Fact iterable) {
   return parameter("the items of a loop", Value::of_items(Kind::kList, std::move(items)));
 }
 
-// list(x), dict(pairs), dict(a=1), a + b, a * n and a[i:j].
-Fact Specialiser::copy_into_local(const Instruction& call, const Facts& arguments) {
-  if (&call != frames_.back().current || subject_.kept.contains(&call) || arguments.empty()) {
+// list(x), a.copy(), a + b, a * n and a[i:j].
+Fact Specialiser::copy_into_list(const Instruction& call, const Facts& arguments) {
+  if (&call != frames_.back().current || subject_.kept.contains(&call) || arguments.empty() ||
+      !call.keywords.empty()) {
     return nullptr;
   }
   const auto is_list = [&](Fact value) {
     return value->is_fixed(kinds_of(Kind::kList)) ||
            (local_of(value) != nullptr && local_of(value)->kind == Kind::kList);
   };
-  const bool is_library = call.op == Op::kCallLibrary;
-  const bool makes_dict = is_library && call.name == Operation::kDict;
-  Local made{.maker = &call, .kind = makes_dict ? Kind::kDict : Kind::kList};
-  const auto take = [&](Fact iterable, std::string_view view = "keys") {
-    const std::optional<Local> walk = walk_of(iterable, view);
+  Local made{.maker = &call};
+  const auto take = [&](Fact iterable) {
+    const std::optional<Local> walk = walk_of(iterable);
     if (walk) std::ranges::copy(walk->entries, std::back_inserter(made.entries));
     return walk && made.entries.size() <= kMostCopied;
   };
   const Fact first = arguments[0];
-  const Local* const source = local_of(first);
-  if (makes_dict && call.keywords.size() == arguments.size()) {
-    for (size_t i = 0; i < arguments.size(); ++i) {
-      made.entries.push_back(
-          {.value = folder_.tuple({folder_.literal(Value::str(call.keywords[i])), arguments[i]})});
-    }
-  } else if (is_library && (makes_dict || call.name == Operation::kList)) {
-    if (arguments.size() != 1 || !call.keywords.empty() ||
-        !take(first, makes_dict ? "items" : "keys"))
-      return nullptr;
+  if ((call.op == Op::kCallLibrary && call.name == Operation::kList) ||
+      (call.op == Op::kCallMethod && call.name == Operation::kCopy && is_list(first))) {
+    if (arguments.size() != 1 || !take(first)) return nullptr;
   } else if (call.op == Op::kBinary && call.name == Operation::kPlus) {
     if (!is_list(first) || !is_list(arguments[1]) || !take(first) || !take(arguments[1]))
       return nullptr;
@@ -198,21 +190,49 @@ Fact Specialiser::copy_into_local(const Instruction& call, const Facts& argument
   } else {
     return nullptr;
   }
-  if (makes_dict) {
-    for (const Local::Entry& pair : std::exchange(made.entries, {})) {
-      const Facts& parts = pair.value->items;
-      if (pair.present != nullptr || !pair.value->is(Form::kTuple) || parts.size() != 2 ||
-          find_entry(made, parts[0]) != made.entries.size()) {
+  if (!CW_OPTIMISE("containers_in_registers")) return nullptr;
+  std::ranges::for_each(arguments, [&](Fact argument) { use_up(argument); });
+  return add_local(std::move(made));
+}
+
+// dict(x, a=1), a.copy() and a | b.
+Fact Specialiser::copy_into_dict(const Instruction& call, const Facts& arguments) {
+  if (&call != frames_.back().current || subject_.kept.contains(&call)) return nullptr;
+  const bool of_dicts =
+      call.keywords.empty() && std::ranges::all_of(arguments, [&](Fact value) {
+        return value->is_fixed(kinds_of(Kind::kDict)) ||
+               (local_of(value) != nullptr && local_of(value)->kind == Kind::kDict);
+      });
+  // Each is what an empty dict would be updated with.
+  std::vector<Facts> updates;
+  if (call.op == Op::kCallLibrary && call.name == Operation::kDict) {
+    std::ranges::copy(arguments, std::back_inserter(updates.emplace_back(1)));
+  } else if (of_dicts && ((call.op == Op::kBinary && call.name == Operation::kBitOr) ||
+                          (call.op == Op::kCallMethod && call.name == Operation::kCopy &&
+                           arguments.size() == 1))) {
+    std::ranges::for_each(arguments, [&](Fact dict) { updates.push_back({nullptr, dict}); });
+  }
+  Local made{.maker = &call, .kind = Kind::kDict};
+  for (const Facts& update : updates) {
+    std::optional<Local> items = merged_items(call, update);
+    if (!items || items->has_open_keys || items->entries.size() > kMostCopied ||
+        (items->kind != Kind::kDict && !take_as_pairs(*items))) {
+      return nullptr;
+    }
+    for (const Local::Entry& entry : items->entries) {
+      const std::optional<size_t> place = find_entry(made, entry.key);
+      if (place == made.entries.size()) {
+        made.entries.push_back(entry);
+      } else if (place && entry.present == nullptr && made.entries[*place].present == nullptr) {
+        made.entries[*place].value = entry.value;
+      } else {
         return nullptr;
       }
-      made.entries.push_back({parts[0], parts[1]});
     }
   }
-  if (!CW_OPTIMISE("containers_in_registers")) return nullptr;
-  if (!makes_dict || call.keywords.empty()) {
-    if (source != nullptr && source->kind == kIterator) change(first).entries.clear();
-    for (const Fact argument : arguments)
-      note_read(argument);
+  if (updates.empty() || !CW_OPTIMISE("containers_in_registers")) return nullptr;
+  for (const Fact source : std::span(arguments).first(arguments.size() - call.keywords.size())) {
+    use_up(source);
   }
   return add_local(std::move(made));
 }

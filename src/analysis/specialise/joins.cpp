@@ -17,6 +17,13 @@ bool is_same_fixed(Fact left, Fact right) {
          left->value == right->value;
 }
 
+// A fixed value without its register, which may be of one path alone.
+Fact on_every_path(Folder& folder, Fact fixed) {
+  Known everywhere = *fixed;
+  everywhere.reg = kNoRegister;
+  return fixed->reg == kNoRegister ? fixed : folder.keep(std::move(everywhere));
+}
+
 bool jumps_to(const Block& block, uint32_t label) {
   bool found = false;
   for_each_instruction(block, [&](const Instruction& step) {
@@ -57,16 +64,17 @@ void Specialiser::drop_dead(State& state, const IndexSet& live) const {
   }
 }
 
-std::set<uint32_t> Specialiser::locals_in_use(const State& state) {
-  std::set<uint32_t> found;
+std::map<uint32_t, size_t> Specialiser::locals_in_use(const State& state) {
+  std::map<uint32_t, size_t> found;
   if (state.locals.empty()) return found;
   const auto visit = [&](const auto& self, Fact value) -> void {
     if (value == nullptr || value->is(Form::kChoice) || value->is(Form::kSum)) return;
     for (const Fact item : value->items) {
       self(self, item);
     }
-    if (!value->is(Form::kLocal) || !found.insert(value->index).second) return;
+    if (!value->is(Form::kLocal) || ++found[value->index] > 1) return;
     for (const Local::Entry& entry : state.locals.at(value->index).entries) {
+      self(self, entry.key);
       self(self, entry.value);
     }
   };
@@ -82,9 +90,11 @@ Fact Specialiser::merge(Join& join, const Facts& values) {
   const Fact some = *std::ranges::find_if(values, [](Fact value) { return value != nullptr; });
   if (std::ranges::all_of(
           values, [&](Fact value) { return value == nullptr || is_same_fixed(value, some); })) {
-    Known everywhere = *some;
-    everywhere.reg = kNoRegister;
-    return folder_.keep(std::move(everywhere));
+    return on_every_path(folder_, some);
+  }
+  if (std::ranges::count(values, nullptr) == 0) {
+    if (const Fact tuple = merge_tuples(join, values)) return tuple;
+    if (const Fact local = merge_own_locals(join, values)) return local;
   }
   const Register merged = out_.new_register();
   Kinds kinds = 0;
@@ -96,29 +106,117 @@ Fact Specialiser::merge(Join& join, const Facts& values) {
   return unknown(merged, kinds);
 }
 
-// Lists of different lengths become one, of which some entries may be absent.
+// Tuples of one length are merged item by item.
+Fact Specialiser::merge_tuples(Join& join, const Facts& values) {
+  const auto made = std::ranges::find(values, Form::kTuple, &Known::form);
+  if (made == values.end()) return nullptr;
+  std::vector<Facts> columns((*made)->items.size());
+  for (const Fact value : values) {
+    const bool is_tuple = value->is(Form::kTuple) || value->is_fixed(kinds_of(Kind::kTuple));
+    const std::optional<Facts> items = is_tuple ? folder_.items_of(value) : std::nullopt;
+    if (!items || items->size() != columns.size()) return nullptr;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      columns[i].push_back((*items)[i]);
+    }
+  }
+  if (!CW_OPTIMISE("merged_containers")) return nullptr;
+  Facts items;
+  for (const Facts& column : columns) {
+    items.push_back(merge(join, column));
+  }
+  return folder_.tuple(std::move(items));
+}
+
+// Each path has made a container that nothing else holds, as a helper with several `return`s does.
+// They become versions of one.
+Fact Specialiser::merge_own_locals(Join& join, const Facts& values) {
+  std::vector<Local> versions;
+  for (size_t i = 0; i < join.size(); ++i) {
+    const State& state = join[i].state;
+    const uint32_t id = values[i]->index;
+    if (!values[i]->is(Form::kLocal) || id < first_unlocked_) return nullptr;
+    const Local& local = versions.emplace_back(state.locals.at(id));
+    const auto is_other_holder = [&](const std::pair<const uint32_t, size_t>& used) {
+      return used.first == id ? used.second > 1
+                              : std::ranges::count(state.locals.at(used.first).sources, id) > 0;
+    };
+    if (local.reg != kNoRegister || local.has_open_keys || local.kind != versions[0].kind ||
+        local.kind == kIterator || local.kind == kRange ||
+        (local.kind == Kind::kObject && local.maker->index != versions[0].maker->index) ||
+        std::ranges::any_of(locals_in_use(state), is_other_holder)) {
+      return nullptr;
+    }
+  }
+  if (auto aligned = versions; !align_keys(aligned) || !CW_OPTIMISE("merged_containers"))
+    return nullptr;
+  const uint32_t id = next_local_++;
+  for (size_t i = 0; i < join.size(); ++i) {
+    // The first one's maker answers for all.
+    if (versions[i].maker != versions[0].maker) read_makers_.insert(versions[i].maker);
+    join[i].state.locals.emplace(id, versions[i]);
+  }
+  merge_local(join, id);
+  return folder_.keep({.form = Form::kLocal, .index = id});
+}
+
+// Gives all versions of a dict the same keys, of which each lacks those that it had not. False if
+// no one order suits them all, or if versions of anything but a dict or a list differ.
+bool Specialiser::align_keys(std::vector<Local>& versions) {
+  const Kind kind = versions[0].kind;
+  if (kind != Kind::kDict && kind != Kind::kObject) {
+    return kind == Kind::kList || std::ranges::all_of(versions, [&](const Local& version) {
+             return version.entries.size() == versions[0].entries.size();
+           });
+  }
+  if (versions[0].has_open_keys) return true;  // It never changes.
+  Facts keys;
+  for (const Local& version : versions) {
+    auto next = keys.begin();
+    for (const Local::Entry& entry : version.entries) {
+      const auto found = std::ranges::find_if(
+          keys, [&](Fact key) { return equal_keys(key->value, entry.key->value) != false; });
+      if (found < next || (found != keys.end() && (*found)->value != entry.key->value))
+        return false;
+      next = (found != keys.end() ? found : keys.insert(next, entry.key)) + 1;
+    }
+  }
+  for (Local& version : versions) {
+    std::vector<Local::Entry>& entries = version.entries;
+    if (kind == Kind::kObject && entries.size() != keys.size()) return false;
+    for (ptrdiff_t i = 0; i < std::ssize(keys); ++i) {
+      if (i == std::ssize(entries) || entries[i].key->value != keys[i]->value)
+        entries.insert(entries.begin() + i, Local::Entry());
+    }
+  }
+  return true;
+}
+
+// Lists of different lengths, or dicts with different keys, become one of which some entries may be
+// absent.
 void Specialiser::merge_local(Join& join, uint32_t id) {
   std::vector<Local> versions;
   for (const Arrival& arrival : join) {
     versions.push_back(arrival.state.locals.at(id));
   }
   const Local& first = versions[0];
-  const Local& longest =
-      *std::ranges::max_element(versions, {}, [](auto& each) { return each.entries.size(); });
-  std::vector<Local::Entry> entries = longest.entries;
+  const auto is_like_first = [&](const Local& version) {
+    return version.reg == first.reg && version.is_taken == first.is_taken;
+  };
+  if (!std::ranges::all_of(versions, is_like_first)) keep_as_it_is(first.maker);
+  if (std::ranges::count(versions, first.entries, &Local::entries) == std::ssize(versions)) return;
+  if (!align_keys(versions)) keep_as_it_is(first.maker);
+  std::vector<Local::Entry> entries;
   for (const Local& version : versions) {
-    const bool is_alike =
-        std::ranges::equal(version.entries, entries, {}, &Local::Entry::key, &Local::Entry::key);
-    if (version.reg != first.reg || version.is_taken != first.is_taken ||
-        (!is_alike && (first.kind != Kind::kList || !CW_OPTIMISE("optional_items")))) {
-      keep_as_it_is(first.maker);
-    }
+    entries.resize(std::max(entries.size(), version.entries.size()));
   }
   for (size_t i = 0; i < entries.size(); ++i) {
     Facts values;
     Facts present;
     for (const Local& version : versions) {
-      const bool has = i < version.entries.size();
+      const bool has = i < version.entries.size() && version.entries[i].value != nullptr;
+      if (!has && !CW_OPTIMISE("optional_items")) keep_as_it_is(first.maker);
+      if (has && version.entries[i].key != nullptr)
+        entries[i].key = on_every_path(folder_, version.entries[i].key);
       values.push_back(has ? version.entries[i].value : nullptr);
       present.push_back(has ? version.entries[i].present : truth_value(false));
     }
@@ -158,15 +256,16 @@ void Specialiser::meet(Join& join, const IndexSet* live) {
   const auto is_everywhere = [&](uint32_t id) {
     return std::ranges::all_of(join, [&](auto& each) { return each.state.locals.contains(id); });
   };
-  for (const uint32_t id : join.size() > 1 ? locals_in_use(join[0].state) : std::set<uint32_t>()) {
+  for (const auto& [id, holders] : locals_in_use(join[0].state)) {
     const auto uses_it = [&](const Arrival& each) {
       return locals_in_use(each.state).contains(id);
     };
-    if (is_everywhere(id) && std::ranges::all_of(join, uses_it)) merge_local(join, id);
+    if (join.size() > 1 && is_everywhere(id) && std::ranges::all_of(join, uses_it))
+      merge_local(join, id);
   }
   // Merging may have put more of them in memory, on some paths.
-  const std::set<uint32_t> in_use = locals_in_use(join[0].state);
-  for (const uint32_t id : in_use) {
+  const auto in_use = locals_in_use(join[0].state);
+  for (const auto& [id, holders] : in_use) {
     const Local& local = join[0].state.locals.at(id);
     const auto agrees = [&](const Arrival& each) {
       return each.state.locals.at(id).reg == local.reg;

@@ -358,7 +358,8 @@ Fact Folder::fold(const Instruction& instruction, std::span<const Fact> argument
     case Op::kField:
       return field(instruction.index);
     case Op::kFieldByName: {
-      const auto column = arguments[0]->is_fixed(kStr)
+      const bool is_current = arguments.size() == 1 || arguments[1]->is(Form::kRecord);
+      const auto column = is_current && arguments[0]->is_fixed(kStr)
                               ? program_.schema.find(arguments[0]->value.text())
                               : std::nullopt;
       return column ? field(*column) : nullptr;

@@ -57,9 +57,10 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
   std::ranges::transform(entries, std::back_inserter(items), &Local::Entry::value);
   const auto has_own_equality = [](const Class& type) { return type.methods.contains("__eq__"); };
   const bool may_search = std::ranges::none_of(program_.classes, has_own_equality);
-  const bool is_list = local_of(arguments[call.op == Op::kCompare ? 1 : 0])->kind == Kind::kList;
+  const Kind kind = local_of(arguments[call.op == Op::kCompare ? 1 : 0])->kind;
+  const bool is_list = kind == Kind::kList;
 
-  if (call.op == Op::kUnary && is_list && name.has(kTestsTruth)) {
+  if (call.op == Op::kUnary && kind != kIterator && name.has(kTestsTruth)) {
     return first_that(entries, constantly(true), constantly(name == Operation::kTruth),
                       constantly(name != Operation::kTruth));
   }
@@ -92,8 +93,14 @@ Fact Specialiser::reduce(const Instruction& call, const Facts& arguments, const 
                                                         : nullptr;
   }
   if (arguments.size() != 1 || !call.keywords.empty()) return nullptr;
+  // A view would need its dict.
+  if (kind == kRange && !walk.sources.empty() && walk.is_certain() &&
+      among(name,
+            {Operation::kSorted, Operation::kSet, Operation::kCounter, Operation::kMathFsum})) {
+    return emit(call, {folder_.tuple(items)});
+  }
   if (name == Operation::kTuple && walk.is_certain()) return folder_.tuple(items);
-  if (name == Operation::kLen && is_list) {
+  if (name == Operation::kLen && kind != kIterator) {
     return add_up([&](const Local::Entry& entry, Fact total) {
       const Fact one = entry.present != nullptr ? entry.present : folder_.count(1);
       return apply(Op::kBinary, "+", {total, one});

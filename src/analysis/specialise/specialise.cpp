@@ -15,9 +15,10 @@ namespace {
 constexpr int kMostAttempts = 40;
 
 bool may_be_specialised(const Instruction& step) {
-  constexpr std::array kOps = {Op::kForEach,    Op::kLoop, Op::kMakeList,     Op::kMakeDict,
-                               Op::kMakeObject, Op::kCall, Op::kCallFunction, Op::kFieldByName};
-  return std::ranges::count(kOps, step.op) > 0 ||
+  constexpr std::array kOps = {Op::kForEach,      Op::kLoop,        Op::kMakeList,
+                               Op::kMakeDict,     Op::kMakeObject,  Op::kCall,
+                               Op::kCallFunction, Op::kFieldByName, Op::kMakeSet};
+  return std::ranges::count(kOps, step.op) > 0 || step.name.has(kStoresAll) ||
          (step.name.has(kOfSequences) && step.name.has(kRanks) && !step.name.has(kChanges)) ||
          among(step.name, {Operation::kDict, Operation::kZip, Operation::kRange,
                            Operation::kEnumerate, Operation::kMathDist});
@@ -28,6 +29,16 @@ bool has_instruction(const Loop& loop, bool (*is_wanted)(const Instruction&)) {
   for_each_instruction(loop.body().body,
                        [&](const Instruction& instruction) { found |= is_wanted(instruction); });
   return found;
+}
+
+bool picks_from_tuple(const Function& body) {
+  IndexSet tuples;
+  bool picks = false;
+  for_each_instruction(body.body, [&](const Instruction& step) {
+    if (step.op == Op::kMakeTuple) tuples.insert(step.result);
+    picks |= step.op == Op::kGetItem && tuples.contains(step.arguments[0]);
+  });
+  return picks;
 }
 
 // Those that the body assigns, and no other function mentions.
@@ -70,6 +81,19 @@ void renumber_labels(Loop& loop, uint32_t first) {
   loop.labels = first + labels.size();
 }
 
+// Takes the marks of the assumptions out of the code, and returns the sites of those that fail.
+std::set<const Instruction*> check(std::span<const Assumption> assumptions, Loop& loop,
+                                   const Inference& inference) {
+  std::set<const Instruction*> failed;
+  rewrite(loop.body(), loop.body().body, [&](const Instruction& mark, Builder&) {
+    if (mark.op != Op::kMove || mark.name != Assumption::kMark) return false;
+    const auto& [site, holds] = assumptions[mark.index];
+    if (!holds(loop, inference, inference.of(mark).arguments[0])) failed.insert(site);
+    return true;
+  });
+  return failed;
+}
+
 void add_named_columns(const Value& value, const Schema& schema, IndexSet& columns) {
   const auto column = value.kind() == Kind::kStr ? schema.find(value.text()) : std::nullopt;
   if (column) columns.insert(*column);
@@ -80,8 +104,30 @@ void add_named_columns(const Value& value, const Schema& schema, IndexSet& colum
 
 }  // namespace
 
+std::vector<Value> columns_named(const Loop& loop) {
+  const Schema& schema = loop.program.record_schema();
+  IndexSet named;
+  for (const VariableFacts& facts : loop.facts) {
+    add_named_columns(facts.value, schema, named);
+  }
+  for (const Function& function : loop.program.functions) {
+    for_each_instruction(function.body, [&](const Instruction& instruction) {
+      add_named_columns(instruction.constant, schema, named);
+    });
+  }
+  for (const ColumnIndex column : loop.program.record_columns) {
+    named.insert(column);
+  }
+  std::vector<Value> names;
+  for (const ColumnIndex column : named) {
+    names.push_back(Value::str(schema.columns[column].name));
+  }
+  return names;
+}
+
 std::optional<Specialised> specialise(const Loop& original) {
-  if (!has_instruction(original, may_be_specialised)) return std::nullopt;
+  if (!has_instruction(original, may_be_specialised) && !picks_from_tuple(original.body()))
+    return std::nullopt;
   Loop loop = original;
   keep_for_exits(loop);
   promote_privates(loop, own_variables(loop));
@@ -103,8 +149,12 @@ std::optional<Specialised> specialise(const Loop& original) {
     renumber(result.body(), {});
     renumber_labels(result, loop.labels);
     // Specialising, or a later rewrite, may let pieces run code that they could not run before.
-    const IndexSet changed = Inference(result, AtRefusal::kPathGoesOn).written & specialiser.fixed;
-    if (subject.changing.merge(changed)) continue;
+    const Inference inference(result, AtRefusal::kPathGoesOn);
+    if (subject.changing.merge(inference.written & specialiser.fixed)) continue;
+    if (auto failed = check(specialiser.assumptions, result, inference); !failed.empty()) {
+      subject.kept.merge(failed);
+      continue;
+    }
     if (!CW_OPTIMISE("specialising")) break;
     return Specialised{std::move(result), std::move(specialiser.fixed)};
   }
@@ -112,35 +162,34 @@ std::optional<Specialised> specialise(const Loop& original) {
 }
 
 void spell_out_field_names(Loop& loop) {
-  if (!has_instruction(loop, [](const Instruction& step) { return step.op == Op::kFieldByName; }))
-    return;
-  const Schema& schema = loop.program.schema;
-  IndexSet named;
-  for (const VariableFacts& facts : loop.facts) {
-    add_named_columns(facts.value, schema, named);
-  }
-  for (const Function& function : loop.program.functions) {
-    for_each_instruction(function.body, [&](const Instruction& instruction) {
-      add_named_columns(instruction.constant, schema, named);
+  const auto is_by_name = [](const Instruction& step) { return step.op == Op::kFieldByName; };
+  const std::vector<Value> named =
+      has_instruction(loop, is_by_name) ? columns_named(loop) : std::vector<Value>();
+  for (Function& function : loop.program.functions) {
+    rewrite(function, function.body, [&](Instruction& read, Builder& out) {
+      if (!is_by_name(read)) return false;
+      const bool is_current = read.arguments.size() == 1;
+      const auto column = [&](const std::string& name) -> Instruction {
+        if (is_current) return {.op = Op::kField, .index = loop.program.schema.index_of(name)};
+        return {.op = Op::kGetAttribute, .arguments = {read.arguments[1]}, .name = name};
+      };
+      const std::function<void(std::span<const Value>)> among = [&](std::span<const Value> names) {
+        if (names.empty() && &function == &loop.body()) return out.stop();
+        // No other function may stop, but no handler in a piece takes this.
+        if (names.empty()) {
+          return out.effect(
+              {.op = Op::kRaise,
+               .arguments = {out.constant(Value::library("builtins.BaseException"))}});
+        }
+        out.branch(
+            out.compare(read.arguments[0], "==", out.constant(names[0])),
+            [&] { out.move(read.result, out.value(column(std::string(names[0].text())))); },
+            [&] { among(names.subspan(1)); });
+      };
+      among(is_current ? named : read.constant.items());
+      return true;
     });
   }
-  for (const ColumnIndex column : loop.program.record_columns) {
-    named.insert(column);
-  }
-  const std::vector<ColumnIndex> columns(named.begin(), named.end());
-  rewrite(loop.body(), loop.body().body, [&](Instruction& read, Builder& out) {
-    if (read.op != Op::kFieldByName) return false;
-    const std::function<void(size_t)> from = [&](size_t i) {
-      if (i == columns.size()) return out.stop();
-      const Register name = out.constant(Value::str(schema.columns[columns[i]].name));
-      out.branch(
-          out.compare(read.arguments[0], "==", name),
-          [&] { out.move(read.result, out.value({.op = Op::kField, .index = columns[i]})); },
-          [&] { from(i + 1); });
-    };
-    from(0);
-    return true;
-  });
 }
 
 }  // namespace chunkwise::analysis

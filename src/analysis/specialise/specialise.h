@@ -16,8 +16,10 @@ struct Specialised {
 // None if nothing would be gained.
 std::optional<Specialised> specialise(const Loop& loop);
 
-// Each kFieldByName becomes a choice among the columns that the loop or its values spell out. Any
-// other name leaves the record to the driver.
+// The columns that a record has, and those that the loop or its values spell out.
+std::vector<Value> columns_named(const Loop& loop);
+
+// Each kFieldByName becomes a choice among those. Any other name leaves the record to the driver.
 void spell_out_field_names(Loop& loop);
 
 }  // namespace chunkwise::analysis

@@ -32,6 +32,19 @@ struct Subject {
 
 struct AnotherAttempt {};
 
+// What the new code for `site` takes to be true of a value. An inference of all the new code
+// decides.
+struct Assumption {
+  using Test = std::function<bool(const Loop&, const Inference&, const Abstract&)>;
+
+  // Until then a kMove with this name reads the value, and has the assumption's number as its
+  // index.
+  static constexpr const char* kMark = "assumed";
+
+  const Instruction* site = nullptr;
+  Test holds;
+};
+
 class Specialiser {
  public:
   explicit Specialiser(Subject& subject);
@@ -44,6 +57,7 @@ class Specialiser {
   bool gained = false;
   // The makers of containers that were put off, and never looked into.
   std::set<const Instruction*> idle_makers;
+  std::vector<Assumption> assumptions;
 
  private:
   using Form = Known::Form;
@@ -55,7 +69,9 @@ class Specialiser {
     struct Entry {
       Fact key = nullptr;
       Fact value = nullptr;
-      Fact present = nullptr;  // Null for always. Only a list has others.
+      Fact present = nullptr;  // Null for always. An object has no others.
+
+      bool operator==(const Entry&) const = default;
     };
 
     const Instruction* maker = nullptr;
@@ -64,6 +80,8 @@ class Specialiser {
     Register reg = kNoRegister;
     std::vector<uint32_t> sources;  // The locals that an iterator or a view goes through.
     bool is_taken = false;          // Another iterator draws on this one.
+    // A set, or a dict of whose keys some may be equal. It can only be merged into another.
+    bool has_open_keys = false;
 
     bool is_certain() const;
   };
@@ -123,10 +141,14 @@ class Specialiser {
   // Null for `live` keeps all registers.
   void meet(Join& join, const IndexSet* live);
   Fact merge(Join& join, const Facts& values);
+  Fact merge_tuples(Join& join, const Facts& values);
+  Fact merge_own_locals(Join& join, const Facts& values);
+  static bool align_keys(std::vector<Local>& versions);
   void merge_local(Join& join, uint32_t id);
   void at_end_of(Arrival& arrival, const std::function<void()>& write);
   void drop_dead(State& state, const IndexSet& live) const;
-  static std::set<uint32_t> locals_in_use(const State& state);
+  // Each with the number of registers and entries that hold it.
+  static std::map<uint32_t, size_t> locals_in_use(const State& state);
   void branch(Fact test, const std::function<void()>& then, const std::function<void()>& otherwise,
               const IndexSet* live);
   Fact choose(Fact test, const Path& then, const Path& otherwise);
@@ -158,12 +180,24 @@ class Specialiser {
   Fact look_into_local(const Instruction& instruction, std::span<const Fact> arguments);
   std::optional<size_t> find_entry(const Local& local, Fact key) const;
   Fact update_local(const Instruction& instruction, const Facts& arguments);
+  Fact use_entry(const Instruction& instruction, const Facts& arguments);
+  Fact pick_entry(const Instruction& instruction, const Facts& arguments);
+  // Notes that all of it has been read.
+  void use_up(Fact iterable);
+
+  // merges.cpp
+  void assume(Fact value, Assumption::Test holds);
+  void require_plain_count(Fact count);
+  std::optional<Local> merged_items(const Instruction& call, const Facts& arguments);
+  bool take_as_pairs(Local& items);
+  Fact merge_into(const Instruction& call, const Facts& arguments);
 
   // iterators.cpp: going through containers whose items are known.
   std::optional<Local> walk_of(Fact iterable, std::string_view view = "keys");
   Fact make_iterator(const Instruction& call, const Facts& arguments);
   Register items_to_loop_over(Fact iterable);
-  Fact copy_into_local(const Instruction& call, const Facts& arguments);
+  Fact copy_into_list(const Instruction& call, const Facts& arguments);
+  Fact copy_into_dict(const Instruction& call, const Facts& arguments);
 
   // reductions.cpp: the built-in functions that use such containers up.
   Fact consume(const Instruction& call, const Facts& arguments);

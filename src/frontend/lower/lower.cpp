@@ -12,6 +12,7 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
+#include "frontend/lower/whole_records.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
@@ -204,6 +205,7 @@ std::optional<LiveLoop> Lowerer::run() {
   }
   describe_variables();
   check_assumptions();
+  if (!outdated_ && !spell_out_records(result_.lowered)) give_up_model(kNamedColumns);
   if (!outdated_) check_receivers();
   if (!outdated_) check_timing();
   if (outdated_) return std::nullopt;

@@ -176,26 +176,6 @@ Operand Lowerer::call_live(const py::object& callee, Arguments arguments) {
                              std::move(arguments));
 }
 
-// Whether its one argument is an iterator that the library makes, and so no mapping.
-bool Lowerer::takes_tuples(const Node& call) {
-  static const Names makers = {"combinations", "permutations", "product", "pairwise", "zip"};
-  const Nodes arguments = call.list("args");
-  if (arguments.size() != 1 || !call.list("keywords").empty() ||
-      arguments[0]->kind != Syntax::kCall) {
-    return false;
-  }
-  const Node& maker = arguments[0]->at("func");
-  const Node& root = maker.kind == Syntax::kAttribute ? maker.at("value") : maker;
-  if (root.kind != Syntax::kName || !makers.contains(last_name(maker)) ||
-      expression(root).form != Form::kLive) {
-    return false;
-  }
-  const Operand function = expression(maker);
-  const std::string name =
-      function.form == Form::kLive ? library_name(function.object).value_or("") : "";
-  return makers.contains(name.substr(name.rfind('.') + 1));
-}
-
 Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arguments arguments,
                              bool arguments_may_act) {
   const Node& function = call_node.at("func");
@@ -226,12 +206,9 @@ Operand Lowerer::call_method(const Node& call_node, const Operand& receiver, Arg
       throw Unsupported{"a generator for a function that an attribute may hold"};
     if (lazy) draining_methods_.insert(name);
     Arguments given = arguments;
-    const bool loops = name == Operation::kUpdate && (lazy || takes_tuples(call_node));
+    const bool loops = name == Operation::kUpdate && lazy;
     if (const auto live = loops ? settled_value(object) : std::nullopt) {
       const std::string type = library_name(py::type::handle_of(*live)).value_or("");
-      if (!lazy && type == "collections.Counter") {
-        return call_helper("update_counter", {object, given.positional.front()});
-      }
       Arguments all = given;
       all.prepend(object);
       if (auto result = call_model(type + ".update", {}, std::move(all))) return *result;

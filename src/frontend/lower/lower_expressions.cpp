@@ -368,6 +368,19 @@ Operand Lowerer::starred_sequence(const Node& node) {
   return node.kind == Syntax::kList ? items : emit(Op::kCallLibrary, {items}, "builtins.tuple");
 }
 
+std::vector<std::string> Lowerer::likely_keys(const Operand& mapping) const {
+  if (mapping.form != Form::kRecord) return mapping.keys;
+  std::vector<std::string> names;
+  std::ranges::transform(program_.schema.columns, std::back_inserter(names), &Column::name);
+  return names;
+}
+
+void Lowerer::require_dict(const Operand& mapping) {
+  if (mapping.form == Form::kRecord) return;
+  const Operand dict = Operand::live(library_object("builtins.dict"));
+  require(emit(Op::kCallLibrary, {mapping, dict}, "builtins.isinstance"), {Op::kStop});
+}
+
 Operand Lowerer::dictionary(const Node& node) {
   const Nodes keys = node.list("keys");
   const Nodes values = node.list("values");
@@ -378,8 +391,14 @@ Operand Lowerer::dictionary(const Node& node) {
     entries.push_back(expression(*values[next]));
   }
   Operand result = emit(Op::kMakeDict, entries);
+  const auto note_key = [&](const Node* key) {
+    if (key->kind == Syntax::kConstant && PyUnicode_Check(key->constant.ptr()))
+      result.add_keys({text_of(key->constant)});
+  };
+  std::ranges::for_each(keys.first(next), note_key);
   for (; next < keys.size(); ++next) {
     if (keys[next] != nullptr) {
+      note_key(keys[next]);
       out_->effect(
           {.op = Op::kSetItem,
            .arguments = regs({result, expression(*keys[next]), expression(*values[next])})});
@@ -387,8 +406,8 @@ Operand Lowerer::dictionary(const Node& node) {
     }
     // `update` would take pairs too.
     const Operand other = expression(*values[next]);
-    const Operand dict = Operand::live(library_object("builtins.dict"));
-    when(emit(Op::kCallLibrary, {other, dict}, "builtins.isinstance"), {}, [&] { out_->stop(""); });
+    require_dict(other);
+    result.add_keys(likely_keys(other));
     emit(Op::kCallMethod, {result, other}, "update");
   }
   return result;

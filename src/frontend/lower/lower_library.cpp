@@ -72,7 +72,12 @@ Operand Lowerer::call_library(const std::string& name, const py::object& callee,
   if (name == Operation::kDefaultDict && !arguments.positional.empty()) {
     arguments.positional.front() = factory(arguments.positional.front());
   }
-  return emit_call(Op::kCallLibrary, name, arguments);
+  Operand result = emit_call(Op::kCallLibrary, name, arguments);
+  if (name == Operation::kDict) {
+    if (!arguments.positional.empty()) result.add_keys(likely_keys(arguments.positional.front()));
+    result.add_keys(arguments.names);
+  }
+  return result;
 }
 
 Operand Lowerer::of_dataclass(Operand object, const Typed& use) {

@@ -2,6 +2,7 @@
 // length that could fit, and the driver runs a record that has another.
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "frontend/classes.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -28,7 +29,59 @@ bool may_change_before_the_call(const Node& argument) {
 
 }  // namespace
 
-Arguments Lowerer::arguments_of(const Node& call) {
+// Those that may yet be given by name. None if the callee is not known, or takes any others too.
+std::vector<std::string> Lowerer::parameters_left(const Operand& callee,
+                                                  const Arguments& given) const {
+  const auto with_self = [&](const Operand& method) {
+    Arguments all = given;
+    all.prepend({});
+    return parameters_left(method, all);
+  };
+  if (callee.form == Form::kBound) return with_self(callee.items[1]);
+  std::vector<std::string> names;
+  if (const Node* function = definition(callee)) {
+    const Signature signature = signature_of(*function);
+    if (signature.rest_keywords.empty()) names = signature.names;
+  } else if (callee.form == Form::kLive && is_job_class(callee.object)) {
+    std::ranges::transform(fields_of(callee.object), std::back_inserter(names),
+                           &FieldOfClass::name);
+    if (const Operand init = Operand::live(callee.object.attr("__init__"));
+        definition(init) != nullptr)
+      return with_self(init);
+  }
+  names.erase(names.begin(),
+              names.begin() + std::min(std::ssize(names), std::ssize(given.positional)));
+  std::erase_if(names, [&](auto& name) { return std::ranges::count(given.names, name) > 0; });
+  return names;
+}
+
+// A dict is taken to have the keys that it was made with, or else the `expected` ones in any order.
+// The driver runs a record for which it has others.
+Operand Lowerer::as_keywords(const Operand& mapping, std::vector<std::string> expected) {
+  const std::vector<std::string> made_with = likely_keys(mapping);
+  Operand keywords{.form = Form::kKeywords, .names = std::move(expected)};
+  if (!made_with.empty()) keywords.names = made_with;
+  if (keywords.names.empty() || !CW_OPTIMISE("spread_keywords")) return mapping;
+  const auto text = [](const std::string& name) { return Operand::constant(py::str(name)); };
+  if (mapping.form != Form::kRecord) {
+    const auto count = static_cast<uint32_t>(keywords.names.size());
+    require_dict(mapping);
+    require(compare("==", length(mapping), Operand::constant(py::int_(count))), {Op::kStop});
+    const std::vector<Operand> keys =
+        made_with.empty() ? std::vector<Operand>() : unpack(mapping, count);
+    for (size_t i = 0; i < count; ++i) {
+      const Operand name = text(keywords.names[i]);
+      require(keys.empty() ? compare("in", name, mapping) : compare("==", name, keys[i]),
+              {Op::kStop});
+    }
+  }
+  for (const std::string& name : keywords.names) {
+    keywords.items.push_back(subscript(mapping, text(name)));
+  }
+  return keywords;
+}
+
+Arguments Lowerer::arguments_of(const Node& call, const Operand& callee) {
   Arguments arguments;
   for (const Node* argument : call.list("args")) {
     if (argument->kind != Syntax::kStarred) {
@@ -55,6 +108,8 @@ Arguments Lowerer::arguments_of(const Node& call) {
                     : name == "key" ? key_function(given)
                                     : expression(given);
     if (!name.empty()) value = {.form = Form::kKeywords, .items = {value}, .names = {name}};
+    if (value.form == Form::kRecord || value.form == Form::kRegister)
+      value = as_keywords(value, parameters_left(callee, arguments));
     if (value.form != Form::kKeywords) throw Unsupported{"a call with **keywords"};
     if (std::ranges::find_first_of(value.names, arguments.names) != value.names.end()) {
       throw Unsupported{"a keyword that is given twice"};
@@ -101,7 +156,7 @@ std::optional<std::pair<size_t, size_t>> Lowerer::arity_of(const Operand& callee
 
 // Several starred arguments are taken to be equally long, as two points are.
 Operand Lowerer::with_arguments(const Node& call, const Operand& callee, const Caller& caller) {
-  Arguments given = arguments_of(call);
+  Arguments given = arguments_of(call, callee);
   const std::vector<size_t> starred = std::exchange(given.starred, {});
   if (starred.empty()) return caller(std::move(given));
 

@@ -78,8 +78,8 @@ void Lowerer::with_statement(const Node& node) {
   }
   assumptions_.catches = true;
   out_->try_except(
-      exception_classes(arguments_of(manager).positional), [&] { statements(node.list("body")); },
-      [](Register) {});
+      exception_classes(arguments_of(manager, {}).positional),
+      [&] { statements(node.list("body")); }, [](Register) {});
 }
 
 // `error` is known to match one of `handlers`.

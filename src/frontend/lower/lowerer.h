@@ -221,6 +221,8 @@ class Lowerer {
   Operand starred_sequence(const Node& node);
   Operand folded_set(const Node& node, const std::vector<Operand>& items);
   Operand list_of(Nodes parts);
+  std::vector<std::string> likely_keys(const Operand& mapping) const;
+  void require_dict(const Operand& mapping);
   Operand dictionary(const Node& node);
   Operand formatted(const Node& node);
   Operand comprehension(const Node& node);
@@ -235,7 +237,6 @@ class Lowerer {
 
   Operand call_method(const Node& call, const Operand& receiver, Arguments arguments,
                       bool arguments_may_act);
-  bool takes_tuples(const Node& call);
   Operand call_builtin_method(const Operand& receiver, const std::string& name,
                               Arguments arguments);
   Operand emit_call(Op op, const std::string& name, const Arguments& arguments);
@@ -251,7 +252,9 @@ class Lowerer {
   const Node* definition(const Operand& function) const;
 
   // lower_stars.cpp
-  Arguments arguments_of(const Node& call);
+  Arguments arguments_of(const Node& call, const Operand& callee);
+  std::vector<std::string> parameters_left(const Operand& callee, const Arguments& given) const;
+  Operand as_keywords(const Operand& mapping, std::vector<std::string> expected);
   Operand listed(const Operand& starred);
   std::optional<std::pair<size_t, size_t>> arity_of(const Operand& callee) const;
   Operand with_arguments(const Node& call, const Operand& callee, const Caller& caller);

@@ -2,6 +2,7 @@
 // runs, and is turned into instructions only if something needs it in a register.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -45,8 +46,15 @@ struct Operand {
   std::vector<std::string> names;
   const Node* node = nullptr;
   Activation* activation = nullptr;
-  bool is_iterator = false;  // kRegister: iter() made it.
-  bool is_fresh = false;     // kLive: a getter that the loop makes anew each time.
+  std::vector<std::string> keys;  // kRegister: the texts that its dict was made with as keys.
+  bool is_iterator = false;       // kRegister: iter() made it.
+  bool is_fresh = false;          // kLive: a getter that the loop makes anew each time.
+
+  void add_keys(const std::vector<std::string>& more) {
+    std::ranges::copy_if(more, std::back_inserter(keys), [&](const std::string& key) {
+      return std::ranges::count(keys, key) == 0;
+    });
+  }
 
   static Operand in(Register reg, py::object type = {}) {
     return {.reg = reg, .object = std::move(type)};
