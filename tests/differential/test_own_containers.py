@@ -91,5 +91,16 @@ def test_they_are_not_made_and_all_changes_are_folded(body):
     assert not any(f"= {op} " in piece for op in ("list", "dict", "object", "for_each")), program
 
 
+@pytest.mark.parametrize("change", ["{}.update(d)", "{}['a'] = 1", "{}.setdefault('a', 1)"])
+@pytest.mark.parametrize("choice", ["[last, own][t.k % 2 :][0]", "max([last, own], key=len)"])
+def test_a_change_that_may_be_to_the_loops_container_or_the_records_is_seen(choice, change):
+    run_of(
+        "d, own = {t.tag: 1, 'a': 2}, dict.fromkeys(range(t.seq % 9))\n"
+        f"{change.format(choice)}\n"
+        "if t.flag:\n    lows.append(0)\n"
+        "good['a' in own] += 1"
+    )
+
+
 def test_random_merges():
     assert outcomes_of(random_merges, 80).count("parallel") >= 30

@@ -344,7 +344,7 @@ bool RegionFinder::can_hand_over(const Region& region) {
   }
   if (all.objects.empty()) return true;
 
-  IndexSet kept;  // By the driver.
+  IndexSet kept;  // Or changed, by the driver.
   IndexSet unfit;
   const IndexSet reached = heap.reach(all);
   for (const VariableIndex variable : driver_variables_) {
@@ -355,6 +355,10 @@ bool RegionFinder::can_hand_over(const Region& region) {
       }
     }
   }
+  for_each_in(region.code, [&](const Instruction& instruction) {
+    const Behaviour& behaviour = inference_.of(instruction);
+    kept.merge(reached & (behaviour.mutated | behaviour.filled));
+  });
   for (const uint32_t id : reached) {
     if (heap[id].kind == kIterator || (heap[id].kind == Kind::kBuilt && !heap[id].at_entry))
       unfit.insert(id);
