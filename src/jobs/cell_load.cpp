@@ -20,6 +20,10 @@ constexpr double kMostWeight = 0.25;
 constexpr double kMostSurprise = 2;
 // A shorter share shows its fixed costs more than the node.
 constexpr double kTellingSeconds = 1e-3;
+// A node's own pace follows this much of each slot's time, and starts from this much at full speed.
+constexpr double kPaceSeconds = 1;
+constexpr double kPriorSeconds = 0.02;
+constexpr double kMostStretch = 16;
 constexpr double kLeastSlowness = 1e-4;
 constexpr double kMostSlowness = 100;
 constexpr double kLongestBacklogSeconds = 3600;
@@ -42,8 +46,35 @@ void CellLoad::Booking::expect(double seconds_left) {
   load_.booked_ = std::max(load_.booked_ + seconds_left - std::exchange(left_, seconds_left), 0.0);
 }
 
-void CellLoad::Booking::note_progress() {
+CellLoad::Running::Running(CellLoad& load) : load_(load) {
+  load_.count_occupied_time();
+  ++load_.running_;
+}
+
+CellLoad::Running::~Running() {
+  load_.count_occupied_time();
+  --load_.running_;
+}
+
+void CellLoad::Running::note_done(Duration processor_time) {
+  load_.count_occupied_time();
+  load_.used_seconds_ += to_seconds(processor_time);
+  load_.occupied_seconds_ += std::exchange(load_.uncounted_seconds_, 0);
+  const double kept = std::min(1.0, kPaceSeconds * load_.slots_ / (load_.occupied_seconds_ + kPriorSeconds));
+  load_.used_seconds_ *= kept;
+  load_.occupied_seconds_ *= kept;
   load_.progressed_ = load_.env_.now();
+}
+
+void CellLoad::count_occupied_time() {
+  const Time now = env_.now();
+  uncounted_seconds_ += to_seconds(now - std::exchange(counted_, now)) *
+                        std::min(static_cast<double>(running_), slots_);
+}
+
+double CellLoad::own_pace() const {
+  const double stretch = (occupied_seconds_ + kPriorSeconds) / (used_seconds_ + kPriorSeconds);
+  return std::clamp(stretch, 1.0, kMostStretch) / slots_;
 }
 
 void CellLoad::compare(std::vector<Timing> timings) {
@@ -106,7 +137,7 @@ void CellLoad::hear(const LoadReports& reports) {
 void CellLoad::expect(NodeId node, double predicted_seconds) {
   const auto known = others_.find(node);
   if (known == others_.end()) return;
-  const double seconds = backlog(node) + predicted_seconds * known->second.speed.slowness;
+  const double seconds = backlog(node) + predicted_seconds * own_pace() * slowness(node) / own_speed_.slowness;
   known->second.free_at = env_.now() + from_seconds(std::min(seconds, kLongestBacklogSeconds));
   ++known->second.version;
 }
@@ -114,7 +145,7 @@ void CellLoad::expect(NodeId node, double predicted_seconds) {
 double CellLoad::backlog(NodeId node) const {
   if (node == view_.self()) {
     const Duration stall = bookings_ > 0 ? env_.now() - progressed_ - kUsualPause : Duration();
-    return std::min(booked_ / slots_ + std::max(to_seconds(stall), 0.0), kLongestBacklogSeconds);
+    return std::min(booked_ * own_pace() + std::max(to_seconds(stall), 0.0), kLongestBacklogSeconds);
   }
   const auto known = others_.find(node);
   if (known == others_.end() || env_.now() - known->second.reported > kBacklogLife) return 0;

@@ -20,11 +20,23 @@ class CellLoad {
     ~Booking();
 
     void expect(double seconds_left);
-    void note_progress();
 
    private:
     CellLoad& load_;
     double left_ = 0;
+  };
+
+  // A piece that has its turn on this node.
+  class Running {
+   public:
+    explicit Running(CellLoad& load);
+    Running(const Running&) = delete;
+    ~Running();
+
+    void note_done(Duration processor_time);
+
+   private:
+    CellLoad& load_;
   };
 
   // One holder's share of a round.
@@ -53,6 +65,9 @@ class CellLoad {
   // The seconds that the whole node takes for each predicted second of one core. It covers every
   // lasting cause alike: fewer or slower cores, another tenant, or other duties.
   double slowness(NodeId node) const;
+  // The seconds by the clock that this node takes for each second of one core that its pieces use.
+  // Its messages, writes and changes of user take the rest.
+  double own_pace() const;
   double usual_backlog() const;  // That of the middle node.
   // Whether the middle node of the cell would be done much sooner.
   bool is_behind(NodeId node) const;
@@ -76,6 +91,8 @@ class CellLoad {
     Speed speed;
   };
 
+  void count_occupied_time();
+
   Env& env_;
   const ClusterView& view_;
   double slots_;
@@ -83,6 +100,12 @@ class CellLoad {
   double booked_ = 0;
   size_t bookings_ = 0;
   Time progressed_;  // When a piece last ended, or the node was last without work.
+  size_t running_ = 0;
+  Time counted_;
+  double uncounted_seconds_ = 0;  // For which slots were occupied since a piece last ended.
+  // Both fade as pieces run: the time for which they had a slot, and their processor time.
+  double occupied_seconds_ = 0;
+  double used_seconds_ = 0;
   std::map<NodeId, Known> others_;
 };
 

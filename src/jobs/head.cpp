@@ -178,7 +178,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   const double seconds_per_record = context_.programs.seconds_per_record(round);
   // Backlogs and speeds are in the records that this node would get through.
   const double own_slowness = load.slowness(context_.view.self());
-  const double records_a_second = 1 / (seconds_per_record * own_slowness);
+  const double records_a_second = 1 / (seconds_per_record * load.own_pace());
   // Keys that are asked for again keep their old place in the queue.
   const bool queues = !round.is_late() && unwanted.failed.empty() && unwanted.late.empty();
   const catalog::CoverPolicy policy{
@@ -188,7 +188,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
                 own_slowness / load.slowness(NodeId{holder})};
       },
       .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
-      .most_for_few = queues ? kMostSecondsOnFew * records_a_second : 0,
+      .most_for_few = queues ? kMostSecondsOnFew / (seconds_per_record * own_slowness) : 0,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));

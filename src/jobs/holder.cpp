@@ -474,12 +474,15 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     return context_.scratch.keep_rows(work.round.source.inventory, id, std::move(part.rows),
                                       part.is_first);
   };
+  std::optional<CellLoad::Running> running(std::in_place, context_.load);
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,
        memory_of(work), keep});
   turn.reset();
   const auto most = static_cast<uint64_t>((context_.env.now() - began).count());
   const Duration took(std::min(result.nanoseconds, most));
+  running->note_done(took);
+  running.reset();
   if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {
@@ -489,7 +492,6 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
     work.is_cut_short |= is_cut_short;
   }
-  work.booking.note_progress();
   work.worker_time += Duration(most);
   Costs costs{.records = result.partial.records,
               .nanoseconds = static_cast<uint64_t>(took.count())};
