@@ -66,4 +66,17 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
   return true;
 }
 
+void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
+                                 std::span<const Quotas::Load> loads, double most) {
+  for (Quotas::Demand& group : groups) {
+    if (group.holders.size() < 2 || group.cost <= 0 || group.cost > most) continue;
+    const auto run_time = [&](size_t holder) { return group.cost / loads[holder].speed; };
+    const size_t best = std::ranges::min(
+        group.holders, {}, [&](size_t holder) { return loads[holder].backlog + run_time(holder); });
+    if (run_time(best) <= kRunPerWait * loads[best].backlog && CW_OPTIMISE("few_holders")) {
+      group.holders = {best};
+    }
+  }
+}
+
 }  // namespace chunkwise::catalog

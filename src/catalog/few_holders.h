@@ -14,4 +14,8 @@ double usual_backlog(std::span<const Quotas::Load> loads);
 bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load> loads,
                  std::optional<size_t> nearest, double most);
 
+// Leaves a group one holder if all of its own are busy, as they may be while most others are idle.
+void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
+                                 std::span<const Quotas::Load> loads, double most);
+
 }  // namespace chunkwise::catalog

@@ -141,6 +141,7 @@ class Dealer {
       loads.push_back(policy.load_of ? policy.load_of(holder) : Quotas::Load());
     }
     if (!give_to_few(demands_, loads, nearest, policy.most_for_few)) {
+      give_each_busy_group_to_one(demands_, loads, policy.most_for_few);
       // One round does not try to level queues that are far longer than its shares.
       const double most = std::max(kLevelledShares * fair_share, policy.most_for_few);
       for (Quotas::Load& load : loads) {

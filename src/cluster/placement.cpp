@@ -75,6 +75,14 @@ std::vector<int> steps_from(std::vector<size_t> starts,
 // Which of equally good nodes joins a set. The first ones form clumps that work cannot leave.
 enum class Ties : uint8_t { kFirst, kFarthest };
 
+// In a large cell, the oldest nodes tend to be the log's members and the newest two are the relays.
+// A set of those would have no time left for scans.
+bool may_have_duties(size_t index, size_t nodes) {
+  constexpr size_t kMembers = 5;
+  constexpr size_t kRelays = 2;
+  return nodes >= kCopies * (kMembers + kRelays) && (index < kMembers || index + kRelays >= nodes);
+}
+
 std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes, size_t copies,
                              Ties ties) {
   std::vector<Nodes> sets;
@@ -85,6 +93,9 @@ std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes
   // node to any in the cell; if they repeated, each would be as slow as its own three nodes.
   std::vector<std::vector<size_t>> partners(nodes.size());
   const std::vector<size_t> domains = number_domains(layout, nodes);
+  const auto has_duties = [&](size_t index) {
+    return ties == Ties::kFarthest && may_have_duties(index, nodes.size());
+  };
   while (sets.size() < nodes.size()) {
     Nodes set;
     std::vector<size_t> members;
@@ -93,7 +104,9 @@ std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes
     auto cost = [&](size_t index) {
       auto alike = std::ranges::count_if(
           members, [&](size_t member) { return domains[member] == domains[index]; });
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], met[index],
+      // Each set takes one such node while there are any, or they would be left over together.
+      const bool is_unmixed = has_duties(index) == std::ranges::any_of(members, has_duties);
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], is_unmixed, met[index],
                         -steps[index]);
     };
     while (set.size() < copies) {

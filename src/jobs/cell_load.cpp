@@ -167,8 +167,8 @@ double CellLoad::usual_backlog() const {
   return *middle;
 }
 
-bool CellLoad::is_behind(NodeId node) const {
-  return backlog(node) > kBehindFactor * usual_backlog() + kBehindSeconds;
+bool CellLoad::is_behind(NodeId node, double other_backlog) const {
+  return backlog(node) > kBehindFactor * other_backlog + kBehindSeconds;
 }
 
 bool CellLoad::has_spoken(NodeId node, Duration time) const {

@@ -69,8 +69,8 @@ class CellLoad {
   // Its messages, writes and changes of user take the rest.
   double own_pace() const;
   double usual_backlog() const;  // That of the middle node.
-  // Whether the middle node of the cell would be done much sooner.
-  bool is_behind(NodeId node) const;
+  // Whether one with the other backlog would be done much sooner.
+  bool is_behind(NodeId node, double other_backlog) const;
 
   // Whether it has spoken to anybody within `time`.
   bool has_spoken(NodeId node, Duration time) const;

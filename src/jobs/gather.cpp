@@ -343,7 +343,8 @@ class Gathering {
   // Old news says nothing, but among a few nodes neither does being late.
   bool is_keeping_up(const Request& request) const {
     const CellLoad& load = context_.load;
-    if (load.is_behind(request.node)) return false;
+    // Holders that are all behind would only pass their shares round, and fall further behind.
+    if (load.is_behind(request.node, load.usual_backlog()) && route_.has_relief(request.node, request.runs)) return false;
     return requests_.size() < kCrowd || load.has_spoken(request.node, env_.now() - request.sent);
   }
 

@@ -114,6 +114,7 @@ Task<Answer> HeadRole::run(Order order) {
   Route route = route_to_holders(order);
   if (!order.round->source.table && order.round->page_records == 0) {
     route.recall = [this](NodeId node, uint64_t ticket) { return recall(node, ticket); };
+    route.has_relief = std::bind_front(&HeadRole::has_relief, this, order.round->table);
   }
   Answer answer = co_await gather(context_, order, std::move(route));
   if (!order.round->keep_cuts && !order.round->source.table) note_runners(order.round->job, answer);
@@ -144,6 +145,17 @@ Task<> HeadRole::recall(NodeId node, uint64_t ticket) {
   if (info == nullptr) co_return;
   co_await attempt(
       context_.env.rpc().call(info->address, Recall{ticket}, context_.settings.silence_limit));
+}
+
+bool HeadRole::has_relief(TableId table, NodeId node, const std::vector<KeyInterval>& runs) const {
+  const CellLoad& load = context_.load;
+  for (const KeyInterval& run : runs) {
+    for (const Range* range : context_.view.layout().ranges_in(table, run)) {
+      const auto is_ahead = [&](NodeId other) { return load.is_behind(node, load.backlog(other)); };
+      if (std::ranges::any_of(range->nodes(), is_ahead)) return true;
+    }
+  }
+  return false;
 }
 
 Task<> HeadRole::prepare(TableId table, Epoch snapshot) {

@@ -42,6 +42,7 @@ class HeadRole {
  private:
   Task<Answer> serve(Order order);
   Task<> recall(NodeId node, uint64_t ticket);
+  bool has_relief(TableId table, NodeId node, const std::vector<KeyInterval>& runs) const;
   void note_runners(JobId job, const Answer& answer);
   NodeId last_to_run(JobId job, const Key& key) const;
   Assignments plan(const Order& order, const std::vector<KeyInterval>& runs,
