@@ -1,7 +1,9 @@
 // Moving healthy ranges: onto a pool's fixed sets, between pools, and within one. A move for
-// balance is made only if it lowers the sum of the squares of the loads, so moving comes to an end.
+// balance relieves a table's heavy nodes, or else lowers the sum of the squares of the loads and
+// leaves those nodes no worse, so moving comes to an end.
 // Each table is evened out by itself, since a job scans one table; then the totals are.
 #include <algorithm>
+#include <cmath>
 
 #include "balance/draft.h"
 #include "base/probe.h"
@@ -84,7 +86,8 @@ class NodeShares {
       const NodeId lightest =
           std::ranges::min(pool.nodes, {}, [&](NodeId id) { return loads.at(id); });
       bounds_.push_back({loads.at(lightest), loads.mean(pool.nodes),
-                         kTolerance * std::max(mean, loads.mean(pool.nodes))});
+                         kTolerance * std::max(mean, loads.mean(pool.nodes)),
+                         (1 + kHeavyTolerances * kTolerance) * table.loads.mean(pool.nodes)});
     }
   }
 
@@ -100,6 +103,7 @@ class NodeShares {
     double lightest;
     double mean;
     double least_gain;
+    double heavy;  // In the table's own load.
   };
 
   void sweep() {
@@ -117,20 +121,18 @@ class NodeShares {
            loads_.mean(without(set, range.holders)) < mean;
   }
 
-  // Only a table's own peak counts, and not at the totals' expense, or moves could undo each other.
-  bool lowers_peak(const DraftRange& range, const Nodes& set) const {
-    if (&loads_ != &table_.loads || gain(draft_.loads(), range, set) < -kRounding * range.weight) {
-      return false;
-    }
-    const auto peak = [&](const Nodes& nodes) {
-      double most = 0;
+  // By how much a move adds to the squares of what nodes have of the table above `heavy`.
+  double added_excess(const DraftRange& range, const Nodes& set, double heavy) const {
+    const auto excess = [&](double load) { return std::pow(std::max(load - heavy, 0.0), 2); };
+    double added = 0;
+    const auto add = [&](const Nodes& nodes, double weight) {
       for (const NodeId node : nodes) {
-        most = std::max(most, loads_.at(node));
+        added += excess(table_.loads.at(node) + weight) - excess(table_.loads.at(node));
       }
-      return most;
     };
-    return peak(without(set, range.holders)) + range.weight * (1 + kRounding) <
-           peak(without(range.holders, set));
+    add(without(set, range.holders), range.weight);
+    add(without(range.holders, set), -range.weight);
+    return added / (range.weight * range.weight);
   }
 
   // `beside` may be past either end of the table.
@@ -155,7 +157,7 @@ class NodeShares {
   const Nodes* best_set(const DraftRange& range, DraftPool& pool, const Nodes* neighbours) {
     const Bounds& bounds = bounds_[&pool - draft_.pools().data()];
     // Light partners hide a heavy node in the sums of its sets, so for it any gain will do, or even
-    // none if the peak is then lower.
+    // a loss.
     const bool on_heavy_node = std::ranges::any_of(range.holders, [&](NodeId id) {
       return loads_.at(id) > bounds.mean + kHeavyTolerances * bounds.least_gain;
     });
@@ -169,8 +171,12 @@ class NodeShares {
     double best_score = 0;
     for (const Nodes& set : draft_.sets(pool)) {
       double gained = gain(loads_, range, set);
-      if (on_heavy_node && lowers_peak(range, set)) gained += 2 * kRounding * range.weight;
-      if (gained <= least_gain || gain(table_.loads, range, set) < -kRounding * range.weight) {
+      const bool relieves = on_heavy_node && &loads_ == &table_.loads &&
+                            added_excess(range, set, bounds.heavy) < -kRounding;
+      if (relieves) gained = std::max(gained, 2 * kRounding * range.weight);
+      if (gained <= least_gain) continue;
+      if (!relieves && (gain(table_.loads, range, set) < -kRounding * range.weight ||
+                        added_excess(range, set, bounds.heavy) > kRounding)) {
         continue;
       }
       if (direct_only_ && !is_direct(range, set, bounds.mean)) continue;

@@ -72,9 +72,9 @@ void CellLoad::count_occupied_time() {
                         std::min(static_cast<double>(running_), slots_);
 }
 
-double CellLoad::own_pace() const {
+double CellLoad::pace(NodeId node) const {
   const double stretch = (occupied_seconds_ + kPriorSeconds) / (used_seconds_ + kPriorSeconds);
-  return std::clamp(stretch, 1.0, kMostStretch) / slots_;
+  return std::clamp(stretch, 1.0, kMostStretch) / slots_ * slowness(node) / own_speed_.slowness;
 }
 
 void CellLoad::compare(std::vector<Timing> timings) {
@@ -89,9 +89,15 @@ void CellLoad::compare(std::vector<Timing> timings) {
   std::ranges::sort(timings, {}, log_surprise);
   const double usual = std::midpoint(log_surprise(timings[(timings.size() - 1) / 2]),
                                      log_surprise(timings[timings.size() / 2]));
+  // Slow shares weigh more than quick ones, so all nodes would drift to the greatest slowness.
+  double drift = std::log(own_speed_.slowness * slots_);
+  for (const auto& [node, known] : others_) {
+    drift += std::log(known.speed.slowness * slots_);
+  }
+  drift /= static_cast<double>(others_.size() + 1);
   for (const Timing& each : timings) {
     const double surprise =
-        std::clamp(std::exp(log_surprise(each) - usual), 1 / kMostSurprise, kMostSurprise);
+        std::clamp(std::exp(log_surprise(each) - usual - drift), 1 / kMostSurprise, kMostSurprise);
     const double weight = std::min(each.busy_seconds / kLearningSeconds, kMostWeight);
     Speed& speed = each.node == view_.self() ? own_speed_ : others_.at(each.node).speed;
     speed.slowness = static_cast<float>(
@@ -137,7 +143,7 @@ void CellLoad::hear(const LoadReports& reports) {
 void CellLoad::expect(NodeId node, double predicted_seconds) {
   const auto known = others_.find(node);
   if (known == others_.end()) return;
-  const double seconds = backlog(node) + predicted_seconds * own_pace() * slowness(node) / own_speed_.slowness;
+  const double seconds = backlog(node) + predicted_seconds * pace(node);
   known->second.free_at = env_.now() + from_seconds(std::min(seconds, kLongestBacklogSeconds));
   ++known->second.version;
 }
@@ -145,7 +151,7 @@ void CellLoad::expect(NodeId node, double predicted_seconds) {
 double CellLoad::backlog(NodeId node) const {
   if (node == view_.self()) {
     const Duration stall = bookings_ > 0 ? env_.now() - progressed_ - kUsualPause : Duration();
-    return std::min(booked_ * own_pace() + std::max(to_seconds(stall), 0.0), kLongestBacklogSeconds);
+    return std::min(booked_ * pace(node) + std::max(to_seconds(stall), 0.0), kLongestBacklogSeconds);
   }
   const auto known = others_.find(node);
   if (known == others_.end() || env_.now() - known->second.reported > kBacklogLife) return 0;

@@ -62,12 +62,9 @@ class CellLoad {
   // Seconds until the node has done all that it has. One that has stalled is taken to stay so for
   // as long again.
   double backlog(NodeId node) const;
-  // The seconds that the whole node takes for each predicted second of one core. It covers every
-  // lasting cause alike: fewer or slower cores, another tenant, or other duties.
-  double slowness(NodeId node) const;
-  // The seconds by the clock that this node takes for each second of one core that its pieces use.
-  // Its messages, writes and changes of user take the rest.
-  double own_pace() const;
+  // The seconds by the clock that the whole node takes for each predicted second of one core. It
+  // covers every lasting cause alike: fewer or slower cores, another tenant, or other duties.
+  double pace(NodeId node) const;
   double usual_backlog() const;  // That of the middle node.
   // Whether one with the other backlog would be done much sooner.
   bool is_behind(NodeId node, double other_backlog) const;
@@ -91,6 +88,7 @@ class CellLoad {
     Speed speed;
   };
 
+  double slowness(NodeId node) const;  // Only the ratio of two means anything.
   void count_occupied_time();
 
   Env& env_;

@@ -405,7 +405,7 @@ class Gathering {
     if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
     // Shares that went to few holders are far from equal.
     const Duration own =
-        from_seconds(request.predicted_seconds * context_.load.slowness(request.node));
+        from_seconds(request.predicted_seconds * context_.load.pace(request.node));
     return env_.now() - request.sent >
            kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin;
   }

@@ -189,18 +189,19 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   const CellLoad& load = context_.load;
   const double seconds_per_record = context_.programs.seconds_per_record(round);
   // Backlogs and speeds are in the records that this node would get through.
-  const double own_slowness = load.slowness(context_.view.self());
-  const double records_a_second = 1 / (seconds_per_record * load.own_pace());
+  const double own_pace = load.pace(context_.view.self());
+  const auto slots = static_cast<double>(context_.executor.slots());
+  const double records_a_second = 1 / (seconds_per_record * own_pace);
   // Keys that are asked for again keep their old place in the queue.
   const bool queues = !round.is_late() && unwanted.failed.empty() && unwanted.late.empty();
   const catalog::CoverPolicy policy{
       .usable = [&](const catalog::Holders& holders) { return usable(round, holders, unwanted); },
       .load_of = [&](catalog::Holder holder) -> catalog::Quotas::Load {
         return {load.backlog(NodeId{holder}) * records_a_second,
-                own_slowness / load.slowness(NodeId{holder})};
+                own_pace / load.pace(NodeId{holder})};
       },
       .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
-      .most_for_few = queues ? kMostSecondsOnFew / (seconds_per_record * own_slowness) : 0,
+      .most_for_few = queues ? kMostSecondsOnFew * slots / seconds_per_record : 0,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));
