@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/optimisation.h"
-#include "base/knob.h"
 
 namespace chunkwise::catalog {
 namespace {
@@ -36,22 +35,17 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
     }
   }
   const double largest = std::ranges::max(offers);
-  if (largest > std::min(most, knob("run", kRunPerWait) * usual)) return false;
+  if (largest > std::min(most, kRunPerWait * usual)) return false;
   if (!CW_OPTIMISE("few_holders")) return false;
 
-  const double fee = knob("fee", kFee) * usual * largest;
-  const double by_speed = knob("speed", 0);
-  std::vector<double> speeds;
-  for (const auto& load : loads) speeds.push_back(load.speed);
-  std::ranges::sort(speeds);
-  const double usual_speed = speeds[speeds.size() / 2];
+  const double fee = kFee * usual * largest;
   std::vector<Quotas::Demand*> left;
   for (Quotas::Demand& group : groups) {
     if (group.cost > 0 && !group.holders.empty()) left.push_back(&group);
   }
   while (!left.empty()) {
     const auto price = [&](size_t holder) {
-      return loads[holder].backlog + by_speed * offers[holder] * (1 / loads[holder].speed - 1 / usual_speed) + (holder == nearest ? fee / 2 : fee) / offers[holder];
+      return loads[holder].backlog + (holder == nearest ? fee / 2 : fee) / offers[holder];
     };
     size_t best = left.front()->holders.front();
     std::ranges::fill(offers, 0);
@@ -79,7 +73,7 @@ void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
     const auto run_time = [&](size_t holder) { return group.cost / loads[holder].speed; };
     const size_t best = std::ranges::min(
         group.holders, {}, [&](size_t holder) { return loads[holder].backlog + run_time(holder); });
-    if (run_time(best) <= knob("one", kRunPerWait) * loads[best].backlog && CW_OPTIMISE("few_holders")) {
+    if (run_time(best) <= kRunPerWait * loads[best].backlog && CW_OPTIMISE("few_holders")) {
       group.holders = {best};
     }
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include "base/knob.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -175,7 +174,7 @@ double CellLoad::usual_backlog() const {
 }
 
 bool CellLoad::is_behind(NodeId node, double other_backlog) const {
-  return backlog(node) > knob("behind", kBehindFactor) * other_backlog + kBehindSeconds;
+  return backlog(node) > kBehindFactor * other_backlog + kBehindSeconds;
 }
 
 bool CellLoad::has_spoken(NodeId node, Duration time) const {

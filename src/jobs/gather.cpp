@@ -4,7 +4,6 @@
 #include "base/probe.h"
 #include "catalog/intervals.h"
 #include "cluster/state.h"
-#include "base/knob.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -236,13 +235,13 @@ class Gathering {
     }
     // Most of that allowance is for the spread of queues, which by now has shown itself.
     if (late_at_ && durations_.size() + 1 == requests_.size()) {
-      const Duration allowed = from_seconds(knob("last", kLastFactor) * to_seconds(env_.now() - began_));
+      const Duration allowed = from_seconds(kLastFactor * to_seconds(env_.now() - began_));
       late_at_ = std::min(*late_at_, began_ + allowed + kLateMargin);
     }
   }
 
   void note_usual_time(double seconds) {
-    late_at_ = began_ + from_seconds(knob("late", kLateFactor) * seconds) + kLateMargin;
+    late_at_ = began_ + from_seconds(kLateFactor * seconds) + kLateMargin;
   }
 
   // None if no keys of this share wait for `result`, which then keeps its seed for those of
@@ -345,7 +344,7 @@ class Gathering {
   bool is_keeping_up(const Request& request) const {
     const CellLoad& load = context_.load;
     // Holders that are all behind would only pass their shares round, and fall further behind.
-    if (load.is_behind(request.node, load.usual_backlog()) && (knob("relief", 1) == 0 || route_.has_relief(request.node, request.runs))) return false;
+    if (load.is_behind(request.node, load.usual_backlog()) && route_.has_relief(request.node, request.runs)) return false;
     return requests_.size() < kCrowd || load.has_spoken(request.node, env_.now() - request.sent);
   }
 

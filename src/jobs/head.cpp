@@ -1,6 +1,5 @@
 #include "jobs/head.h"
 
-#include "base/knob.h"
 #include "jobs/merge.h"
 
 namespace chunkwise::jobs {
@@ -202,16 +201,11 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
                 own_pace / load.pace(NodeId{holder})};
       },
       .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
-      .most_for_few = queues ? knob("most", kMostSecondsOnFew) * slots / seconds_per_record : 0,
+      .most_for_few = queues ? kMostSecondsOnFew * slots / seconds_per_record : 0,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));
   catalog::Cover cover;
-  if (queues && !round.keep_cuts && context_.view.self().value % 8 == 2) {
-    std::string text;
-    for (const auto& [id, node] : context_.view.layout().nodes()) text += fmt::format(" {:.0f}/{:.1f}", 1e3 * load.backlog(id), load.pace(id));
-    fmt::print(stderr, "PLAN {} pace {:.1f} ns {:.1f}:{}\n", time(nullptr), own_pace, 1e9 * seconds_per_record, text);
-  }
   if (round.keep_cuts) {
     const MakeChunk make = [&](ChunkSize size, const KeyInterval& stretch,
                                catalog::Holders holders) {

@@ -6,7 +6,6 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
-#include "base/knob.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -256,7 +255,7 @@ PieceQueue::Choice PieceQueue::next() {
     User* rival = all[group].least_urgent;
     if (running_ < 2 * slots_ && rival != nullptr && entry->second.is_brief &&
         entry->first.first + kBriefTime < rival->not_overtaken.rbegin()->first &&
-        knob("overtake", 1) > 0 && CW_OPTIMISE("overtaking")) {
+        CW_OPTIMISE("overtaking")) {
       return {entry->second.called, rival};
     }
     break;  // A group that overtook out of turn could keep all the slots for good.
