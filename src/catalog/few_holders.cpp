@@ -13,17 +13,22 @@ constexpr double kFee = 0.3;
 // A round may take this many times as long to run as it waits.
 constexpr double kRunPerWait = 2;
 
-}  // namespace
-
-double usual_backlog(std::span<const Quotas::Load> loads) {
+double median(std::span<const Quotas::Load> loads, double Quotas::Load::* figure) {
   std::vector<Quotas::Load> sorted(loads.begin(), loads.end());
   if (sorted.empty()) return 0;
   const auto middle = sorted.begin() + (std::ssize(sorted) - 1) / 2;
-  std::ranges::nth_element(sorted, middle, {}, &Quotas::Load::backlog);
-  return middle->backlog;
+  std::ranges::nth_element(sorted, middle, {}, figure);
+  return *middle.*figure;
 }
 
-// It is greedy weighted set cover. A holder's price for each record is its backlog and its fee.
+}  // namespace
+
+double usual_backlog(std::span<const Quotas::Load> loads) {
+  return median(loads, &Quotas::Load::backlog);
+}
+
+// It is greedy weighted set cover. A holder's price for each record is its backlog, how much longer
+// than the usual holder it would take, and its fee.
 bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load> loads,
                  std::optional<size_t> nearest, double most) {
   const double usual = usual_backlog(loads);
@@ -39,13 +44,15 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
   if (!CW_OPTIMISE("few_holders")) return false;
 
   const double fee = kFee * usual * largest;
+  const double usual_speed = median(loads, &Quotas::Load::speed);
   std::vector<Quotas::Demand*> left;
   for (Quotas::Demand& group : groups) {
     if (group.cost > 0 && !group.holders.empty()) left.push_back(&group);
   }
   while (!left.empty()) {
     const auto price = [&](size_t holder) {
-      return loads[holder].backlog + (holder == nearest ? fee / 2 : fee) / offers[holder];
+      const double delay = offers[holder] * (1 / loads[holder].speed - 1 / usual_speed);
+      return loads[holder].backlog + delay + (holder == nearest ? fee / 2 : fee) / offers[holder];
     };
     size_t best = left.front()->holders.front();
     std::ranges::fill(offers, 0);
