@@ -17,6 +17,8 @@ constexpr Duration kSlowMargin = 100ms;
 constexpr double kLateFactor = 1.35;
 constexpr double kLastFactor = 1.05;  // Once all the others have answered.
 constexpr Duration kLateMargin = 15ms;
+// The last node to answer is spared a recall only by news from this last part of the wait.
+constexpr int kWaitPerNewsAge = 4;
 constexpr Duration kStuckTime = 150ms;
 // Among fewer nodes, the middle one says too little of the others, and the cell's backlogs stand
 // in.
@@ -340,12 +342,16 @@ class Gathering {
     }
   }
 
-  // Old news says nothing, but among a few nodes neither does being late.
+  // Old news says nothing, but among a few nodes neither does being late, unless it is the last.
   bool is_keeping_up(const Request& request) const {
     const CellLoad& load = context_.load;
     // Holders that are all behind would only pass their shares round, and fall further behind.
     if (load.is_behind(request.node, load.usual_backlog()) && route_.has_relief(request.node, request.runs)) return false;
-    return requests_.size() < kCrowd || load.has_spoken(request.node, env_.now() - request.sent);
+    const Duration waited = env_.now() - request.sent;
+    const bool is_left_alone = !durations_.empty() && durations_.size() + 1 == requests_.size() &&
+                               waited > std::ranges::max(durations_) + kLateMargin;
+    if (requests_.size() < kCrowd && !is_left_alone) return true;
+    return load.has_spoken(request.node, is_left_alone ? waited / kWaitPerNewsAge : waited);
   }
 
   // Under load all of a crowd wait alike, and pinging them all would only add to the load.
