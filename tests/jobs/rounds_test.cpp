@@ -306,10 +306,12 @@ TEST(Rounds, JobsWhoseResultsDoNotFitTogetherTakeTurns) {
   cluster.set_time_per_record(10us);
   const size_t bytes = FakeExecutor::text_of(cluster.scan(0)).size();
   cluster.machine(0).env().memory().set_limit(17 * bytes);
-  cluster.node(2).executor.before_result = [&](const Piece&) -> Task<> {
-    // Longer than admission holds new jobs back on so small a node.
-    co_await cluster.machine(2).env().sleep(1500ms);
-  };
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.before_result = [&, i](const Piece& piece) -> Task<> {
+      // Longer than admission holds new jobs back on so small a node.
+      if (piece.interval.contains(cluster.key(199))) co_await cluster.machine(i).env().sleep(1500ms);
+    };
+  }
   const ProbeCount put_off("jobs.put_off");
   std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
   for (size_t i = 0; i < 12; ++i) {
