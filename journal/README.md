@@ -127,6 +127,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [The history checker has several users, and back-fills](history-users-and-back-fills.md)
 - [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
+- [Backlogs by the clock](backlogs-by-the-clock.md)
 
 ## Bugs: lost data
 

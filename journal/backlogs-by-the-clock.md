@@ -51,3 +51,5 @@ The second row was meant to have backlogs in processor time, but that switch had
 `tests/jobs/cell_load_test.cpp` has the drift and the backlog, and `Sets.NoneHasTwoOfTheRelaysAndTheLogsMembers` the sets.
 
 **Left.** One node's core in the third run, at three times the preference: compiled loops 16%, other worker code 27, checksums 9, the kernel in workers 11, the node 18, the tunnel and the host 9. Resets are about 7 of that.
+
+`test_two_replicas_cut_off_give_the_named_error_until_they_return` failed once on this build, at a load of about 100. I did not keep its message, and 34 more runs did not show it again. It is **not traced**.

@@ -106,8 +106,8 @@ std::vector<Nodes> form_sets(const Layout& layout, std::span<const NodeId> nodes
           members, [&](size_t member) { return domains[member] == domains[index]; });
       // Each set takes one such node while there are any, or they would be left over together.
       const bool is_unmixed = has_duties(index) == std::ranges::any_of(members, has_duties);
-      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], is_unmixed, met[index],
-                        -steps[index]);
+      return std::tuple(std::ranges::count(set, nodes[index]), alike, uses[index], is_unmixed,
+                        met[index], -steps[index]);
     };
     while (set.size() < copies) {
       size_t best = 0;

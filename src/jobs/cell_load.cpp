@@ -60,7 +60,8 @@ void CellLoad::Running::note_done(Duration processor_time) {
   load_.count_occupied_time();
   load_.used_seconds_ += to_seconds(processor_time);
   load_.occupied_seconds_ += std::exchange(load_.uncounted_seconds_, 0);
-  const double kept = std::min(1.0, kPaceSeconds * load_.slots_ / (load_.occupied_seconds_ + kPriorSeconds));
+  const double kept =
+      std::min(1.0, kPaceSeconds * load_.slots_ / (load_.occupied_seconds_ + kPriorSeconds));
   load_.used_seconds_ *= kept;
   load_.occupied_seconds_ *= kept;
   load_.progressed_ = load_.env_.now();
@@ -151,7 +152,8 @@ void CellLoad::expect(NodeId node, double predicted_seconds) {
 double CellLoad::backlog(NodeId node) const {
   if (node == view_.self()) {
     const Duration stall = bookings_ > 0 ? env_.now() - progressed_ - kUsualPause : Duration();
-    return std::min(booked_ * pace(node) + std::max(to_seconds(stall), 0.0), kLongestBacklogSeconds);
+    return std::min(booked_ * pace(node) + std::max(to_seconds(stall), 0.0),
+                    kLongestBacklogSeconds);
   }
   const auto known = others_.find(node);
   if (known == others_.end() || env_.now() - known->second.reported > kBacklogLife) return 0;

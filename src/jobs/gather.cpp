@@ -346,7 +346,9 @@ class Gathering {
   bool is_keeping_up(const Request& request) const {
     const CellLoad& load = context_.load;
     // Holders that are all behind would only pass their shares round, and fall further behind.
-    if (load.is_behind(request.node, load.usual_backlog()) && route_.has_relief(request.node, request.runs)) return false;
+    if (load.is_behind(request.node, load.usual_backlog()) &&
+        route_.has_relief(request.node, request.runs))
+      return false;
     const Duration waited = env_.now() - request.sent;
     const bool is_left_alone = !durations_.empty() && durations_.size() + 1 == requests_.size() &&
                                waited > std::ranges::max(durations_) + kLateMargin;
@@ -410,8 +412,7 @@ class Gathering {
     const size_t half = (requests_.size() + 1) / 2;
     if (!route_.hedge_slow_nodes || hedged_ || durations_.size() < half) return false;
     // Shares that went to few holders are far from equal.
-    const Duration own =
-        from_seconds(request.predicted_seconds * context_.load.pace(request.node));
+    const Duration own = from_seconds(request.predicted_seconds * context_.load.pace(request.node));
     return env_.now() - request.sent >
            kSlowFactor * std::max(durations_[half - 1], own) + kSlowMargin;
   }

@@ -101,7 +101,9 @@ TEST(Sets, NoneHasTwoOfTheRelaysAndTheLogsMembers) {
   for (const size_t domains : {0, 8}) {
     for (size_t nodes = 24; nodes <= 32; ++nodes) {
       World world(nodes, domains);
-      const auto has_duties = [&](NodeId node) { return node.value <= 5 || node.value + 2 > nodes; };
+      const auto has_duties = [&](NodeId node) {
+        return node.value <= 5 || node.value + 2 > nodes;
+      };
       for (const Nodes& set : holders_of(world, world.create(0, nodes))) {
         EXPECT_LE(std::ranges::count_if(set, has_duties), 1) << nodes << " nodes in " << domains;
       }

@@ -309,7 +309,8 @@ TEST(Rounds, JobsWhoseResultsDoNotFitTogetherTakeTurns) {
   for (size_t i = 0; i < cluster.size; ++i) {
     cluster.node(i).executor.before_result = [&, i](const Piece& piece) -> Task<> {
       // Longer than admission holds new jobs back on so small a node.
-      if (piece.interval.contains(cluster.key(199))) co_await cluster.machine(i).env().sleep(1500ms);
+      if (piece.interval.contains(cluster.key(199)))
+        co_await cluster.machine(i).env().sleep(1500ms);
     };
   }
   const ProbeCount put_off("jobs.put_off");
