@@ -166,8 +166,12 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     return unlowered(nest, failure->reason);
   }
   auto& loop = std::get<LiveLoop>(lowered);
-  if (source_ == nullptr && sweep_ == nullptr)
-    excerpt_lazy_variables(context_, loop, keys, *receipt_);
+  if (source_ == nullptr && sweep_ == nullptr) {
+    if (auto reason = excerpt_lazy_variables(context_, loop, keys, *receipt_)) {
+      review_nest(nest, nullptr, nullptr);
+      return *reason;
+    }
+  }
   if (build_lazy_variables(loop)) return std::nullopt;
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
@@ -187,8 +191,9 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     return std::nullopt;
   }
   // A statement that pieces cannot run may cost the loop its model too.
-  if (std::string reason = why_it_stops(loop.lowered.program); !reason.empty()) {
-    explain_next_run(std::move(reason));
+  for (const std::string& reason :
+       {why_it_stops(plan.program), plan.reason, why_it_stops(loop.lowered.program)}) {
+    if (!reason.empty()) explain_next_run(reason);
   }
   if (review_nest(nest, &loop, &plan)) return std::nullopt;
   if (context_.explanation != nullptr) context_.explanation->add(loop.lowered, plan);
@@ -238,7 +243,10 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
   const MemoryUse use(what_it_keeps(plan.program, updated.line));
   const Scoped threshold(Holding::threshold, current_run().holds_any_size ? 0 : Holding::threshold);
   // A try that fails has had its rounds too.
-  const absl::Cleanup count_rounds = [&] { receipt().rounds = updated.rounds; };
+  const absl::Cleanup count_rounds = [&] {
+    receipt().rounds = updated.rounds;
+    receipt().statistics = updated.statistics;
+  };
   PassOutcome outcome = run_pass(plan, strategy, keys,
                                  source_ != nullptr ? *source_->rows.held->table : context_.table,
                                  loop.definitions, variables, holding, updated);

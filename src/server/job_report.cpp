@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "base/serial_parts.h"
+
 namespace chunkwise {
 namespace {
 
@@ -28,11 +30,16 @@ Json describe_costs(const Costs& costs) {
 }
 
 Json describe_serial_work(const JobOutcome& outcome) {
+  Json parts = Json::array();
+  for (const SerialPart& part : find_serial_parts(outcome.passes, outcome.driver_nanoseconds)) {
+    parts.push_back({{"filename", part.filename}, {"line", part.line}, {"nanoseconds", part.nanoseconds}, {"text", part.text}});
+  }
   return {{"steps", outcome.path.steps},
           {"path_nanoseconds", outcome.path.nanoseconds},
           {"driver_nanoseconds", outcome.driver_nanoseconds},
           {"largest_piece_nanoseconds", outcome.path.piece_nanoseconds},
-          {"largest_piece_records", outcome.path.piece_records}};
+          {"largest_piece_records", outcome.path.piece_records},
+          {"parts", parts}};
 }
 
 Json describe_pass(const PassReceipt& pass) {

@@ -33,3 +33,9 @@ def test_a_list_that_the_driver_puts_together_is_partly_parallel(records):
 @pytest.mark.parametrize("piece_records", [250, pytest.param(2000, marks=OPEN)])
 def test_pieces_that_wait_for_one_another_are_partly_parallel(piece_records):
     assert split(NEVER_FORGETS, numbers(2000), piece_records=piece_records).modes == {"partly"}
+
+
+def test_explain_says_that_the_driver_worked_alone():
+    job = "def job(txns): return len(txns), sum(map(abs, range(60_000_000)))"
+    text = split(job, explain=True).value.decode()
+    assert "would not shorten these parts:\n  the driver worked alone for" in text

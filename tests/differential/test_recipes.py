@@ -55,6 +55,14 @@ def test_only_the_keys_that_are_looked_up_are_computed(body):
     assert ways_of(body) == {"scanned"}
 
 
+def test_the_keys_of_a_list_in_no_variable_are_fetched_together():
+    body = """
+        n = Counter(t.seq % 90 for t in txns)
+        return [n[key] * weight for key, weight in sorted(zip(range(40), range(40)))]
+    """
+    assert ways_of(body) == {"scanned"}
+
+
 def test_the_rest_of_the_loop_runs_in_its_turn():
     body = """
         n, total = Counter(), 0

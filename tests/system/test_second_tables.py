@@ -92,6 +92,20 @@ def test_jobs_get_cpythons_answers_on_lists(tables):
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
 
 
+def charged_back(txns, accounts, labels):
+    by_id = {t.id: t for t in txns}
+    return [(by_id[c.id].country, c.reason) for c in labels if c.id < 1000]
+
+
+def test_a_small_table_has_only_its_own_keys_computed(tables, request):
+    txns, others = tables
+    job = txns.submit(charged_back, others)
+    assert job.result() == charged_back(txns.scan(), [], others["labels"].scan())
+    if request.node.callspec.id == "held":
+        texts = [each["text"] for each in job.receipt["collections"]]
+        assert texts == ["is computed only at the keys that are looked up"]
+
+
 def all_but_the_best(txns, accounts, labels):
     best = max(accounts, key=lambda a: a.opened)
     return sum(a.account for a in accounts if a is not best)

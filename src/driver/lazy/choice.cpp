@@ -1,12 +1,14 @@
 #include "driver/lazy/choice.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace chunkwise {
 namespace {
 
 // journal/lazy-collections.md has the measurements.
-constexpr double kScannedRecord = 5;
+constexpr double kScannedRecord = 3;
+constexpr double kSearchedRow = 20;
 constexpr double kWrittenRow = 80;
 constexpr double kRegroupedRow = 250;
 constexpr double kReadRow = 10;
@@ -51,7 +53,7 @@ double cost_of_reading(const Estimate& recipe) {
 }  // namespace
 
 double cost_of_scan(const Estimate& recipe) {
-  return double(recipe.records) * kScannedRecord + double(recipe.nodes) * kVisit;
+  return double(recipe.records) * (kScannedRecord + recipe.steps_per_record * kNanosecondsPerStep) + double(recipe.nodes) * kVisit;
 }
 
 double cost_of_sweep(const Estimate& recipe) {
@@ -60,6 +62,10 @@ double cost_of_sweep(const Estimate& recipe) {
 
 double cost_of_building(const Estimate& recipe) {
   return cost_of_sweep(recipe) + cost_of_keeping(recipe);
+}
+
+double cost_of_search(const Estimate& recipe, uint64_t earlier) {
+  return (cost_of_scan(recipe) + rows_of(recipe) * kSearchedRow) * std::exp2(earlier);
 }
 
 double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t records) {

@@ -18,13 +18,18 @@ struct Estimate {
   // the driver.
   std::optional<uint64_t> rows;
   bool is_regrouped = false;  // Those rows go through an exchange.
+  double steps_per_record = 0;  // Of its loop, in simple instructions.
 };
+
+inline constexpr double kNanosecondsPerStep = 0.25;
 
 enum class Way : uint8_t { kRunDemand, kBuild, kBuildIfSmall };
 
 double cost_of_scan(const Estimate& recipe);
 double cost_of_building(const Estimate& recipe);
 double cost_of_sweep(const Estimate& recipe);
+// Of a scan for some keys, after so many `earlier` ones. Each makes it likelier that more follow.
+double cost_of_search(const Estimate& recipe, uint64_t earlier);
 // Of reading these `records` of so many leading `keys`, for the driver.
 double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t records);
 

@@ -21,12 +21,38 @@ using analysis::IndexSet;
 // Until a round has shown how many nodes there are.
 constexpr uint64_t kUsualRecordsPerNode = 1'250'000;
 
-Estimate estimate_for(const StreamContext& context) {
+double steps_in(const Block& block) {
+  constexpr double kStepsOfCall = 40;
+  constexpr double kStepsOfTrees = 2000;
+  constexpr double kTurnsOfLoop = 4;
+  double steps = 0;
+  for (const Instruction& step : block) {
+    const bool calls = (step.op >= Op::kCallLibrary && step.op <= Op::kCall) || step.op == Op::kFormat;
+    steps += step.op == Op::kDecide ? kStepsOfTrees : calls ? kStepsOfCall : 1;
+    for (const Block& inner : step.blocks) {
+      steps += steps_in(inner) * (analysis::is_loop(step) ? kTurnsOfLoop : 1.0 / double(step.blocks.size()));
+    }
+  }
+  return steps;
+}
+
+// The first pieces are too short to time anything but a loop that is far slower than it looks.
+double steps_per_record(const Program& program, const Costs& first) {
+  constexpr uint64_t kLeastTimedRecords = 2048;
+  constexpr uint64_t kLeastTellingTime = 500;
+  const uint64_t measured = first.records >= kLeastTimedRecords ? first.nanoseconds / first.records : 0;
+  return measured >= kLeastTellingTime ? double(measured) / kNanosecondsPerStep
+                                       : steps_in(program.functions[program.body].body);
+}
+
+Estimate estimate_for(const PlannedLoop& planned) {
+  const StreamContext& context = planned.context;
   Estimate estimate{.records = context.table.rough_size()};
   estimate.nodes += estimate.records / kUsualRecordsPerNode;
   for (const PassReceipt& receipt : context.receipts) {
     estimate.nodes = std::max<uint64_t>(estimate.nodes, receipt.statistics.nodes.size());
   }
+  estimate.steps_per_record = steps_per_record(planned.plan.program, context.receipts[planned.receipt].statistics.costs);
   return estimate;
 }
 
@@ -114,7 +140,7 @@ class LazyPass {
     auto results = loop_.lowered.fusion ? std::nullopt : find_results(loop_.lowered, variables);
     if (results && !results->has_others && results->end_with_leading_keys() &&
         CW_OPTIMISE("recipes_at_once")) {
-      choice_ = {std::move(*results), estimate_for(planned_.context)};
+      choice_ = {std::move(*results), estimate_for(planned_)};
     }
   }
 
@@ -130,7 +156,7 @@ class LazyPass {
     }
     std::optional<LoopResults> results = find_results(loop_.lowered, variables);
     if (!results) return false;
-    Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_.context),
+    Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_),
                   !choice_ && logs.size() == 1 && completes_entries(logs[0])};
     learn_size(choice.estimate, logs);
     if (loop_.lowered.fusion && (choice.results.has_others || !is_one_list(choice))) return false;

@@ -86,8 +86,9 @@ std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {
 std::optional<Recipe::Outcome> Lookups::scan(std::span<const py::object> keys) {
   const Estimate& estimate = recipe_->estimate();
   if (!estimate.rows) recipe_->build_if_small();
+  const double cost = cost_of_search(estimate, trips_++);
   if (recipe_->is_built() || keys.size() > most_keys_to_send(estimate) ||
-      choose_for_lookup(estimate, cost_of_scan(estimate), recipe_->spent()) == Way::kBuild) {
+      choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild) {
     return std::nullopt;
   }
   CW_PROBE("driver.recipe_scanned");
@@ -100,12 +101,10 @@ std::optional<Recipe::Outcome> Lookups::scan(std::span<const py::object> keys) {
   form.most_sent = UINT64_MAX;
   // The keys may be hot ones, or the loop may have other large state.
   Estimate done{estimate.records, estimate.nodes, 0};
-  const uint64_t before = recipe_->receipt().rounds;
   auto outcome = recipe_->run(form, KeySet::all(), [&](std::span<const LargeLog> logs) {
     return learn_size(done, logs), true;
   });
-  recipe_->charge(cost_of_sweep(done) +
-                  double(recipe_->receipt().rounds - before) * cost_of_scan(done));
+  recipe_->charge(cost + (done.rows > 0 ? cost_of_building(done) : 0));
   if (outcome) recipe_->note_checked();
   return outcome;
 }

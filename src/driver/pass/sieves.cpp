@@ -4,6 +4,7 @@
 
 #include "analysis/edit.h"
 #include "base/codec.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/pass/outlets.h"
 
@@ -122,6 +123,7 @@ const Sieve* Sieves::find(const Narrowing& narrowing, std::vector<ColumnIndex> c
       job.rough_size() / kLeastRecordsPerEntry < Holding::threshold) {
     return nullptr;
   }
+  if (!CW_OPTIMISE("sieves")) return nullptr;
   ++attempts_;
   for (const auto* more : {&job.schema().key, &context.definitions.records->eager()}) {
     columns.insert(columns.end(), more->begin(), more->end());

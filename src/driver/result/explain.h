@@ -1,6 +1,7 @@
 // The text of `explain`: the analyst's own lines, marked with how each loop was split.
 #pragma once
 
+#include <ctime>
 #include <map>
 #include <set>
 #include <string>
@@ -32,6 +33,7 @@ class Explanation {
                                  const std::string& function);
 
   std::map<std::string, File> files_;
+  std::clock_t began_ = std::clock();
 };
 
 }  // namespace chunkwise

@@ -162,6 +162,19 @@ void LookAhead::note_loop(size_t site, py::handle container) {
   looped[site % looped.size()] = container.ptr();
 }
 
+void LookAhead::note_items(size_t site, py::handle items) {
+  if (notes_left_ <= 0) return;
+  py::list keys;
+  const auto note = [&](py::handle key) {
+    if (is_plain_key(key)) keys.append(key);
+  };
+  for (auto item = items.begin(); item != items.end() && notes_left_-- > 0; ++item) {
+    note(*item);
+    if (const auto parts = items_of(*item); parts.size() <= kLongestEntry) std::ranges::for_each(parts, note);
+  }
+  noted_[site] = std::move(keys);
+}
+
 void LookAhead::remember_level(const std::vector<py::object>& keys) {
   if (level_of_.size() + keys.size() > kMostKeysKept) {
     levels_.clear();
@@ -176,10 +189,17 @@ void LookAhead::remember_level(const std::vector<py::object>& keys) {
 }
 
 std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& known) {
-  const uint64_t earned = kFirstGuesses + kGuessesPerLookup * lookups_;
+  uint64_t earned = kFirstGuesses + kGuessesPerLookup * lookups_;
+  std::erase_if(noted_, [&](const auto& loop) { return !loop.second.contains(key); });
+  for (const auto& [site, keys] : noted_) {
+    earned += keys.size();
+  }
   Batch batch(
       key, known,
       std::clamp<uint64_t>(earned - std::min(earned, guesses_), kLeastGuesses, kLargestBatch));
+  for (const auto& [site, keys] : std::exchange(noted_, {})) {
+    std::for_each(keys.begin(), keys.end(), [&](py::handle each) { batch.consider(each); });
+  }
   const int64_t allowed = credit_ += kCreditPerTrip;
   add_from_containers(batch);
   if (batch.size() < kLeastGuesses) add_from_values(batch, known);

@@ -8,6 +8,7 @@
 #include <pybind11/pybind11.h>
 
 #include <deque>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -29,6 +30,10 @@ class LookAhead {
 
   // A loop is starting to go through this set or dict, so its keys are still to come.
   static void note_loop(size_t site, py::handle container);
+
+  // The same for any built-in collection, which may be in no variable. It keeps some of its keys, and
+  // those inside its items.
+  void note_items(size_t site, py::handle items);
 
   // `key`, and then others of its type that are not in `known`.
   std::vector<py::object> keys_like(py::handle key, const py::dict& known);
@@ -61,6 +66,8 @@ class LookAhead {
   // Each batch's keys, as far as their values have not been searched; and the batch of each key.
   std::vector<std::deque<py::object>> levels_;
   py::dict level_of_;
+  std::map<size_t, py::list> noted_;  // By loop.
+  int64_t notes_left_ = 20'000;
   uint64_t run_ = 1;
 };
 

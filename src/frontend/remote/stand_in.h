@@ -73,6 +73,11 @@ class StandIn {
   void prefetch(py::handle keys);
   // The same, for lazy entries and plain keys. False if they must be built instead.
   bool prefetch_lazily(py::handle keys);
+  // A loop is starting on these, and may look some of them up.
+  void expect(size_t site, py::handle items) {
+    const auto alive = py::reinterpret_borrow<py::object>(object_);
+    ahead_.note_items(site, items);
+  }
   // To be asked before each pass that makes all of it anew, for a change that the driver has.
   bool is_worth_rewriting();
   // Whether it is too large to be filled by choice.
