@@ -23,7 +23,8 @@ SerialPart part_of(const PassReceipt& pass) {
   if (path.steps > kOutsize && path.nanoseconds > 2 * path.piece_nanoseconds) {
     part.nanoseconds = path.nanoseconds;
     part.text = fmt::format(
-        "{} pieces ran one after another for {}, each from the state that the last left. That grows "
+        "{} pieces ran one after another for {}, each from the state that the last left. That "
+        "grows "
         "with their records",
         path.steps, seconds(part.nanoseconds));
   } else if (path.piece_nanoseconds * pass.statistics.pieces > kOutsize * others) {

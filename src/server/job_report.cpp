@@ -32,7 +32,10 @@ Json describe_costs(const Costs& costs) {
 Json describe_serial_work(const JobOutcome& outcome) {
   Json parts = Json::array();
   for (const SerialPart& part : find_serial_parts(outcome.passes, outcome.driver_nanoseconds)) {
-    parts.push_back({{"filename", part.filename}, {"line", part.line}, {"nanoseconds", part.nanoseconds}, {"text", part.text}});
+    parts.push_back({{"filename", part.filename},
+                     {"line", part.line},
+                     {"nanoseconds", part.nanoseconds},
+                     {"text", part.text}});
   }
   return {{"steps", outcome.path.steps},
           {"path_nanoseconds", outcome.path.nanoseconds},

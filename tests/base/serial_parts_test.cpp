@@ -23,7 +23,8 @@ TEST(SerialParts, OnePieceThatDwarfsTheOthersIsNamedThoughThePassIsParallel) {
   const auto parts = find_serial_parts(passes, 0);
   ASSERT_EQ(parts.size(), 1);
   EXPECT_EQ(parts[0].line, 7);
-  EXPECT_TRUE(parts[0].text.starts_with("one piece took 15.0 s, and all the others together 2.0 s"));
+  EXPECT_TRUE(
+      parts[0].text.starts_with("one piece took 15.0 s, and all the others together 2.0 s"));
 }
 
 TEST(SerialParts, TheLongestComesFirst) {

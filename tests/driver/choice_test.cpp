@@ -56,7 +56,8 @@ TEST(Choice, NothingIsRegroupedTwice) {
 
 TEST(Choice, AChainOfLookupsScansOnlyAFewTimes) {
   const Estimate recipe = on(1000, 1, true);
-  const int trips = lookups_before_building(recipe, [&](int n) { return cost_of_search(recipe, n); });
+  const int trips =
+      lookups_before_building(recipe, [&](int n) { return cost_of_search(recipe, n); });
   EXPECT_GE(trips, 2);
   EXPECT_LE(trips, 5);
 }

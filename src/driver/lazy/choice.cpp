@@ -53,7 +53,8 @@ double cost_of_reading(const Estimate& recipe) {
 }  // namespace
 
 double cost_of_scan(const Estimate& recipe) {
-  return double(recipe.records) * (kScannedRecord + recipe.steps_per_record * kNanosecondsPerStep) + double(recipe.nodes) * kVisit;
+  return double(recipe.records) * (kScannedRecord + recipe.steps_per_record * kNanosecondsPerStep) +
+         double(recipe.nodes) * kVisit;
 }
 
 double cost_of_sweep(const Estimate& recipe) {

@@ -17,7 +17,7 @@ struct Estimate {
   // That building writes, from what the first pieces saw. None until it has proved too large for
   // the driver.
   std::optional<uint64_t> rows;
-  bool is_regrouped = false;  // Those rows go through an exchange.
+  bool is_regrouped = false;    // Those rows go through an exchange.
   double steps_per_record = 0;  // Of its loop, in simple instructions.
 };
 

@@ -27,10 +27,12 @@ double steps_in(const Block& block) {
   constexpr double kTurnsOfLoop = 4;
   double steps = 0;
   for (const Instruction& step : block) {
-    const bool calls = (step.op >= Op::kCallLibrary && step.op <= Op::kCall) || step.op == Op::kFormat;
+    const bool calls =
+        (step.op >= Op::kCallLibrary && step.op <= Op::kCall) || step.op == Op::kFormat;
     steps += step.op == Op::kDecide ? kStepsOfTrees : calls ? kStepsOfCall : 1;
     for (const Block& inner : step.blocks) {
-      steps += steps_in(inner) * (analysis::is_loop(step) ? kTurnsOfLoop : 1.0 / double(step.blocks.size()));
+      steps += steps_in(inner) *
+               (analysis::is_loop(step) ? kTurnsOfLoop : 1.0 / double(step.blocks.size()));
     }
   }
   return steps;
@@ -40,7 +42,8 @@ double steps_in(const Block& block) {
 double steps_per_record(const Program& program, const Costs& first) {
   constexpr uint64_t kLeastTimedRecords = 2048;
   constexpr uint64_t kLeastTellingTime = 500;
-  const uint64_t measured = first.records >= kLeastTimedRecords ? first.nanoseconds / first.records : 0;
+  const uint64_t measured =
+      first.records >= kLeastTimedRecords ? first.nanoseconds / first.records : 0;
   return measured >= kLeastTellingTime ? double(measured) / kNanosecondsPerStep
                                        : steps_in(program.functions[program.body].body);
 }
@@ -52,7 +55,8 @@ Estimate estimate_for(const PlannedLoop& planned) {
   for (const PassReceipt& receipt : context.receipts) {
     estimate.nodes = std::max<uint64_t>(estimate.nodes, receipt.statistics.nodes.size());
   }
-  estimate.steps_per_record = steps_per_record(planned.plan.program, context.receipts[planned.receipt].statistics.costs);
+  estimate.steps_per_record =
+      steps_per_record(planned.plan.program, context.receipts[planned.receipt].statistics.costs);
   return estimate;
 }
 

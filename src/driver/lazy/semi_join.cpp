@@ -14,7 +14,8 @@ namespace chunkwise {
 namespace {
 
 // Why pieces cannot be given a copy of some of the variable's entries; else empty.
-std::string why_no_excerpt(const StreamContext& context, const LiveLoop& loop, VariableIndex index) {
+std::string why_no_excerpt(const StreamContext& context, const LiveLoop& loop,
+                           VariableIndex index) {
   const py::object& object = loop.stand_ins.at(index);
   const LazyRemote::Ptr lazy = LazyRemote::of(object);
   const auto is_record = [](const Shape& shape) { return shape.kind == Kind::kRecord; };
@@ -26,7 +27,8 @@ std::string why_no_excerpt(const StreamContext& context, const LiveLoop& loop, V
       py::getattr(StandIn::of(object)->original(), "default_factory", py::none());
   const bool makes_numbers =
       factory.is(py::type::of(py::int_())) || factory.is(py::type::of(py::float_()));
-  const bool is_fixed = factory.is_none() || (makes_numbers && !loop.lowered.facts[index].keys_seen);
+  const bool is_fixed =
+      factory.is_none() || (makes_numbers && !loop.lowered.facts[index].keys_seen);
   return is_fixed ? "" : "gains the keys that are missing";
 }
 
@@ -93,8 +95,8 @@ py::object excerpt_of(py::handle object, py::handle keys) {
 
 }  // namespace
 
-std::optional<std::string> excerpt_lazy_variables(const StreamContext& context, LiveLoop& loop, const KeySet& keys,
-                            size_t receipt) {
+std::optional<std::string> excerpt_lazy_variables(const StreamContext& context, LiveLoop& loop,
+                                                  const KeySet& keys, size_t receipt) {
   analysis::IndexSet searched;
   uint64_t most = UINT64_MAX;
   std::optional<std::string> reason;
@@ -103,11 +105,13 @@ std::optional<std::string> excerpt_lazy_variables(const StreamContext& context, 
     searched.insert(index);
     most = std::min(most, most_keys_to_send(LazyRemote::of(object)->recipe()->estimate()));
     if (const std::string why = why_no_excerpt(context, loop, index); !why.empty()) {
-      reason = fmt::format("it looks up a few keys in `{}`, which {}", StandIn::of(object)->name(), why);
+      reason =
+          fmt::format("it looks up a few keys in `{}`, which {}", StandIn::of(object)->name(), why);
     }
   }
   if (searched.empty() || (reason && context.home == nullptr)) return std::nullopt;
-  const py::object wanted = find_keys(context, loop, keys, {searched, most, reason.has_value()}, receipt);
+  const py::object wanted =
+      find_keys(context, loop, keys, {searched, most, reason.has_value()}, receipt);
   if (!wanted || !std::all_of(wanted.begin(), wanted.end(), is_plain_key)) return std::nullopt;
   for (const VariableIndex index : searched) {
     if (reason) {

@@ -101,10 +101,12 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
     if (!body.empty()) text += (text.empty() ? "" : "\n") + filename + "\n" + body;
   }
   text += outcome.passes.empty() ? "\nThe job did not read the table.\n" : kLegend;
-  const auto parts = find_serial_parts(outcome.passes, (std::clock() - began_) * (1'000'000'000 / CLOCKS_PER_SEC));
+  const auto parts =
+      find_serial_parts(outcome.passes, (std::clock() - began_) * (1'000'000'000 / CLOCKS_PER_SEC));
   if (!parts.empty()) text += "\nMore nodes would not shorten these parts:\n";
   for (const SerialPart& part : parts) {
-    text += fmt::format("  {}{}.\n", part.line > 0 ? fmt::format("line {}: ", part.line) : "", part.text);
+    text += fmt::format("  {}{}.\n", part.line > 0 ? fmt::format("line {}: ", part.line) : "",
+                        part.text);
   }
   if (outcome.exception) text += "\nThe job raised an exception.\n" + outcome.exception->traceback;
   return text;

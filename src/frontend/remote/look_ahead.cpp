@@ -170,7 +170,8 @@ void LookAhead::note_items(size_t site, py::handle items) {
   };
   for (auto item = items.begin(); item != items.end() && notes_left_-- > 0; ++item) {
     note(*item);
-    if (const auto parts = items_of(*item); parts.size() <= kLongestEntry) std::ranges::for_each(parts, note);
+    if (const auto parts = items_of(*item); parts.size() <= kLongestEntry)
+      std::ranges::for_each(parts, note);
   }
   noted_[site] = std::move(keys);
 }

@@ -31,8 +31,8 @@ class LookAhead {
   // A loop is starting to go through this set or dict, so its keys are still to come.
   static void note_loop(size_t site, py::handle container);
 
-  // The same for any built-in collection, which may be in no variable. It keeps some of its keys, and
-  // those inside its items.
+  // The same for any built-in collection, which may be in no variable. It keeps some of its keys,
+  // and those inside its items.
   void note_items(size_t site, py::handle items);
 
   // `key`, and then others of its type that are not in `known`.

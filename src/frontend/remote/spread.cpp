@@ -237,12 +237,12 @@ bool announce(PyObject* site, PyObject* items) {
     return each->remote() && each->remote()->scans_to_fetch();
   });
   return listeners.empty() || py::reinterpret_steal<py::object>(for_python([&] {
-    for (StandIn* const each : listeners) {
-      // The collector may have freed one meanwhile.
-      if (living.contains(each)) each->expect(PyLong_AsSize_t(site), items);
-    }
-    return py::none();
-  }));
+           for (StandIn* const each : listeners) {
+             // The collector may have freed one meanwhile.
+             if (living.contains(each)) each->expect(PyLong_AsSize_t(site), items);
+           }
+           return py::none();
+         }));
 }
 
 PyObject* hook_spread(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
