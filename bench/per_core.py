@@ -101,17 +101,22 @@ def batch_cases(db: chunkwise.Database, batch: str, records: int) -> Iterator[Ca
 
 
 def generated_job(generator: Any, seed: int) -> Mapping[str, Any]:
-    """The arguments with which the generator would check it. Empty if it has another way."""
-    with mock.patch.object(harness, "check", side_effect=Interrupted) as check:
-        with mock.patch.object(harness, "split", side_effect=Interrupted):
-            with contextlib.suppress(Interrupted):
-                if hasattr(generator, "write"):
-                    generator.check(generator.write(seed), seed)
-                else:
-                    generator.check_seed(seed)
-    if not check.called:
-        return {}
-    return inspect.getcallargs(harness.check, *check.call_args.args, **check.call_args.kwargs)
+    """The arguments with which the generator would run it. Empty if it has another way."""
+    job: dict[str, Any] = {}
+
+    def catch(function: Callable[..., Any], *arguments: Any, **keywords: Any) -> mock.Mock:
+        if arguments[0] == "def job(txns): pass":  # It only reads the probes.
+            return mock.MagicMock()
+        job.update(inspect.getcallargs(function, *arguments, **keywords))
+        raise Interrupted
+
+    check, split = (functools.partial(catch, each) for each in (harness.check, harness.split))
+    with mock.patch.multiple(harness, check=check, split=split), contextlib.suppress(Interrupted):
+        if hasattr(generator, "write"):
+            generator.check(generator.write(seed), seed)
+        else:
+            generator.check_seed(seed)
+    return job
 
 
 def generated_cases(
@@ -131,7 +136,7 @@ def generated_cases(
             yield Case(
                 f"{name} {seed}",
                 getattr(import_module(f"{name}_{seed}"), job["function"]),
-                {**(job["parameters"] or {}), **job["more"]},
+                {**(job["parameters"] or {}), **job.get("more", {})},
                 stored(db, f"{make.__name__}_{records}", functools.partial(load, make)),
             )
 

@@ -128,6 +128,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
 - [Backlogs by the clock](backlogs-by-the-clock.md)
+- [Relays and streams, for state that needs the records in order](relays-and-streams.md)
 
 ## Bugs: lost data
 

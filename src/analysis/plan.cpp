@@ -143,7 +143,8 @@ void remark_on_carry(Classification& classes) {
     loop.remarks.push_back(
         {loop.line,
          fmt::format(
-             classes.prefix.contains(variable)
+             classes.is_relayed ? fmt::runtime("`{}` is handed from each piece to the next")
+             : classes.prefix.contains(variable)
                  ? fmt::runtime("`{}` is a running total: a first round finds it at each cut")
                  : fmt::runtime("`{}` is carried: guessed at each cut, then checked"),
              loop.name_of(variable))});
@@ -183,6 +184,17 @@ Arguments plan_pieces(Classification& classes, Plan& plan) {
   totals.program.record_columns = loop.program.record_columns;
   plan.totals = std::move(totals.program);
   return arguments;
+}
+
+Classification classify_as_wished(const Loop& loop, const Preferences& preferences) {
+  if (loop.depth > 0 || preferences.carrying == Carrying::kBounded ||
+      preferences.carrying == Carrying::kScalars)
+    return classify(loop, preferences);
+  Classification relayed = classify(loop, {Carrying::kAll});
+  if (!relayed.split.logged.empty() || relayed.carried.empty()) return classify(loop);
+  relayed.serial = relayed.carried;
+  relayed.is_relayed = true;
+  return relayed;
 }
 
 Plan needs_filled(const Loop& loop, const IndexSet& variables) {
@@ -226,12 +238,12 @@ void prefer_copies(Loop& loop, Plan& plan) {
   plan = std::move(other);
 }
 
-Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
+Plan plan_checked(Loop loop, const LoweredLoop& lowered, Carrying carrying = Carrying::kBounded) {
   normalize(loop);
   if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
   if (take_lengths(loop)) normalize(loop);
   if (send_copies(loop)) normalize(loop);
-  Plan plan = plan_normalised(loop, {});
+  Plan plan = plan_normalised(loop, {carrying});
   const auto send = [&](VariableIndex held) { return send_copy(loop, held, Sending::kIfNeeded); };
   while (std::ranges::any_of(plan.fill, send)) {
     normalize(loop);
@@ -241,6 +253,7 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered) {
   prefer_copies(loop, plan);
   mark_reset_carry(plan);
   mark_growing_keys(plan);
+  if (carrying != Carrying::kBounded) return plan;
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});
     std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
@@ -310,7 +323,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   if (const IndexSet whole = held_as_wholes(loop, inference); !whole.empty()) {
     return needs_filled(loop, whole);
   }
-  Classification classes = classify(loop, preferences);
+  Classification classes = classify_as_wished(loop, preferences);
   if (const IndexSet shared = rebound_under_live_calls(loop, inference) & classes.split.logged;
       !shared.empty()) {
     return sequential(
@@ -353,7 +366,7 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
 
 namespace {
 
-Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
+Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered, Carrying carrying) {
   spell_out_field_names(loop);
   fix_set_orders(loop);
   if (lowered.source ||
@@ -363,31 +376,42 @@ Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered) {
   for (const auto find : {find_aliasing, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
-  Plan plan = lowered.fusion ? plan_fused(std::move(loop), lowered)
-              : loop.group   ? plan_groups(std::move(loop), lowered)
-                             : plan_without_groups(std::move(loop), lowered);
+  Plan plan = lowered.fusion                   ? plan_fused(std::move(loop), lowered)
+              : loop.group                     ? plan_groups(std::move(loop), lowered)
+              : carrying == Carrying::kBounded ? plan_without_groups(std::move(loop), lowered)
+                                               : plan_checked(std::move(loop), lowered, carrying);
   return nests_too_deeply(plan.program) ? sequential(at(lowered.line, kTooDeep)) : plan;
 }
 
 }  // namespace
 }  // namespace analysis
 
+bool has_serial_carry(const Plan& plan) {
+  return plan.mode == Mode::kPartly && !plan.program.carry().empty() &&
+         (!plan.basis || plan.basis->tangled.empty()) &&
+         std::ranges::all_of(plan.logs, &Log::is_folded);
+}
+
 Plan plan_loop(const LoweredLoop& lowered) {
+  return plan_loop(lowered, Carrying::kBounded);
+}
+
+Plan plan_loop(const LoweredLoop& lowered, Carrying carrying) {
   using namespace analysis;
   if (nests_too_deeply(lowered.program)) return sequential(at(lowered.line, kTooDeep));
   Loop loop(lowered);
   if (lowered.source) read_source(loop, *lowered.source);
   if (lowered.grouper && !gather_groups(loop, *lowered.grouper)) return {};
   std::optional<Specialised> specialised = specialise(loop);
-  if (!specialised) return plan_as_it_is(std::move(loop), lowered);
-  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered);
+  if (!specialised) return plan_as_it_is(std::move(loop), lowered, carrying);
+  Plan plan = plan_as_it_is(std::move(specialised->loop), lowered, carrying);
   plan.fixed.assign(specialised->fixed.begin(), specialised->fixed.end());
   const auto cost = [](const Plan& each) {
     return std::pair(each.mode, std::ranges::count(each.logs, false, &Log::is_folded) > 0);
   };
   if (cost(plan) == std::pair(Mode::kParallel, false)) return plan;
   // Copies of the code that updates a variable may agree less well than one loop does.
-  Plan plain = plan_as_it_is(std::move(loop), lowered);
+  Plan plain = plan_as_it_is(std::move(loop), lowered, carrying);
   return cost(plain) < cost(plan) ? plain : plan;
 }
 

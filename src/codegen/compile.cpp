@@ -14,15 +14,16 @@ namespace {
 // Bounds the time that one compilation can take.
 constexpr unsigned kMaxInstructions = 40'000;
 
-// `use` is given the program's optimised module and its manifest.
+// `use` is given the program's optimised module and its manifest. Returns what is left to Python.
 template <class Use>
-void with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
+std::string with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
   const Program program = load_program(bytes);
   codegen::Backend& backend = codegen::Backend::for_cpu(cpu_level);
   llvm::LLVMContext context;
   context.setDiscardValueNames(true);
   codegen::Manifest manifest;
-  const auto module = codegen::emit_kernels(context, program, manifest);
+  std::string left_to_python;
+  const auto module = codegen::emit_kernels(context, program, manifest, left_to_python);
   if (module->getInstructionCount() > kMaxInstructions)
     throw codegen::Unsupported("the loop is too long");
   // LLVM may crash on invalid IR, and this runs inside a node.
@@ -33,6 +34,7 @@ void with_module(std::string_view bytes, const std::string& cpu_level, Use use) 
   }
   backend.optimise(*module);
   use(backend, *module, manifest);
+  return left_to_python;
 }
 
 }  // namespace
@@ -46,11 +48,12 @@ std::string host_cpu_level() {
 CompiledProgram compile(std::string_view program, const std::string& cpu_level) {
   CompiledProgram compiled;
   try {
-    with_module(program, cpu_level,
-                [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest& manifest) {
-                  manifest.machine_code = backend.emit(module, llvm::CodeGenFileType::ObjectFile);
-                  compiled.object = encode(manifest);
-                });
+    compiled.reason = with_module(
+        program, cpu_level,
+        [&](codegen::Backend& backend, llvm::Module& module, codegen::Manifest& manifest) {
+          manifest.machine_code = backend.emit(module, llvm::CodeGenFileType::ObjectFile);
+          compiled.object = encode(manifest);
+        });
   } catch (const codegen::Unsupported& unsupported) {
     compiled.reason = unsupported.what();
   }

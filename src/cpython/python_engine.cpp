@@ -11,6 +11,7 @@
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
 #include "cpython/step.h"
+#include "program/compare.h"
 #include "program/operations.h"
 #include "program/value_head.h"
 
@@ -85,18 +86,22 @@ bool PythonEngine::start(std::span<const Value> carry) {
   tick_ = 0;
   arrivals_.forget_unused();
   return attempt([&] {
-    for (VariableIndex i = 0; !constants_set_ && i < variables_.size(); ++i) {
-      if (program_.variables[i].role != Role::kConstant) continue;
-      const Value& value = inputs_->values.at(i);
-      variables_[i] =
-          to_python(is_encoded(program_.variables[i], value) ? decode<Value>(value.text()) : value,
-                    definitions_);
-    }
-    constants_set_ = true;
+    set_constants();
     for (size_t i = 0; i < carried_.size(); ++i) {
       variables_[carried_[i]] = to_python(carry[i], definitions_);
     }
   });
+}
+
+void PythonEngine::set_constants() {
+  for (VariableIndex i = 0; !constants_set_ && i < variables_.size(); ++i) {
+    if (program_.variables[i].role != Role::kConstant) continue;
+    const Value& value = inputs_->values.at(i);
+    variables_[i] =
+        to_python(is_encoded(program_.variables[i], value) ? decode<Value>(value.text()) : value,
+                  definitions_);
+  }
+  constants_set_ = true;
 }
 
 void PythonEngine::forget_groups() {
@@ -235,6 +240,17 @@ std::optional<Value> PythonEngine::evaluate(const Instruction& call,
     for (const Value& argument : arguments) {
       objects.push_back(argument_for(argument));
       if (!objects.back()) throw StopRequested{};
+    }
+    if (call.op == Op::kCallFunction) {
+      // Two copies of a NaN would be two objects.
+      if (inputs_ == nullptr ||
+          std::ranges::any_of(arguments, [](const Value& each) { return holds_nan(each); }))
+        return;
+      set_constants();
+      const Value value =
+          scalar_to_value(interpreter_.call(call.index, {objects.data(), objects.size()}));
+      if (value.bound() && !holds_nan(value)) result = value;
+      return;
     }
     const Step& step = step_for(call, objects.size());
     py::object made;

@@ -40,6 +40,7 @@ class PythonEngine : public Engine, public Library {
   Value simple_value(PyObject* object, bool in_tuple = false);
   void emit(SinkIndex index, std::span<PyObject* const> arguments);
   void collect(SinkIndex sink, std::span<PyObject* const> arguments);
+  void set_constants();
   void forget_groups();
   const Step& step_for(const Instruction& call, size_t arguments);
   py::object argument_for(const Value& value);

@@ -11,6 +11,7 @@
 #include "driver/held/held_remote.h"
 #include "driver/held/item_pass.h"
 #include "driver/job_world.h"
+#include "driver/pass/consumer.h"
 #include "driver/plan_cache.h"
 #include "driver/resident_support.h"
 #include "driver/result/results.h"
@@ -25,6 +26,7 @@
 #include "frontend/memory_alarm.h"
 #include "frontend/remote/set_algebra.h"
 #include "frontend/remote/stand_in.h"
+#include "frontend/scoped.h"
 
 namespace chunkwise {
 namespace {
@@ -104,6 +106,7 @@ class Job {
 
   // Each restart gives up something that caused it, so there are few.
   void run() {
+    const Scoped wishing(wish_for_pages, restarts_.wish_for_pages);
     if (!restarts_.lessons.empty()) lessons_ = decode<Lessons>(restarts_.lessons);
     compile();
     for (;;) {

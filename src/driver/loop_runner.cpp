@@ -42,8 +42,14 @@ std::string why_it_stops(const Program& program) {
   return reason;
 }
 
-std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle) {
-  std::shared_ptr<const Plan> plan = obstacle.empty() ? cached_plan(loop.lowered) : nullptr;
+std::shared_ptr<const Plan> plan_for(const LiveLoop& loop, std::string obstacle,
+                                     Carrying carrying) {
+  std::shared_ptr<const Plan> plan;
+  if (obstacle.empty()) {
+    plan = carrying == Carrying::kBounded
+               ? cached_plan(loop.lowered)
+               : std::make_shared<const Plan>(plan_loop(loop.lowered, carrying));
+  }
   const bool removes = loop.may_remove_keys();
   for (VariableIndex i = 0; obstacle.empty() && i < plan->program.variables.size(); ++i) {
     const auto may_be_filled = [&](const Log& log) {
@@ -176,7 +182,8 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
   HeldLoop held(context_, nest, loop, source_);
   if (held.prepare()) return std::nullopt;
   loop.lowered.most_sent = Holding::threshold;
-  const auto planned = plan_for(loop, held.obstacle());
+  const auto planned =
+      plan_for(loop, held.obstacle(), strategy.carrying.value_or(Carrying::kBounded));
   const Plan& plan = *planned;
   if (sweep_ != nullptr && plan.mode != Mode::kParallel) throw NotSwept();
   if (loop.lowered.grouper && (plan.mode != Mode::kParallel || !plan.program.closing)) {
@@ -213,6 +220,8 @@ std::optional<LoopRunner::Result> LoopRunner::attempt(const Nest& nest, const Ke
     return run_lazily(
         {context_, nest, loop, plan, keys, *receipt_, sweep_, std::move(holding), run});
   } catch (const PassFailed& failure) {
+    if (failure.remedy == PassFailed::Remedy::kCarry && context_.explanation != nullptr)
+      context_.explanation->withdraw(loop.lowered, plan);
     const bool has_filled = held.fill(failure.fill, "a pass (" + failure.reason + ")");
     if (failure.remedy != PassFailed::Remedy::kFill || has_filled) throw;
     throw PassFailed{.reason = failure.reason};
@@ -247,9 +256,14 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
     receipt().rounds = updated.rounds;
     receipt().statistics = updated.statistics;
   };
-  PassOutcome outcome = run_pass(plan, strategy, keys,
-                                 source_ != nullptr ? *source_->rows.held->table : context_.table,
-                                 loop.definitions, variables, holding, updated);
+  Strategy own = strategy;
+  // A plan that is only partly parallel would cost the loop its shortlists.
+  own.may_replan = source_ == nullptr && sweep_ == nullptr && loop.stand_ins.empty() &&
+                   loop.shortlists.empty() && !loop.lowered.grouper && !plan.program.closing &&
+                   !plan.with_uploads;
+  PassOutcome outcome =
+      run_pass(plan, own, keys, source_ != nullptr ? *source_->rows.held->table : context_.table,
+               loop.definitions, variables, holding, updated);
   // A few records taken by hand beforehand do not make it sequential.
   if (read_in_order_ > kFewRecords) {
     updated.mode = "partly";

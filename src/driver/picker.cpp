@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/sealed.h"
+#include "frontend/remote/later_uses.h"
 
 namespace chunkwise {
 namespace {
@@ -17,22 +18,11 @@ using Clock = std::chrono::steady_clock;
 constexpr const char* kPicks = "<picks>";
 
 // In nanoseconds, as ChangeWatch::cost is: reading a record in order and finding that it does not
-// matter.
-constexpr uint64_t kCostOfRecord = 300;
+// matter, and how much more it takes to pick one than to read it.
+constexpr double kCostOfRecord = 120;
+constexpr double kCostOfPick = 60;
 
 constexpr uint64_t kTrialsInThreshold = 8;
-
-bool may_end_early(const Nest& nest) {
-  bool may = false;
-  for (const NestedLoop& level : nest) {
-    walk(*level.loop, [&](const Node& node) {
-      may |= node.kind == Syntax::kBreak || node.kind == Syntax::kReturn ||
-             (node.kind == Syntax::kYield && &level == &nest.back());
-      return !may && !node.scope;
-    });
-  }
-  return may;
-}
 
 }  // namespace
 
@@ -45,13 +35,14 @@ bool Picker::pays(const StreamContext& context) {
   return context.table.rough_size() > Holding::threshold;
 }
 
-std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys, PassReceipt& receipt) {
-  if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return std::nullopt;
+Picks* Picker::pick(const Nest& nest, const KeySet& keys,
+                    const std::function<PassReceipt&()>& receipt) {
+  if (passes_left_ == 0 || current_run().banned.contains(kPicks)) return nullptr;
   --passes_left_;
   const Clock::time_point start = Clock::now();
   auto lowered = lower_guards(nest, context_.source, context_.records);
   auto* const loop = std::get_if<LiveLoop>(&lowered);
-  if (loop == nullptr) return std::nullopt;
+  if (loop == nullptr) return nullptr;
   analysis::IndexSet changing;
   std::vector<py::object> variables;
   for (const Place& place : loop->places) {
@@ -60,21 +51,16 @@ std::optional<Picks> Picker::pick(const Nest& nest, const KeySet& keys, PassRece
   }
   const std::vector<ColumnIndex> columns = columns_to_read(context_.records);
   const std::optional<PickingPlan> picking = plan_picking(loop->lowered, changing, columns);
-  if (!picking || !CW_OPTIMISE("picked_records")) return std::nullopt;
+  if (!picking || !CW_OPTIMISE("picked_records")) return nullptr;
 
-  std::optional<Picks> picks = run_picking(picking->plan, columns, keys, context_.table,
-                                           loop->definitions, std::move(variables), receipt);
-  receipt.seconds += std::chrono::duration<double>(Clock::now() - start).count();
-  if (!picks) return std::nullopt;
+  picks_ = Picks::open(picking->plan, columns, keys, context_.table, loop->definitions,
+                       std::move(variables), receipt);
+  receipt().seconds += std::chrono::duration<double>(Clock::now() - start).count();
+  if (!picks_) return nullptr;
   watch_.emplace(*loop, picking->read, find_sealed(nest, *loop, picking->read));
-  const uint64_t spared = std::max(picks->read, context_.table.rough_size());
-  if (picks->size() * watch_->cost() > spared * kCostOfRecord) {
-    CW_PROBE("driver.picks_too_dear_to_watch");
-    watch_.reset();
-    return std::nullopt;
-  }
+  picks_->limit_share(kCostOfRecord / (kCostOfRecord + kCostOfPick + double(watch_->cost())));
   if (context_.explanation != nullptr) context_.explanation->add(loop->lowered, picking->plan);
-  return picks;
+  return picks_.get();
 }
 
 bool Picker::are_current() {
@@ -86,6 +72,11 @@ bool Picker::are_current() {
 }
 
 void Picker::finish() {
+  if (picks_->was_given_up()) {
+    CW_PROBE("driver.picks_too_dear_to_watch");
+    passes_left_ = 0;
+  }
+  picks_.reset();
   watch_.reset();
   if (library_is_patched()) give_up_model(kPicks);
 }

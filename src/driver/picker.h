@@ -21,8 +21,9 @@ class Picker {
   // How many records to read in order first, since the loop might need no more. Zero after once.
   uint64_t take_trial(const Nest& nest);
 
-  // None if the loop must see all the records in `keys`.
-  std::optional<Picks> pick(const Nest& nest, const KeySet& keys, PassReceipt& receipt);
+  // Null if the loop must see all the records in `keys`. They last until finish().
+  Picks* pick(const Nest& nest, const KeySet& keys, const std::function<PassReceipt&()>& receipt);
+  const Picks& picks() const { return *picks_; }
 
   // To be asked before each record of the last picks is given out, and before their end.
   bool are_current();
@@ -31,6 +32,7 @@ class Picker {
 
  private:
   const StreamContext& context_;
+  std::unique_ptr<Picks> picks_;
   std::optional<ChangeWatch> watch_;
   std::set<Place> changing_;  // Guards on these have proved of no use.
   int passes_left_ = 8;

@@ -29,12 +29,18 @@ class PageOrigin : public RecordOrigin {
   const ColumnBatch& view() const { return view_; }
 
   py::object field(size_t row, ColumnIndex column) override {
-    if (!present_[column]) fetch({&column, 1});
+    if (!present_[column]) {
+      std::ranges::count(table_.schema().key, column) > 0 ? require(table_.schema().key)
+                                                          : fetch({&column, 1});
+    }
     return field_to_python(table_.schema().columns[column].type, view_.columns[column], row);
   }
 
-  void complete() override {
-    std::vector<ColumnIndex> columns = table_.schema().all_columns();
+  void complete() override { require(table_.schema().all_columns()); }
+
+  bool has_fetched_key() const { return has_fetched_key_; }
+
+  void require(std::vector<ColumnIndex> columns) {
     std::erase_if(columns, [&](ColumnIndex column) { return present_[column]; });
     if (!columns.empty()) fetch(columns);
   }
@@ -52,6 +58,7 @@ class PageOrigin : public RecordOrigin {
     for (const ColumnData& column : fetched.columns) {
       view_.columns[column.index] = column.view();
       present_[column.index] = true;
+      has_fetched_key_ |= std::ranges::count(table_.schema().key, column.index) > 0;
     }
   }
 
@@ -60,6 +67,7 @@ class PageOrigin : public RecordOrigin {
   std::list<RecordBatch> batches_;
   ColumnBatch view_;
   std::vector<bool> present_;
+  bool has_fetched_key_ = false;
 };
 
 }  // namespace
@@ -80,21 +88,24 @@ struct TableReader::State {
   TableLink& table;
   const RecordClass& records;
   KeySet keys;
-  std::optional<Picks> picks;
+  Picks* picks;
   KeySet unread = keys;
   uint64_t page_records = kFirstPageRecords;
-  std::shared_ptr<RecordOrigin> origin;
+  std::shared_ptr<PageOrigin> origin;
   const ColumnBatch* page = nullptr;
   size_t row = 0;
+  bool uses_key = false;
 
   Page read_page() {
-    const std::vector<ColumnIndex> columns = columns_to_read(records);
-    if (!picks) return table.read_page({unread, columns, page_records});
-    Page next =
-        picks->many
-            ? picks->many->read_page({unread, picks->many->schema().all_columns(), kMaxPageRecords})
-            : Page{std::move(picks->few)};
-    return {renumbered(std::move(next.records), columns), next.resume};
+    if (picks != nullptr) {
+      std::optional<RecordBatch> picked = picks->next_page();
+      return picked ? Page{std::move(*picked), Key()} : Page();
+    }
+    // The key may be most of a page, and few loops need it.
+    uses_key = uses_key || (origin && origin->has_fetched_key());
+    const bool needs_key = uses_key || records.eager().empty() || page_records < kMaxPageRecords;
+    return table.read_page(
+        {unread, needs_key ? columns_to_read(records) : records.eager(), page_records});
   }
 
   // False at the end. An empty page leaves the last one in place, for remaining().
@@ -102,7 +113,7 @@ struct TableReader::State {
     while (!unread.empty()) {
       Page next = read_page();
       std::optional<KeySet> covered;
-      if (!picks) covered = unread.intersect(KeyInterval{{}, next.resume});
+      if (picks == nullptr) covered = unread.intersect(KeyInterval{{}, next.resume});
       unread = next.resume ? unread.intersect(KeyInterval{*next.resume}) : KeySet();
       page_records = std::min(page_records * 4, kMaxPageRecords);
       if (next.records.size == 0) continue;
@@ -117,9 +128,8 @@ struct TableReader::State {
   }
 };
 
-TableReader::TableReader(TableLink& table, const RecordClass& records, KeySet keys,
-                         std::optional<Picks> picks)
-    : state_(std::make_unique<State>(table, records, std::move(keys), std::move(picks))) {}
+TableReader::TableReader(TableLink& table, const RecordClass& records, KeySet keys, Picks* picks)
+    : state_(std::make_unique<State>(table, records, std::move(keys), picks)) {}
 
 TableReader::~TableReader() = default;
 
@@ -133,6 +143,7 @@ KeySet TableReader::remaining() const {
   const State& state = *state_;
   if (state.page == nullptr) return state.keys;
   const Schema& schema = state.table.schema();
+  state.origin->require(schema.key);
   std::vector<Field> fields;
   for (const ColumnIndex part : schema.key) {
     fields.push_back(state.page->columns[part].field(schema.columns[part].type, state.row - 1));

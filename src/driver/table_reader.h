@@ -18,14 +18,13 @@ std::vector<ColumnIndex> columns_to_read(const RecordClass& records);
 class TableReader {
  public:
   // With `picks`, which have the columns_to_read, it gives only those of the records in `keys`.
-  TableReader(TableLink& table, const RecordClass& records, KeySet keys,
-              std::optional<Picks> picks = {});
+  TableReader(TableLink& table, const RecordClass& records, KeySet keys, Picks* picks = nullptr);
   ~TableReader();
 
   // Null at the end. Pages start small and grow. Throws the link's errors.
   py::object next();
 
-  // The keys after the last record returned.
+  // The keys after the last record returned. Throws the link's errors.
   KeySet remaining() const;
 
  private:

@@ -17,7 +17,7 @@ class TableStream : public RecordStream {
       : context_(context), runner_(context), picker_(context) {}
   TableStream(const TableStream&) = delete;
   TableStream& operator=(const TableStream&) = delete;
-  ~TableStream() override { close_reader(); }
+  ~TableStream() override { drop_reader(); }
 
   py::object next(const Asker& asker) override {
     if (runner_.take_asker(asker)) change_asker();
@@ -30,13 +30,11 @@ class TableStream : public RecordStream {
       read_in_order(asker, why_in_order_);
     }
     if (state_ == State::kUndecided) decide(asker);
-    if (state_ == State::kReading) return read();
     if (state_ == State::kPicked) {
       if (py::object record = reader_->next()) return record;
-      leave_picks();
-      keys_ = stop_ ? keys_.intersect(KeyInterval{*stop_}) : KeySet();
-      state_ = State::kPassed;
+      end_picks(asker);
     }
+    if (state_ == State::kReading) return read();
     return keys_.empty() ? py::object() : stop_record();
   }
 
@@ -45,7 +43,7 @@ class TableStream : public RecordStream {
     kUndecided,  // `keys_` remain.
     kPassed,     // A pass has left `keys_`, the first of which stopped it.
     kReading,    // `reader_` has what remains.
-    kPicked,     // It has those that matter to the asker, before any `stop_`.
+    kPicked,     // It has those that matter to the asker.
   };
 
   void change_asker() {
@@ -76,27 +74,35 @@ class TableStream : public RecordStream {
   }
 
   void read_in_order(const Asker& asker, std::string reason) {
-    PassReceipt& receipt = runner_.receipt();
-    std::optional<Picks> picks;
+    Picks* picks = nullptr;
     if (Picker::pays(context_)) {
       const Nest nest = asker.nest(context_.source);
       trial_ = picker_.take_trial(nest);
-      if (trial_ == 0) picks = picker_.pick(nest, keys_, receipt);
+      if (trial_ == 0)
+        picks = picker_.pick(nest, keys_, [this]() -> PassReceipt& { return runner_.receipt(); });
     }
-    if (picks) {
-      stop_ = picks->stop;
-      receipt.records += picks->read;
+    if (picks != nullptr) {
+      PassReceipt& receipt = runner_.receipt();
       const bool is_first = receipt.mode.empty() || receipt.mode == "parallel";
-      receipt.mode = picks->size() == 0 && is_first ? "parallel" : "partly";
+      receipt.engine = receipt.statistics.not_native.empty() ? "native" : "python";
+      receipt.mode = picks->is_empty() && is_first ? "parallel" : "partly";
       receipt.reason = receipt.mode == "parallel" ? "" : reason;
     } else {
       runner_.report_sequential(reason);
     }
     why_in_order_ = std::move(reason);
-    state_ = picks ? State::kPicked : State::kReading;
-    reader_ =
-        std::make_unique<TableReader>(context_.table, context_.records, keys_, std::move(picks));
+    state_ = picks != nullptr ? State::kPicked : State::kReading;
+    reader_ = std::make_unique<TableReader>(context_.table, context_.records, keys_, picks);
     reading_since_ = Clock::now();
+  }
+
+  void end_picks(const Asker& asker) {
+    const std::optional<Key> end = picker_.picks().end();
+    const bool reads_rest = picker_.picks().was_given_up();
+    leave_picks();
+    keys_ = end ? keys_.intersect(KeyInterval{*end}) : KeySet();
+    state_ = State::kPassed;
+    if (reads_rest) read_in_order(asker, why_in_order_);
   }
 
   void leave_picks() {
@@ -110,7 +116,7 @@ class TableStream : public RecordStream {
     if (record) {
       runner_.count_read_in_order();
     } else {
-      close_reader();
+      drop_reader();
       keys_ = {};
       state_ = State::kPassed;
     }
@@ -118,10 +124,15 @@ class TableStream : public RecordStream {
   }
 
   void close_reader() {
+    if (reader_) keys_ = reader_->remaining();
+    drop_reader();
+  }
+
+  void drop_reader() {
     if (!reader_) return;
     runner_.receipt().seconds +=
         std::chrono::duration<double>(Clock::now() - reading_since_).count();
-    keys_ = std::exchange(reader_, nullptr)->remaining();
+    reader_.reset();
   }
 
   const StreamContext& context_;
@@ -129,7 +140,6 @@ class TableStream : public RecordStream {
   Picker picker_;
   std::string why_in_order_;
   uint64_t trial_ = 0;  // The records that are left to read before picking.
-  std::optional<Key> stop_;
   State state_ = State::kUndecided;
   KeySet keys_ = KeySet::all();
   std::unique_ptr<TableReader> reader_;

@@ -16,6 +16,8 @@ constexpr int kUnexplainedForecasts = 1;
 constexpr int kMostForecasts = 15;
 // Most state has forgotten its start after this many records.
 constexpr uint64_t kSliver = 2048;
+// State that is merely slow to forget shows it over this many.
+constexpr uint64_t kTellingLink = 16'000;
 // A lane is this many times as long as what has been seen to be too short.
 constexpr uint64_t kLaneGrowth = 8;
 // Longer lanes are tried only so often, and only while there are this many side by side.
@@ -26,6 +28,7 @@ constexpr uint64_t kSerialPieces = 64;
 // One lane gets through this many records of a key in the time of the rounds that forecasts take.
 constexpr uint64_t kShortKey = 2'000'000;
 constexpr int kMostGroupLanes = 2;
+constexpr int kRepairsOfLargeCarry = 2;  // Those that a long window takes to fill.
 
 bool ends_by(const KeyInterval& interval, const Key& key) {
   return interval.end && *interval.end <= key;
@@ -38,9 +41,13 @@ const Key& begin_of(const Link& link) {
 }  // namespace
 
 Chain::Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
-             std::vector<Link> links, bool apart)
-    : program_(program), keys_(keys), apart_(apart), links_(std::move(links)) {
-  const SealedCarry sealed(std::move(entry));
+             std::vector<Link> links, bool apart, std::optional<Leg> leg, bool is_relayed)
+    : program_(program), keys_(keys), apart_(apart), leg_(leg), links_(std::move(links)) {
+  if (is_relayed) {
+    links_ = {{KeyInterval(), LinkEnd::kUnread}};
+    tries_.way = Way::kRelay;
+  }
+  const SealedCarry sealed(std::move(entry), is_relayed);
   entry_ = sealed.values();
   windows_ = sealed.windows();
   take_windows(links_);
@@ -243,12 +250,37 @@ std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
   return lanes;
 }
 
+// A window is full after a repair or two. Other containers must be done with after one that hands
+// nothing on.
+void Chain::require_small_carry(const BrokenSeams& seams) const {
+  if (!leg_ || !carries_across_keys(program_) || seams.window() <= leg_->values ||
+      2 * seams.records() <= span_of(links_).records) {
+    return;
+  }
+  const bool grows = std::ranges::any_of(program_.variables, [](const Variable& variable) {
+    return variable.grows && variable.role == Role::kCarried;
+  });
+  if (grows ? tries_.repairs > 1 || 2 * seams.window() > seams.usual_distance()
+            : tries_.repairs > kRepairsOfLargeCarry)
+    throw CarryGrew();
+}
+
+std::vector<Rerun> Chain::relay_from(size_t link) {
+  CW_PROBE("a carry was relayed");
+  if (values_in(carry_before(link)) > leg_->values) throw CarryGrew();
+  relaying_ = true;
+  const auto carry = carry_before(link);
+  return {{links_[link].interval, {.carry = {carry.begin(), carry.end()}, .leg = leg_}}};
+}
+
 std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
+  if (tries_.way == Way::kRelay) return relay_from(broken.front());
   CW_PROBE("a guessed carry was wrong");
   if (std::vector<Rerun> lanes = repair_groups(broken); !lanes.empty()) return lanes;
   const size_t before = std::exchange(tries_.last_broken, broken.size());
   const bool gets_on = ++tries_.repairs == 1 || 2 * broken.size() <= before;
   const BrokenSeams seams(program_, entry_, links_, broken);
+  require_small_carry(seams);
   if (tries_.way == Way::kLanes) {
     std::vector<Rerun> lanes = repair_in_lanes(seams);
     // A window that is still filling makes its lanes longer by itself.
@@ -256,7 +288,8 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
     is_slow_ = is_slow_ || are_long;
     if (gets_on || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
     relaying_ = false;
-    tries_.way = Way::kForecasts;
+    // The first seam is repaired from the true carry, so that one proves nothing.
+    tries_.way = broken.size() + 1 >= before && is_hopeless(seams) ? Way::kSerial : Way::kForecasts;
   }
   if (tries_.way == Way::kForecasts) {
     std::vector<Rerun> reruns = repair_by_forecast(broken.front());
@@ -267,6 +300,17 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
     lengthen_lanes(seams);
   }
   return repair_in_lanes(seams);
+}
+
+bool Chain::is_hopeless(const BrokenSeams& seams) const {
+  if (!carries_across_keys(program_) || seams.window() > 0) return false;
+  uint64_t defying = 0;
+  for (const Link& link : links_) {
+    if (link.end < LinkEnd::kStop && link.records >= kTellingLink &&
+        defies_forecasts(samples_of(link)))
+      defying += link.records;
+  }
+  return 2 * defying > seams.records();
 }
 
 // The state may only be slow to forget.

@@ -21,15 +21,19 @@ struct HotKey {
   size_t rank = 0;                             // How many have at least as many records.
 };
 
+// State that outlives the leading key has to go from piece to piece, and is too large for that.
+struct CarryGrew {};
+
 class Chain {
  public:
   // A group's sum at loop entry.
   using Peek = std::function<double(SinkIndex, std::span<const Value> keys)>;
 
   // `links` are the first round's over `keys`, and `entry` is the carry before them. If the links
-  // are to stay `apart`, each must end up able to be a seed.
+  // are to stay `apart`, each must end up able to be a seed. A relayed program needs a `leg`, and
+  // no first round. With one, next_round() may throw CarryGrew.
   Chain(const Program& program, const KeySet& keys, std::vector<Value> entry,
-        std::vector<Link> links, bool apart);
+        std::vector<Link> links, bool apart, std::optional<Leg> leg = {}, bool is_relayed = false);
 
   // To be asked before any further round.
   std::vector<HotKey> skipped_keys();
@@ -58,7 +62,7 @@ class Chain {
 
  private:
   // How seams are repaired. Each way is tried for as long as it gets on.
-  enum class Way : uint8_t { kLanes, kForecasts, kLongerLanes, kSerial };
+  enum class Way : uint8_t { kLanes, kForecasts, kLongerLanes, kSerial, kRelay };
 
   // What has been tried since the links last chained.
   struct Tries {
@@ -78,9 +82,12 @@ class Chain {
   std::vector<Rerun> with_windows(std::vector<Rerun> reruns);
   std::vector<Rerun> ask_for_windows() const;
   std::vector<size_t> broken_seams();
+  void require_small_carry(const BrokenSeams& seams) const;
+  std::vector<Rerun> relay_from(size_t link);
   std::vector<Rerun> repair(std::span<const size_t> broken);
   std::vector<Rerun> repair_groups(std::span<const size_t> broken);
   std::vector<Rerun> repair_in_lanes(const BrokenSeams& seams);
+  bool is_hopeless(const BrokenSeams& seams) const;
   void lengthen_lanes(const BrokenSeams& seams);
   std::vector<CarrySample> samples_of(const Link& link) const;
   std::vector<Rerun> repair_by_forecast(size_t first);
@@ -89,6 +96,7 @@ class Chain {
   const Program& program_;
   const KeySet& keys_;
   const bool apart_;
+  const std::optional<Leg> leg_;
   std::vector<Value> entry_;
   Windows windows_;  // All that have come.
   std::vector<Link> links_;

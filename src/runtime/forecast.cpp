@@ -14,6 +14,8 @@ namespace {
 using Rule = Forecaster::Rule;
 using Samples = std::span<const CarrySample>;
 
+constexpr double kLeastRounding = 1e-13;
+
 // The same container, so that the two can be taken part by part.
 bool has_parts_like(const Value& value, const Value& model) {
   const bool by_parts = model.kind() == Kind::kTuple || model.kind() == Kind::kList ||
@@ -109,7 +111,6 @@ Value apply(Rule rule, Samples samples, const Value& in, int64_t modulus) {
 
 bool fits(Rule rule, Samples samples, int64_t modulus = 0) {
   constexpr double kRounding = 1e-9;
-  constexpr double kLeastRounding = 1e-13;
   return std::ranges::all_of(samples, [&](const CarrySample& sample) {
     if (rule != Rule::kAdds || sample.out.kind() != Kind::kFloat) {
       return apply(rule, samples, sample.in, modulus) == sample.out;
@@ -123,7 +124,28 @@ bool fits(Rule rule, Samples samples, int64_t modulus = 0) {
   });
 }
 
+// Whether its runs end far closer than they began. An average for each key shows this at its busy
+// keys long before the others.
+bool forgets_a_float(Samples samples) {
+  constexpr double kCloser = 1e-3;
+  const Value& out = samples.back().out;
+  for (size_t part = 0; has_parts_like(out, out) && part < out.items().size(); ++part) {
+    if (forgets_a_float(parts_of(samples, part))) return true;
+  }
+  const std::vector<CarrySample> runs = started(samples);
+  const auto is_float = [](const CarrySample& run) { return run.out.kind() == Kind::kFloat; };
+  if (runs.empty() || !std::ranges::all_of(runs, is_float)) return false;
+  const double apart = std::abs(runs.front().in.as_float() - runs.back().in.as_float());
+  const double end = runs.back().out.as_float();
+  return std::abs(runs.front().out.as_float() - end) + kLeastRounding * std::abs(end) <
+         kCloser * apart;
+}
+
 }  // namespace
+
+bool defies_forecasts(Samples samples) {
+  return !Forecaster().forecast(samples, samples.back().out).explained && !forgets_a_float(samples);
+}
 
 void Forecaster::learn(Samples samples) {
   if (samples.size() > 1) learn(samples, 0);

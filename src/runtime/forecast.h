@@ -47,4 +47,7 @@ class Forecaster {
   std::map<uint64_t, std::set<int64_t>> moduli_;  // Believed only if all links show the same.
 };
 
+// Whether runs of one link show state that follows no rule, and that is not just slow to forget.
+bool defies_forecasts(std::span<const CarrySample> samples);
+
 }  // namespace chunkwise

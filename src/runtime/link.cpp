@@ -103,8 +103,10 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
     collectors.emplace_back(program.sinks[i], i, options[i], program.classes);
   }
   uint64_t ticks = 0;
+  uint64_t records = 0;
   bool is_over = false;
   for (Link& link : chain) {
+    records += link.records;
     const uint64_t offset = ticks;
     for (size_t i = 0; i < collectors.size(); ++i) {
       const CallTable table = std::move(link.calls[i]);
@@ -123,7 +125,7 @@ Link fuse(const Program& program, std::span<const SinkOptions> options, std::spa
   for (Collector& collector : collectors) {
     fused.calls.push_back(collector.take());
   }
-  check_sizes(options, fused.calls);
+  check_sizes(options, fused.calls, records);
   CW_CHECK(!is_over);
   drop_stragglers(options, fused.calls);
   return fused;

@@ -30,6 +30,16 @@ struct ClientPython {
   CW_FIELDS(minor, differs_on_ipv4, differs_on_ipv6, differs_on_networks, later_changes)
 };
 
+// A piece of an ordered stream ends once it has made more calls than this, and leaves the rest of
+// its keys unread.
+struct PageLimit {
+  uint64_t calls = 0;
+  double calls_per_record = 0;
+  bool keeps_calls = true;  // If not, it then leaves all of them unread.
+
+  CW_FIELDS(calls, calls_per_record, keeps_calls)
+};
+
 struct RoundArguments {
   EngineInputs inputs;
   // A sum with fewer addends than this in a link lists them, and needs no second round.
@@ -39,8 +49,10 @@ struct RoundArguments {
   ClientPython client;
   std::vector<Output> outputs;
   uint64_t portion = 8192;  // Of calls that become rows together (runtime/row_stream.h).
+  std::optional<PageLimit> page;
+  bool is_relayed = false;
 
-  CW_FIELDS(inputs, min_summarised, decimal_context, client, outputs, portion)
+  CW_FIELDS(inputs, min_summarised, decimal_context, client, outputs, portion, page, is_relayed)
 };
 
 struct Checkpoint {
@@ -48,6 +60,16 @@ struct Checkpoint {
   uint64_t digest = 0;  // Of the carry there.
 
   CW_FIELDS(at, digest)
+};
+
+// What one piece of a relay may do. It ends early, and hands nothing on, at either limit.
+struct Leg {
+  uint64_t first_link = 0;  // The records after which it first measures the carry.
+  uint64_t records = 0;
+  uint64_t values = 0;    // In the carry.
+  bool is_total = false;  // The `records` are for all the pieces together.
+
+  CW_FIELDS(first_link, records, values, is_total)
 };
 
 struct Seed {
@@ -61,12 +83,14 @@ struct Seed {
   std::vector<Checkpoint> targets;
   // If the piece ends inside these keys, it makes the seed of the next.
   std::optional<KeyInterval> lane;
+  std::optional<Leg> leg;
+  std::optional<PageLimit> page;  // In place of the round's.
   // By sink, for the second round of a float sum: each group's rough sum so far, in the order
   // of the link's first calls.
   std::vector<std::vector<double>> starts;
   bool only_closes = false;  // The piece reads no record, and closes the carry's open group.
 
-  CW_FIELDS(carry, windows, wants_windows, guessed, targets, lane, starts, only_closes)
+  CW_FIELDS(carry, windows, wants_windows, guessed, targets, lane, leg, page, starts, only_closes)
 };
 
 enum class LinkEnd : uint8_t {

@@ -155,6 +155,8 @@ CallSighting CallSighting::of_varied(SinkIndex sink, size_t arguments) {
 void Misfit::add(const CallSighting& sighting) {
   const auto known = std::ranges::find(sightings, sighting.sink, &CallSighting::sink);
   if (known == sightings.end()) return sightings.push_back(sighting);
+  known->calls += sighting.calls;
+  known->records += sighting.records;
   for (size_t i = 0; i < sighting.arguments.size(); ++i) {
     widen(known->arguments.at(i), sighting.arguments[i]);
     known->values.at(i) = std::max(known->values.at(i), sighting.values.at(i));
@@ -255,6 +257,28 @@ std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Ou
   return RunMaker(program, outputs).finish(calls, writer);
 }
 
+RecordBatch rows_in_order(const Program& program, std::span<const Output> outputs,
+                          std::span<const CallTable> calls) {
+  RecordBatch all = RecordBatch::with_all_columns(outputs.front().schema);
+  std::vector<uint64_t> ticks;
+  std::vector<uint32_t> order;
+  for (const Output& output : outputs) {
+    const CallTable& table = calls[output.sink];
+    if (table.size() == 0) continue;
+    std::map<ColumnIndex, Type> boxes;
+    std::optional<RecordBatch> rows = make_rows(program, output, table, boxes);
+    if (!rows) throw Misfit{{sighting_of(output.sink, table)}};
+    if (outputs.size() == 1) return std::move(*rows);
+    all.append(rows->view(output.schema), 0, rows->size);
+    ticks.insert(ticks.end(), table.ticks.begin(), table.ticks.end());
+    std::vector<uint32_t> merged(all.size);
+    const auto is_earlier = [&](uint32_t a, uint32_t b) { return ticks[a] < ticks[b]; };
+    std::ranges::merge(order, row_range(order.size(), all.size), merged.begin(), is_earlier);
+    order = std::move(merged);
+  }
+  return all.size == 0 ? all : all.select(order);
+}
+
 CallTable sorted_by(const CallTable& table, const ValueColumn& positions) {
   if (positions.integers() == nullptr) throw Error(ErrorCode::kCorrupt, "a position is no int");
   const std::vector<int64_t>& ticks = *positions.integers();
@@ -272,15 +296,19 @@ Misfit misfit_of(std::span<const SinkOptions> options, std::span<const CallTable
   for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
     // One that is well on its way would only cost another round.
     if (options[sink].is_too_many(4 * rows_of(calls[sink]), records)) {
-      misfit.add(sighting_of(sink, calls[sink]));
+      CallSighting sighting = sighting_of(sink, calls[sink]);
+      sighting.calls = calls[sink].size();
+      sighting.records = records;
+      misfit.add(sighting);
     }
   }
   return misfit;
 }
 
-void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls) {
+void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls,
+                 uint64_t records) {
   for (SinkIndex sink = 0; sink < calls.size(); ++sink) {
-    if (rows_of(calls[sink]) > options[sink].most_rows) throw misfit_of(options, calls, UINT64_MAX);
+    if (rows_of(calls[sink]) > options[sink].most_rows) throw misfit_of(options, calls, records);
   }
 }
 

@@ -71,11 +71,13 @@ struct CallSighting {
   SinkIndex sink = 0;
   std::vector<Type> arguments;
   std::vector<uint32_t> values;  // By argument: how many it takes, up to kFewGroups + 1.
+  uint64_t calls = 0;            // That were made by
+  uint64_t records = 0;          // this many, where that is known.
 
   // That of a sink whose calls fall in too many groups.
   static CallSighting of_varied(SinkIndex sink, size_t arguments);
 
-  CW_FIELDS(sink, arguments, values)
+  CW_FIELDS(sink, arguments, values, calls, records)
 };
 
 // These sinks have more calls than may go to the driver, or calls that do not fit their columns.
@@ -124,6 +126,11 @@ class RunMaker {
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,
                                       std::span<CallTable> calls, RunWriter& writer);
 
+// The rows of sinks without folds, whose outputs have one schema, in the order of their ticks.
+// Throws FoldFailed and Misfit.
+RecordBatch rows_in_order(const Program& program, std::span<const Output> outputs,
+                          std::span<const CallTable> calls);
+
 // The calls of a sink that is no sum, with `positions` for their ticks. Throws kCorrupt.
 CallTable sorted_by(const CallTable& table, const ValueColumn& positions);
 
@@ -132,6 +139,7 @@ Misfit misfit_of(std::span<const SinkOptions> options, std::span<const CallTable
                  uint64_t records);
 
 // Throws Misfit if a table is past its SinkOptions::most_rows.
-void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls);
+void check_sizes(std::span<const SinkOptions> options, std::span<const CallTable> calls,
+                 uint64_t records);
 
 }  // namespace chunkwise

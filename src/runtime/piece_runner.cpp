@@ -20,6 +20,16 @@ constexpr uint64_t kCheckpointGrowth = 32;
 // Native code that gives up again within this many records hands Python a longer stretch.
 constexpr uint64_t kWorthwhileStretch = 2048;
 
+// In records of the Python engine: what it takes to copy the carry to it and back, and to make the
+// groups again.
+uint64_t toll_of(const Link& link) {
+  uint64_t values = values_in(link.carry_out);
+  for (const CallTable& table : link.calls) {
+    values += table.keys.empty() ? 0 : table.size() / 4;
+  }
+  return 2 * values;
+}
+
 class PieceRunner {
  public:
   PieceRunner(const Program& program, const RoundArguments& arguments, Engines engines,
@@ -34,7 +44,7 @@ class PieceRunner {
         position_(piece.interval.begin),
         seed_(piece.seed ? decode<Seed>(*piece.seed) : guess()),
         carry_(unseal(seed_.carry, seed_.windows)),
-        sealed_(seed_.carry),
+        sealed_(seed_.carry, arguments.is_relayed),
         kept_(arguments.outputs.empty() ? keeping : Keeping(), piece.keys) {}
 
   std::vector<Link> run() {
@@ -53,7 +63,7 @@ class PieceRunner {
         return finish();
       }
     }
-    if (!done()) run_section(piece_.interval.end, kUnlimited);
+    if (!done()) seed_.leg ? run_leg(*seed_.leg) : run_section(piece_.interval.end, kUnlimited);
     if (stopped_) {
       links_.back().stop = *position_;
       links_.back().interval.end = piece_.interval.end;
@@ -61,7 +71,7 @@ class PieceRunner {
     const bool ends_as_before = !stopped_ && !seed_.targets.empty() &&
                                 seed_.targets.back().digest == digest_of(sealed_.values());
     if (!hands_on() && !ends_as_before) add_last_windows();
-    return finish();
+    return page_ ? finish_page() : finish();
   }
 
   std::optional<Bytes> next_seed() const {
@@ -69,6 +79,8 @@ class PieceRunner {
     Seed next = seed_;
     next.carry = sealed_.values();
     next.windows = sealed_.windows();
+    if (next.leg && next.leg->is_total) next.leg->records = leg_left_;
+    if (next.leg) next.leg->first_link = next.leg->records;
     return encode(next);
   }
 
@@ -88,7 +100,8 @@ class PieceRunner {
 
   bool hands_on() const {
     const std::optional<Key>& end = piece_.interval.end;
-    return !stopped_ && !rejoined_ && end && seed_.lane && seed_.lane->contains(*end);
+    return !stopped_ && !rejoined_ && !ends_relay_ && end && seed_.lane &&
+           seed_.lane->contains(*end);
   }
 
   Seed guess() const {
@@ -155,6 +168,40 @@ class PieceRunner {
     }
   }
 
+  void run_leg(const Leg& leg) {
+    constexpr uint64_t kLinkGrowth = 2;
+    uint64_t& left = leg_left_ = leg.records;
+    for (uint64_t length = leg.first_link; !done() && !ends_relay_; length *= kLinkGrowth) {
+      run_section(piece_.interval.end, std::min(length, left));
+      left -= links_.back().records;
+      ends_relay_ =
+          (left == 0 && (leg.is_total || !done())) || values_in(sealed_.values()) > leg.values;
+    }
+  }
+
+  bool overfills_page(uint64_t more_calls, uint64_t more_records) const {
+    return double(page_calls_ + more_calls) >
+           double(page_->calls) + page_->calls_per_record * double(records_read_ + more_records);
+  }
+
+  bool ends_page(const Engine& engine, uint64_t records) {
+    uint64_t calls = 0;
+    for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
+      calls += engine.least_calls(sink);
+    }
+    return is_page_full_ = overfills_page(calls, records);
+  }
+
+  std::vector<Link> finish_page() {
+    if (!page_->keeps_calls && overfills_page(0, 0)) {
+      stopped_ = false;
+      return {{piece_.interval, LinkEnd::kUnread}};
+    }
+    std::vector<Link> links = finish();
+    if (!done()) links.push_back({{*position_, piece_.interval.end}, LinkEnd::kUnread});
+    return links;
+  }
+
   // Adds one link, which ends at `until`, after `limit` records, or at a stop.
   void run_section(const std::optional<Key>& until, uint64_t limit) {
     std::vector<Link> parts;
@@ -164,10 +211,13 @@ class PieceRunner {
       position_ = parts.back().interval.end;
       carry_ = parts.back().carry_out;
       stopped_ = parts.back().end == LinkEnd::kStop;
-    } while (!stopped_ && position_ != until && limit > 0);
+      for (const CallTable& table : parts.back().calls) {
+        page_calls_ += table.size();
+      }
+    } while (!stopped_ && position_ != until && limit > 0 && !is_page_full_);
     Link& link = links_.emplace_back(fuse(program_, arguments_.inputs.sinks, parts));
     link.carry_in = sealed_.values();
-    sealed_ = SealedCarry(carry_);
+    sealed_ = SealedCarry(carry_, arguments_.is_relayed);
     link.carry_out = sealed_.values();
     // The second round of a float sum starts at every link.
     const auto has_addends = [](const CallTable& table) {
@@ -186,7 +236,9 @@ class PieceRunner {
           CW_PROBE("native code handed a record to Python");
           link->end = LinkEnd::kOpen;
           python_next_ = true;
-          if (link->records > kWorthwhileStretch) python_budget_ = 1;
+          const uint64_t toll = toll_of(*link);
+          python_budget_ =
+              link->records > kWorthwhileStretch + toll ? 1 : std::max(python_budget_, toll);
         }
         return std::move(*link);
       }
@@ -215,7 +267,7 @@ class PieceRunner {
   // The engine has been started. The link ends in a stop where the engine was blocked.
   std::optional<Link> try_engine(Engine& engine, const std::optional<Key>& until, uint64_t limit) {
     streams_.clear();
-    const Progress progress = feed(&engine, until, limit);
+    const Progress progress = feed(&engine, until, limit, page_.has_value());
     if (progress.blocked) streams_.clear();
     streaming_ = false;
     Link link = idle_link(progress.end, progress.blocked ? LinkEnd::kStop : LinkEnd::kOpen);
@@ -243,7 +295,8 @@ class PieceRunner {
     return link;
   }
 
-  Progress feed(Engine* engine, const std::optional<Key>& until, uint64_t limit) {
+  Progress feed(Engine* engine, const std::optional<Key>& until, uint64_t limit,
+                bool is_paged = false) {
     Progress progress{.end = until};
     const KeySet keys = piece_.keys.intersect(KeyInterval{*position_, until});
     const auto cursor = source_.scan(keys, columns_);
@@ -262,6 +315,7 @@ class PieceRunner {
         progress.first_key = Value::of_field(type, batch->columns[leading].field(type, 0));
         if (engine != nullptr) leave_earlier_key(*engine, progress.first_key);
       }
+      if (is_paged && ends_page(*engine, progress.records)) limit = progress.records;
       const size_t wanted = std::min<uint64_t>(batch->size, limit - progress.records);
       const bool goes_on =
           wanted > 0 && !gives_up_early(*engine, progress) && (!rows_ || rows_->drain(*engine));
@@ -375,7 +429,7 @@ class PieceRunner {
     for (Link& link : read) {
       if (!seed_.only_closes) kept_.keep(link);
       drop_stragglers(arguments_.inputs.sinks, link.calls);
-      check_sizes(arguments_.inputs.sinks, link.calls);
+      check_sizes(arguments_.inputs.sinks, link.calls, link.records);
     }
     return std::move(links_);
   }
@@ -397,6 +451,7 @@ class PieceRunner {
 
   std::optional<Key> position_;  // None: past every key.
   const Seed seed_;
+  const std::optional<PageLimit> page_ = seed_.page ? seed_.page : arguments_.page;
   std::vector<Value> carry_;
   SealedCarry sealed_;  // The carry where the last link ended.
   KeptAddends kept_;
@@ -408,6 +463,10 @@ class PieceRunner {
   bool streaming_ = false;
   bool stopped_ = false;
   bool rejoined_ = false;
+  bool ends_relay_ = false;
+  uint64_t leg_left_ = 0;
+  uint64_t page_calls_ = 0;
+  bool is_page_full_ = false;
   bool python_next_ = false;
   uint64_t python_budget_ = 1;
   uint64_t records_read_ = 0;

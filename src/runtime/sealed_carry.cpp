@@ -70,19 +70,20 @@ bool add_windows(std::span<const Value> values, const Windows& known, Windows& n
 
 }  // namespace
 
-SealedCarry::SealedCarry(std::vector<Value> carry)
-    : values_(rebuilt(std::move(carry), [this](const Value& value) -> std::optional<Value> {
-        const size_t least = value.kind() == Kind::kDeque  ? kLongDeque
-                             : value.kind() == Kind::kList ? kLongList
-                                                           : SIZE_MAX;
-        if (value.items().size() < least) return std::nullopt;
+SealedCarry::SealedCarry(std::vector<Value> carry, bool wholly)
+    : values_(rebuilt(std::move(carry), [&](const Value& value) -> std::optional<Value> {
+        const size_t least = wholly || value.kind() == Kind::kDeque ? kLongDeque
+                             : value.kind() == Kind::kList          ? kLongList
+                                                                    : SIZE_MAX;
+        const size_t size = wholly ? values_in(value.items()) : value.items().size();
+        if (size < least) return std::nullopt;
         CW_PROBE("a long deque was sealed");
         Bytes encoding = encode(value);
         const Bytes name = name_of(encoding);
         encodings_[name] = std::move(encoding);
         return Value::of_text(
             Kind::kBuilt, std::string(kSealed),
-            {Value::of_text(Kind::kBytes, name), Value::integer(std::ssize(value.items()))});
+            {Value::of_text(Kind::kBytes, name), Value::integer(static_cast<int64_t>(size))});
       })) {}
 
 Windows SealedCarry::windows() const {
@@ -115,6 +116,14 @@ uint64_t window_in(std::span<const Value> carry) {
       longest = std::max({longest, size < kLongDeque ? 0 : size, window_in(value.items())});
   }
   return longest;
+}
+
+uint64_t values_in(std::span<const Value> carry) {
+  uint64_t count = carry.size();
+  for (const Value& value : carry) {
+    count += is_sealed(value) ? value.items()[1].number() : values_in(value.items());
+  }
+  return count;
 }
 
 uint64_t digest_of(const std::vector<Value>& carry) {

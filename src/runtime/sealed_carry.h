@@ -18,8 +18,8 @@ using Windows = std::map<Bytes, Bytes>;
 
 class SealedCarry {
  public:
-  // Leaves alone what is sealed already.
-  explicit SealedCarry(std::vector<Value> carry);
+  // Leaves alone what is sealed already. With `wholly`, any variable of that size is sealed.
+  explicit SealedCarry(std::vector<Value> carry, bool wholly = false);
 
   const std::vector<Value>& values() const { return values_; }
   // Of the deques that this has sealed.
@@ -38,6 +38,9 @@ std::optional<Windows> windows_of(std::span<const Value> carry, const Windows& k
 
 // The items in the longest container of a sealed carry; zero if none is long.
 uint64_t window_in(std::span<const Value> carry);
+
+// Containers and all that they hold, sealed or not.
+uint64_t values_in(std::span<const Value> carry);
 
 // Sealed carries that differ in this are not the same.
 uint64_t digest_of(const std::vector<Value>& carry);

@@ -284,11 +284,11 @@ TEST(NativeState, ALongerOneIsRefused) {
 
 TEST(NativeState, WhatIsUnsupportedNamesItsLine) {
   EXPECT_THAT(reason_for(R"(
-    def depth(n):
-        return 0 if n == 0 else 1 + depth(n // 2)
+    def depth(items):
+        return 1 + depth(items[1:]) if items else 0
     total = 0
     for t in txns:
-        total += depth(t.k)
+        total += depth([t.k])
     return total)"),
               testing::AllOf(HasSubstr("line 11"), HasSubstr("calls itself")));
 }

@@ -75,6 +75,9 @@ def test_library_code_that_wants_few_records_does_not_wait_for_a_pass(count, mod
     assert harness.split(source, tables.awkward(), threshold=200).modes == {mode}
 
 
+PICKED = "optimisation.picked_records"
+
+
 @pytest.mark.parametrize(
     "setup, mode",
     [
@@ -91,7 +94,9 @@ def test_a_long_list_that_is_only_searched_costs_nothing_to_watch(setup, mode):
         "        if t.seq in wanted: drawn.append(rng.random())\n    return drawn\n"
     )
     parameters = {"wanted": list(range(0, 6000, 2))}
-    harness.check(source, tables.awkward(), parameters=parameters, cuts=[50], thresholds=[100])
+    before = harness.check(
+        source, tables.awkward(), parameters=parameters, cuts=[50], thresholds=[100]
+    ).probes
     run = harness.split(source, tables.awkward(), parameters=parameters, threshold=100)
     assert run.modes == {mode}
-    assert mode == "sequential" or run.passes[0]["rounds"] == 1
+    assert mode == "sequential" or run.probes[PICKED] == before[PICKED] + 1

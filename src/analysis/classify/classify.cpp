@@ -114,8 +114,9 @@ class Classifier {
     }
     split.entangled = std::move(entangled);
     const IndexSet serial = totals ? serial_ : serial_ | prefix_;
-    return {std::move(split), std::move(cells),  carried_,         totals ? prefix_ : IndexSet{},
-            serial,           inference.rebound, std::move(totals)};
+    return {
+        std::move(split), std::move(cells),     carried_,          totals ? prefix_ : IndexSet{},
+        serial,           /*is_relayed=*/false, inference.rebound, std::move(totals)};
   }
 
   void demote(const IndexSet& variables) {
@@ -189,7 +190,11 @@ class Classifier {
           influence_of(variable).stops || !(influence_of(variable).variables - group).empty();
     }
     if (!is_logged && !others.empty()) return false;
-    if (preferences_.one_piece) return carried_.merge(group);
+    if (preferences_.carrying == Carrying::kAll) {
+      std::ranges::copy(cells, std::back_inserter(cells_));
+      carried_.merge(others);
+      return true;
+    }
     std::vector<Cell> earlier = cells_;
     const std::optional<Loop> totals =
         is_logged ? totals_of(with_cells(earlier), group) : std::nullopt;
@@ -197,7 +202,11 @@ class Classifier {
     if (totals && !is_read) return false;
 
     for (const VariableIndex variable : others) {
-      if (is_bounded(loop_, inference_, variable, !sources.empty())) continue;
+      if (preferences_.carrying == Carrying::kScalars
+              ? !inference_.reach[variable].intersects(inference_.mutated)
+              : is_bounded(loop_, inference_, variable, !sources.empty())) {
+        continue;
+      }
       refusals_[variable] =
           "grows with the table, and its entries depend on one another, so they are updated in one "
           "place; if you can, gather it in one loop and read it in a second";

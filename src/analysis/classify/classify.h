@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "analysis/carrying.h"
 #include "analysis/classify/keyed.h"
 #include "analysis/write/sinks.h"
 
@@ -16,6 +17,7 @@ struct Classification {
   IndexSet carried;  // The prefix variables too.
   IndexSet prefix;
   IndexSet serial;  // Carried, but a wrong guess of it stays wrong.
+  bool is_relayed = false;
   IndexSet rebound;
   std::optional<Loop> totals;  // With the first of the split's variables.
 
@@ -25,7 +27,7 @@ struct Classification {
 };
 
 struct Preferences {
-  bool one_piece = false;  // So that the carry may be of any size, and needs no guess.
+  Carrying carrying = Carrying::kBounded;
   bool may_prefetch = true;
 };
 

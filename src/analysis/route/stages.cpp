@@ -150,7 +150,8 @@ Staged try_stage(const Basis& basis, const Log& log, const LogRoute& route, Purp
     return plan_by_key(std::move(loop), route, writer.key(), purpose != Purpose::kTrial);
   }
   normalize(loop);
-  Plan plan = plan_normalised(loop, {.one_piece = route.way == LogRoute::Way::kOneOwner});
+  const bool is_one_piece = route.way == LogRoute::Way::kOneOwner;
+  Plan plan = plan_normalised(loop, {is_one_piece ? Carrying::kAll : Carrying::kBounded});
   if (plan.mode == Mode::kSequential) return {};
   return {std::move(plan)};
 }

@@ -1,5 +1,7 @@
 #include "codegen/emit/flow.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "codegen/emit/unsupported.h"
@@ -88,6 +90,12 @@ Flow::Flow(llvm::Module& module, const char* name, const Program& program, Knowl
     : Operands(module, name, program, knowledge.types, manifest),
       knowledge(knowledge),
       slots(program.variables.size() + program.sinks.size()) {}
+
+void Flow::leave_to_python(const std::string& reason) {
+  if (knowledge.left_to_python.empty())
+    knowledge.left_to_python = fmt::format("line {}: {}", knowledge.line.line, reason);
+  give_up();
+}
 
 void Flow::spend(uint64_t work) {
   knowledge.work += work;

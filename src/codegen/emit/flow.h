@@ -32,7 +32,8 @@ struct Knowledge {
   size_t name_places = 0;  // How many of the frame's the current emission has used.
   std::map<FunctionIndex, Liveness> liveness;
   uint64_t work = 0;
-  SourceLine line;  // Where the compiler is.
+  SourceLine line;             // Where the compiler is.
+  std::string left_to_python;  // The first operation that was, with its line.
 };
 
 // The registers of the innermost function that are still wanted.
@@ -154,6 +155,9 @@ class Flow : public Operands {
   void require(Wire condition, Failure failure);
   // The value that a helper returned, or its exception.
   Ref from_helper(Wire tag, Wire word, StaticType type);
+
+  // Gives up every record that takes this path.
+  [[noreturn]] void leave_to_python(const std::string& reason);
 
   void spend(uint64_t work);
 };

@@ -200,7 +200,7 @@ void add_scout(llvm::Module& module, const Scout& scout, Manifest& manifest) {
 }  // namespace
 
 std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Program& program,
-                                           Manifest& manifest) {
+                                           Manifest& manifest, std::string& left_to_python) {
   const RewrittenProgram rewritten = rewrite(program);
   Knowledge knowledge(rewritten.program);
   try {
@@ -209,12 +209,14 @@ std::unique_ptr<llvm::Module> emit_kernels(llvm::LLVMContext& context, const Pro
       auto module = emit_once(context, rewritten, knowledge, manifest);
       if (knowledge.types.changed) continue;
       if (rewritten.scout) add_scout(*module, *rewritten.scout, manifest);
+      left_to_python = knowledge.left_to_python;
       return module;
     }
     throw Unsupported("the types of the loop's values keep growing");
   } catch (const DeadEnd&) {
     throw Unsupported("a variable's type is not valid");
   } catch (const Unsupported& unsupported) {
+    if (!knowledge.left_to_python.empty()) throw Unsupported(knowledge.left_to_python);
     if (knowledge.line.line == 0) throw;
     throw Unsupported(fmt::format("line {}: {}", knowledge.line.line, unsupported.what()));
   }

@@ -7,7 +7,6 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
-#include "codegen/emit/unsupported.h"
 #include "codegen/machine/builtins.h"
 #include "program/operations.h"
 
@@ -208,7 +207,7 @@ Ref emit_library_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const Name& name = call.name;
   if ((name.text().starts_with("itertools.") && builtins_for(call).empty()) ||
       among(name, {Operation::kMap, Operation::kFilter})) {
-    throw Unsupported(call.name.text() + " gives an iterator that native code cannot hold");
+    f.leave_to_python(call.name.text() + " gives an iterator that native code cannot hold");
   }
   Ref result = emit_keyed_call(f, call, arguments);
   if (result == nullptr) result = emit_time_call(f, call, arguments);

@@ -6,7 +6,6 @@
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/tables.h"
 #include "codegen/emit/times.h"
-#include "codegen/emit/unsupported.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {
@@ -204,7 +203,7 @@ void emit_set_attribute(Flow& f, const Instruction& instruction, Ref object, Ref
     const Class& type = f.program.classes[number];
     if (type.frozen || type.kind == ClassKind::kEnum) f.give_up();
     if (find_member(f.program, number, &Class::properties, instruction.name)) {
-      throw Unsupported("the property " + instruction.name.text() + " is assigned to");
+      f.leave_to_python("the property " + instruction.name.text() + " is assigned to");
     }
     return nullptr;
   });
@@ -215,7 +214,7 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
   const auto on_instance = [&](const Refs& all, int64_t number) {
     const auto method = find_member(f.program, number, &Class::methods, call.name);
     if (method && !call.keywords.empty())
-      throw Unsupported(call.name.text() + " is called with keywords");
+      f.leave_to_python(call.name.text() + " is called with keywords");
     if (method) return emit_function(f, *method, all);
     if (all[0]->is(kFixedFields)) return apply(f, call, all);
     const Ref callee =
@@ -251,7 +250,7 @@ Ref emit_call(Flow& f, Ref callee, const Refs& arguments,
     if (one->is(Tag::kLibrary)) {
       return call_library_value(f, one, {.op = Op::kCallLibrary, .keywords = keywords}, arguments);
     }
-    if (!keywords.empty()) throw Unsupported("a function value is called with keywords");
+    if (!keywords.empty()) f.leave_to_python("a function value is called with keywords");
     if (one->is(Tag::kFunction)) return call_function(f, one, arguments);
     if (one->is_spread(Tag::kMethod) && arguments.size() == 1) {
       if (one->spread->number == 0) return emit_get_item(f, one->items[0], arguments[0]);

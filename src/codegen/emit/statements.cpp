@@ -1,10 +1,12 @@
 // Blocks, jumps and exceptions of one inlined function.
 #include <algorithm>
 
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
+#include "program/op_traits.h"
 #include "program/operations.h"
 
 namespace chunkwise::codegen {
@@ -286,13 +288,55 @@ class FunctionEmitter {
   std::vector<Label> labels_;
 };
 
+// Whether neither it, nor any function that it could be handed, uses the record or what changes.
+bool is_stateless(const Program& program, FunctionIndex function) {
+  std::set<FunctionIndex> reached = {function};
+  for (const Class& type : program.classes) {
+    for (const auto* members : {&type.methods, &type.properties}) {
+      for (const auto& [name, member] : *members)
+        reached.insert(member);
+    }
+  }
+  for (FunctionIndex index = 0; index < program.functions.size(); ++index) {
+    if (program.functions[index].is_live) reached.insert(index);
+  }
+  bool has_state = false;
+  for (std::vector<FunctionIndex> left(reached.begin(), reached.end()); !left.empty();) {
+    const Function& next = program.functions[left.back()];
+    left.pop_back();
+    for_each_instruction(next.body, [&](const Instruction& step) {
+      const IndexUse use = traits_of(step.op).index;
+      if (use == IndexUse::kFunction && reached.insert(step.index).second)
+        left.push_back(step.index);
+      has_state |=
+          use == IndexUse::kColumn || use == IndexUse::kSink || step.op == Op::kRecord ||
+          (use == IndexUse::kVariable && program.variables[step.index].role != Role::kConstant);
+    });
+  }
+  return !has_state;
+}
+
+// The Python engine runs just this call, on copies that nothing can tell from the arguments.
+Ref emit_call_out(Flow& f, FunctionIndex function, const Refs& arguments) {
+  constexpr Tags kScalars =
+      (kImmediates - Tag::kUnbound) | Tag::kStr | Tag::kBytes | Tag::kBigInt | Tag::kDecimal;
+  const auto may_be_scalar = [&](Ref argument) { return argument->tags().has(kScalars); };
+  if (!std::ranges::all_of(arguments, may_be_scalar) || !is_stateless(f.program, function) ||
+      !CW_OPTIMISE("recursion_in_python"))
+    f.leave_to_python(f.program.functions[function].name + " calls itself");
+  Refs scalars;
+  for (const Ref argument : arguments)
+    scalars.push_back(f.expect(argument, kScalars));
+  return f.expect(apply(f, {.op = Op::kCallFunction, .index = function}, scalars, kUnknown),
+                  kScalars);
+}
+
 }  // namespace
 
 Ref emit_function(Flow& f, FunctionIndex function, const Refs& arguments) {
   const Function& callee = f.program.functions[function];
   if (arguments.size() != size_t{callee.captures} + callee.parameters) f.give_up();
-  if (std::ranges::count(f.inlining, function) > 0)
-    throw Unsupported(callee.name + " calls itself");
+  if (std::ranges::count(f.inlining, function) > 0) return emit_call_out(f, function, arguments);
   const Pushed<FunctionIndex> inlining(f.inlining, function);
   return FunctionEmitter(f, function).run(arguments);
 }

@@ -51,6 +51,7 @@ bool library_can_evaluate(const Instruction& operation) {
       return !operation.name.has(kIdentifies);  // Copies have no identity.
     case Op::kCallLibrary:
       return std::ranges::find(operation.keywords, kKeysKeyword) == operation.keywords.end();
+    case Op::kCallFunction:
     case Op::kCallMethod:
     case Op::kGetAttribute:
     case Op::kFormat:

@@ -29,14 +29,6 @@ bool is_worth_splitting(uint64_t records, size_t rank) {
   return records > rank * kRecordsPerEntry * Holding::threshold;
 }
 
-uint64_t values_in(std::span<const Value> values) {
-  uint64_t count = values.size();
-  for (const Value& value : values) {
-    count += values_in(value.items());
-  }
-  return count;
-}
-
 // A list gains an item at each append, but a set or a dict may soon have all its keys.
 bool may_stay_small(std::span<const Value> carry) {
   const auto is_list = [](const Value& value) { return value.kind() == Kind::kList; };

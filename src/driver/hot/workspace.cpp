@@ -51,6 +51,7 @@ class Workspace::KeepingLink final : public TableLink, ScratchSpace {
   RoundResult run_round(const RoundRequest& request) override { return job_.run_round(request); }
   Page read_page(const PageRequest& request) override { return job_.read_page(request); }
   uint64_t rough_size() const override { return job_.rough_size(); }
+  Bytes machine_code(const Bytes& program) override { return job_.machine_code(program); }
   ScratchSpace* scratch() override { return this; }
 
  private:

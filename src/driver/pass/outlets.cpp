@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "driver/pass/consumer.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
 
@@ -34,6 +35,8 @@ constexpr uint64_t kSafetyOfForecast = 2;
 // so a fold that hardly shrinks them is given up soon.
 constexpr uint64_t kSiftedTrialsInLimit = 8;
 constexpr double kMostGroupsPerSifted = 0.25;
+// Sending a row takes about as long as passing over this many records.
+constexpr uint64_t kRecordsPerMovedRow = 24;
 
 bool has_sink(const Log& log, SinkIndex sink) {
   return std::ranges::count(log.sinks, sink) != 0;
@@ -65,6 +68,17 @@ CallTable calls_of(const Value& container) {
 
 }  // namespace
 
+Program with_calls(Program program, std::span<const SinkIndex> sinks, bool of_others) {
+  for (Function& function : program.functions) {
+    for_each_instruction(function.body, [&](Instruction& step) {
+      if (step.op != Op::kEmit || (std::ranges::count(sinks, step.index) == 0) == of_others) return;
+      // An argument that is unset must still raise.
+      step = {.op = Op::kMakeTuple, .arguments = step.arguments, .line = step.line};
+    });
+  }
+  return program;
+}
+
 uint64_t most_rows_of(const Log& log) {
   return Holding::threshold / (log.is_folded ? 1 : kCostOfLoggedCall);
 }
@@ -89,6 +103,7 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
       position_bound_(gathered != nullptr ? gathered->position_bound : 0),
       has_whole_keys_(gathered != nullptr && gathered->route.whole_keys),
       context_(context) {
+  if (has_serial_carry(plan)) ask_for_relay(Carrying::kAllIfSerial);
   for (const Log& log : plan.logs) {
     if (!context.may_regroup && log.must_stay) throw CannotRegroup{"its state must be regrouped"};
     if (!context.may_regroup) continue;
@@ -103,24 +118,42 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
   const auto* const lessons = context.holding.lessons;
   if (outlets_.empty() || lessons == nullptr || lessons->empty()) return;
   if (const auto lesson = lessons->find(encode(plan.program)); lesson != lessons->end()) {
-    learn(lesson->second);
+    learn(Misfit(lesson->second));
   }
 }
 
 void Outlets::find_route(Outlet& outlet) {
   outlet.route = choose_route(plan_, *outlet.log, seen_);
+  if (outlet.route && !outlet.log->is_folded) consider_relay(*outlet.route);
   outlet.leaders = {};
   outlet.is_limited = outlet.route && !outlet.is_forced;
+  outlet.is_streamed = outlet.route && outlet.is_forced && can_stream(*outlet.route);
   context_.has_regrouped |= outlet.route.has_value();
   if (!outlet.route && outlet.log->must_stay) {
     throw CannotRegroup{"its state holds values that cannot be regrouped"};
   }
 }
 
+// Any stretch of keys must give the same rows whenever it is run, and the next stage is planned
+// before any of them is seen.
+bool Outlets::can_stream(const LogRoute& route) const {
+  const Program& program = plan_.program;
+  bool can = route.way == LogRoute::Way::kOneOwner && program.carry().empty() && !program.finish &&
+             plan_.stride == 0 && !plan_.traced && dynamic_cast<Consumer*>(&source_) == nullptr;
+  for (Output output : route.outputs) {
+    can &= program.sinks[output.sink].fold == Fold::kAll;
+    for (std::optional<Packing>& packing : output.arguments) {
+      if (packing) for_each_leaf(*packing, [&](Packing& leaf) { can &= !leaf.boxed; });
+    }
+  }
+  return can && CW_OPTIMISE("streamed_logs");
+}
+
 Program Outlets::program() const {
   Program program = plan_.program;
   for (const Outlet& outlet : outlets_) {
     if (!outlet.route) continue;
+    if (outlet.is_streamed) program = with_calls(std::move(program), outlet.log->sinks, true);
     for (const Output& output : outlet.route->outputs) {
       Sink& sink = program.sinks[output.sink];
       // Which scores with parts fail to compare depends on which of them meet.
@@ -135,6 +168,31 @@ Program Outlets::program() const {
 
 bool Outlets::writes_rows() const {
   return std::ranges::any_of(outlets_, [](const Outlet& each) { return each.route.has_value(); });
+}
+
+// Where a large share of the records would go to one place, the state had better move instead.
+void Outlets::consider_relay(const LogRoute& route) const {
+  for (size_t i = 0; i < route.outputs.size(); ++i) {
+    const auto seen =
+        std::ranges::find(seen_.sightings, route.outputs[i].sink, &CallSighting::sink);
+    if (seen == seen_.sightings.end() || seen->calls * kRecordsPerMovedRow <= seen->records)
+      continue;
+    if (route.way == LogRoute::Way::kOneOwner) ask_for_relay(Carrying::kAll);
+    if (route.way == LogRoute::Way::kByKey && !route.is_at_leading_key && route.keys[i] &&
+        seen->values.at(*route.keys[i]) <= kFewGroups) {
+      ask_for_relay(Carrying::kAllIfSerial);
+    }
+  }
+}
+
+void Outlets::ask_for_relay(Carrying carrying) const {
+  if (!context_.carrying && may_carry_otherwise() && CW_OPTIMISE("relayed_state"))
+    throw PassFailed{.remedy = PassFailed::Remedy::kCarry, .carrying = carrying};
+}
+
+bool Outlets::may_carry_otherwise() const {
+  return !plan_.program.job_schema && context_.may_replan && context_.may_regroup &&
+         context_.carrying != Carrying::kScalars && source_.rough_size() > Holding::threshold;
 }
 
 void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const {
@@ -163,7 +221,7 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
       own.leaders = outlet.leaders;
       own.most_rows *= kUnreplayedPerCall;
     }
-    if (!outlet.route) continue;
+    if (!outlet.route || outlet.is_streamed) continue;
     for (const SinkIndex sink : outlet.route->ordered_sums) {
       options[sink].ordered = true;
     }
@@ -191,8 +249,6 @@ void Outlets::adapt(const Misfit& misfit) {
   CW_PROBE("a log did not fit");
   if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
   learn(misfit);
-  if (context_.holding.lessons != nullptr)
-    (*context_.holding.lessons)[encode(plan_.program)] = seen_;
   context_.holding.job->scratch()->drop_runs();
 }
 
@@ -200,6 +256,8 @@ void Outlets::learn(const Misfit& misfit) {
   for (const CallSighting& sighting : misfit.sightings) {
     seen_.add(sighting);
   }
+  if (context_.holding.lessons != nullptr)
+    (*context_.holding.lessons)[encode(plan_.program)] = seen_;
   for (Outlet& outlet : outlets_) {
     const auto is_own = [&](const CallSighting& seen) { return has_sink(*outlet.log, seen.sink); };
     if (std::ranges::none_of(misfit.sightings, is_own)) continue;
@@ -244,17 +302,18 @@ void Outlets::upload_rest(const Outlet& outlet, Link& link) const {
 
 std::vector<GatheredLog> Outlets::gather(Link& link) {
   std::vector<Outlet*> leaving;
+  std::vector<GatheredLog> logs;
   for (Outlet& outlet : outlets_) {
     const auto has_left = [&] {
       return std::ranges::any_of(
           link.runs, [&](const WrittenRun& run) { return has_sink(*outlet.log, run.sink); });
     };
-    if (!outlet.route || (!outlet.is_forced && !has_left())) continue;
+    if (outlet.is_streamed && link.records > 0) logs.push_back({outlet.log, *outlet.route});
+    if (!outlet.route || outlet.is_streamed || (!outlet.is_forced && !has_left())) continue;
     if (!link.calls.empty()) upload_rest(outlet, link);
     // With no calls a variable stays as it is; with no entries it is empty.
     if (has_left() || outlet.log->has_entries) leaving.push_back(&outlet);
   }
-  std::vector<GatheredLog> logs;
   for (const Outlet* outlet : leaving) {
     for (std::vector<WrittenRun>& runs : runs_by_table(*outlet, link)) {
       logs.push_back(gather(*outlet, std::move(runs)));
@@ -319,8 +378,7 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   GatherRequest request{.schema = route.format.schema,
                         .position = route.format.position,
                         .beside = outlet.log->has_entries ? id_of(source_) : neighbour_of(route),
-                        .whole_keys = route.whole_keys,
-                        .one_part = route.way == LogRoute::Way::kOneOwner};
+                        .whole_keys = route.whole_keys};
   std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
   if (route.beside) {
     const ScratchTable& side = context_.holding.variables.at(*route.beside)->table->table();

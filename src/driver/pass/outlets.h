@@ -22,19 +22,24 @@ struct PassContext {
   PassReceipt& receipt;
   bool may_regroup = false;
   bool has_regrouped = false;
-  bool traces = false;    // Every plan is traced, to find the record behind a stop.
-  bool stopping = false;  // The driver will go on with the loop.
+  bool traces = false;      // Every plan is traced, to find the record behind a stop.
+  bool stopping = false;    // The driver will go on with the loop.
+  bool may_replan = false;  // These two are the Strategy's.
+  std::optional<Carrying> carrying;
 };
 
 // A log as a scratch table.
 struct GatheredLog {
   const Log* log = nullptr;
   LogRoute route;
-  ScratchLink::Ptr table;
+  ScratchLink::Ptr table;  // Null if the log is still to be made, as a stream.
   int64_t position_bound = 0;
   Value group;                // With LogRoute::groups: the tuple of the keys that lead to this one.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
+
+// The same program with the calls of these sinks alone, or of all others.
+Program with_calls(Program program, std::span<const SinkIndex> sinks, bool of_others);
 
 // The most calls of a log that go to the driver.
 uint64_t most_rows_of(const Log& log);
@@ -47,6 +52,7 @@ class Outlets {
   // The plan's, with folds that keep enough for any later stage.
   Program program() const;
   bool writes_rows() const;
+  bool may_carry_otherwise() const;  // If the pass asks for another Carrying.
   // The rounds will read about this many `records`, or else that is zero.
   void configure(RoundArguments& arguments, uint64_t records, bool is_sifted_join) const;
   // Throws CannotRegroup.
@@ -66,10 +72,14 @@ class Outlets {
     std::optional<LogRoute> route;
     bool is_forced = false;  // Or else it leaves only if some piece has many calls.
     bool is_limited = true;
-    Leaders leaders;  // None once it has a route.
+    bool is_streamed = false;  // The rounds leave its calls out.
+    Leaders leaders;           // None once it has a route.
   };
 
   void find_route(Outlet& outlet);
+  bool can_stream(const LogRoute& route) const;
+  void consider_relay(const LogRoute& route) const;
+  void ask_for_relay(Carrying carrying) const;
   void upload_rest(const Outlet& outlet, Link& link) const;
   void learn(const Misfit& misfit);
   std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;

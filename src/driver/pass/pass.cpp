@@ -73,7 +73,8 @@ class Pass {
     receipt.reason = plan_.mode == Mode::kParallel ? verdict.why_partly : plan_.reason;
     receipt.mode = plan_.mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
     const std::string& not_native = receipt.statistics.not_native;
-    const bool native = not_native.empty() && verdict.is_native && finders_are_native_;
+    const bool native =
+        (not_native.empty() || records > 0) && verdict.is_native && finders_are_native_;
     receipt.engine = native ? "native" : "python";
     if (!native && receipt.reason.empty()) {
       receipt.reason = not_native.empty() ? "most records needed CPython to be exact" : not_native;
@@ -139,6 +140,8 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   ScratchSpace* const scratch =
       holding.job != nullptr && strategy.regroups ? holding.job->scratch() : nullptr;
   PassContext context{strategy.lasting.caution, definitions, holding, receipt, scratch != nullptr};
+  context.may_replan = strategy.may_replan;
+  context.carrying = strategy.carrying;
   const Plan& best = scratch != nullptr && plan.with_uploads ? *plan.with_uploads : plan;
   Pass pass(best, table, variables, context);
   PassOutcome outcome;

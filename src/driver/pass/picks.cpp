@@ -9,27 +9,12 @@
 namespace chunkwise {
 namespace {
 
-// A piece with fewer picks than this share of Holding::threshold sends them with its result.
-constexpr uint64_t kExpectedPieces = 16;
+// The share that is picked is judged by no fewer records, as the first may be unlike the rest.
+constexpr uint64_t kLeastJudged = 10'000;
+constexpr uint64_t kSamplesInTable = 16;
 // More keys than this are worth compiling a program for, which all workers run at once.
 constexpr size_t kMostKeysInPages = 1024;
 constexpr uint64_t kPageRecords = 65'536;
-
-class RowsInDriver : public RunWriter {
- public:
-  explicit RowsInDriver(RecordBatch& rows) : rows_(rows) {}
-
-  RowRun write_run(RunRows run) override {
-    for (const PackedRows& packed : run.batches) {
-      const RecordBatch rows = packed.unpack(run.schema);
-      rows_.append(rows.view(run.schema), 0, rows.size);
-    }
-    return {};
-  }
-
- private:
-  RecordBatch& rows_;
-};
 
 Output output_for(const Schema& schema, std::span<const ColumnIndex> columns) {
   Output output{.copies_rows = true};
@@ -55,65 +40,80 @@ Program copying_program(const Schema& schema, std::span<const ColumnIndex> colum
           .sinks = {{.name = "the records", .operands = count}}};
 }
 
-Picks collect(const Program& program, const Output& output, Link& link, TableLink& table) {
-  Picks picks{.few = RecordBatch::with_all_columns(output.schema), .read = link.records};
-  if (link.end == LinkEnd::kStop) picks.stop = link.stop;
-  if (link.runs.empty()) {
-    RowsInDriver writer(picks.few);
-    if (!link.calls.empty()) write_outputs(program, {&output, 1}, link.calls, writer);
-    return picks;
+// Their columns have the numbers that they have in the job's table.
+RecordBatch records_of(const Program& program, const Output& output, const Link& link,
+                       std::span<const ColumnIndex> columns) {
+  RecordBatch records = link.calls.empty() ? RecordBatch::with_all_columns(output.schema)
+                                           : rows_in_order(program, {&output, 1}, link.calls);
+  for (ColumnData& column : records.columns) {
+    column.index = columns[column.index];
   }
-  GatherRequest request{.schema = output.schema, .beside = ScratchId()};
-  std::ranges::transform(link.runs, std::back_inserter(request.runs), &WrittenRun::run);
-  for (WrittenRun& rest : write_outputs(program, {&output, 1}, link.calls, *table.scratch())) {
-    rest.run.ends.reset();
-    request.runs.push_back(std::move(rest.run));
+  return records;
+}
+
+bool succeeds(const auto& picking) {
+  try {
+    picking();
+    return true;
+  } catch (const Misfit&) {
+    return false;
+  } catch (const PassFailed&) {
+    return false;
+  } catch (const NotPlainData&) {
+    return false;
+  } catch (const Error& error) {
+    // Pieces may run records that CPython never would, so their failure proves nothing.
+    if (!is_over_a_limit(error.code())) throw;
+    return false;
   }
-  picks.many = ScratchLink::gather(table, request);
-  return picks;
 }
 
 }  // namespace
 
-std::optional<Picks> run_picking(const Plan& plan, std::span<const ColumnIndex> columns,
-                                 const KeySet& keys, TableLink& table, Definitions& definitions,
-                                 std::vector<py::object> variables, PassReceipt& receipt) {
-  Output output = output_for(table.schema(), columns);
-  for (const ColumnIndex column : table.schema().key) {
-    output.schema.key.push_back(std::ranges::find(columns, column) - columns.begin());
-  }
-  const bool writes_rows = table.scratch() != nullptr;
-  std::optional<Picks> picks;
-  try {
+std::unique_ptr<Picks> Picks::open(const Plan& plan, std::vector<ColumnIndex> columns,
+                                   const KeySet& keys, TableLink& table, Definitions& definitions,
+                                   std::vector<py::object> variables,
+                                   const std::function<PassReceipt&()>& receipt) {
+  std::unique_ptr<Picks> picks;
+  const auto start = [&] {
     refuse_given_nans(plan);
     for (size_t i = variables.size(); i < plan.program.variables.size(); ++i) {
       variables.push_back(to_python(plan.values.at(i), definitions));
     }
     Interpreter interpreter(plan.program, definitions, variables);
     const Narrowing narrowing = narrow(plan, keys, interpreter);
-    Rounds rounds(plan.program, plan.values, Caution::kNone, narrowing, table, interpreter,
-                  definitions, receipt);
-    if (writes_rows) {
-      rounds.arguments().outputs = {output};
-      rounds.arguments().outputs[0].least_rows = Holding::threshold / kExpectedPieces;
-    }
-    Link link = rounds.run_fused({});
-    picks = collect(plan.program, output, link, table);
-    const bool is_native =
-        receipt.statistics.not_native.empty() && link.native_records * 2 >= link.records;
-    receipt.engine = is_native ? "native" : "python";
-  } catch (const Misfit&) {
-    picks.reset();
-  } catch (const PassFailed&) {
-    picks.reset();
-  } catch (const NotPlainData&) {
-    picks.reset();
-  } catch (const Error& error) {
-    // Pieces may run records that CPython never would, so their failure proves nothing.
-    if (!is_over_a_limit(error.code())) throw;
-  }
-  if (writes_rows) table.scratch()->drop_runs();
-  return picks;
+    const Rounds rounds(plan.program, plan.values, Caution::kNone, narrowing, table, interpreter,
+                        definitions, receipt());
+    picks = std::make_unique<Picks>(rounds, std::move(columns), receipt);
+  };
+  return succeeds(start) ? std::move(picks) : nullptr;
+}
+
+Picks::Picks(const Rounds& rounds, std::vector<ColumnIndex> columns,
+             std::function<PassReceipt&()> receipt)
+    : stream_(rounds, receipt),
+      columns_(std::move(columns)),
+      output_(output_for(rounds.table().schema(), columns_)),
+      receipt_(std::move(receipt)),
+      least_records_(std::max(kLeastJudged, rounds.table().rough_size() / kSamplesInTable)) {}
+
+std::optional<RecordBatch> Picks::next_page() {
+  std::optional<RecordBatch> page;
+  const auto turn = [&] {
+    const std::optional<Link> link = stream_.next();
+    if (!link) return has_stopped_ ? void() : end_.reset();
+    was_given_up_ = double(stream_.calls_made()) >
+                    most_share_ * double(std::max(stream_.records_read(), least_records_));
+    if (was_given_up_) return;
+    page = records_of(stream_.program(), output_, *link, columns_);
+    has_stopped_ = link->end == LinkEnd::kStop;
+    end_ = has_stopped_ ? link->stop : link->interval.end;
+    receipt_().records += link->records;
+    if (link->records > 0)
+      receipt_().engine = link->native_records * 2 >= link->records ? "native" : "python";
+  };
+  if (!was_given_up_ && !succeeds(turn)) was_given_up_ = true;
+  return page;
 }
 
 RecordBatch fetch_records(TableLink& table, std::span<const Key> keys,
@@ -129,10 +129,10 @@ RecordBatch fetch_records(TableLink& table, std::span<const Key> keys,
   std::vector<py::object> variables;
   Interpreter interpreter(program, definitions, variables);
   PassReceipt unused;
-  Link link = Rounds(program, {}, Caution::kNone, wanted, table, interpreter, definitions, unused)
-                  .run_fused({});
-  return renumbered(collect(program, output_for(table.schema(), columns), link, table).few,
-                    columns);
+  const Link link =
+      Rounds(program, {}, Caution::kNone, wanted, table, interpreter, definitions, unused)
+          .run_fused({});
+  return records_of(program, output_for(table.schema(), columns), link, columns);
 } catch (const Error&) {
   // The job was only reading an attribute, and must not go on without it.
   note_interruption(std::current_exception());
@@ -151,13 +151,6 @@ RecordBatch read_records(TableLink& table, KeySet keys, std::span<const ColumnIn
     keys = page.resume ? keys.intersect(KeyInterval{*page.resume}) : KeySet();
   }
   return all;
-}
-
-RecordBatch renumbered(RecordBatch picks, std::span<const ColumnIndex> columns) {
-  for (ColumnData& column : picks.columns) {
-    column.index = columns[column.index];
-  }
-  return picks;
 }
 
 }  // namespace chunkwise

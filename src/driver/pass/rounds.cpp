@@ -136,6 +136,7 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
 std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed) {
   RoundRequest request{
       .keys = narrowing_.keys.intersect(keys), .keep_cuts = true, .merge = false, .relay = true};
+  if (code_.arguments.empty()) code_.arguments = encode(arguments_);
   seed.lane = keys;
   add_seed(request, keys.begin, seed);
   std::vector<Link> links = run_round(std::move(request));
@@ -196,7 +197,9 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     add_seed(first, key, seed);
   }
   if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
-  Chain chain(program_, narrowing_.keys, entry_, run_round(std::move(first)), !merge);
+  Chain chain(program_, narrowing_.keys, entry_,
+              arguments_.is_relayed ? std::vector<Link>() : run_round(std::move(first)), !merge,
+              leg, arguments_.is_relayed);
 
   for (const HotKey& key : split_key ? chain.skipped_keys() : std::vector<HotKey>()) {
     chain.settle(key.rerun, split_key(key));
@@ -229,14 +232,19 @@ void Rounds::add_seed(RoundRequest& request, const Key& from, const Seed& seed) 
 std::vector<Link> Rounds::run_round(RoundRequest request) {
   request.code = code_;
   request.bounds = narrowing_.bounds;
-  const RoundResult result = request.keys.empty() ? RoundResult() : table_.run_round(request);
-  add_to(receipt_.statistics, result.statistics, receipt_.rounds++ == 0);
+  return links_of_round(program_, request, table_, receipt_);
+}
+
+std::vector<Link> links_of_round(const Program& program, const RoundRequest& request,
+                                 TableLink& table, PassReceipt& receipt) {
+  const RoundResult result = request.keys.empty() ? RoundResult() : table.run_round(request);
+  add_to(receipt.statistics, result.statistics, receipt.rounds++ == 0);
   std::vector<Link> links;
   Misfit misfit;
   for (const PartialResult& partial : result.partials) {
     if (request.relay && partial.body.empty()) continue;
-    receipt_.result_bytes += partial.body.size();
-    Links body = load_links(partial.body, program_);
+    receipt.result_bytes += partial.body.size();
+    Links body = load_links(partial.body, program);
     if (body.failure) throw FoldFailed(body.failure->sink, body.failure->why.c_str());
     std::ranges::move(body.links, std::back_inserter(links));
     for (const CallSighting& sighting : body.misfit.sightings) {

@@ -9,6 +9,10 @@
 
 namespace chunkwise {
 
+// Adds the round to `receipt`. Throws FoldFailed and Misfit.
+std::vector<Link> links_of_round(const Program& program, const RoundRequest& request,
+                                 TableLink& table, PassReceipt& receipt);
+
 class Rounds {
  public:
   // `interpreter` runs `program` on the state at loop entry. All must outlive this.
@@ -21,6 +25,9 @@ class Rounds {
 
   // To be changed only before a run. With outputs or limits on rows, a run may throw Misfit.
   RoundArguments& arguments() { return arguments_; }
+  const RoundArguments& arguments() const { return arguments_; }
+  TableLink& table() const { return table_; }
+  const std::vector<ColumnBounds>& bounds() const { return narrowing_.bounds; }
 
   // A link for each piece, in a chain; none if there are no records. Throws PassFailed.
   std::vector<Link> run_apart();
@@ -30,6 +37,8 @@ class Rounds {
   // Records that were run one piece after another, because their carry could not be guessed.
   uint64_t serial_records() const { return serial_records_; }
   uint64_t longest_key_lane() const { return longest_key_lane_; }
+
+  std::optional<Leg> leg;  // As for a Chain.
 
   // If set, it is offered each key that the first round has skipped, and may give links for it.
   std::function<std::vector<Link>(const HotKey&)> split_key;

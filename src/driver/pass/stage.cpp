@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "driver/hot/hot_key.h"
 #include "driver/pass/copies.h"
+#include "driver/pass/relay.h"
 #include "driver/pass/replay.h"
 
 namespace chunkwise {
@@ -91,20 +92,40 @@ void PassStage::prepare(const KeySet& keys) {
   }
   if (plan_.traced && plan_.program.closing) throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
   refuse_given_nans(plan_);
-  std::vector<GatheredLog> logs = run_rounds(keys);
-  refuse_logged_copies(plan_, link_);
-  for (GatheredLog& gathered : logs) {
-    if (gathered.route.groups) groups_.insert(gathered.route.groups);
-    gathered.route.format.key || gathered.route.format.value ? hold(gathered) : follow(gathered);
-    gathered.table.reset();
+  narrowing_ = narrow(plan_, keys, interpreter_);
+  Outlets outlets(plan_, table_, source_, context_);
+  while (const std::optional<Misfit> misfit = follow_all(run_rounds(keys, outlets))) {
+    while (!next_.empty())
+      next_.pop_back();
+    made_.clear();
+    groups_.clear();
+    outlets.adapt(*misfit);
   }
   joined_.reset();
 }
 
-std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
-  const Narrowing narrowing = narrow(plan_, keys, interpreter_);
+// Gives what a streamed log has turned out to hold, if its columns must be chosen again.
+std::optional<Misfit> PassStage::follow_all(std::vector<GatheredLog> logs) {
+  refuse_logged_copies(plan_, link_);
+  for (GatheredLog& gathered : logs) {
+    if (gathered.route.groups) groups_.insert(gathered.route.groups);
+    try {
+      gathered.route.format.key || gathered.route.format.value ? hold(gathered) : follow(gathered);
+    } catch (StreamMisfit& found) {
+      if (found.outputs != gathered.route.outputs.data()) throw;
+      return std::move(found.misfit);
+    }
+    gathered.table.reset();
+  }
+  return std::nullopt;
+}
+
+std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys, Outlets& outlets) {
+  const Narrowing& narrowing = narrowing_;
+  const bool is_relayed =
+      (context_.carrying == Carrying::kAll || context_.carrying == Carrying::kAllIfSerial) &&
+      is_first_ && has_serial_carry(plan_) && !plan_.totals;
   const std::map<Key, Seed> seeds = plan_.totals ? prefix_seeds(narrowing) : std::map<Key, Seed>();
-  Outlets outlets(plan_, table_, source_, context_);
   if (may_sift()) context_.holding.sieves->count_pass(narrowing);
   while (true) {
     if (const auto large = outlets.large_logs();
@@ -122,7 +143,11 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
     verdict_ = {};
     const HotPass hot{plan_, rounds, table, context_, verdict_.why_partly};
     rounds.split_key = [&](const HotKey& key) { return split_hot_key(hot, key); };
+    rounds.arguments().is_relayed = is_relayed;
+    if (outlets.may_carry_otherwise() || is_relayed) rounds.leg = first_leg();
     try {
+      const bool is_on_trial = is_relayed && context_.carrying != Carrying::kAll;
+      if (is_on_trial && !needs_relay(rounds)) throw PassFailed{PassFailed::Remedy::kCarry};
       link_ = rounds.run_fused(seeds);
       if (link_.end == LinkEnd::kStop && plan_.program.closing)
         throw PassFailed{PassFailed::Remedy::kLeaveGroupsOpen};
@@ -137,6 +162,10 @@ std::vector<GatheredLog> PassStage::run_rounds(const KeySet& keys) {
         if (std::ranges::count(plan_.limited, sighting.sink) != 0) throw;
       }
       outlets.adapt(misfit);
+    } catch (const CarryGrew&) {
+      CW_PROBE("a carry grew too large to hand on");
+      throw PassFailed{.remedy = PassFailed::Remedy::kCarry,
+                       .carrying = is_relayed ? Carrying::kBounded : Carrying::kScalars};
     }
   }
 }
@@ -230,6 +259,22 @@ void PassStage::follow(const GatheredLog& gathered) {
   if (verdict_.why_partly.empty()) verdict_.why_partly = stage.verdict_.why_partly;
 }
 
+std::unique_ptr<Consumer> PassStage::consumer_of(const GatheredLog& gathered) {
+  const LogRoute& route = gathered.route;
+  TableLink& job = *context_.holding.job;
+  if (route.way != LogRoute::Way::kOneOwner) return nullptr;
+  if (gathered.table)
+    return std::make_unique<Consumer>(job, route.format.schema, rows_of(*gathered.table));
+  Narrowing passed = narrowing_;
+  if (link_.end == LinkEnd::kStop) passed.keys = passed.keys.intersect(KeyInterval{{}, link_.stop});
+  const Rounds rounds(with_calls(plan_.program, gathered.log->sinks, false), plan_.values,
+                      context_.caution, passed, table_, interpreter_, context_.definitions,
+                      context_.receipt);
+  OrderedStream stream(rounds, [this]() -> PassReceipt& { return context_.receipt; });
+  return std::make_unique<Consumer>(
+      job, route.format.schema, rows_of(std::move(stream), route.outputs, route.format.position));
+}
+
 PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
   const std::shared_ptr<const Plan> fallback = plan.fallback;
   std::map<Bytes, Misfit>* const lessons = fallback ? context_.holding.lessons : nullptr;
@@ -240,8 +285,12 @@ PassStage& PassStage::run_next(Plan plan, const GatheredLog& gathered) {
     const VariableIndex dict = gathered.log->variables[0];
     variables[dict] = to_python(groups->basis.split->facts[dict].value, context_.definitions);
   }
+  const std::unique_ptr<Consumer> consumer = consumer_of(gathered);
+  TableLink& rows = consumer ? static_cast<TableLink&>(*consumer) : *gathered.table;
+  if (consumer && (plan.program.carry().empty() || !plan.sides.empty()))
+    throw CannotRegroup{"its state cannot be kept in one place"};
   next_.push_back({gathered.log,
-                   std::make_unique<PassStage>(std::move(plan), *gathered.table, &gathered,
+                   std::make_unique<PassStage>(std::move(plan), rows, &gathered,
                                                std::move(variables), context_),
                    gathered.group});
   try {

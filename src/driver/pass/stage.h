@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "driver/pass/consumer.h"
 #include "driver/pass/outlets.h"
 
 namespace chunkwise {
@@ -56,7 +57,9 @@ class PassStage {
     Value group;
   };
 
-  std::vector<GatheredLog> run_rounds(const KeySet& keys);
+  std::vector<GatheredLog> run_rounds(const KeySet& keys, Outlets& outlets);
+  std::optional<Misfit> follow_all(std::vector<GatheredLog> logs);
+  std::unique_ptr<Consumer> consumer_of(const GatheredLog& gathered);
   bool may_sift() const;
   ScratchLink::Ptr sift(const Narrowing& narrowing, const Outlets& outlets);
   std::map<Key, Seed> prefix_seeds(const Narrowing& narrowing);
@@ -84,6 +87,7 @@ class PassStage {
   std::vector<py::object> variables_;
   Interpreter interpreter_;
 
+  Narrowing narrowing_;
   Link link_;
   uint64_t sifted_out_ = 0;
   Verdict verdict_;

@@ -7,7 +7,10 @@ namespace chunkwise {
 void Strategy::learn(const PassFailed& failure) {
   using enum PassFailed::Remedy;
   // What a trace has found holds only for the plan that it was made with.
-  const Strategy afresh{.lasting = lasting, .closes_groups = closes_groups};
+  const Strategy afresh{.lasting = lasting,
+                        .closes_groups = closes_groups,
+
+                        .carrying = carrying};
   switch (failure.remedy) {
     case kMoreCaution:
       CW_PROBE("driver.pass_failed");
@@ -28,6 +31,10 @@ void Strategy::learn(const PassFailed& failure) {
       CW_PROBE("driver.groups_left_open");
       *this = afresh;
       closes_groups = false;
+      break;
+    case kCarry:
+      *this = afresh;
+      carrying = failure.carrying;
       break;
     case kTrace:
       traces = true;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "analysis/carrying.h"
 #include "base/fields.h"
 #include "base/key.h"
 #include "program/ir.h"
@@ -24,6 +25,7 @@ struct PassFailed {
     kWithdrawn,        // As Holding::review or must_finish asks. Whoever set those has another way.
     kTrace,            // A later stage has stopped, at a record that only a traced plan can name.
     kStopAt,           // That record is `stop`, so all stages must end before it.
+    kCarry,            // Plan it again, with this `carrying`.
   };
 
   Remedy remedy = Remedy::kMoreCaution;
@@ -34,6 +36,7 @@ struct PassFailed {
   std::string reason;
   std::vector<VariableIndex> fill;
   Key stop;
+  Carrying carrying = Carrying::kBounded;
 };
 
 struct Strategy {
@@ -50,6 +53,8 @@ struct Strategy {
 
   Lasting lasting;
   bool closes_groups = true;
+  bool may_replan = false;           // Whoever runs the pass heeds the next.
+  std::optional<Carrying> carrying;  // None until a pass has asked for one.
   bool regroups = true;
   bool traces = false;
   std::optional<Key> stop;

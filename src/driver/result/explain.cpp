@@ -47,6 +47,13 @@ void Explanation::add(const LoweredLoop& loop, const Plan& plan) {
   }
 }
 
+void Explanation::withdraw(const LoweredLoop& loop, const Plan& plan) {
+  for (const Remark& remark : plan.remarks) {
+    const SourceLine line = remark.line.line == 0 ? loop.line : remark.line;
+    std::erase(files_[loop.program.files.at(line.file)][line.line].notes, remark.text);
+  }
+}
+
 // Shows the job's function, and each other top-level definition that has a mark.
 std::string Explanation::render_file(const std::vector<std::string>& lines, const File& marks,
                                      const std::string& function) {

@@ -16,6 +16,7 @@ class Explanation {
  public:
   // Notes which lines the pieces run, and the plan's remarks.
   void add(const LoweredLoop& loop, const Plan& plan);
+  void withdraw(const LoweredLoop& loop, const Plan& plan);
 
   std::string render(const JobRequest& request, const JobOutcome& outcome) const;
 

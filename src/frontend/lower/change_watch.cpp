@@ -36,8 +36,8 @@ py::object attributes_of(py::handle object) {
 
 // Assigning `__class__` or `__bases__` changes it.
 py::object lineage_of(py::handle object) {
-  return PyType_Check(object.ptr()) ? py::object(object.attr("__mro__"))
-                                    : py::object(py::type::of(object));
+  if (!PyType_Check(object.ptr())) return py::type::of(object);
+  return py::reinterpret_borrow<py::object>(reinterpret_cast<PyTypeObject*>(object.ptr())->tp_mro);
 }
 
 bool has_keys(py::handle dict, const py::list& keys) {
@@ -132,9 +132,11 @@ void ChangeWatch::add_code(py::handle object, Root& root) {
     for (const py::object& part : std::vector(root.contents.back().parts)) {
       add_code(part, root);
     }
-  } else if (PyFunction_Check(raw) || PyDict_Check(raw) || PyList_Check(raw)) {
+  } else if (PyFunction_Check(raw) || ((PyDict_Check(raw) || PyList_Check(raw)) &&
+                                       !is_job_class(py::type::handle_of(object)))) {
     add_contents(object, root);
-    if (PyFunction_Check(raw)) add_code(PyFunction_GET_KW_DEFAULTS(raw), root);
+    if (PyFunction_Check(raw) && PyFunction_GET_KW_DEFAULTS(raw) != nullptr)
+      add_contents(PyFunction_GET_KW_DEFAULTS(raw), root);
   } else if (is_job_class(py::type::handle_of(object))) {
     add_code(py::type::handle_of(object), root);
     if (const py::object attributes = attributes_of(object)) {
