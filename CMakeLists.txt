@@ -20,3 +20,5 @@ foreach(list IN LISTS extra_lists)
   cmake_path(GET list PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/runners.cmake)

@@ -22,4 +22,4 @@ add_executable(planner_bench planner_bench.cpp)
 target_link_libraries(planner_bench PRIVATE cw_catalog)
 
 add_executable(native_bench native_bench.cpp generator/stored_pieces.cpp)
-target_link_libraries(native_bench PRIVATE txns cw_worker CLI11::CLI11)
+target_link_libraries(native_bench PRIVATE txns cw_zygote CLI11::CLI11)

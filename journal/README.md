@@ -129,6 +129,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
 - [Backlogs by the clock](backlogs-by-the-clock.md)
 - [Relays and streams, for state that needs the records in order](relays-and-streams.md)
+- [Jobs run in the analyst's own Python and packages](environments.md)
 
 ## Bugs: lost data
 

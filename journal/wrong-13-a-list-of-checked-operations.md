@@ -56,4 +56,4 @@ The five compare a Decimal product of a NumPy integer, pass a generator to `Coun
 
 **Given up.** Short integers of two widths in one job are all held to the narrower, since the wider was not sound. The code did not shrink: the conditions and the checks of sorts and keys are longer than what they replace.
 
-**Not covered by the generated test.** Whether a value is followed through names and containers; `test_foreign_values.py` has cases for that. An error is compared by its class, not by its text. Sorting a NumPy number with a tuple raises `TypeError` where NumPy raises `ValueError`.
+**Not covered by the generated test.** Whether a value is followed through names and containers; `test_foreign_values.py` has cases for that. An error is compared by its class, not by its text. Sorting a NumPy number with a tuple raised `TypeError` where NumPy raises `ValueError`. Such a job now starts again with stand-ins, which refuse it, and one that names `TypeError` and sorts has them from the start.

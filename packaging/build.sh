@@ -15,7 +15,7 @@ mkdir -p "$out"
 
 # lay_out PREFIX PYTHON_FOLDER DOCS_FOLDER
 lay_out() {
-  install -D "$work/chunkwise" "$1/bin/chunkwise"
+  install -D -t "$1/bin" "$work"/bin/*
   mkdir -p "$2" "$3"
   cp -r "$work/python/chunkwise" "$2"
   cp -r README.md LICENSE docs "$3"
@@ -45,7 +45,7 @@ make_deb() {
   install -D -t "$root/DEBIAN" packaging/postinst
   echo /etc/chunkwise/node.conf >"$root/DEBIAN/conffiles"
   install -D /dev/null "$work/debian/control"
-  libraries=$(cd "$work" && dpkg-shlibdeps --warnings=0 -O chunkwise)
+  libraries=$(cd "$work" && dpkg-shlibdeps --warnings=0 -O bin/chunkwise)
   cat >"$root/DEBIAN/control" <<TEXT
 Package: chunkwise
 Version: $version
@@ -60,7 +60,11 @@ TEXT
   dpkg-deb --root-owner-group -Zzstd --build "$root" "$out" >/dev/null
 }
 
-strip -o "$work/chunkwise" "$program"
+# The runners of other Pythons need no library but the program's, and their environment's.
+mkdir "$work/bin"
+for each in "$program" "$program"-python3.*; do
+  [[ ! -f $each ]] || strip -o "$work/bin/$(basename "$each")" "$each"
+done
 mkdir "$work/python"
 tar -C python --exclude=__pycache__ -c chunkwise pyproject.toml | tar -C "$work/python" -x
 make_tarball

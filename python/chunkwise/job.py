@@ -16,16 +16,18 @@ from typing import Any
 from .errors import Cancelled, Error, InvalidInput, error_from
 from .job_reply import JobReply
 from .packing import Source, pack_job
+from .packing.packages import PYTHON
 from .packing.wording import as_here
 from .progress import ProgressBar, is_watched
-from .results import Definitions, load_exception, load_value
+from .results import WITH_PACKAGES, Definitions, load_exception, load_value
 from .second_tables import split_tables
-from .transport import DEFAULT_TIMEOUT, Attempt, Request, Transport, check_timeout
+from .transport import DEFAULT_TIMEOUT, FIRST_SHARE, Attempt, Request, Transport, check_timeout
 
 JOB_TIMEOUT = 600.0
 CANCEL_TIMEOUT = 5.0
 PARTS_BUFFER_BYTES = 1 << 17
 MAX_JOB_BYTES = 16 << 20
+MAX_ATTACHED_BYTES = 496 << 20
 
 Function = Callable[..., Any] | Source
 
@@ -34,11 +36,13 @@ def job_path(job_id: str) -> str:
     return f"/v1/jobs/{urllib.parse.quote(str(job_id), safe='')}"
 
 
-def _too_large(function: Function, params: Mapping[str, Any], size: int) -> InvalidInput:
+def _too_large(
+    function: Function, params: Mapping[str, Any], size: int, has_environment: bool
+) -> InvalidInput:
     """Names the part that takes the most room, which a node cannot tell from the packed job."""
 
     def size_with(some: Mapping[str, Any]) -> int:
-        return len(json.dumps(pack_job(function, some).members))
+        return len(json.dumps(pack_job(function, some, has_environment).members))
 
     bare = size_with({})
     parts = {f"the parameter {name!r}": size_with({name: params[name]}) - bare for name in params}
@@ -49,6 +53,16 @@ def _too_large(function: Function, params: Mapping[str, Any], size: int) -> Inva
         f"{MAX_JOB_BYTES >> 20} MiB, and {largest} takes {parts[largest] / 2**20:.1f} MiB of that; "
         "send less"
     )
+
+
+def _attach(request: Request, pickles: list[bytes]) -> None:
+    if (size := sum(map(len, pickles))) >= MAX_ATTACHED_BYTES:
+        raise InvalidInput(
+            f"the job's arrays, frames and models take {size >> 20} MiB, over the limit of "
+            f"{MAX_ATTACHED_BYTES >> 20} MiB; send less, or load them as a table"
+        )
+    request.body = b"".join([request.body or b"", b"\0", *pickles])
+    request.headers["Content-Type"] = "application/x-chunkwise-job"
 
 
 @functools.cache
@@ -73,6 +87,7 @@ class Job:
         self._id: str | None = None
         self._picked_up = False
         self._saves = False
+        self._has_environment = PYTHON in transport.pythons
         self._accepted = threading.Event()  # By a node, or by none for good.
         self._done = threading.Event()
         self._cancelled = False
@@ -96,29 +111,37 @@ class Job:
     ) -> "Job":
         """`members` are added to the HTTP request's."""
         params, tables = split_tables(params)
-        packed = pack_job(function, params)
+        has_environment = PYTHON in transport.pythons
+        packed = pack_job(function, params, has_environment)
         body: dict[str, Any] = {"result_format": "pickle", "python_minor": sys.version_info.minor}
         body |= packed.members | members | {"tables": tables}
         name, support = _forms_of(body.pop("support"))
         rest = json.dumps(body).encode().removeprefix(b"{")
         text = b'{"support": %b, %b' % (support, rest)
         if len(text) > MAX_JOB_BYTES:
-            raise _too_large(function, params, len(text))
+            raise _too_large(function, params, len(text), has_environment)
         request = Request("POST", f"{table_path}/jobs", text)
         saves = "save_as" in members
-        if not saves:  # The cluster makes a change once only if all attempts have the same body.
+        if packed.attachment:
+            _attach(request, packed.attachment)
+        elif not saves:  # The cluster makes a change once only if all attempts have the same body.
             request.short_bodies[name] = b'{"support": "%b", %b' % (name.encode(), rest)
         if snapshot is not None:
             request.query["snapshot"] = snapshot
-        job = cls(transport, request, timeout, packed.definitions)
-        job._saves = saves
+        definitions = packed.definitions | (WITH_PACKAGES if body.get("packages") else {})
+        job = cls(transport, request, timeout, definitions)
+        job._saves, job._has_environment = saves, has_environment
         return job
 
     @classmethod
     def pick_up(cls, transport: Transport, job_id: str, function: Function | None) -> "Job":
         described = transport.get_json(job_path(job_id))
         request = Request("GET", f"{job_path(job_id)}/result")
-        definitions = {} if function is None else pack_job(function, {}).definitions
+        has_environment = PYTHON in transport.pythons
+        definitions = (
+            {} if function is None else pack_job(function, {}, has_environment).definitions
+        )
+        definitions |= WITH_PACKAGES if described.get("has_packages") else {}
         job = cls(transport, request, described["timeout"] + DEFAULT_TIMEOUT, definitions)
         job._id, job._picked_up = job_id, True
         return job._start()
@@ -202,13 +225,15 @@ class Job:
 
     def _execute(self) -> None:
         try:
-            pickled = self._transport.fail_over(
-                self._attempt, self._timeout, changes_data=self._saves
-            )
+            is_attached = "Content-Type" in self._request.headers
+            share = FIRST_SHARE + self._request.transfer_seconds() * is_attached
+            pickled = self._transport.fail_over(self._attempt, self._timeout, share, self._saves)
             if "exception" in self._outcome:
                 described = self._outcome["exception"]
                 raised = load_exception(described, pickled, self._definitions)
-                self._failure = as_here(raised, described["traceback"])
+                self._failure = (
+                    raised if self._has_environment else as_here(raised, described["traceback"])
+                )
             elif "value" in self._outcome:
                 self._value = self._outcome["value"]
             else:

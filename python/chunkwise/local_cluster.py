@@ -3,6 +3,7 @@
 import atexit
 import os
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -16,7 +17,9 @@ def local(
     """Starts a cluster, which stops when the result is closed or Python exits.
 
     Its data is removed then, unless `dir` is given. `settings` are those of `chunkwise up --set`.
+    Jobs may use the caller's own Python and packages, unless `python_environments` names others.
     """
+    settings.setdefault("python_environments", sys.prefix)
     folder = Path(dir or tempfile.mkdtemp(prefix="chunkwise-")).absolute()
     owner = os.getpid()
 

@@ -21,6 +21,8 @@ from types import FrameType, FunctionType, TracebackType
 from typing import IO, Any
 
 from .errors import Error, Refused
+from .package_results import package_value
+from .packing.packages import package_of
 from .packing.returnable import RETURNABLE
 from .packing.sets import arrange
 from .packing.support.members import is_generated
@@ -28,6 +30,8 @@ from .packing.support.originals import ORIGINALS
 from .records import Record
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
+
+WITH_PACKAGES = {("_chunkwise", "package_value"): package_value}  # Joins such a job's definitions.
 
 _METHODS = {
     "builtins.dict": "keys values items",
@@ -183,8 +187,11 @@ class _Finder:
         if (found := _find(module, name, self.definitions)) is None:
             raise Refused(
                 f"the job's result holds a {module}.{name}, which the client does not rebuild; "
-                "return plain data, or objects of the job's own classes"
+                "return plain data, arrays, frames, or objects of the job's own classes"
             )
+        for base in found.__mro__[1:] if isinstance(found, type) else ():
+            if package_of(base.__module__, found.__module__):  # It could be made as that is.
+                raise Refused(f"the job's result holds a {name}, which is a {_full_name(base)}")
         return found
 
 
@@ -206,6 +213,14 @@ def _load_reduce(unpickler: Any) -> None:
     unpickler.stack.append(made := maker(*arguments))
     if arguments and isinstance(made, set | frozenset) and isinstance(arguments[0], list):
         _require_all(made, len(arguments[0]))
+
+
+def _load_build(unpickler: Any) -> None:
+    """A package's `__setstate__` trusts what it is given."""
+    kind = type(unpickler.stack[-2])
+    if kind not in unpickler.definitions.values() and package_of(kind.__module__):
+        raise Refused(f"the job's result sets the state of a {kind.__name__}")
+    pickle._Unpickler.dispatch[pickle.BUILD[0]](unpickler)
 
 
 def _require_all(container: Any, count: int) -> None:
@@ -247,6 +262,7 @@ class _SlowUnpickler(_Finder, pickle._Unpickler):
     dispatch = {
         **pickle._Unpickler.dispatch,
         pickle.REDUCE[0]: _load_reduce,
+        pickle.BUILD[0]: _load_build,
         **{code[0]: _counting(code, 2) for code in (pickle.DICT, pickle.SETITEM, pickle.SETITEMS)},
         **{code[0]: _counting(code, 1) for code in (pickle.FROZENSET, pickle.ADDITEMS)},
     }
@@ -254,6 +270,7 @@ class _SlowUnpickler(_Finder, pickle._Unpickler):
 
 def load_value(pickled: IO[bytes], definitions: Definitions) -> Any:
     needs_care = any(_has_own_arguments(d) or _has_own_equality(d) for d in definitions.values())
+    needs_care |= WITH_PACKAGES.keys() <= definitions.keys()
     unpickler: Any = (_SlowUnpickler if needs_care else _Unpickler)(pickled)
     unpickler.definitions, unpickler.copies, unpickler.unchanged = definitions, {}, {}
     try:
@@ -300,6 +317,8 @@ def _from_description(
     for full_name in lineage:
         module, _, name = full_name.rpartition(".")
         base = own.get(full_name) or _find(module or "builtins", name, definitions)
+        if base is None and package_of(module) and module in sys.modules:
+            base = vars(sys.modules[module]).get(name)
         if isinstance(base, type) and issubclass(base, BaseException):
             bases += [] if any(issubclass(each, base) for each in bases) else [base]
     module, _, name = described["type"].rpartition(".")

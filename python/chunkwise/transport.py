@@ -157,6 +157,7 @@ class Transport:
         self._closed = False
         self._learnt_at: float | None = None
         self._has_connected = False
+        self.pythons: list[str] = []  # The versions in the environments of the last node to answer.
         self.add_nodes(addresses())
 
     def add_nodes(self, addresses: Sequence[str]) -> None:
@@ -289,7 +290,7 @@ class Transport:
     def exchange(self, attempt: Attempt, request: Request, time_limit: float) -> Iterator[Exchange]:
         """One request to one node, which is given `time_limit` but may not stay silent for longer
         than the attempt's share."""
-        if len(request.body or b"") > MAX_BODY_BYTES:
+        if len(request.body or b"") > MAX_BODY_BYTES and not request.path.endswith("/jobs"):
             raise InvalidInput(
                 f"the request has {len(request.body or b'')} bytes and the limit is "
                 f"{MAX_BODY_BYTES}; split the batch, or use load"
@@ -325,6 +326,8 @@ class Transport:
             if response.status != http.HTTPStatus.OK:
                 self._built_in.pop(connection, None)
                 raise _refusal(attempt.address, response)
+            if not response.chunked:  # The head of one that comes in parts never lists them.
+                self.pythons = response.getheader("Chunkwise-Pythons", "").split(",")
             yield Exchange(response, connection)
         except (OSError, http.client.HTTPException) as error:
             response = None

@@ -13,6 +13,7 @@
 #include "analysis/groups/members.h"
 #include "analysis/groups/streaming.h"
 #include "analysis/normalize/normalize.h"
+#include "analysis/normalize/package_numbers.h"
 #include "analysis/normalize/settled.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/prefetch.h"
@@ -369,11 +370,12 @@ namespace {
 Plan plan_as_it_is(Loop loop, const LoweredLoop& lowered, Carrying carrying) {
   spell_out_field_names(loop);
   fix_set_orders(loop);
+  compare_with_plain_numbers(loop);
   if (lowered.source ||
       std::ranges::any_of(loop.facts, [](auto& facts) { return facts.held.has_value(); })) {
     stop_at_twin_sets(loop);
   }
-  for (const auto find : {find_aliasing, find_stateful_factory}) {
+  for (const auto find : {find_aliasing, find_changed_package_value, find_stateful_factory}) {
     if (std::string reason = find(loop); !reason.empty()) return sequential(std::move(reason));
   }
   Plan plan = lowered.fusion                   ? plan_fused(std::move(loop), lowered)

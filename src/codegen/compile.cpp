@@ -7,6 +7,7 @@
 #include "codegen/backend.h"
 #include "codegen/emit/kernels.h"
 #include "codegen/emit/unsupported.h"
+#include "program/packages.h"
 
 namespace chunkwise {
 namespace {
@@ -18,6 +19,7 @@ constexpr unsigned kMaxInstructions = 40'000;
 template <class Use>
 std::string with_module(std::string_view bytes, const std::string& cpu_level, Use use) {
   const Program program = load_program(bytes);
+  if (computes_with_packages(program)) throw codegen::Unsupported("it uses a package");
   codegen::Backend& backend = codegen::Backend::for_cpu(cpu_level);
   llvm::LLVMContext context;
   context.setDiscardValueNames(true);

@@ -6,12 +6,9 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace chunkwise {
+#include "cpython/internals.h"
 
-// Every change to any dict gives it a number that no dict has had. It is never 0.
-inline uint64_t version_of_dict(pybind11::handle dict) {
-  return reinterpret_cast<PyDictObject*>(dict.ptr())->ma_version_tag;
-}
+namespace chunkwise {
 
 class DictDigest {
  public:

@@ -1,6 +1,7 @@
 #include "cpython/dict_keys.h"
 
 #define Py_BUILD_CORE
+#undef _PyGC_FINALIZED  // In 3.12 the internal headers have a function of that name.
 #include <internal/pycore_dict.h>
 
 namespace chunkwise {

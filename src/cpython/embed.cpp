@@ -38,7 +38,7 @@ std::span<const char* const> preloaded_modules() {
   return kNames;
 }
 
-void start_python() {
+void start_python(const char* executable) {
   if (Py_IsInitialized() != 0) return;
   PyPreConfig preconfig;
   PyPreConfig_InitIsolatedConfig(&preconfig);
@@ -60,7 +60,8 @@ void start_python() {
   config.site_import = 0;
   config.write_bytecode = 0;
   // The standard library is found from here, and not from whichever python3 is on PATH.
-  PyStatus status = PyConfig_SetBytesString(&config, &config.executable, CHUNKWISE_PYTHON);
+  PyStatus status =
+      PyConfig_SetBytesString(&config, &config.executable, executable ?: CHUNKWISE_PYTHON);
   if (PyStatus_Exception(status) == 0) status = Py_InitializeFromConfig(&config);
   PyConfig_Clear(&config);
   if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);

@@ -6,8 +6,9 @@
 namespace chunkwise {
 
 // Starts CPython apart from the environment, with hash seed 0, and imports the standard modules
-// that jobs commonly use. Later calls do nothing.
-void start_python();
+// that jobs commonly use. Later calls do nothing. Its library is that of `executable`, or else the
+// one that is built in.
+void start_python(const char* executable = nullptr);
 
 // A process that forks with CPython started calls these around fork().
 void before_fork();

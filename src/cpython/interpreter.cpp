@@ -7,7 +7,9 @@
 
 #include "cpython/nans.h"
 #include "cpython/objects.h"
+#include "cpython/package_calls.h"
 #include "cpython/routine.h"
+#include "program/packages.h"
 #include "runtime/progress.h"
 
 namespace chunkwise {
@@ -130,6 +132,8 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
   py::object evaluate(const Step& step, Arguments arguments) {
     turns_ = 0;
     if (must_stop(step, arguments)) throw StopRequested{};
+    if (packages_are_loaded && involves_package(step, arguments))
+      return checked(run_package_step(step, arguments));
     return checked(apply(step, arguments.data(), definitions_));
   }
 
@@ -412,6 +416,10 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
     }
     if (step.needs_machine) return run_own_step(step, {arguments, count}).release().ptr();
     if (step.growth != Growth::kNone && must_stop(step, {arguments, count})) return stop();
+    if (packages_are_loaded && involves_package(step, {arguments, count}) &&
+        !adds_to_set(step, {arguments, count})) {
+      return run_package_step(step, {arguments, count});
+    }
     if (definitions_.arrivals == nullptr || !adds_to_set(step, {arguments, count})) {
       return apply(step, arguments, definitions_);
     }
@@ -421,6 +429,11 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
       definitions_.arrivals->note(arguments[0], arguments[1]);
     }
     return result;
+  }
+
+  PyObject* run_package_step(const Step& step, Arguments arguments) {
+    PyObject* const result = apply_to_package(step, arguments, definitions_, bounded);
+    return result != nullptr || PyErr_Occurred() != nullptr ? result : stop();
   }
 
   // Null if it raised.

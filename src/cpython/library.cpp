@@ -5,6 +5,8 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "cpython/package_calls.h"
+#include "program/packages.h"
 
 namespace chunkwise {
 namespace {
@@ -111,11 +113,15 @@ std::optional<std::string> library_name(py::handle object) {
   if (const auto found = kSingletons.find(object.ptr()); found != kSingletons.end()) {
     return found->second;
   }
+  if (auto name = packages_are_loaded ? listed_name(object) : std::nullopt) return name;
   if (PyModule_Check(object.ptr())) {
     auto name = text_attribute(object, "__name__");
     return name && is_standard_module(*name) ? name : std::nullopt;
   }
   if (!is_callable_definition(object.ptr())) return std::nullopt;
+  // That name stands for a sum without compensation (frontend/hooks/versioned_sum.h).
+  static const py::handle kSum = for_ever(library_object("builtins.sum"));
+  if (PY_MINOR_VERSION >= 12 && object.is(kSum)) return std::nullopt;
 
   if (const py::object owner = PyType_Check(object.ptr()) ? py::object() : owner_of(object)) {
     const auto owner_name = library_name(owner);

@@ -4,9 +4,9 @@
 #include <vector>
 
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 #include "cpython/objects.h"
 #include "cpython/record_slots.h"
-#include "cpython/recursion.h"
 
 namespace chunkwise {
 namespace {
@@ -142,7 +142,8 @@ void hook_descriptor(PyMethodDescrObject& descriptor) {
 }
 
 void let_dict_take_records() {
-  for (const auto [name, member] : py::reinterpret_borrow<py::dict>(PyDict_Type.tp_dict)) {
+  for (const auto [name, member] :
+       py::reinterpret_borrow<py::dict>(members_of_type(&PyDict_Type))) {
     if (!Py_IS_TYPE(member.ptr(), &PyMethodDescr_Type)) continue;
     auto& descriptor = *reinterpret_cast<PyMethodDescrObject*>(member.ptr());
     hook_descriptor<METH_NOARGS>(descriptor);

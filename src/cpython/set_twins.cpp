@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "cpython/internals.h"
 #include "cpython/objects.h"
 #include "cpython/set_clone.h"
 
@@ -486,11 +487,28 @@ void hook_intersection(PyMethodDef& method, auto /*tag*/) {
   };
 }
 
+// From 3.13 on such a method takes an array. The hooks get a tuple in every version.
+void take_a_tuple(PyTypeObject& type, const char* name, auto /*tag*/) {
+  PyMethodDef& method = method_of(type, name);
+  if (method.ml_flags != METH_FASTCALL) return;
+  static const auto kPlain = std::bit_cast<_PyCFunctionFast>(method.ml_meth);
+  method.ml_flags = METH_VARARGS;
+  method.ml_meth = [](PyObject* self, PyObject* given) {
+    return kPlain(self, PySequence_Fast_ITEMS(given), PyTuple_GET_SIZE(given));
+  };
+  const py::object remade = checked(PyDescr_NewMethod(&type, &method));
+  PyObject* const own = PyDict_GetItemString(members_of_type(&type), name);
+  reinterpret_cast<PyMethodDescrObject*>(own)->vectorcall = PyVectorcall_Function(remade.ptr());
+}
+
 template <class Tag>
 void hook_type(PyTypeObject& type) {
+  take_a_tuple(type, "union", [] {});
+  take_a_tuple(type, "intersection", [] {});
+  take_a_tuple(type, "difference", [] {});
   type.tp_iter = iterate;
   // Subclasses take theirs from here.
-  PyObject* const iter = PyDict_GetItemString(type.tp_dict, "__iter__");
+  PyObject* const iter = PyDict_GetItemString(members_of_type(&type), "__iter__");
   reinterpret_cast<PyWrapperDescrObject*>(iter)->d_wrapped = reinterpret_cast<void*>(iterate);
 
   static const vectorcallfunc kMake = type.tp_vectorcall;
@@ -533,6 +551,9 @@ void install_set_twins() {
   plain_iter = PySet_Type.tp_iter;
   plain_toggle = operators.nb_inplace_xor;
   plain_remove = operators.nb_inplace_subtract;
+  take_a_tuple(PySet_Type, "update", [] {});
+  take_a_tuple(PySet_Type, "intersection_update", [] {});
+  take_a_tuple(PySet_Type, "difference_update", [] {});
   hook_type<py::set>(PySet_Type);
   hook_type<py::frozenset>(PyFrozenSet_Type);
   hook_operator<true>(operators.nb_inplace_or, [] {});

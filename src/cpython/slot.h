@@ -12,6 +12,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "cpython/internals.h"
+
 namespace chunkwise {
 
 // The operators that have a short way for ints and floats.
@@ -85,8 +87,7 @@ class Slot {
       return (state_ & kInteger) != 0;
     }
     if (!PyLong_CheckExact(pointer())) return false;
-    const digit* digits = reinterpret_cast<PyLongObject*>(pointer())->ob_digit;
-    const Py_ssize_t size = Py_SIZE(pointer());
+    const auto [digits, size] = digits_of_int(pointer());
     if (size < -2 || size > 2) return false;
     value = size % 2 != 0 ? size * digits[0]
             : size == 0   ? 0

@@ -5,6 +5,8 @@
 #include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
+#include "cpython/package_calls.h"
+#include "cpython/packages.h"
 #include "cpython/scalars.h"
 #include "program/built_times.h"
 
@@ -102,6 +104,7 @@ class ValueReader {
     const py::handle type = object.get_type();
     if (PyTuple_CheckExact(raw)) return Value::tuple(items_of(object));
     if (PyFrozenSet_CheckExact(raw)) return Value::of_items(Kind::kFrozenSet, items_of(object));
+    if (is_package_class(Py_TYPE(raw))) return package_to_value(object);
     if (definitions_.records != nullptr && type.is(definitions_.records->type())) {
       return definitions_.records->to_value(object);
     }
@@ -251,6 +254,7 @@ class ValueReader {
     if (PyTuple_Check(object.ptr())) return py::hasattr(object, "_fields");
     const py::tuple bases = object.get_type().attr("__mro__");
     return std::all_of(bases.begin(), bases.end(), [](py::handle base) {
+      if (is_package_class(reinterpret_cast<PyTypeObject*>(base.ptr()))) return false;
       const auto name = library_name(base);
       return !name || *name == "builtins.object" || *name == "abc.ABC" ||
              name->starts_with("typing.");

@@ -31,6 +31,7 @@ py::object equality_by_field(const py::str& fields, py::handle globals) {
 }  // namespace
 
 void compare_dataclasses_by_field(bool by_field) {
+  if (PY_MINOR_VERSION >= kFirstPythonToCompareFields) return;
   static const py::handle names = PyModule_GetDict(py::module_::import("dataclasses").ptr());
   static const py::handle by_tuple = py::object(names["_cmp_fn"]).release();
   static const py::handle replacement =

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 
 namespace chunkwise {
 namespace {
@@ -26,7 +27,7 @@ void show_ordered_dicts_as_dicts(bool is_wanted) {
   if (own_text != nullptr) return;
   own_text = std::exchange(PyODict_Type.tp_repr, ordered_dict_text);
   // A subclass takes its slot from this descriptor.
-  PyObject* const method = PyDict_GetItemString(PyODict_Type.tp_dict, "__repr__");
+  PyObject* const method = PyDict_GetItemString(members_of_type(&PyODict_Type), "__repr__");
   reinterpret_cast<PyWrapperDescrObject*>(method)->d_wrapped =
       reinterpret_cast<void*>(ordered_dict_text);
 }

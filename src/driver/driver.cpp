@@ -18,6 +18,7 @@
 #include "driver/result/send_result.h"
 #include "driver/result/versions.h"
 #include "driver/second_tables.h"
+#include "driver/support.h"
 #include "driver/table_stream.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -180,6 +181,7 @@ class Job {
       if (job_interrupted()) return;
       if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
+      doubt_failed_comparison(error);
       outcome_.exception = describe_exception(error, request_, table_.schema());
     }
     require_no_skipped_loop();

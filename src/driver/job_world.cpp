@@ -7,6 +7,8 @@
 #include "base/built_in_support.h"
 #include "cpython/convert.h"
 #include "cpython/dict_digest.h"
+#include "cpython/nans.h"
+#include "cpython/packages.h"
 #include "cpython/set_twins.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/client_python.h"
@@ -139,6 +141,11 @@ JobWorld::Call JobWorld::rebuild(const JobSource& source) {
   Call call{function(globals), parameters(globals)};
   if (support) for_client([&] { support->check(call.parameters); });
   if (feature) note_sent_dicts(sent_values(call.parameters));
+  const auto is_used = [&](const char* word) { return source.has_word(word); };
+  if (has_packages() &&
+      std::ranges::any_of(std::array{"copysign", "signbit", "tobytes", "view"}, is_used)) {
+    note_that_bits_may_show();
+  }
   if (request_.python_minor > PY_MINOR_VERSION) on_new_character = OnNewCharacter::kRefuse;
   return call;
 }

@@ -9,6 +9,8 @@
 #include <span>
 
 #include "cpython/convert.h"
+#include "cpython/internals.h"
+#include "cpython/packages.h"
 #include "cpython/set_twins.h"
 #include "driver/guard/client_python.h"
 #include "driver/result/versions.h"
@@ -106,8 +108,15 @@ void require_stand_ins() {
   if (!current_run().banned.contains(kPlainValues)) give_up_model(kPlainValues);
 }
 
+void doubt_failed_comparison(const py::error_already_set& error) {
+  if (from_support("describe_libraries") && error.type().ptr() == PyExc_TypeError &&
+      text_of(error.value()).find("not supported between") != std::string::npos) {
+    require_stand_ins();
+  }
+}
+
 py::object without_stand_in(py::handle value) {
-  const py::object plain_of = from_support("plain_of");
+  const py::object plain_of = from_support(has_packages() ? "plain_of_scalar" : "plain_of");
   return plain_of ? plain_of(value) : py::reinterpret_borrow<py::object>(value);
 }
 
@@ -139,6 +148,10 @@ Support::Support(const JobRequest& request, py::object module) : module_(std::mo
   names["follow_change"] = follow;
   names["sum"] = sum_of_python(request.python_minor);
   checked(PyEval_EvalCode(compiled(request.support).ptr(), names.ptr(), names.ptr()));
+  if (!job_attachment.empty()) {
+    names["attached"] =
+        py::memoryview::from_memory(job_attachment.data(), std::ssize(job_attachment));
+  }
   names["has_stand_ins"] = current_run().banned.contains(kPlainValues);
   expected_ = module_.attr("prepare")(request.expected);
 }

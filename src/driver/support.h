@@ -15,11 +15,16 @@ namespace py = pybind11;
 inline constexpr const char* kSupportModule = "_chunkwise";
 inline constexpr const char* kStandInsEvent = "chunkwise.stand_ins";
 
+// The pickles of packages' values that came with the running job.
+inline std::string_view job_attachment;
+
 // Plain values no longer do for the client's NumPy numbers or pandas times. Throws ModelUnfaithful,
 // unless this run has the module's stand-ins for them.
 void require_stand_ins();
+// Does so if the job ended in a comparison that NumPy might have taken otherwise.
+void doubt_failed_comparison(const py::error_already_set& error);
 
-// The plain value of such a stand-in. Anything else is left as it is.
+// The plain value of such a stand-in, or of the real thing. Anything else is left as it is.
 py::object without_stand_in(py::handle value);
 
 // A member of the running job's. Null if its client has sent none of that name.

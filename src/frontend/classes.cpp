@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/packages.h"
 #include "frontend/place.h"
 
 namespace chunkwise {
@@ -43,7 +44,8 @@ bool is_generated(py::handle type, const std::string& name, py::handle function)
   const py::object members = type.attr("__dict__");
   const auto own_name = function.attr("__name__").cast<std::string>();
   return (members.contains("__dataclass_fields__") || members.contains("_fields")) &&
-         (own_name == name || own_name.starts_with("_dataclass_"));
+         (own_name == name || own_name.starts_with("_dataclass_") ||
+          (name == "__replace__" && own_name == "_replace"));
 }
 
 // A special method that is none of the job's functions, and that a rebuilt class would lack.
@@ -262,7 +264,7 @@ bool is_job_class(py::handle type) {
   if (!PyType_Check(type.ptr())) return false;
   auto* object = reinterpret_cast<PyTypeObject*>(type.ptr());
   if (!PyType_HasFeature(object, Py_TPFLAGS_HEAPTYPE) ||
-      !PyType_HasFeature(object, Py_TPFLAGS_BASETYPE)) {
+      !PyType_HasFeature(object, Py_TPFLAGS_BASETYPE) || is_package_class(object)) {
     return false;
   }
   return !library_name(type) && !py::str(type.attr("__module__")).equal(py::str("chunkwise"));

@@ -8,11 +8,9 @@
 #include <string>
 
 #include "base/error.h"
+#include "frontend/memory_signal.h"
 
 namespace chunkwise {
-
-// A node sends this to a driver whose job is over its limit.
-inline constexpr int kMemoryAlarmSignal = SIGUSR1;
 
 // From now on that signal, or an allocation that fails, interrupts the job. Inside a MemoryUse,
 // which runs no Python that could be interrupted, the process instead writes the message to its

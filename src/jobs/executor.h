@@ -11,6 +11,7 @@
 #include "exchange/placement.h"
 #include "io/clock.h"
 #include "io/task.h"
+#include "jobs/needs.h"
 #include "jobs/view_source.h"
 
 namespace chunkwise {
@@ -53,6 +54,7 @@ class JobLink {
   virtual Task<MachineCode> machine_code(Bytes /*program*/) { co_return MachineCode(); }
   virtual exchange::Space& space() = 0;
   virtual JobMemory memory() = 0;
+  virtual JobNeeds needs() const { return {}; }
   // The driver must fit something whole, so page files may help if it runs out.
   virtual void note_uncut_state() {}
   // Told now and then how much processor time the driver has used since the last call. Says
@@ -70,6 +72,7 @@ struct RoundCode {
   Bytes object;
   std::vector<ColumnBounds> bounds;
   ColumnPlaces places;
+  std::string libraries;  // As Executor::libraries_for names them.
   ImagePtr
       broadcast;  // If there is one, it has all of the arguments, and `code` only stands for them.
   uint64_t broadcast_id = 0;
@@ -129,7 +132,10 @@ class Executor {
 
   virtual const std::string& cpu_level() const = 0;
   // Names the CPython, libm and files that the job's answer depends on. All its pieces must agree.
-  virtual std::string libraries_for(const JobRequest& request) const = 0;
+  // Throws kRefused if this node lacks the job's environment.
+  virtual std::string libraries_for(const JobRequest& request, const JobNeeds& needs) const = 0;
+  // The versions of Python that jobs may ask for, between commas.
+  virtual std::string pythons() const { return ""; }
   // What this node has of the things that another's `libraries_for` names.
   virtual std::string libraries_like(std::string_view others) const = 0;
 

@@ -254,7 +254,7 @@ struct JobService::Parts {
   Task<JobOutcome> drive_once(const ReadPoint& point, std::string user, const JobRequest& request,
                               jobs::Reader& reader, jobs::Admission::Entry& entry) {
     reader.claim_cores();
-    reader.set_libraries(context.executor.libraries_for(request));
+    reader.set_libraries(context.executor.libraries_for(request, point.needs));
     jobs::ReadAhead link(reader);
     Completions<JobOutcome> first;
     first.add(context.executor.drive(std::move(user), request, link));
@@ -283,6 +283,10 @@ JobService::~JobService() = default;
 
 const exchange::SpillStore& JobService::spill_store() const {
   return parts_->context.scratch.spill_store();
+}
+
+const Executor& JobService::executor() const {
+  return parts_->context.executor;
 }
 
 const jobs::Traces& JobService::traces() const {

@@ -42,6 +42,7 @@ struct ReadPoint {
   std::string token;  // As in ClientChange.
   // Ends such a job with this message, unless some attempt turns out to have saved its result.
   std::optional<Future<std::string>> cancelled;
+  JobNeeds needs;
 };
 
 // Throws kInvalidInput if the table is newer than the snapshot.
@@ -76,6 +77,7 @@ class JobService {
   // The record with this whole key, in all columns; the batch is empty if there is none.
   Task<RecordBatch> get(ReadPoint point, Key key);
 
+  const Executor& executor() const;
   const jobs::Traces& traces() const;
   const exchange::SpillStore& spill_store() const;
 

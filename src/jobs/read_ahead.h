@@ -21,6 +21,7 @@ class ReadAhead final : public JobLink {
   }
   exchange::Space& space() override { return link_.space(); }
   JobMemory memory() override { return link_.memory(); }
+  JobNeeds needs() const override { return link_.needs(); }
   void note_uncut_state() override { link_.note_uncut_state(); }
   bool should_pause(Duration computed) override { return link_.should_pause(computed); }
   uint64_t rough_size() override { return link_.rough_size(); }

@@ -36,6 +36,7 @@ class Reader final : public JobLink {
     return {space_->id(), [this] { return context_.bytes_in_node(space_->id()); }, thrift_,
             point_.started};
   }
+  JobNeeds needs() const override { return point_.needs; }
   void note_uncut_state() override { has_uncut_state_ = true; }
   bool should_pause(Duration computed) override;
 

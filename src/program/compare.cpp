@@ -14,6 +14,7 @@
 #include "base/text.h"
 #include "program/built_times.h"
 #include "program/decimal.h"
+#include "program/packages.h"
 
 namespace chunkwise {
 namespace {
@@ -179,7 +180,8 @@ bool extends_scalar(const Class& type, Classes classes) {
 // A named tuple is a tuple, an IntEnum or StrEnum member is its value, and a datetime whose offset
 // is sure is its instant.
 std::optional<Value> built_in_form(const Value& value, Classes classes) {
-  if (value.kind() == Kind::kBuilt) return instant_of(value);
+  if (value.kind() == Kind::kBuilt)
+    return is_package_value(value) ? plain_form_of_number(value) : instant_of(value);
   const Class* type = standard_class(value, classes);
   if (type == nullptr) return std::nullopt;
   if (type->kind == ClassKind::kNamedTuple) return fields_of(value, *type);

@@ -32,6 +32,11 @@ Task<Bytes> read_body(ApiCall& call) {
   HttpConnection& connection = call.connection;
   const Time least = call.context.env.now() + kLeastTimeForBody;
   const uint64_t size = connection.body_size();
+  if (size > std::max(kMaxRequestBytes, call.context.env.memory().reservable() / 2)) {
+    throw Error(ErrorCode::kLimitExceeded,
+                "the request's {} MiB are over an eighth of node_memory_bytes; send less",
+                size >> 20);
+  }
   for (uint64_t room = kSmallMessageBytes;; room *= kBodyGrowth) {
     const Time deadline = std::max(call.deadline(), least);
     co_await call.client.reserve(std::min(room, size), deadline);
@@ -125,6 +130,10 @@ Task<HttpResponse> ApiServer::answer_next(HttpConnection& connection, ClientPool
   }
   if (call.is_settled) response.headers["chunkwise-settled"] = "true";
   if (call.is_final) response.headers["chunkwise-final"] = "true";
+  if (!call.user.empty()) {
+    std::string pythons = context_.jobs.executor().pythons();
+    if (!pythons.empty()) response.headers["chunkwise-pythons"] = std::move(pythons);
+  }
   context_.metrics.count_request(route->path, response.status, context_.env.now() - started);
   record(*route, call, audited_body, response.status);
   co_return response;

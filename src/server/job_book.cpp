@@ -92,7 +92,9 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
                 env_.address());
   }
   const auto job = std::make_shared<JobEntry>();
-  if (const uint64_t bytes = size_of(request); bytes > kSmallMessageBytes) {
+  if (const uint64_t bytes =
+          size_of(request) + (point.needs.attachment ? point.needs.attachment->size() : 0);
+      bytes > kSmallMessageBytes) {
     if (request_bytes_ > 0 && request_bytes_ + bytes > env_.memory().reservable() / 4) {
       throw Error(ErrorCode::kUnavailable,
                   "the node is busy with other jobs that have large sources or parameters");
@@ -105,6 +107,7 @@ JobPtr JobBook::start(ReadPoint point, std::string user, JobRequest request, boo
                   absl::Now(), point.snapshot.epoch};
   job->tables = {point.table.id};
   std::ranges::transform(point.second_tables, std::back_inserter(job->tables), &TableInfo::id);
+  job->has_packages = !point.needs.packages.empty();
   job->is_retried_save = request.save_as && point.attempt.number > 0;
   if (job->is_retried_save) point.cancelled = job->cancelled.future();
   job->request = std::make_shared<const JobRequest>(std::move(request));
@@ -366,10 +369,12 @@ Task<JobDetails> JobBook::describe(JobName name) const {
   const JobPtr job = find(name);
   const uint64_t bytes = size_of(*job->request) + size_of(job->report.outcome);
   auto write = [summary = summarize(*job), timeout = job->deadline - job->started,
-                request = job->request, report = job->report, progress = *job->progress] {
+                request = job->request, has_packages = job->has_packages, report = job->report,
+                progress = *job->progress] {
     Json json = to_json(summary);
     json["timeout"] = to_seconds(timeout);
     json["result_format"] = name_of(request->result_format);
+    if (has_packages) json["has_packages"] = true;
     json["parameters"] = request->parameters.substr(0, kMostParameterBytesShown);
     if (summary.ended()) json["receipt"] = describe_receipt(report, summary.snapshot);
     json["sources"] = describe_sources(*request);

@@ -33,6 +33,7 @@ struct JobEntry {
   Time deadline;
   bool keep = false;  // Its reply can be picked up.
   Time wanted_until;  // For that, a drained node stays this long.
+  bool has_packages = false;
   bool is_retried_save = false;
   Promise<std::string> cancelled;  // For such a save, which is not just stopped.
   bool audited_running = false;

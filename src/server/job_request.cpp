@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/built_in_support.h"
+#include "io/image.h"
 #include "server/api/json_records.h"
 #include "server/api_call.h"
 
@@ -14,6 +15,7 @@ using Names = std::vector<std::string>;
 
 constexpr size_t kMaxSources = 10'000;
 constexpr size_t kMaxTables = 32;
+constexpr size_t kMaxPackages = 1000;
 
 std::vector<SourceUnit> read_sources(const JsonObject& body) {
   const Json* units = body.find("sources", Type::array);
@@ -73,6 +75,21 @@ std::string read_support(const JsonObject& body) {
   return given;
 }
 
+JobNeeds read_needs(const JsonObject& body) {
+  JobNeeds needs{body.text("python", ""), body.texts("packages").value_or(Names())};
+  if (needs.python.empty() && !needs.packages.empty()) {
+    throw Error(ErrorCode::kInvalidInput, "'packages' needs the version in 'python'");
+  }
+  const auto is_long = [](const std::string& name) { return name.size() > kMaxNameBytes; };
+  if (needs.packages.size() > kMaxPackages || is_long(needs.python) ||
+      std::ranges::any_of(needs.packages, is_long)) {
+    throw Error(ErrorCode::kInvalidInput,
+                "a job has up to {} 'packages', which like its 'python' have up to {} bytes",
+                kMaxPackages, kMaxNameBytes);
+  }
+  return needs;
+}
+
 ResultFormat parse_result_format(const std::string& name) {
   if (name == "json") return ResultFormat::kJson;
   if (name == "repr") return ResultFormat::kRepr;
@@ -110,14 +127,15 @@ Error too_large(std::string_view text) {
 
 }  // namespace
 
-JobRequest read_job_request(std::string_view text) {
+std::pair<JobRequest, JobNeeds> read_job_request(std::string_view whole) {
+  const std::string_view text = whole.substr(0, whole.find('\0'));
   if (text.size() > kMaxLongJsonBytes) throw too_large(text);
-  const JsonObject body =
-      parse_long_json(text,
-                      {"source", "filename", "sources", "function", "parameters",
-                       "python_parameters", "word_parameters", "result_format", "explain",
-                       "python_minor", "support", "expected", "save_as", "tables"},
-                      {"parameters", "word_parameters"});
+  const JsonObject body = parse_long_json(
+      text,
+      {"source", "filename", "sources", "function", "parameters", "python_parameters",
+       "word_parameters", "result_format", "explain", "python_minor", "support", "expected",
+       "save_as", "tables", "python", "packages"},
+      {"parameters", "word_parameters"});
   JobRequest request{.sources = read_sources(body),
                      .function = body.text("function"),
                      .result_format = parse_result_format(body.text("result_format", "json")),
@@ -138,8 +156,16 @@ JobRequest read_job_request(std::string_view text) {
     }
   }
   request.tables = read_tables(body);
+  JobNeeds needs = read_needs(body);
+  if (text.size() < whole.size()) {
+    if (needs.packages.empty() || text.size() + 1 == whole.size()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "only the values of 'packages' may follow a job's JSON");
+    }
+    needs.attachment = make_shared_image(whole.substr(text.size() + 1));
+  }
   read_parameters(body, text, request);
-  return request;
+  return {std::move(request), std::move(needs)};
 }
 
 uint64_t size_of(const JobRequest& request) {

@@ -2,11 +2,12 @@
 #pragma once
 
 #include "base/job.h"
+#include "jobs/needs.h"
 
 namespace chunkwise {
 
-// Throws kInvalidInput.
-JobRequest read_job_request(std::string_view text);
+// It is JSON, and perhaps a zero byte and an attachment. Throws kInvalidInput.
+std::pair<JobRequest, JobNeeds> read_job_request(std::string_view whole);
 
 // Of its sources and parameters.
 uint64_t size_of(const JobRequest& request);

@@ -25,42 +25,50 @@ bool DriverPool::note_job(const std::string& user) {
   return is_recent;
 }
 
-DriverPool::Driver DriverPool::take_idle(const std::function<bool(const Idle&)>& suits) {
-  const auto idle = std::ranges::find_if(idle_, suits);
+DriverPool::Driver DriverPool::take_idle(const Interpreter& interpreter,
+                                         const std::function<bool(const Idle&)>& suits) {
+  const auto idle = std::ranges::find_if(idle_, [&](const Idle& each) {
+    return each.driver->interpreter() == interpreter && suits(each);
+  });
   if (idle == idle_.end()) return nullptr;
   Driver driver = std::move(idle->driver);
   idle_.erase(idle);
   return driver;
 }
 
-Task<DriverPool::Driver> DriverPool::take(std::string user) {
+Task<DriverPool::Driver> DriverPool::take(std::string user, Interpreter interpreter) {
   idle_.remove_if(
       [](const Idle& idle) { return idle.driver->ended() || idle.driver->stuck_in_background(); });
-  Driver driver =
-      take_idle([&](const Idle& idle) { return !idle.is_reset && idle.driver->user() == user; });
+  Driver driver = take_idle(
+      interpreter, [&](const Idle& idle) { return !idle.is_reset && idle.driver->user() == user; });
   if (driver) {
     CW_PROBE("worker.driver_reused");
     co_return driver;
   }
-  driver =
-      take_idle([&](const Idle& idle) { return idle.is_reset && idle.driver->may_serve(user); });
-  if (!driver && fresh_.empty()) {
-    driver = take_idle([&](const Idle& idle) { return idle.driver->may_serve(user); });
+  driver = take_idle(
+      interpreter, [&](const Idle& idle) { return idle.is_reset && idle.driver->may_serve(user); });
+  if (!driver && count_fresh(interpreter) == 0) {
+    driver = take_idle(interpreter, [&](const Idle& idle) { return idle.driver->may_serve(user); });
     if (driver && !co_await attempt(driver->reset())) driver.reset();
   }
-  if (!driver) driver = take_fresh();
+  if (!driver) driver = take_fresh(interpreter);
   driver->work_for(std::move(user));
   co_return driver;
 }
 
-DriverPool::Driver DriverPool::take_fresh() {
+size_t DriverPool::count_fresh(const Interpreter& interpreter) const {
+  return std::ranges::count(fresh_, interpreter, &Nursery::Child::interpreter);
+}
+
+DriverPool::Driver DriverPool::take_fresh(const Interpreter& interpreter) {
   std::erase_if(fresh_, [](const Driver& driver) { return driver->ended(); });
-  if (fresh_.empty()) {
+  if (count_fresh(interpreter) == 0) {
     fresh_wanted_ = std::clamp(fresh_wanted_ + 1, kLeastFresh, kMostFresh);
-    fresh_.push_back(nursery_.fork(Role::kDriver));
+    fresh_.push_back(nursery_.fork(Role::kDriver, interpreter));
   }
-  Driver driver = std::move(fresh_.front());
-  fresh_.pop_front();
+  const auto oldest = std::ranges::find(fresh_, interpreter, &Nursery::Child::interpreter);
+  Driver driver = std::move(*oldest);
+  fresh_.erase(oldest);
   return driver;
 }
 
@@ -83,9 +91,9 @@ void DriverPool::shed(uint64_t bytes) {
   fresh_wanted_ = 0;
 }
 
-void DriverPool::restock() {
-  while (fresh_.size() < fresh_wanted_ && !env_.memory().is_tight()) {
-    auto driver = capture([this] { return nursery_.fork(Role::kDriver); });
+void DriverPool::restock(const Interpreter& interpreter) {
+  while (count_fresh(interpreter) < fresh_wanted_ && !env_.memory().is_tight()) {
+    auto driver = capture([&] { return nursery_.fork(Role::kDriver, interpreter); });
     if (!driver.ok()) return;
     fresh_.push_back(driver.take());
   }

@@ -19,7 +19,7 @@ class DriverPool {
   // for traces and stay theirs.
   bool note_job(const std::string& user);
 
-  Task<Driver> take(std::string user);
+  Task<Driver> take(std::string user, Interpreter interpreter);
 
   // The driver has sent its job's outcome. It `stays` if its job was started so.
   void give_back(Driver driver, bool stays);
@@ -31,7 +31,7 @@ class DriverPool {
   void shed(uint64_t bytes);
 
   // Replaces the fresh drivers that have been taken.
-  void restock();
+  void restock(const Interpreter& interpreter);
 
  private:
   struct Idle {
@@ -41,8 +41,9 @@ class DriverPool {
   };
 
   // Null if there is none.
-  Driver take_idle(const std::function<bool(const Idle&)>& suits);
-  Driver take_fresh();
+  Driver take_idle(const Interpreter& interpreter, const std::function<bool(const Idle&)>& suits);
+  Driver take_fresh(const Interpreter& interpreter);
+  size_t count_fresh(const Interpreter& interpreter) const;
   Task<> keep_if_ready(Driver driver, bool stays);
   Task<> expire();
 

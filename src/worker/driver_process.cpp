@@ -2,13 +2,16 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "cpython/packages.h"
 #include "driver/driver.h"
 #include "driver/guard/callers.h"
+#include "driver/guard/guards.h"
 #include "driver/guard/traces.h"
 #include "driver/support.h"
 #include "io/aside.h"
 #include "worker/children.h"
 #include "worker/messages.h"
+#include "worker/path_screen.h"
 #include "worker/rehearsal.h"
 
 namespace chunkwise::worker {
@@ -83,14 +86,22 @@ uint64_t processor_nanoseconds() {
 void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
   hold_above(start.hold_above, start.memory_bytes, start.page_bytes);
   if (!start.support_code.empty()) adopt_support(start.request.support, start.support_code);
+  const ImagePtr attachment = start.has_attachment ? map_image(node.take_descriptor()) : nullptr;
+  job_attachment = attachment ? attachment->bytes() : "";
   if (!start.is_guarded) stop_seeing_jobs();
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const auto send = [&](const ResultPart& part) { link.send(part); };
   const Restarts restarts{std::move(start.lessons),
-                          [&] { return digest_shared_state() != untouched; },
+                          [&] { return has_packages() || digest_shared_state() != untouched; },
                           [&] { node.send_now(encode(FromDriver(UncutState{}))); }};
   const Bytes outcome = [&, began = processor_nanoseconds()] {
     JobOutcome ended = run_job(start.request, link, send, restarts);
+    // A package that opens a file from C meets only the sandbox, and raises an error of its own.
+    if (has_packages() && ended.exception && has_kept_file_closed()) {
+      ended.failure = {ErrorCode::kRefused,
+                       fmt::format("a job may not {}\n{}", kFiles, ended.exception->traceback)};
+      ended.exception.reset();
+    }
     ended.driver_nanoseconds = processor_nanoseconds() - began;
     return encode(FromDriver(std::move(ended)));
   }();
@@ -106,8 +117,8 @@ void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
 }  // namespace
 
 void serve_as_driver(Pipe& node, const Fork& order, const Confine& confine) {
-  if (!order.is_shared && node.is_quiet()) rehearse();
-  const size_t untouched = digest_shared_state();
+  if (!order.is_shared && !has_packages() && node.is_quiet()) rehearse();
+  const size_t untouched = has_packages() ? 0 : digest_shared_state();
   const long most_kibibytes = peak_kibibytes() + kMostGrowthKibibytes;
   confine();
   while (true) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <fstream>
 #include <new>
 
 #include "io/disposal.h"
@@ -44,6 +45,17 @@ uint64_t private_bytes_in(const Descriptor& sizes) {
   const uint64_t resident = std::strtoull(next, &next, 10);
   const uint64_t shared = std::strtoull(next, &next, 10);
   return (resident - std::min(resident, shared)) * getpagesize();
+}
+
+uint64_t faulted_bytes_of(int pid) {
+  constexpr int kFieldsBefore = 9;  // The names of our processes have no spaces.
+  std::ifstream fields("/proc/" + std::to_string(pid) + "/stat");
+  std::string skipped;
+  for (int i = 0; i < kFieldsBefore; ++i) {
+    fields >> skipped;
+  }
+  uint64_t faults = 0;
+  return fields >> faults ? faults * getpagesize() : UINT64_MAX;
 }
 
 }  // namespace chunkwise::worker

@@ -24,4 +24,7 @@ Descriptor open_sizes(int pid);
 // That process's resident memory, without files and shared memory that it maps. 0 if it has ended.
 uint64_t private_bytes_in(const Descriptor& sizes);
 
+// It has copied at most this much of what it shared with its parent.
+uint64_t faulted_bytes_of(int pid);
+
 }  // namespace chunkwise::worker

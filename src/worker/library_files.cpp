@@ -1,5 +1,7 @@
 #include "worker/library_files.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -17,7 +19,9 @@ namespace fs = std::filesystem;
 
 // The others are made on each machine, or come in packages that a machine may lack.
 bool is_module(std::string_view name, bool is_folder) {
-  if (!is_folder) return name.ends_with(".py") && name != "sitecustomize.py";
+  if (!is_folder)
+    return name.ends_with(".py") && name != "sitecustomize.py" &&
+           !name.starts_with("_sysconfigdata");
   return !among(name, {"__pycache__", "dist-packages", "distutils", "ensurepip", "idlelib",
                        "lib2to3", "site-packages", "test", "tkinter", "turtledemo"}) &&
          !name.starts_with("config-");
@@ -25,6 +29,20 @@ bool is_module(std::string_view name, bool is_folder) {
 
 bool is_zone(std::string_view name, bool /*is_folder*/) {
   return !among(name, {"localtime", "posix"}) && name.find('.') == std::string_view::npos;
+}
+
+// From "scikit_learn-1.9.1" or "PyYAML-6.0-py3.11", as python/chunkwise/packing/packages.py does.
+std::string package_of(const std::string& stem) {
+  std::vector<std::string> parts = absl::StrSplit(absl::AsciiStrToLower(stem), '-');
+  parts.resize(2);
+  std::ranges::replace(parts[0], '.', '_');
+  return parts[0] + ' ' + parts[1];
+}
+
+// Scripts and compiled modules name their prefix, and an installer adds notes of its own.
+bool is_same_everywhere(std::string_view record) {
+  return !record.starts_with("..") && record.find(".pyc,") == record.npos &&
+         record.find(".dist-info/") == record.npos;
 }
 
 uint64_t add_touches(uint64_t sum, const fs::path& path) {
@@ -51,13 +69,26 @@ LibraryFiles::Edition LibraryFiles::look() {
   edition_.reset();
   watched_.clear();
   touches_ = 0;
-  edition_ = {read_folder(CHUNKWISE_PYTHON_STDLIB, is_module), read_folder(kZoneFolder, is_zone)};
-  return *edition_;
+  packages_.clear();
+  Edition edition;
+  for (const std::string& folder : zone_folders_) {
+    edition.zones += read_folder(folder, is_zone);
+  }
+  for (const std::string& folder : package_folders_) {
+    edition.packages += read_packages(folder);
+  }
+  if (!module_folder_.empty()) {
+    edition.modules = read_folder(module_folder_, is_module);
+    // Conda names a file for each build, those of BLAS and the like too.
+    for (const fs::path& path : list(module_folder_ / "../../conda-meta")) {
+      if (path.extension() == ".json") edition.packages += checksum(path.filename().string());
+    }
+  }
+  return *(edition_ = edition);
 }
 
 // Each path is noted before it is read, so a change meanwhile shows at the next look.
-uint64_t LibraryFiles::read_folder(const fs::path& folder,
-                                   bool (*counts)(std::string_view name, bool is_folder)) {
+std::set<fs::path> LibraryFiles::list(const fs::path& folder) {
   touches_ = add_touches(touches_, watched_.emplace_back(folder));
   std::error_code error;
   std::set<fs::path> paths;
@@ -66,20 +97,41 @@ uint64_t LibraryFiles::read_folder(const fs::path& folder,
   }
   errno = error.value();
   if (error) pass_over(capture([&] { posix::fail("list", folder); }).error());
+  return paths;
+}
+
+std::string LibraryFiles::read(const fs::path& file) {
+  touches_ = add_touches(touches_, watched_.emplace_back(file));
+  auto contents = capture([&] { return posix::read_file(file).value_or(""); });
+  if (!contents.ok()) pass_over(contents.error());
+  return contents.ok() ? contents.take() : "";
+}
+
+uint64_t LibraryFiles::read_folder(const fs::path& folder,
+                                   bool (*counts)(std::string_view name, bool is_folder)) {
   uint64_t sum = 0;
-  for (const fs::path& path : paths) {
+  for (const fs::path& path : list(folder)) {
     const std::string name = path.filename();
-    const bool is_folder = fs::is_directory(path, error);
+    std::error_code ignored;
+    const bool is_folder = fs::is_directory(path, ignored);
     if (!counts(name, is_folder)) continue;
     sum = checksum(name, sum);
-    if (is_folder) {
-      sum += read_folder(path, counts);
-      continue;
+    sum = is_folder ? sum + read_folder(path, counts) : checksum(read(path), sum);
+  }
+  return sum;
+}
+
+// A package's RECORD has a digest of each of its files, which spares reading gigabytes.
+uint64_t LibraryFiles::read_packages(const fs::path& folder) {
+  uint64_t sum = 0;
+  for (const fs::path& path : list(folder)) {
+    if (path.extension() != ".dist-info" && path.extension() != ".egg-info") continue;
+    sum += checksum(packages_.emplace_back(package_of(path.stem())));
+    if (path.extension() != ".dist-info") continue;
+    const std::vector<std::string> lines = absl::StrSplit(read(path / "RECORD"), '\n');
+    for (const std::string& line : lines) {
+      if (is_same_everywhere(line)) sum += checksum(line);
     }
-    touches_ = add_touches(touches_, watched_.emplace_back(path));
-    auto contents = capture([&] { return posix::read_file(path).value_or(""); });
-    if (!contents.ok()) pass_over(contents.error());
-    sum = checksum(contents.ok() ? *contents : "", sum);
   }
   return sum;
 }

@@ -1,10 +1,13 @@
-// The files on this machine that a job's answer depends on: Python's standard library, and the
-// time zones. Its calls read the disk, so make them away from the node's thread, one at a time.
+// The files on this machine that a job's answer depends on: Python's standard library, the time
+// zones, and the records of installed packages. Its calls read the disk, so make them away from the
+// node's thread, one at a time.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 namespace chunkwise::worker {
@@ -17,18 +20,36 @@ class LibraryFiles {
   struct Edition {
     uint64_t modules = 0;
     uint64_t zones = 0;
+    uint64_t packages = 0;
 
     bool operator==(const Edition&) const = default;
   };
 
+  using Folders = std::vector<std::string>;
+
+  explicit LibraryFiles(std::string modules = CHUNKWISE_PYTHON_STDLIB,
+                        Folders zones = {kZoneFolder}, Folders packages = {})
+      : module_folder_(std::move(modules)),
+        zone_folders_(std::move(zones)),
+        package_folders_(std::move(packages)) {}
+
   // It reads the files again only if one of them, or of their folders, has been touched.
   // Throws kOverloaded for want of descriptors or memory.
   Edition look();
+  // As of the last look, each as its name and version.
+  const std::vector<std::string>& packages() const { return packages_; }
 
  private:
+  std::set<std::filesystem::path> list(const std::filesystem::path& folder);
+  std::string read(const std::filesystem::path& file);
+  uint64_t read_packages(const std::filesystem::path& folder);
   uint64_t read_folder(const std::filesystem::path& folder,
                        bool (*counts)(std::string_view name, bool is_folder));
 
+  std::filesystem::path module_folder_;
+  Folders zone_folders_;
+  Folders package_folders_;
+  std::vector<std::string> packages_;
   std::vector<std::filesystem::path> watched_;
   uint64_t touches_ = 0;  // A checksum of what stat says of those.
   std::optional<Edition> edition_;

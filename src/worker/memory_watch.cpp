@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "base/probe.h"
-#include "frontend/memory_alarm.h"
+#include "frontend/memory_signal.h"
 #include "worker/heap.h"
 
 namespace chunkwise::worker {

@@ -12,6 +12,8 @@
 
 namespace chunkwise::worker {
 
+// For an environment there follow its executable, the folders that it reads, and perhaps those of
+// its packages. Each list has colons between its folders.
 inline constexpr std::string_view kZygoteArgument = "--zygote";
 inline constexpr int kPipeDescriptor = 3;
 inline constexpr int kExitNoCheckpoint = 95;       // It could not take one, or go back to it.
@@ -71,9 +73,10 @@ struct StartJob {
   bool is_guarded = true;
   bool stays = true;   // Afterwards it says whether it can take its user's next job as it is.
   Bytes support_code;  // What CompileSupport has given for the request's, if anything.
+  bool has_attachment = false;  // Then it comes with a descriptor of the request's.
 
   CW_FIELDS(request, schema, hold_above, memory_bytes, rough_size, page_bytes, lessons, is_guarded,
-            stays, support_code)
+            stays, support_code, has_attachment)
 };
 
 // Its answer is the bare bytes of compile_support (driver/support.h).

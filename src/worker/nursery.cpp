@@ -30,7 +30,7 @@ constexpr Duration kResetWait = 500ms;
 constexpr uint64_t kMemoryPerMessageByte = 6;
 
 // The zygote inherits nothing but its pipe and the node's standard error.
-pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
+pid_t spawn_zygote(const Descriptor& pipe, const Interpreter& interpreter, bool portable_math) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   const absl::Cleanup release = [&] { posix_spawn_file_actions_destroy(&actions); };
@@ -40,19 +40,21 @@ pid_t spawn_zygote(const Descriptor& pipe, bool portable_math) {
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_addchdir_np(&actions, "/");
 
-  const std::array<const char*, 3> arguments{"chunkwise", kZygoteArgument.data(), nullptr};
-  const std::string without = fmt::format("{}={}", kWithoutVariable, optimisations_switched_off());
-  const std::array<const char*, 6> environment{
-      "PYTHONHASHSEED=0",
-      "TZ=UTC0",
-      "LD_BIND_NOW=1",
-      without.c_str(),
-      portable_math ? "GLIBC_TUNABLES=glibc.pthread.rseq=0:glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4"
-                    : "GLIBC_TUNABLES=glibc.pthread.rseq=0",
-      nullptr};
+  Launch launch = launch_of(interpreter);
+  launch.variables.insert(
+      launch.variables.end(),
+      {"PYTHONHASHSEED=0", "TZ=UTC0", "LD_BIND_NOW=1",
+       fmt::format("{}={}", kWithoutVariable, optimisations_switched_off()),
+       portable_math ? "GLIBC_TUNABLES=glibc.pthread.rseq=0:glibc.cpu.hwcaps=-AVX,-AVX2,-FMA,-FMA4"
+                     : "GLIBC_TUNABLES=glibc.pthread.rseq=0"});
+  const auto pointers = [](std::vector<std::string>& texts) {
+    std::vector<char*> all(texts.size() + 1);
+    std::ranges::transform(texts, all.begin(), [](std::string& text) { return text.data(); });
+    return all;
+  };
   pid_t pid = 0;
-  errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr,
-                      const_cast<char**>(arguments.data()), const_cast<char**>(environment.data()));
+  errno = posix_spawn(&pid, launch.program.c_str(), &actions, nullptr,
+                      pointers(launch.arguments).data(), pointers(launch.variables).data());
   check_call(errno == 0 ? 0 : -1, "start the process that runs jobs");
   return pid;
 }
@@ -67,21 +69,35 @@ std::string last_words(const Descriptor& errors) {
 
 }  // namespace
 
-Nursery::Child::Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor errors)
-    : nursery_(nursery), id_(id), pipe_(std::move(pipe)), errors_(std::move(errors)) {
+Nursery::Child::Child(Nursery& nursery, Interpreter interpreter, uint64_t id, Descriptor pipe,
+                      Descriptor errors)
+    : nursery_(nursery),
+      interpreter_(std::move(interpreter)),
+      zygote_(nursery.zygotes_.at(interpreter_)),
+      id_(id),
+      pipe_(std::move(pipe)),
+      errors_(std::move(errors)) {
   nursery_.children_[id_] = this;
+  ++zygote_.children;
   pipe_.receive_at_most(nursery_.env_.memory().limit() / kMemoryPerMessageByte);
 }
 
 Nursery::Child::~Child() {
   nursery_.children_.erase(id_);
-  if (!ended()) nursery_.dying_[id_] = std::max(resident_bytes_, nursery_.zygote_bytes_);
+  --zygote_.children;
+  zygote_.childless_since = nursery_.env_.now();
+  if (!ended())
+    zygote_.dying[id_] = std::max(resident_bytes(), interpreter_.has_packages ? 0 : zygote_.bytes);
   kill();
 }
 
 void Nursery::Child::measure() {
-  resident_bytes_ = !born_ ? nursery_.zygote_bytes_ : ended() ? 0 : private_bytes_in(sizes_);
+  resident_bytes_ = !born_ ? zygote_.bytes : ended() ? 0 : private_bytes_in(sizes_);
   if (!ended()) resident_bytes_ += saved_bytes_.value_or(0);
+  if (!interpreter_.has_packages) return;
+  // Packages take so much that a few dozen children would seem to fill a node.
+  const uint64_t inherited = std::min(resident_bytes_, zygote_.bytes);
+  uncopied_bytes_ = inherited - std::min(inherited, born_ ? faulted_bytes_of(born_->pid) : 0);
 }
 
 Task<> Nursery::Child::reach_checkpoint(uint64_t nonce) {
@@ -129,17 +145,22 @@ void Nursery::measure_all() {
 
 // A page that a child still shares with the zygote is counted twice, as it may be copied unseen.
 uint64_t Nursery::resident_bytes() const {
-  uint64_t bytes = zygote_bytes_ + dying_bytes();
+  uint64_t bytes = dying_bytes();
+  for (const auto& [interpreter, zygote] : zygotes_) {
+    bytes += zygote.bytes;
+  }
   for (const auto& [id, child] : children_) {
-    bytes += child->resident_bytes_;
+    bytes += child->resident_bytes();
   }
   return bytes;
 }
 
 uint64_t Nursery::dying_bytes() const {
   uint64_t sum = 0;
-  for (const auto& [id, bytes] : dying_) {
-    sum += bytes;
+  for (const auto& [interpreter, zygote] : zygotes_) {
+    for (const auto& [id, bytes] : zygote.dying) {
+      sum += bytes;
+    }
   }
   return sum;
 }
@@ -194,8 +215,8 @@ void Nursery::set_background_user(std::string user) {
 
 void Nursery::Child::kill(int signal) {
   if (ended()) return;
-  nursery_.orders_.push_back({encode(ToZygote(Kill{id_, signal}))});
-  nursery_.ordered_.notify();
+  zygote_.orders.push_back({encode(ToZygote(Kill{id_, signal}))});
+  zygote_.ordered.notify();
 }
 
 template <class T>
@@ -263,24 +284,30 @@ Error Nursery::Child::cause_of(int status) const {
 
 Nursery::~Nursery() {
   CW_CHECK(children_.empty());
-  stop_zygote();
+  for (auto& [interpreter, zygote] : zygotes_) {
+    stop(zygote);
+  }
 }
 
-std::unique_ptr<Nursery::Child> Nursery::fork(Role role, bool is_paged) {
-  if (zygote_ == 0) start_zygote();
+std::unique_ptr<Nursery::Child> Nursery::fork(Role role, const Interpreter& interpreter,
+                                              bool is_paged) {
+  Zygote& zygote = zygotes_[interpreter];
+  if (zygote.pid == 0) start(zygote, interpreter);
   auto [ours, theirs] = Pipe::connect();
   std::array<int, 2> errors{};
   check_call(pipe2(errors.data(), O_CLOEXEC | O_NONBLOCK), "make a pipe");
   PageFile pages = is_paged ? make_page_file(settings_, page_bytes()) : PageFile();
-  const bool is_shared = !is_paged && shares_children();
-  Order& order = orders_.emplace_back();
+  // A checkpoint would copy all that the packages take.
+  const bool is_shared = !is_paged && !interpreter.has_packages && shares_children();
+  Order& order = zygote.orders.emplace_back();
   order.message = encode(
       ToZygote(Fork{++last_child_, role, settings_.job_memory_bytes, pages.bytes, is_shared}));
   order.descriptors.push_back(std::move(theirs));
   order.descriptors.emplace_back(errors[1]);
   if (pages.bytes > 0) order.descriptors.push_back(std::move(pages.file));
-  ordered_.notify();
-  auto child = std::make_unique<Child>(*this, last_child_, std::move(ours), Descriptor(errors[0]));
+  zygote.ordered.notify();
+  auto child = std::make_unique<Child>(*this, interpreter, last_child_, std::move(ours),
+                                       Descriptor(errors[0]));
   child->page_bytes_ = pages.bytes;
   child->is_shared_ = is_shared;
   return child;
@@ -294,58 +321,70 @@ uint64_t Nursery::page_bytes() const {
   return bytes;
 }
 
-void Nursery::start_zygote() {
-  tasks_.cancel();
+void Nursery::retire_zygotes(const std::function<bool(const Interpreter&)>& is_current) {
+  for (auto& [interpreter, zygote] : zygotes_) {
+    const bool is_unused = interpreter.has_packages && zygote.children == 0;
+    const bool is_due = env_.memory().is_tight() ||
+                        env_.now() - zygote.childless_since > settings_.worker_idle_time;
+    if (!is_current(interpreter) || (is_unused && is_due)) stop(zygote);
+  }
+  std::erase_if(zygotes_, [](const auto& entry) {
+    return entry.second.pid == 0 && entry.second.children == 0;
+  });
+}
+
+void Nursery::start(Zygote& zygote, const Interpreter& interpreter) {
+  zygote.tasks.cancel();
   auto [ours, theirs] = Pipe::connect();
-  zygote_ = spawn_zygote(theirs, settings_.portable_math);
-  pipe_.emplace(std::move(ours));
-  tasks_.spawn(supervise(send_orders()));
-  tasks_.spawn(supervise(receive_news()));
+  zygote.pid = spawn_zygote(theirs, interpreter, settings_.portable_math);
+  zygote.pipe.emplace(std::move(ours));
+  zygote.tasks.spawn(supervise(zygote, send_orders(zygote)));
+  zygote.tasks.spawn(supervise(zygote, receive_news(zygote)));
 }
 
 // Its children die with it.
-void Nursery::stop_zygote() {
-  if (zygote_ == 0) return;
-  tasks_.cancel();
-  kill(zygote_, SIGKILL);
-  waitpid(std::exchange(zygote_, 0), nullptr, 0);
-  orders_.clear();
-  dying_.clear();
+void Nursery::stop(Zygote& zygote) {
+  if (zygote.pid == 0) return;
+  zygote.tasks.cancel();
+  kill(zygote.pid, SIGKILL);
+  waitpid(std::exchange(zygote.pid, 0), nullptr, 0);
+  zygote.orders.clear();
+  zygote.dying.clear();
   for (const auto& [id, child] : children_) {
-    child->exit_status_.set(SIGKILL);
+    if (&child->zygote_ == &zygote) child->exit_status_.set(SIGKILL);
   }
 }
 
-Task<> Nursery::supervise(Task<> loop) {
+Task<> Nursery::supervise(Zygote& zygote, Task<> loop) {
   co_await loop.outcome();
   CW_PROBE("worker.zygote_lost");
-  stop_zygote();
+  stop(zygote);
 }
 
-Task<> Nursery::send_orders() {
+Task<> Nursery::send_orders(Zygote& zygote) {
   while (true) {
-    co_await ordered_.wait();
-    while (!orders_.empty()) {
-      Order order = std::move(orders_.front());
-      orders_.pop_front();
-      co_await pipe_->send(env_, std::move(order.message), std::move(order.descriptors));
+    co_await zygote.ordered.wait();
+    while (!zygote.orders.empty()) {
+      Order order = std::move(zygote.orders.front());
+      zygote.orders.pop_front();
+      co_await zygote.pipe->send(env_, std::move(order.message), std::move(order.descriptors));
     }
   }
 }
 
-Task<> Nursery::receive_news() {
+Task<> Nursery::receive_news(Zygote& zygote) {
   while (true) {
-    const auto news = decode<FromZygote>(co_await pipe_->receive(env_));
+    const auto news = decode<FromZygote>(co_await zygote.pipe->receive(env_));
     const auto child = children_.find(std::visit([](auto each) { return each.child; }, news));
     if (child == children_.end()) {
-      if (const auto* exited = std::get_if<Exited>(&news)) dying_.erase(exited->child);
+      if (const auto* exited = std::get_if<Exited>(&news)) zygote.dying.erase(exited->child);
       continue;
     }
     if (const auto* exited = std::get_if<Exited>(&news)) {
       child->second->exit_status_.set(exited->status);
     } else {
       child->second->born_ = std::get<Born>(news);
-      zygote_bytes_ = child->second->born_->inherited_bytes;
+      zygote.bytes = child->second->born_->inherited_bytes;
       child->second->sizes_ = open_sizes(child->second->born_->pid);
       if (child->second->is_shared_) {
         child->second->handle_ =

@@ -1,5 +1,6 @@
-// The node's side of the zygote: it has children forked, and says why one ended. The zygote starts
-// with the first child, and again if it is lost. For the node's thread only.
+// The node's side of the zygotes, one for each interpreter: it has children forked, and says why
+// one ended. A zygote starts with its first child, and again if it is lost. For the node's thread
+// only.
 #pragma once
 
 #include <sys/types.h>
@@ -10,6 +11,7 @@
 
 #include "io/env.h"
 #include "worker/checkpoint.h"
+#include "worker/environment.h"
 #include "worker/messages.h"
 #include "worker/pipe.h"
 #include "worker/settings.h"
@@ -17,11 +19,14 @@
 namespace chunkwise::worker {
 
 class Nursery {
+  struct Zygote;
+
  public:
   // A sandboxed process, which is killed when this is destroyed. It must not outlive the nursery.
   class Child {
    public:
-    Child(Nursery& nursery, uint64_t id, Descriptor pipe, Descriptor errors);
+    Child(Nursery& nursery, Interpreter interpreter, uint64_t id, Descriptor pipe,
+          Descriptor errors);
     ~Child();
 
     // These two throw an error that says why the child ended: kUnreachable if something outside
@@ -33,6 +38,8 @@ class Nursery {
     void kill(int signal = SIGKILL);
     void work_for(std::string user);
     const std::string& user() const { return user_; }
+
+    const Interpreter& interpreter() const { return interpreter_; }
 
     // It has been sent nothing since it was forked or reset.
     bool is_pristine() const { return is_pristine_; }
@@ -53,7 +60,7 @@ class Nursery {
     Duration processor_time() const;
     void measure();
     // As last measured: all of its memory, and how far it has grown since it was forked.
-    uint64_t resident_bytes() const { return resident_bytes_; }
+    uint64_t resident_bytes() const { return resident_bytes_ - uncopied_bytes_; }
     uint64_t private_bytes() const;
     // The size of its page file (page_file.h), or zero.
     uint64_t page_bytes() const { return page_bytes_; }
@@ -69,6 +76,8 @@ class Nursery {
     void settle_priority();
 
     Nursery& nursery_;
+    Interpreter interpreter_;
+    Zygote& zygote_;
     uint64_t id_;
     std::optional<Born> born_;
     Descriptor sizes_;
@@ -77,6 +86,7 @@ class Nursery {
     Descriptor handle_;                    // Of a shared one, for signals.
     std::optional<uint64_t> saved_bytes_;  // Once it has been at its checkpoint.
     uint64_t resident_bytes_ = 0;
+    uint64_t uncopied_bytes_ = 0;  // The part of that which is surely still its zygote's.
     bool is_paused_ = false;
     std::string user_;
     bool in_background_ = false;
@@ -90,15 +100,18 @@ class Nursery {
   ~Nursery();
 
   // The child can be written to at once, before it exists. Throws as check_call does.
-  std::unique_ptr<Child> fork(Role role, bool is_paged = false);
+  std::unique_ptr<Child> fork(Role role, const Interpreter& interpreter, bool is_paged = false);
   // Children are forked shared, which costs more, for as long as users have been taking turns.
   void note_user(const std::string& user);
   bool shares_children() const;
   void set_background_user(std::string user);
 
   void kill_all();
+  // Ends the zygotes that are not `current`, with their children, and those with packages that have
+  // had no child for a while, or have none while memory is short.
+  void retire_zygotes(const std::function<bool(const Interpreter&)>& is_current);
   void measure_all();
-  // Of the zygote and all its children, as last measured.
+  // Of the zygotes and all their children, as last measured.
   uint64_t resident_bytes() const;
   // The part of that which is in children that have been destroyed, but have yet to end.
   uint64_t dying_bytes() const;
@@ -109,28 +122,34 @@ class Nursery {
     std::vector<Descriptor> descriptors;
   };
 
+  struct Zygote {
+    pid_t pid = 0;
+    std::optional<Pipe> pipe;
+    std::deque<Order> orders;  // A few at most for each child.
+    Signal ordered;
+    uint64_t bytes = 0;
+    size_t children = 0;
+    Time childless_since;
+    std::map<uint64_t, uint64_t> dying;  // Those children's bytes.
+    TaskGroup tasks;
+  };
+
   uint64_t page_bytes() const;
-  void start_zygote();
-  void stop_zygote();
-  Task<> send_orders();
-  Task<> receive_news();
-  Task<> supervise(Task<> loop);
+  void start(Zygote& zygote, const Interpreter& interpreter);
+  void stop(Zygote& zygote);
+  Task<> send_orders(Zygote& zygote);
+  Task<> receive_news(Zygote& zygote);
+  Task<> supervise(Zygote& zygote, Task<> loop);
 
   Env& env_;
   const WorkerSettings& settings_;
-  pid_t zygote_ = 0;
-  std::optional<Pipe> pipe_;
-  std::deque<Order> orders_;  // A few at most for each child.
-  Signal ordered_;
   uint64_t last_child_ = 0;
-  uint64_t zygote_bytes_ = 0;
   std::string background_user_;
   bool can_share_ = supports_checkpoints();
   std::string last_user_;
   std::optional<Time> user_changed_;
   std::map<uint64_t, Child*> children_;
-  std::map<uint64_t, uint64_t> dying_;  // Their bytes.
-  TaskGroup tasks_;
+  std::map<Interpreter, Zygote> zygotes_;
 };
 
 }  // namespace chunkwise::worker

@@ -1,6 +1,5 @@
 #include "worker/page_file.h"
 
-#include <Python.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <mimalloc.h>
@@ -23,7 +22,9 @@ PageFile make_page_file(const WorkerSettings& /*settings*/, uint64_t /*promised*
   return {};
 }
 
-void page_heap_to(const PageFile& /*pages*/) {}
+std::span<const char> page_heap_to(const PageFile& /*pages*/) {
+  return {};
+}
 
 #else
 
@@ -56,7 +57,7 @@ PageFile make_page_file(const WorkerSettings& settings, uint64_t promised) {
   return {std::move(file), bytes};
 }
 
-void page_heap_to(const PageFile& pages) {
+std::span<const char> page_heap_to(const PageFile& pages) {
   void* const room =
       mmap(nullptr, pages.bytes + kStep, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   check_call(room == MAP_FAILED ? -1 : 0, "find room for a page file");
@@ -64,22 +65,11 @@ void page_heap_to(const PageFile& pages) {
   const void* const mapped =
       mmap(start, pages.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, pages.file.get(), 0);
   check_call(mapped == MAP_FAILED ? -1 : 0, "map a page file");
-  static const std::span<const char> file(static_cast<char*>(start), pages.bytes);
   mi_arena_id_t arena = 0;
   CW_CHECK(mi_manage_os_memory_ex(start, pages.bytes, /*is_committed=*/true, /*is_large=*/false,
                                   /*is_zero=*/true, /*numa_node=*/-1, /*exclusive=*/true, &arena));
   mi_heap_set_default(mi_heap_new_in_arena(arena));
-
-  // CPython maps the memory for its small objects itself.
-  static PyObjectArenaAllocator before;
-  PyObject_GetArenaAllocator(&before);
-  PyObjectArenaAllocator paged{nullptr, [](void*, size_t size) { return mi_malloc(size); },
-                               [](void*, void* memory, size_t size) {
-                                 memory >= file.data() && memory < file.data() + file.size()
-                                     ? mi_free(memory)
-                                     : before.free(before.ctx, memory, size);
-                               }};
-  PyObject_SetArenaAllocator(&paged);
+  return {static_cast<char*>(start), pages.bytes};
 }
 
 #endif

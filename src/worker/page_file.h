@@ -3,6 +3,8 @@
 // kernel writes out and reads back as the machine's memory requires.
 #pragma once
 
+#include <span>
+
 #include "io/image.h"
 #include "worker/settings.h"
 
@@ -18,6 +20,7 @@ struct PageFile {
 PageFile make_page_file(const WorkerSettings& settings, uint64_t promised);
 
 // In a new process, before its sandbox: all that it allocates from now on is in the file.
-void page_heap_to(const PageFile& pages);
+// Returns its mapping.
+std::span<const char> page_heap_to(const PageFile& pages);
 
 }  // namespace chunkwise::worker

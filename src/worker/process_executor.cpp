@@ -9,6 +9,7 @@
 #include "io/real/real_env.h"
 #include "runtime/partial.h"
 #include "worker/driver_pool.h"
+#include "worker/environments.h"
 #include "worker/library_files.h"
 #include "worker/support_cache.h"
 #include "worker/worker_pool.h"
@@ -62,8 +63,16 @@ using Ending = std::variant<JobOutcome, StartElsewhere>;
 
 Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, SupportCache& support) {
   if (driver.is_shared()) co_await driver.reach_checkpoint();
-  start.support_code = co_await support.code_for(driver, start.request.support);
-  co_await driver.send(co_await encode_aside(ToIdleDriver(std::move(start))));
+  // Each version of Python has its own bytecode.
+  if (!driver.interpreter().environment) {
+    start.support_code = co_await support.code_for(driver, start.request.support);
+  }
+  std::vector<Descriptor> attachment;
+  if (const ImagePtr image = link.needs().attachment)
+    attachment.push_back(image->open_descriptor());
+  start.has_attachment = !attachment.empty();
+  co_await driver.send(co_await encode_aside(ToIdleDriver(std::move(start))),
+                       std::move(attachment));
   CriticalPath path;
   while (true) {
     auto message = co_await decode_aside<FromDriver>(co_await driver.receive());
@@ -139,25 +148,40 @@ class ProcessExecutor final : public Executor {
   size_t slots() const override { return slots_; }
   const std::string& cpu_level() const override { return cpu_level_; }
 
-  std::string libraries_for(const JobRequest& request) const override {
+  std::string libraries_for(const JobRequest& request, const JobNeeds& needs) const override {
     const auto names_zones = [](std::string_view text) {
       return text.find("zoneinfo") != text.npos;
     };
-    return describe_libraries(names_zones(request.parameters) ||
-                              std::ranges::any_of(request.sources, names_zones, &SourceUnit::text));
+    return describe_libraries(
+               names_zones(request.parameters) ||
+               std::ranges::any_of(request.sources, names_zones, &SourceUnit::text) ||
+               !needs.packages.empty()) +
+           Environments::describe(environments_.match(needs));
   }
 
   std::string libraries_like(std::string_view others) const override {
-    return describe_libraries(others.find(kWithZones) != std::string_view::npos);
+    return describe_libraries(others.find(kWithZones) != std::string_view::npos) +
+           Environments::describe(environments_.described_in(others));
   }
 
+  std::string pythons() const override { return environments_.versions(); }
+
   Task<JobOutcome> drive(std::string user, const JobRequest& request, JobLink& link) override {
-    return unless_files_change(edition_, drive_to_end(std::move(user), request, link));
+    const Interpreter interpreter = environments_.match(link.needs());
+    return unless_files_change(edition_, interpreter,
+                               drive_to_end(std::move(user), interpreter, request, link));
   }
 
   void set_background_user(const std::string& user) override { nursery_.set_background_user(user); }
 
-  Task<PieceResult> run_piece(PieceTask task) override { return workers_.run(std::move(task)); }
+  Task<PieceResult> run_piece(PieceTask task) override {
+    const std::string& libraries = task.round->libraries;
+    Interpreter interpreter = environments_.described_in(libraries);
+    if (!interpreter.environment && libraries.find(Environments::kIntroduction) != libraries.npos) {
+      throw Error(ErrorCode::kUnreachable, "the job's environment changed on {}", env_.address());
+    }
+    co_return co_await workers_.run(std::move(task), std::move(interpreter));
+  }
 
   MachineCode compile(std::string_view program) const override {
     CompiledProgram compiled = chunkwise::compile(program, cpu_level_);
@@ -184,11 +208,12 @@ class ProcessExecutor final : public Executor {
 
  private:
   // Killing its driver is not enough: no node would take a round that is under way.
-  Task<JobOutcome> unless_files_change(LibraryFiles::Edition edition, Task<JobOutcome> job) {
+  Task<JobOutcome> unless_files_change(LibraryFiles::Edition edition, Interpreter interpreter,
+                                       Task<JobOutcome> job) {
     Completions<JobOutcome> first;
     first.add(std::move(job));
     first.add([&]() -> Task<JobOutcome> {
-      while (edition_ == edition) {
+      while (edition_ == edition && environments_.is_current(interpreter)) {
         co_await files_changed_.wait();
       }
       throw Error(ErrorCode::kUnreachable, "the library's files changed on {}", env_.address());
@@ -196,30 +221,36 @@ class ProcessExecutor final : public Executor {
     co_return (co_await first.next()).result.take();
   }
 
-  Task<JobOutcome> drive_to_end(std::string user, const JobRequest& request, JobLink& link) {
+  Task<JobOutcome> drive_to_end(std::string user, Interpreter interpreter,
+                                const JobRequest& request, JobLink& link) {
     for (Bytes lessons; true;) {
-      Ending ending = co_await drive_once(user, request, std::move(lessons), link);
+      Ending ending = co_await drive_once(user, interpreter, request, std::move(lessons), link);
       if (auto* outcome = std::get_if<JobOutcome>(&ending)) co_return std::move(*outcome);
       lessons = std::move(std::get<StartElsewhere>(ending).lessons);
       link.space().drop_runs();
     }
   }
 
-  Task<Ending> drive_once(std::string user, const JobRequest& request, Bytes lessons,
-                          JobLink& link) {
+  Task<Ending> drive_once(std::string user, Interpreter interpreter, const JobRequest& request,
+                          Bytes lessons, JobLink& link) {
     const Thrift thrift = link.memory().thrift;
     const bool is_paged = thrift == Thrift::kPages;
     const bool is_regular = drivers_.note_job(user);
     DriverPool::Driver driver;
-    if (is_paged) {
-      driver = nursery_.fork(Role::kDriver, true);
+    // Packages keep state where no search for a job's traces would find it.
+    const bool is_for_one_job = is_paged || interpreter.has_packages;
+    if (is_for_one_job) {
+      driver = nursery_.fork(Role::kDriver, interpreter, is_paged);
       driver->work_for(user);
     } else {
-      driver = co_await drivers_.take(user);
+      driver = co_await drivers_.take(user, interpreter);
     }
-    const bool stays = is_regular || !driver->is_shared();
+    const bool stays = !interpreter.has_packages && (is_regular || !driver->is_shared());
     // Forking the next driver afterwards keeps it from competing with this job for a core.
-    const absl::Cleanup restock = [this] { drivers_.restock(); };
+    const absl::Cleanup restock = [&] {
+      if (!interpreter.has_packages && environments_.is_current(interpreter))
+        drivers_.restock(interpreter);
+    };
     MemoryWatch::Seat seat(memory_, link.memory(), Role::kDriver);
     seat.take(*driver, /*fresh=*/true);
     const uint64_t hold_above = std::min(
@@ -244,7 +275,8 @@ class ProcessExecutor final : public Executor {
     if (!outcome.ok() && outcome.error().code() == ErrorCode::kUnreachable) drivers_.drop_spares();
     // One that has grown would only leave, and should not hold its memory while it tidies up.
     const bool has_grown = driver->private_bytes() > kMostDriverGrowth;
-    if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_paged && !has_grown)
+    if (outcome.ok() && std::holds_alternative<JobOutcome>(*outcome) && !is_for_one_job &&
+        !has_grown)
       drivers_.give_back(std::move(driver), stays);
     co_return outcome.take();
   }
@@ -264,6 +296,8 @@ class ProcessExecutor final : public Executor {
   Task<> follow_library_files() {
     while (true) {
       co_await env_.sleep(kLibraryCheckInterval);
+      if (co_await environments_.refresh(env_)) files_changed_.wake_all();
+      nursery_.retire_zygotes(std::bind_front(&Environments::is_current, &environments_));
       auto edition = co_await attempt(env_.offload([files = files_] { return files->look(); }));
       if (!edition.ok() || std::exchange(edition_, *edition) == *edition) continue;
       CW_PROBE("worker.library_files_changed");
@@ -280,6 +314,7 @@ class ProcessExecutor final : public Executor {
   std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
   LibraryFiles::Edition first_edition_ = files_->look();
   LibraryFiles::Edition edition_ = first_edition_;
+  Environments environments_{settings_.python_environments};
   WaitList files_changed_;
   Nursery nursery_;
   DriverPool drivers_;

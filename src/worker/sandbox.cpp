@@ -68,8 +68,8 @@ Descriptor make_file_rules() {
   Descriptor rules(check_call(
       syscall(SYS_landlock_create_ruleset, &handled, sizeof handled.handled_access_fs, 0),
       "use Landlock (it needs Linux 5.13 or later, with landlock in the lsm= boot option)"));
-  for (const char* path : kReadableFolders) {
-    const Descriptor folder(open(path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+  for (const std::string& path : readable_folders) {
+    const Descriptor folder(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
     if (!folder) continue;
     const landlock_path_beneath_attr rule{
         .allowed_access = LANDLOCK_ACCESS_FS_READ_FILE | LANDLOCK_ACCESS_FS_READ_DIR,
@@ -109,6 +109,8 @@ void add_call_rules(scmp_filter_ctx filter) {
   allow("pipe2");  // Harmless, and UndefinedBehaviorSanitizer tests addresses with it.
   screen("access");
   screen("faccessat");
+  screen("stat");  // As conda's programs call it.
+  screen("lstat");
   screen("openat", {masked(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY)});
   screen("newfstatat", {masked(3, AT_EMPTY_PATH, 0)});
   allow("newfstatat", {masked(3, AT_EMPTY_PATH, AT_EMPTY_PATH)});  // As fstat.

@@ -15,6 +15,8 @@ void WorkerSettings::declare(Settings& settings) {
   settings.add(
       "portable_math", portable_math,
       "Use the libm variant that needs no FMA instructions. Set it on every node or none.");
+  settings.add("python_environments", python_environments,
+               "Conda or venv prefixes, between commas, whose Python and packages jobs may use.");
   settings.add("guard_jobs", guard_jobs,
                "Refuse jobs that use the clock, files and the like. Off only to test the sandbox.");
 }

@@ -16,6 +16,7 @@ struct WorkerSettings {
   uint64_t kept_addend_bytes = 64 << 20;  // For each worker.
   Duration worker_idle_time = 5min;
   bool portable_math = false;
+  std::string python_environments;
   bool guard_jobs = true;
   std::filesystem::path folder;  // The node's, for page files. It is no setting.
 

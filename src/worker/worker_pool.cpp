@@ -233,12 +233,12 @@ uint64_t WorkerPool::shed(uint64_t bytes) {
 
 WorkerPool::~WorkerPool() = default;
 
-Task<PieceResult> WorkerPool::run(PieceTask task) {
+Task<PieceResult> WorkerPool::run(PieceTask task, Interpreter interpreter) {
   using Verdict = MemoryWatch::Verdict;
   MemoryWatch::Seat seat(memory_, task.memory, Role::kWorker);
   for (int crowdings = 0; true;) {
     co_await seat.wait_for_turn();
-    Result<PieceResult> result = co_await attempt(run_once(task, seat));
+    Result<PieceResult> result = co_await attempt(run_once(task, interpreter, seat));
     if (result.ok() || seat.verdict() == Verdict::kNone) co_return result.take();
     if (seat.verdict() == Verdict::kTooLarge) throw memory_.too_large();
     if (seat.verdict() != Verdict::kCrowdedOut) continue;
@@ -247,8 +247,9 @@ Task<PieceResult> WorkerPool::run(PieceTask task) {
   }
 }
 
-Task<PieceResult> WorkerPool::run_once(PieceTask& task, MemoryWatch::Seat& seat) {
-  WorkerPtr worker = co_await acquire(task);
+Task<PieceResult> WorkerPool::run_once(PieceTask& task, const Interpreter& interpreter,
+                                       MemoryWatch::Seat& seat) {
+  WorkerPtr worker = co_await acquire(task, interpreter);
   seat.take(*worker->child, /*fresh=*/worker->used == Time());
   worker->job = task.memory.space;
   const absl::Cleanup leave = [&] { seat.leave(); };
@@ -285,11 +286,12 @@ Task<FromWorker> WorkerPool::receive(Worker& worker, const PieceTask& task) {
   }
 }
 
-Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
+Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task,
+                                                const Interpreter& interpreter) {
   const std::string& user = task.round->user;
   nursery_.note_user(user);
   std::vector<ImagePtr> images;
-  if (WorkerPtr idle = take_idle(task)) {
+  if (WorkerPtr idle = take_idle(task, interpreter)) {
     const bool is_outdated = idle->is_outdated || idle->images().should_save_more();
     if (!is_outdated && (idle->user == user || co_await attempt(idle->hand_to(user)))) {
       co_return idle;
@@ -298,19 +300,19 @@ Task<WorkerPool::WorkerPtr> WorkerPool::acquire(const PieceTask& task) {
     images = idle->images().worth_saving();
   }
   const bool is_paged = task.memory.thrift == Thrift::kPages;
-  auto worker =
-      std::make_unique<Worker>(nursery_.fork(Role::kWorker, is_paged), task, shelves_, env_.now());
+  auto worker = std::make_unique<Worker>(nursery_.fork(Role::kWorker, interpreter, is_paged), task,
+                                         shelves_, env_.now());
   if (worker->child->is_shared()) co_await worker->take_checkpoint(task, std::move(images));
   co_return worker;
 }
 
-WorkerPool::WorkerPtr WorkerPool::take_idle(const PieceTask& task) {
+WorkerPool::WorkerPtr WorkerPool::take_idle(const PieceTask& task, const Interpreter& interpreter) {
   idle_.remove_if([](const WorkerPtr& worker) { return !worker->reusable(); });
   const RoundCode& round = *task.round;
   auto found = idle_.end();
   std::tuple<size_t, bool, bool> best;
   for (auto next = idle_.begin(); next != idle_.end(); ++next) {
-    if (!(*next)->may_serve(task)) continue;
+    if ((*next)->child->interpreter() != interpreter || !(*next)->may_serve(task)) continue;
     const std::tuple warmth((*next)->familiar_layers(task.views), (*next)->user == round.user,
                             (*next)->round == round.id);
     if (found == idle_.end() || warmth > best) std::tie(found, best) = std::pair(next, warmth);

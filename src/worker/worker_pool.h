@@ -19,7 +19,7 @@ class WorkerPool {
   ~WorkerPool();
 
   // As Executor::run_piece.
-  Task<PieceResult> run(PieceTask task);
+  Task<PieceResult> run(PieceTask task, Interpreter interpreter);
 
   // Ends idle workers until those that last served the job have no more than `room`.
   void fit_idle(exchange::SpaceId job, uint64_t room);
@@ -31,12 +31,13 @@ class WorkerPool {
   class Worker;
   using WorkerPtr = std::unique_ptr<Worker>;
 
-  Task<PieceResult> run_once(PieceTask& task, MemoryWatch::Seat& seat);
+  Task<PieceResult> run_once(PieceTask& task, const Interpreter& interpreter,
+                             MemoryWatch::Seat& seat);
   // Passes on the parts of runs that come first.
   Task<FromWorker> receive(Worker& worker, const PieceTask& task);
-  Task<WorkerPtr> acquire(const PieceTask& task);
+  Task<WorkerPtr> acquire(const PieceTask& task, const Interpreter& interpreter);
   // Null if none suits.
-  WorkerPtr take_idle(const PieceTask& task);
+  WorkerPtr take_idle(const PieceTask& task, const Interpreter& interpreter);
   void release(WorkerPtr worker);
   Task<> drain(WorkerPtr worker);
   Task<> tidy();

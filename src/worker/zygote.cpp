@@ -1,5 +1,6 @@
 #include "worker/zygote.h"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -11,8 +12,10 @@
 #include <csignal>
 #include <fstream>
 #include <map>
+#include <ranges>
 
 #include "cpython/embed.h"
+#include "cpython/packages.h"
 #include "driver/driver.h"
 #include "driver/guard/traces.h"
 #include "frontend/memory_alarm.h"
@@ -22,6 +25,7 @@
 #include "worker/heap.h"
 #include "worker/messages.h"
 #include "worker/page_file.h"
+#include "worker/path_screen.h"
 #include "worker/rehearsal.h"
 #include "worker/sandbox.h"
 #include "worker/watchdog.h"
@@ -48,6 +52,20 @@ Descriptor watch_children() {
   sigaddset(&signals, SIGCHLD);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   return Descriptor(check_call(signalfd(-1, &signals, SFD_NONBLOCK), "watch children"));
+}
+
+// CPython maps the memory for those itself.
+void page_small_objects_to(std::span<const char> mapping) {
+  static const std::span<const char> file = mapping;
+  static PyObjectArenaAllocator before;
+  PyObject_GetArenaAllocator(&before);
+  PyObjectArenaAllocator paged{nullptr, [](void*, size_t size) { return std::malloc(size); },
+                               [](void*, void* memory, size_t size) {
+                                 memory >= file.data() && memory < file.data() + file.size()
+                                     ? std::free(memory)
+                                     : before.free(before.ctx, memory, size);
+                               }};
+  PyObject_SetArenaAllocator(&paged);
 }
 
 class Zygote {
@@ -108,7 +126,7 @@ class Zygote {
     dup2(errors.get(), STDERR_FILENO);
     dup2(pipe.get(), kPipeDescriptor);
     try {
-      if (pages.bytes > 0) page_heap_to(pages);
+      if (pages.bytes > 0) page_small_objects_to(page_heap_to(pages));
       prepare(order.role);
     } catch (const Error& error) {
       die(kExitNoSandbox, error.what());
@@ -166,12 +184,26 @@ class Zygote {
   std::map<uint64_t, pid_t> children_;
 };
 
+// `arguments` are those after kZygoteArgument.
+void load_python(std::span<char* const> arguments) {
+  std::vector<std::string> folders;
+  for (const char* list : arguments | std::views::drop(1)) {
+    folders = absl::StrSplit(list, ':', absl::SkipEmpty());
+    readable_folders.insert(readable_folders.end(), folders.begin(), folders.end());
+  }
+  start_python(arguments.empty() ? nullptr : arguments.front());
+  if (arguments.size() == 3) load_packages(folders);
+  prepare_driver();
+  rehearse();
+  if (!has_packages()) watch_shared_objects();
+}
+
 }  // namespace
 }  // namespace worker
 
 void run_zygote_if_asked(int argc, char** argv) {
   worker::keep_freed_memory();
-  if (argc != 2 || argv[1] != worker::kZygoteArgument) return;
+  if (argc < 2 || argv[1] != worker::kZygoteArgument) return;
   prctl(PR_SET_NAME, "cw-zygote");
   std::ignore = nice(worker::kDriverNiceness);
   // When the machine runs out of memory, job code goes before any node.
@@ -179,10 +211,7 @@ void run_zygote_if_asked(int argc, char** argv) {
   // Memory that was due to be given back at a checkpoint would be given back after every reset.
   worker::keep_freed_memory(0ms);
   try {
-    start_python();
-    prepare_driver();
-    worker::rehearse();
-    watch_shared_objects();
+    worker::load_python({argv + 2, argv + argc});
     worker::Zygote().serve();
   } catch (const Error& error) {
     if (error.code() != ErrorCode::kUnreachable) worker::die(1, error.what());

@@ -26,7 +26,8 @@ ROWS = [
 
 @pytest.fixture(scope="session")
 def cluster():
-    with chunkwise.local(nodes=1) as db:
+    """It lacks this Python and its packages. test_package_jobs.py has one with them."""
+    with chunkwise.local(nodes=1, python_environments="") as db:
         yield db
 
 

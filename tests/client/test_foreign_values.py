@@ -608,6 +608,21 @@ def test_a_numpy_bool_that_is_not_followed_stops_at_true(notebook, body):
     notebook.compare()
 
 
+def test_a_numpy_number_is_not_sorted_with_a_tuple(txns):
+    def ordered(rows, limit):
+        return sorted([limit, (1, 2)])
+
+    def caught(rows, limit):
+        try:
+            return ordered(rows, limit)
+        except TypeError:
+            return None
+
+    for job in ordered, caught:
+        with pytest.raises(chunkwise.Refused, match="NumPy"):
+            txns.run(job, limit=numpy.float64(1))
+
+
 def test_a_tuple_is_not_sought_in_an_array(txns):
     known = numpy.array([1, 2])
     with pytest.raises(chunkwise.Refused, match=r"pass known.tolist\(\)"):

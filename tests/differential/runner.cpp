@@ -80,8 +80,8 @@ py::dict run(const py::dict& request, MemoryTable& table, PieceWorker& worker) {
   return reply;
 }
 
-void serve() {
-  start_python();
+void serve(const char* python) {
+  start_python(python);
   PieceWorker worker;
   std::unique_ptr<MemoryTable> table;
   const py::object loads = library_object("pickle.loads");
@@ -101,6 +101,6 @@ void serve() {
 }  // namespace
 }  // namespace chunkwise
 
-int main() {
-  chunkwise::serve();
+int main(int /*argc*/, char** argv) {
+  chunkwise::serve(argv[1]);
 }

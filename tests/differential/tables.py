@@ -38,6 +38,7 @@ class Table:
         record = dataclasses.make_dataclass(
             "Record", names, namespace=members, frozen=True, slots=True, eq=False
         )
+        record.__module__ = "types"  # As before 3.12.
         # Each field is an object of its own, as it is when it comes from storage.
         return [
             record(*(row[c] * 1 if row[c] != row[c] else row[c] for c in self.columns))

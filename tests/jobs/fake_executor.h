@@ -32,7 +32,9 @@ class FakeExecutor final : public Executor {
 
   size_t slots() const override { return slot_count; }
   const std::string& cpu_level() const override { return processor; }
-  std::string libraries_for(const JobRequest&) const override { return library_names; }
+  std::string libraries_for(const JobRequest&, const JobNeeds&) const override {
+    return library_names;
+  }
   std::string libraries_like(std::string_view) const override { return library_names; }
 
   Task<JobOutcome> drive(std::string /*user*/, const JobRequest& request, JobLink& link) override {

@@ -11,7 +11,8 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   classes.py       writes a class statement from a class
   values.py        writes a value as an expression; sets.py keeps a set's order
   aliases.py       refuses what is one object here and would be two in the cluster
-  foreign.py       the plain values that stand for those of NumPy and pandas
+  packages.py      names the installed packages that it needs; package_values.py pickles theirs
+  foreign.py       without an environment, the plain values that stand for NumPy's and pandas'
   foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
   foreign_list.py  the operations that plain values may take, each with its condition
   foreign_checks.py  checks those as the job runs; foreign_certain.py finds what is surely NumPy's
@@ -45,12 +46,15 @@ from . import (
     foreign_uses,
     library,
     lookups,
+    package_values,
+    packages,
     releases,
     versions,
 )
 from .foreign_checks import Checks
 from .packer import Packer
 from .units import VALUES_FILENAME
+from .values import SUPPORT
 from .versions import Totals
 
 # In some releases of CPython, ast.parse fails if another thread calls it meanwhile.
@@ -79,6 +83,7 @@ class Source:
 class PackedJob:
     members: dict[str, Any]  # Of the HTTP request.
     definitions: dict[tuple[str, str], Any]  # By module and name in the cluster.
+    attachment: list[bytes]
 
 
 def _plan_checks(packer: Packer, params: Mapping[str, Any], text: str | None) -> Checks:
@@ -93,15 +98,18 @@ def _plan_checks(packer: Packer, params: Mapping[str, Any], text: str | None) ->
     )
 
 
-def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -> PackedJob:
+def pack_job(
+    function: Callable[..., Any] | Source, params: Mapping[str, Any], has_environment: bool = False
+) -> PackedJob:
+    """With `has_environment`, the cluster has this very Python, so nothing is imitated."""
     if not isinstance(params, Mapping) or not all(isinstance(name, str) for name in params):
         raise InvalidInput("a job's parameters must be a dict with names as its keys")
     if not callable(function) and not isinstance(function, Source):
         raise InvalidInput(f"a job must be a function, not {type(function).__name__}")
     with _parsing:
         try:
-            plain = foreign.with_plain_arrays(function, params)
-            return _pack(function, plain, set(), Totals.AS_WRITTEN)
+            sent = params if has_environment else foreign.with_plain_arrays(function, params)
+            return _pack(function, sent, has_environment, set(), Totals.AS_WRITTEN)
         except RecursionError:
             raise InvalidInput("a value that the job uses is nested too deeply to send") from None
 
@@ -109,6 +117,7 @@ def pack_job(function: Callable[..., Any] | Source, params: Mapping[str, Any]) -
 def _pack(
     function: Callable[..., Any] | Source,
     params: Mapping[str, Any],
+    has_environment: bool,
     shared: set[int],
     totals: Totals,
     checks: Checks | None = None,
@@ -116,23 +125,35 @@ def _pack(
     """`shared` are the objects that are reached twice, and must be built once. Like `totals` and
     `checks`, they are known only at the end, and then it starts again."""
     if isinstance(function, Source):
-        packer, name = Packer("job", shared, totals, checks), function.function
-        matched = versions.edited_source(function.text, checks)
+        packer, name = Packer("job", shared, totals, checks, has_environment), function.function
+        matched = (
+            function.text if has_environment else versions.edited_source(function.text, checks)
+        )
+        for module in versions.imports_of_source(matched):
+            packer.note_import(module)
         last = {"module": "job", "filename": function.filename, "text": matched}
     else:
-        packer = Packer(Packer.home_of(function), shared, totals, checks)
+        packer = Packer(Packer.home_of(function), shared, totals, checks, has_environment)
         name = packer.entry_point(function)
         last = {"module": packer.home, "filename": VALUES_FILENAME, "text": ""}
     parameters = packer.parameters(params)
     caches = lookups.complete(packer, parameters)
-    if totals is Totals.AS_WRITTEN:
+    if packer.packages and not has_environment:
+        raise packages.missing(packer.packages)
+    if totals is Totals.AS_WRITTEN and not has_environment:
         totals = versions.totals_for(packer.sent, packer.definitions, packer.standard)
     if totals is not packer.totals or not packer.values.repeated <= shared:
-        return _pack(function, params, shared | packer.values.repeated, totals, checks)
+        packer.values.pickles.clear()
+        return _pack(
+            function, params, has_environment, shared | packer.values.repeated, totals, checks
+        )
     text = function.text if isinstance(function, Source) else None
     if (packer.values.foreign or isinstance(params, foreign.WithArrays)) and not checks:
-        return _pack(function, params, shared, totals, _plan_checks(packer, params, text))
+        return _pack(function, params, False, shared, totals, _plan_checks(packer, params, text))
     lookups.mark_unsent(packer)
+    required = packages.requirements(frozenset(packer.packages))
+    if settings := package_values.settings(required):
+        packer.call(f"{SUPPORT}.set_up_packages", settings, user="a package's settings")
     library.send_settings(packer, lookups.words_of(packer))
     words = lookups.words_of(packer) | versions.words_of_source(text or "")
     releases.compare(packer, words, f"{parameters}\n{text or ''}")
@@ -143,8 +164,13 @@ def _pack(
         if unit["filename"] == VALUES_FILENAME and unit["module"] != foreign_checks.MODULE
     ]
     written = "".join([*values, parameters])
-    versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
+    for snippet, scope, _ in packer.sent:
+        versions.refuse_undefined_hints(snippet, scope)
+    if not has_environment:
+        versions.refuse_differences(packer.sent, packer.definitions, packer.standard, written, text)
     library.refuse_other_settings(packer, written)
     check, definitions = expectation.write(packer, params, caches)
     members = {"sources": [*sources, last], "function": name, "python_parameters": parameters}
-    return PackedJob(members | check, definitions)
+    if has_environment:
+        members |= {"python": packages.PYTHON, "packages": required}
+    return PackedJob(members | check, definitions, packer.values.pickles)

@@ -12,7 +12,7 @@ from .lookups import Cache, subclasses_in_order
 from .packer import Packer
 from .returnable import RETURNABLE
 from .scopes import UNDEFINED
-from .support import support_text
+from .support import support_text, text_for_packages
 from .support.describing import describe, labels_of
 from .support.originals import ORIGINALS, Originals
 from .values import Verbatim
@@ -45,7 +45,8 @@ def write(
     definitions = [value for _, value in packer.definitions]
     named = [(place.name, value) for place, value in variables]
     named += [(f"parameter '{name}'", value) for name, value in params.items()]
-    description = describe(definitions, named, plain=plain_value)
+    options = {} if packer.has_environment else {"plain": plain_value}
+    description = describe(definitions, named, **options)
     digest = _digest(description.facts)
     originals = Originals(description, digest)
     names = _names_in_results(definitions, digest)
@@ -77,6 +78,7 @@ def write(
         found[place.module, place.name] = found[value.__module__, name] = value
     found[ORIGINALS] = originals
     return {
-        "support": support_text(bool(packer.values.foreign)),
+        "support": support_text(bool(packer.values.foreign))
+        + (text_for_packages() if packer.packages else ""),
         "expected": json.dumps(expected),
     }, found

@@ -137,6 +137,7 @@ class Checks:
         self._sure = Certain(params, variables, nodes)
         self._seeks_integers = any(map(flow.integer, filter(None, map(_sought, nodes))))
         self._needs_stand_ins |= self._seeks_integers and flow.has_decimal_keys
+        self._catches_types = "TypeError" in map(name_of, nodes)
         self._hidden = {name for name, _ in variables}  # The job's own, in place of a built-in.
         self._defined = {n.name for n in nodes if isinstance(n, ast.FunctionDef)}
         self._hidden.update(n.arg for n in nodes if isinstance(n, ast.arg))
@@ -377,6 +378,8 @@ class Checks:
         return self._check("compared_with_integer", LEAST=least, MOST=most)
 
     def _order_check(self, among: list[ast.expr], is_whole: bool = True) -> str:
+        # A number beside a tuple raises TypeError, unlike NumPy's. Uncaught, the driver sees it.
+        self._needs_stand_ins |= is_whole and self._catches_types
         check = listed.ORDERED.replace("COMPARED(", self._comparison_with(among))
         if times_equal_dates() and any(map(self._flow.time, among)):
             check += "\nif isinstance(x, date) and not isinstance(x, datetime): doubt()"

@@ -7,8 +7,9 @@ from collections.abc import Iterator
 from typing import Any
 
 from ..errors import Refused
+from .packages import is_installed, package_of
 from .packer import Packer
-from .values import SUPPORT, import_expression, is_analysts, is_installed, is_standard
+from .values import SUPPORT, import_expression, is_analysts, is_standard
 
 _SEE_HANDLERS = {"handlers", "hasHandlers", "basicConfig", "getHandlerByName", "getHandlerNames"}
 _SEE_FILTERS = {"addHandler", "filters", "basicConfig"}
@@ -28,6 +29,7 @@ def send_warning_filters(packer: Packer) -> None:
     """A job can record warnings, and any part of the library may give one that is an error."""
     sent = {id(definition) for _, definition in packer.definitions}
     given: Any = warnings.filters
+    sent.update(id(f[2]) for f in given if package_of(f[2].__module__) in packer.packages)
     filters = [f for f in given if is_standard(f[2].__module__) or id(f[2]) in sent]
     uses = _uses(packer, "warnings")
     if uses and is_analysts(warnings.showwarning):

@@ -21,7 +21,7 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Error, InvalidInput, Refused
-from . import classes, foreign_checks, snippets
+from . import classes, foreign_checks, packages, snippets
 from .scopes import UNDEFINED, Scope, Variable
 from .snippets import Edit, Snippet
 from .sources import Definition, find_function
@@ -41,7 +41,6 @@ from .values import (
     Verbatim,
     expression_for,
     import_expression,
-    is_installed,
     is_literal,
     is_standard,
     standard_global,
@@ -63,8 +62,12 @@ class Packer:
         shared: set[int],
         totals: Totals,
         checks: foreign_checks.Checks | None,
+        has_environment: bool,
     ) -> None:
+        """With `has_environment`, the cluster has this very Python, and may have its packages."""
         self.home = home
+        self.has_environment = has_environment
+        self.packages: set[str] = set()  # The installed ones that the job reaches.
         self.totals = totals
         self.values = ValueWriter(self, shared)
         self.units = Units()
@@ -135,6 +138,13 @@ class Packer:
                 self.units.add_independent(module, statement)
         return self.units.to_json()
 
+    def is_from_package(self, module: object) -> bool:
+        return self.has_environment and bool(packages.package_of(module, self.home))
+
+    def note_import(self, module: str) -> None:
+        if package := packages.imported_package(module, self.home):
+            self.packages.add(package)
+
     def use_standard(self, place: Global) -> None:
         self.standard[place] = None
 
@@ -144,11 +154,10 @@ class Packer:
             if not isinstance(module, str):
                 self.whole_standard.add(name)
             return self.use_standard(Global(name, ""))
-        if is_installed(name) and name.partition(".")[0] != self.home.partition(".")[0]:
-            raise Refused(
-                f"the package {name.partition('.')[0]} is not in the cluster; a job may use the "
-                "standard library and your own modules"
-            )
+        if package := packages.package_of(name, self.home):
+            if not self.has_environment:
+                raise packages.missing([package])
+            return self.packages.add(package)
         self._uses_of_job += 1
         self.units.open(name)
         if not isinstance(module, str):
@@ -163,6 +172,8 @@ class Packer:
 
     def define(self, value: Any) -> Global | None:
         if id(value) not in self._places:
+            if self.is_from_package(packages.module_of(value)):
+                return None
             if isinstance(value, type):
                 if is_standard(value.__module__) and not _is_generated_class(value):
                     return None
@@ -469,10 +480,12 @@ class Packer:
         """Sends the members of the analyst's modules that are reached as `module.name`."""
         meanings = list(values.items())  # A name may have several.
         for module_name, member, alias in snippet.imports:
+            self.note_import(module_name)
             if module := sys.modules.get(module_name):
                 self.add_module(module_name)
                 if member is not None:
-                    _refuse_unloaded(module, member)
+                    if not self.is_from_package(module_name):
+                        _refuse_unloaded(module, member)
                     meanings.append((alias, self._follow(module, [member], snippet)))
                 elif alias:
                     meanings.append((alias, module))
@@ -491,13 +504,16 @@ class Packer:
             if name not in vars(value):
                 return value if name == "__dict__" or "__getattr__" in vars(value) else None
             module, value = value, vars(value)[name]
-            if not is_standard(module.__name__):
+            is_packages = self.is_from_package(module.__name__)
+            if not is_standard(module.__name__) and not is_packages:
                 variable = Variable(value, (id(vars(module)), name))
                 self.bind(Global(module.__name__, name), variable, user)
             elif isinstance(value, ModuleType) and value.__name__ == f"{module.__name__}.{name}":
                 self.units.add_independent(self.home, import_expression(value.__name__))
-            else:
+            elif not is_packages:
                 self.use_standard(Global(module.__name__, name))
+            elif isinstance(value, FunctionType) and _module_of(value) == self.home:
+                raise Refused(f"{module.__name__}.{name} has been replaced, which cannot be sent")
         return value
 
 

@@ -141,7 +141,7 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     if reached.isdisjoint(_USERS):
         return
     for change, (users, has_it) in _LATER_CHANGES.items():
-        if not reached.isdisjoint(users.split()) and has_it():
+        if not packer.has_environment and not reached.isdisjoint(users.split()) and has_it():
             packer.units.add_setting(packer.home, f"{SUPPORT}.follow_change({change!r})")
     for module, users, question in _QUESTIONS:
         # A Source's imports have not run here, but they are in its text.

@@ -33,8 +33,10 @@ from types import (
 from typing import Any, Protocol
 
 from ..errors import InvalidInput, Refused
+from . import package_values
 from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
 from .foreign import Kind, common_kind, kind_of, plain_value
+from .packages import is_installed, module_of
 from .sets import is_plain_subclass, layout_of, unusual_layout
 from .support.describing import VIEWS, dict_of
 from .support.members import FIELD_OPTIONS
@@ -87,6 +89,12 @@ class Verbatim:
 class Linker(Protocol):
     """What writing a value needs from the packing of a whole job."""
 
+    home: str
+    packages: set[str]
+
+    def is_from_package(self, module: object) -> bool:
+        """Whether the job's environment is to have the module."""
+
     def define(self, value: Any) -> Global | None:
         """Sends the value if it is a function or class of the job's own."""
 
@@ -119,11 +127,6 @@ def is_standard(module: str | None) -> bool:
     return file is None or file.startswith((sys.base_prefix, sys.base_exec_prefix))
 
 
-def is_installed(module: str) -> bool:
-    file = getattr(sys.modules.get(module), "__file__", None) or ""
-    return "site-packages" in file or "dist-packages" in file
-
-
 def is_analysts(value: Any) -> bool:
     """Whether a function or object is neither the library's nor a package's."""
     owner = getattr(value, "__self__", None)
@@ -132,7 +135,9 @@ def is_analysts(value: Any) -> bool:
 
 
 def import_expression(module: str) -> str:
-    return f"__import__({module!r}, fromlist=['_'])"
+    # A package would be searched for a module of that name, which the driver would miss.
+    member = "_" if module.partition(".")[0] in sys.stdlib_module_names else "__name__"
+    return f"__import__({module!r}, fromlist=[{member!r}])"
 
 
 def expression_for(place: Global, module: str) -> str:
@@ -212,6 +217,8 @@ class ValueWriter:
         self.aliases = Aliases()
         self.foreign: dict[Kind, list[Any]] = {}  # Some of the values of NumPy and pandas.
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
+        self.pickles: list[bytes] = []  # The attachment's.
+        self._attached = 0
         self._linker = linker
         self._shared = shared
         self._of_the_library, _ = _changeable_globals(len(sys.modules))
@@ -238,6 +245,10 @@ class ValueWriter:
         if isinstance(value, ModuleType):
             self._linker.add_module(value)
             return import_expression(value.__name__)
+        if value is package_values.closure:
+            return f"{SUPPORT}.closure"
+        if self._linker.is_from_package(module_of(value)):
+            return self._of_package(value, module)
         if foreign := kind_of(value):
             return self._foreign(foreign, value, self.write(plain_value(value), module))
         self.aliases.note(value)
@@ -257,6 +268,38 @@ class ValueWriter:
         if place is None:
             return self.build(value, module)
         return expression_for(place, module)
+
+    def _of_package(self, value: Any, module: str) -> str:
+        if package_values.is_global_generator(value):
+            self._linker.packages.add("numpy")
+            return expression_for(Global(*package_values.GLOBAL_GENERATOR), module)
+        if kind_of(value) in (Kind.FLOAT, Kind.INT):  # There may be very many.
+            self._linker.packages.add("numpy")
+            maker = expression_for(Global("numpy", type(value).__name__), module)
+            return f"{maker}({self.write(value.item(), module)})"
+        if id(value) in self._shared:
+            return expression_for(self._linker.share(value), module)
+        return (
+            self._pickled(value, module) if isinstance(value, type) else self.build(value, module)
+        )
+
+    def _pickled(self, value: Any, module: str) -> str:
+        inside = []
+
+        def is_shared(part: Any) -> bool:
+            if id(part) in self._shared or id(part) in self._seen:
+                return True
+            inside.append(part)
+            return False
+
+        pickler = package_values.Pickler(value, self._linker.home, is_shared)
+        left_out = self._items(pickler.left_out, module)
+        self.repeated.update(id(part) for part in inside if id(part) in self._seen)
+        self._seen.update({id(part): part for part in inside})
+        self._linker.packages.update(pickler.packages)
+        self.pickles.append(pickler.bytes)
+        start, self._attached = self._attached, self._attached + len(pickler.bytes)
+        return f"{SUPPORT}.unpickle({start}, {self._attached}, {left_out})"
 
     def is_changeable_and_sent(self, value: Any) -> bool:
         return id(value) in self._seen and not isinstance(value, tuple | frozenset)
@@ -290,8 +333,13 @@ class ValueWriter:
 
     def _build(self, value: Any, module: str) -> str:
         kind = type(value)
+        if self._linker.is_from_package(module_of(value)):
+            return self._pickled(value, module)
         if isinstance(value, dict | set | frozenset):
             refuse_stale_hashes(value)
+        if kind in (list, dict) and common_kind(value.values() if kind is dict else value):
+            if self._linker.is_from_package("numpy"):
+                return self._pickled(value, module)
         if kind is list and (foreign := common_kind(value)):  # One call is far cheaper than many.
             plain = self._items(map(plain_value, value), module)
             return self._foreign(foreign, value[0], f"[{plain}]")

@@ -1,4 +1,6 @@
-"""Where this Python could answer otherwise than the cluster's, the job is changed to match, or is
+"""For a cluster that lacks this Python.
+
+Where this Python could answer otherwise than the cluster's, the job is changed to match, or is
 refused by name. What has not been shown to agree is refused.
 
   agreed.py    the library names, built-ins and special attributes that agree
@@ -31,7 +33,7 @@ from .foreign_checks import Checks
 from .reach import reach_of
 from .scopes import UNDEFINED, Scope
 from .snippets import Edit, Snippet, apply_edits, span, words_in
-from .sources import Definition
+from .sources import Definition, nodes_in
 from .values import SUPPORT, Global, import_expression, is_standard
 from .wording import refuse_reading
 
@@ -49,8 +51,6 @@ def refuse_differences(
     source: str | None = None,
 ) -> None:
     """`values` is the text of the values that are sent, and `source` that of a Source."""
-    for snippet, scope, _ in sent:
-        _refuse_undefined_hints(snippet, scope)
     if not IS_NEWER:
         return
     if sys.version_info.minor > NEWEST_MINOR:
@@ -88,7 +88,7 @@ def refuse_differences(
         refuse_catching(guard, reach)
 
 
-def _refuse_undefined_hints(snippet: Snippet, scope: Scope) -> None:
+def refuse_undefined_hints(snippet: Snippet, scope: Scope) -> None:
     """Before 3.14 they raise NameError, unless the file puts off its annotations."""
     put_off = __future__.annotations.compiler_flag
     if sys.version_info >= (3, 14) or any(f.__code__.co_flags & put_off for f in scope.functions):
@@ -122,6 +122,14 @@ def _parsed(source: str) -> ast.Module | None:
 def words_of_source(source: str) -> frozenset[str]:
     tree = _parsed(source)
     return frozenset(words_in(tree) if tree else ())
+
+
+def imports_of_source(source: str) -> Iterator[str]:
+    for node in nodes_in(tree) if (tree := _parsed(source)) else ():
+        if isinstance(node, ast.Import):
+            yield from (each.name for each in node.names)
+        elif isinstance(node, ast.ImportFrom) and node.module and node.level == 0:
+            yield node.module
 
 
 def _check_source(tree: ast.Module) -> Iterator[Global]:

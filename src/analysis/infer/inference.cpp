@@ -6,6 +6,7 @@
 #include "analysis/infer/inferrer.h"
 #include "analysis/liveness.h"
 #include "program/compare.h"
+#include "program/packages.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -200,7 +201,8 @@ void Inferrer::run_instruction(const Instruction& instruction, const Instruction
     call.constants.push_back(
         definition != nullptr && definition->op == Op::kConstant ? &definition->constant : nullptr);
   }
-  behaviour.result.merge(evaluate(instruction, call));
+  behaviour.result.merge(packages_are_loaded ? evaluate_with_packages(instruction, call)
+                                             : evaluate(instruction, call));
   if (!behaviour.unsafe.empty() && at_refusal_ == AtRefusal::kPathEnds) return state.reset();
 
   switch (instruction.op) {

@@ -70,6 +70,11 @@ class Inferrer {
   Abstract make(const Instruction& instruction, const Call& call);
   void summarise();
 
+  // infer_packages.cpp
+  Abstract evaluate_with_packages(const Instruction& instruction, const Call& call);
+  Abstract use_member_of_package(const Instruction& instruction, const Call& call);
+  void pass_to_package(const Call& call);
+
   // infer_operators.cpp
   Abstract unary(const Name& symbol, const Abstract& operand);
   Abstract binary(const Name& symbol, const Call& call, bool in_place);

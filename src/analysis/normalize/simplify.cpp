@@ -4,6 +4,7 @@
 #include <map>
 
 #include "analysis/edit.h"
+#include "analysis/normalize/package_numbers.h"
 #include "analysis/taint.h"
 #include "program/operations.h"
 
@@ -192,6 +193,7 @@ class Propagator {
         if (instruction.name == Operation::kIsInstance) fold_isinstance(instruction, behaviour);
         break;
       case Op::kInPlace:
+        if ((behaviour.arguments[0].kinds & kBuilt) != 0 && meets_package_values(loop_)) break;
         // The message of a TypeError, which a handler may read, names the operator.
         if (behaviour.arguments[0].objects.empty() &&
             ((behaviour.arguments[0].only(kNumbers) && behaviour.arguments[1].only(kNumbers)) ||

@@ -4,6 +4,7 @@
 
 #include "analysis/normalize/normalize.h"
 #include "program/operations.h"
+#include "program/packages.h"
 
 namespace chunkwise::analysis {
 namespace {
@@ -73,7 +74,7 @@ Type type_from(const Heap& heap, const Abstract& value, int depth) {
     const auto kind = static_cast<Kind>(bit);
     if ((value.kinds & kinds_of(kind)) == 0) continue;
     Shape shape{.kind = kind};
-    if (kind == Kind::kBuilt) shape.names.emplace_back();
+    if (kind == Kind::kBuilt) shape.names.emplace_back(packages_are_loaded ? kAnyPackageValue : "");
     widen(type, Type{{std::move(shape)}});
   }
   for (const uint32_t id : value.objects) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/normalize/normalize.h"
+#include "analysis/normalize/package_numbers.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/specialise/specialiser.h"
 #include "base/optimisation.h"
@@ -128,6 +129,8 @@ std::vector<Value> columns_named(const Loop& loop) {
 std::optional<Specialised> specialise(const Loop& original) {
   if (!has_instruction(original, may_be_specialised) && !picks_from_tuple(original.body()))
     return std::nullopt;
+  // It takes each comparison to give a bool.
+  if (meets_package_values(original)) return std::nullopt;
   Loop loop = original;
   keep_for_exits(loop);
   promote_privates(loop, own_variables(loop));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "cpython/packages.h"
 #include "driver/guard/library_code.h"
 #include "frontend/interrupt.h"
 
@@ -45,6 +46,7 @@ Errand errand_of(py::handle frame, const std::string& module) {
   }
   if (module.starts_with("zoneinfo")) return Errand::kTimeZone;
   if (module == "linecache") return Errand::kSourceLine;
+  if (module == "numpy.random._pickle") return Errand::kCopiedGenerator;
   if (module != "logging") return Errand::kNone;
   if (function == "LogRecord.__init__") return Errand::kLogRecord;
   const bool prints = function == "StreamHandler.emit" &&
@@ -73,6 +75,7 @@ Caller find_caller() {
     if (is_job) break;
     if (!is_library) continue;
     caller.libraries.push_back(module.substr(0, module.find('.')));
+    if (caller.package.empty()) caller.package = package_of_frame(raw);
     const Errand errand = errand_of(frame, module);
     if (caller.errand == Errand::kNone || errand == Errand::kImport) caller.errand = errand;
   }

@@ -14,10 +14,11 @@ namespace py = pybind11;
 enum class Errand : uint8_t {
   kNone,
   kImport,
-  kTimeZone,    // Loading one.
-  kSourceLine,  // For a traceback or a warning.
-  kLogRecord,   // Making one.
-  kPrintedLog,  // Writing one to the job's printed output.
+  kTimeZone,         // Loading one.
+  kSourceLine,       // For a traceback or a warning.
+  kLogRecord,        // Making one.
+  kPrintedLog,       // Writing one to the job's printed output.
+  kCopiedGenerator,  // Making one of NumPy's, whose state is then set.
 };
 
 struct Caller {
@@ -25,6 +26,7 @@ struct Caller {
       line;  // "file, line n" of the job's code, or "the result"; empty if no job is at work.
   Errand errand = Errand::kNone;
   std::vector<std::string> libraries;  // The packages of the frames between, innermost first.
+  std::string package;                 // The first of those that is not of the standard library.
 
   bool is_direct() const { return libraries.empty(); }
 };

@@ -10,6 +10,7 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 #include "cpython/versioned_dataclass.h"
 #include "cpython/versioned_ordered_dict.h"
 #include "cpython/versioned_sort.h"
@@ -71,7 +72,7 @@ void replace(py::handle function, PyCFunction body) {
 void exchange(std::vector<LibraryMember>& members) {
   for (auto& [owner, name, value] : members) {
     auto* const type = reinterpret_cast<PyTypeObject*>(owner.ptr());
-    const py::handle all = type->tp_dict;
+    const py::handle all = members_of_type(type);
     const py::object given = std::exchange(value, all.contains(name) ? all[name] : py::object());
     if (given) {
       all[name] = given;

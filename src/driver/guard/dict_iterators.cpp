@@ -5,6 +5,7 @@
 
 #include "cpython/convert.h"
 #include "cpython/dict_keys.h"
+#include "cpython/internals.h"
 #include "driver/guard/guards.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/table_object.h"
@@ -53,6 +54,7 @@ bool layouts_may_differ = false;
   layouts_may_differ = true;
   const auto items = py::reinterpret_steal<py::object>(PyDict_Copy(dict));
   if (!items) return;
+  PyDict_SetItem(dict, Py_None, Py_None);  // From 3.13 on, clearing alone keeps the shared keys.
   PyDict_Clear(dict);
   PyDict_Update(dict, items.ptr());
 }
@@ -91,7 +93,7 @@ void watch_steps() {
 template <PyTypeObject* kType>
 void watch_reversal() {
   static PyCFunction real = nullptr;
-  PyObject* const method = PyDict_GetItemString(kType->tp_dict, "__reversed__");
+  PyObject* const method = PyDict_GetItemString(members_of_type(kType), "__reversed__");
   real = std::exchange(reinterpret_cast<PyMethodDescrObject*>(method)->d_method->ml_meth,
                        [](PyObject* self, PyObject* none) {
                          PyObject* const made = real(self, none);
@@ -117,7 +119,7 @@ auto noting_refills(Result (*function)(PyObject*, Arguments...)) {
 // The three have different signatures, and so each a `real` of its own.
 void watch_refills() {
   const auto member = [](const char* name) {
-    return PyDict_GetItemString(PyDict_Type.tp_dict, name);
+    return PyDict_GetItemString(members_of_type(&PyDict_Type), name);
   };
   PyCFunction& update = reinterpret_cast<PyMethodDescrObject*>(member("update"))->d_method->ml_meth;
   update = std::bit_cast<PyCFunction>(noting_refills(std::bit_cast<ternaryfunc>(update)));

@@ -7,12 +7,16 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 #include "cpython/nans.h"
+#include "cpython/package_calls.h"
+#include "cpython/packages.h"
 #include "cpython/records.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/dict_iterators.h"
 #include "driver/guard/later_library.h"
 #include "driver/guard/library_code.h"
+#include "driver/guard/package_guards.h"
 #include "driver/guard/system_modules.h"
 #include "driver/guard/tripwires.h"
 #include "driver/guard/zone_names.h"
@@ -29,6 +33,7 @@ using Test = std::function<bool(const py::args&)>;
 
 constexpr const char* kNetwork = "use the network";
 constexpr const char* kMachineCode = "call machine code";
+constexpr const char* kEnvironment = "read the environment; pass what it needs as a parameter";
 
 // Python's audit events, by how their names begin. The first match counts.
 constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
@@ -66,7 +71,10 @@ constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
 bool opens_time_zone(std::string_view event, PyObject* arguments) {
   if (event != "open" || !PyUnicode_Check(PyTuple_GET_ITEM(arguments, 0))) return false;
   const auto path = py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>();
-  return path.starts_with("'/usr/share/zoneinfo/") && path.find("..") == std::string::npos;
+  static const std::string kOwn =
+      fmt::format("'{}/share/zoneinfo/", text_of(PySys_GetObject("base_prefix")));
+  return (path.starts_with("'/usr/share/zoneinfo/") || path.starts_with(kOwn)) &&
+         path.find("..") == std::string::npos;
 }
 
 bool opens_local_zone(std::string_view event, PyObject* arguments) {
@@ -109,6 +117,10 @@ int audit(const char* event, PyObject* arguments, void* /*state*/) {
       if (caller.errand == Errand::kSourceLine && !caller.line.empty())
         refuse_at(caller.line, kFiles);
     }
+    if (among(name, {"open", "os.listdir", "os.scandir"}) &&
+        package_reads_own_file(PyTuple_GET_ITEM(arguments, 0))) {
+      return py::none();
+    }
     if (name == kRecordChangeEvent) note_change_to_record();
     if (opens_local_zone(name, arguments) && !is_listing_zones()) refuse_for_job(kMachine);
     if (!opens_time_zone(name, arguments)) refuse_for_job(found->second);
@@ -140,7 +152,7 @@ void guard_dates() {
   for (const auto& [owner, name] :
        {std::pair("datetime", "now"), {"datetime", "utcnow"}, {"date", "today"}}) {
     auto* type = reinterpret_cast<PyTypeObject*>(module.attr(owner).ptr());
-    const auto members = py::reinterpret_borrow<py::dict>(type->tp_dict);
+    const auto members = py::reinterpret_borrow<py::dict>(members_of_type(type));
     members[name] = checked(PyClassMethod_New(guarded(members[name], kClock).ptr()));
     PyType_Modified(type);
   }
@@ -194,6 +206,7 @@ void guard_randomness() {
 }
 
 std::string not_on_the_cluster(const std::string& module) {
+  if (has_packages()) return fmt::format("import {}, which its environment lacks", module);
   return fmt::format("import {}; only the standard library is on the cluster", module);
 }
 
@@ -223,7 +236,7 @@ void guard_missing_modules() {
 // A job has one thread, so only the clock can end a wait for a lock. Events and queues wait so too.
 void guard_locks() {
   auto* const type = reinterpret_cast<PyTypeObject*>(library_object("_thread.LockType").ptr());
-  const auto members = py::reinterpret_borrow<py::dict>(type->tp_dict);
+  const auto members = py::reinterpret_borrow<py::dict>(members_of_type(type));
   const py::cpp_function acquire(
       [real = py::object(members["acquire"])](py::handle lock, py::handle blocking,
                                               py::handle timeout) {
@@ -240,13 +253,13 @@ void guard_locks() {
 }
 
 void guard_environment() {
-  guard(library_object("os._Environ"), {"__getitem__", "__iter__", "__len__"},
-        "read the environment; pass what it needs as a parameter");
+  guard(library_object("os._Environ"), {"__getitem__", "__iter__", "__len__"}, kEnvironment);
 }
 
 }  // namespace
 
 void refuse_at(const std::string& place, const std::string& what) {
+  if (spoil_package_step()) throw py::value_error(what);
   interrupt_job(
       std::make_exception_ptr(Error(ErrorCode::kRefused, "{}: a job may not {}", place, what)));
   throw py::error_already_set();
@@ -258,7 +271,9 @@ void refuse_for_job(const std::string& what) {
   // No module needs these as it is imported, but a job could put them in the place of what it does.
   const bool imports =
       caller.errand == Errand::kImport && !among(what, {kClock, kRandom, kMachineCode});
-  if (caller.line.empty() || imports || (loads && what == kFiles)) return;
+  const bool is_for_package = !caller.package.empty() && among(what, {kMachineCode, kEnvironment});
+  if (among(what, {kClock, kRandom})) spoil_package_step();
+  if (caller.line.empty() || imports || is_for_package || (loads && what == kFiles)) return;
   refuse_at(caller.line, what);
 }
 
@@ -268,7 +283,7 @@ void check_import(const std::string& module) {
       "signal", "_random", "multiprocessing", "asyncio"};
   const std::string package = module.substr(0, module.find('.'));
   if (!is_standard(module)) {
-    refuse_for_job(not_on_the_cluster(module));
+    if (!has_packages()) refuse_for_job(not_on_the_cluster(module));
   } else if (std::ranges::count(kOutward, package) > 0) {
     refuse_for_job(fmt::format("import {}, which reaches outside the job", module));
   } else if (among(package, {"array", "marshal", "pickle", "struct", "_pickle", "_struct"})) {
@@ -278,7 +293,8 @@ void check_import(const std::string& module) {
 
 void install_guards() {
   note_frozen_modules();
-  make_later_members();
+  if (PY_MINOR_VERSION == 11) make_later_members();
+  guard_packages();
   guard_system_modules();
   guard_dates();
   guard_randomness();

@@ -7,6 +7,7 @@
 #include "cpython/convert.h"
 #include "driver/guard/callers.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/package_guards.h"
 #include "driver/guard/traces.h"
 #include "driver/guard/withheld.h"
 #include "frontend/interrupt.h"
@@ -72,7 +73,10 @@ Body withholding(const char* what) {
     const Caller caller = find_caller();
     py::object value = real(*arguments, **keywords);
     if (caller.line.empty()) return value;
-    if (caller.errand == Errand::kImport) return withhold(std::move(value), what);
+    if (!caller.package.empty() && what == kMachine) return value;
+    if (caller.errand == Errand::kImport ||
+        (!caller.package.empty() && caller.errand != Errand::kLogRecord))
+      return withhold(std::move(value), what);
     if (caller.errand != Errand::kLogRecord) refuse_at(caller.line, what);
     withhold_log_attributes();
     return value;
@@ -87,7 +91,7 @@ py::object thread_number(py::handle /*real*/, const py::args&, const py::kwargs&
 
 // `platform` keeps what it learns, and some modules ask it as they are imported.
 py::object system_name(py::handle real, const py::args&, const py::kwargs&) {
-  refuse_for_job(kMachine);
+  if (find_caller().package.empty()) refuse_for_job(kMachine);
   const py::object names = real();
   return names.get_type()(py::make_tuple(names.attr("sysname"), "", "", "", ""));
 }
@@ -95,9 +99,16 @@ py::object system_name(py::handle real, const py::args&, const py::kwargs&) {
 // `multiprocessing` and `crypt` ask for some as they are imported.
 py::object random_bytes(py::handle real, const py::args& arguments, const py::kwargs& keywords) {
   py::object bytes = real(*arguments, **keywords);
-  if (find_caller().errand == Errand::kImport) return bytes.get_type()(py::len(bytes));
+  if (find_caller().errand == Errand::kImport || discards_random_bytes())
+    return bytes.get_type()(py::len(bytes));
   refuse_for_job(kRandom);
   return bytes;
+}
+
+py::object processor_count(py::handle real, const py::args&, const py::kwargs&) {
+  if (!find_caller().package.empty()) return py::int_(1);
+  refuse_for_job(kMachine);
+  return real();
 }
 
 Body guard_of_time(std::string_view name) {
@@ -120,6 +131,7 @@ Body guard_of_posix(std::string_view name) {
   }
   if (name == "getpid") return withholding(kMachine);
   if (name == "uname") return system_name;
+  if (name == "cpu_count") return processor_count;
   if (name == "times") return refusal(kClock);
   if (among(name, {"urandom", "getrandom"})) return random_bytes;
   if (among(name, {"_exit", "abort"})) return refusal("end its process");
@@ -129,7 +141,10 @@ Body guard_of_posix(std::string_view name) {
   const bool describes = (name.starts_with("get") && !name.starts_with("getcwd")) ||
                          name.starts_with("sched_") || name.ends_with("conf") ||
                          among(name, {"cpu_count", "confstr", "ctermid", "nice", "umask"});
-  return refusal(describes ? kMachine : kFiles);
+  if (describes) return refusal(kMachine);
+  return refusal(kFiles, [](const py::args& arguments) {
+    return arguments.empty() || !package_reads_own_file(arguments[0]);
+  });
 }
 
 void guard_module(py::handle module);

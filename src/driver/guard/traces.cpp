@@ -13,6 +13,7 @@
 #include "cpython/convert.h"
 #include "cpython/dict_digest.h"
 #include "cpython/embed.h"
+#include "cpython/internals.h"
 #include "driver/guard/guards.h"
 #include "driver/resident_support.h"
 #include "frontend/text_of.h"
@@ -124,7 +125,7 @@ void watch_shared_objects() {
     if (!PyType_Check(object)) continue;
     if (py::isinstance(object, abstract)) watched().abstract_classes.push_back(object);
     // The collector does not look into built-in classes.
-    waiting.push_back(reinterpret_cast<PyTypeObject*>(object)->tp_dict);
+    waiting.push_back(members_of_type(reinterpret_cast<PyTypeObject*>(object)));
     for (const py::handle subclass : subclasses(py::handle(object))) {
       if (PyObject_IS_GC(subclass.ptr()) == 0) waiting.push_back(subclass.ptr());
     }

@@ -7,7 +7,10 @@
 #include "base/error.h"
 #include "cpython/convert.h"
 #include "cpython/effort.h"
+#include "cpython/internals.h"
+#include "cpython/packages.h"
 #include "driver/guard/guards.h"
+#include "driver/guard/package_guards.h"
 #include "frontend/hooks/table_object.h"
 
 namespace chunkwise {
@@ -43,7 +46,7 @@ PyFrameObject* as_frame(py::handle frame) {
 
 // The innermost frame of the job's own code. Null if there is none, or a discreet module is at
 // work.
-py::object job_caller() {
+py::object job_caller(bool trusts_packages = true) {
   if (splitter_is_looking) return {};
   auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
   while (frame) {
@@ -52,6 +55,7 @@ py::object job_caller() {
     const auto module =
         name != nullptr && PyUnicode_Check(name) ? py::handle(name).cast<std::string>() : "";
     if (is_job_frame(as_frame(frame)) ? module != "<chunkwise>" : is_discreet(module)) break;
+    if (trusts_packages && is_discreet_package(package_of_frame(as_frame(frame)))) break;
     frame = py::reinterpret_steal<py::object>(
         reinterpret_cast<PyObject*>(PyFrame_GetBack(as_frame(frame))));
   }
@@ -59,8 +63,8 @@ py::object job_caller() {
 }
 
 // Throws Python's error if the job must start again.
-void trip(std::string_view name, Sees sees) {
-  const py::object frame = job_caller();
+void trip(std::string_view name, Sees sees, bool trusts_packages = true) {
+  const py::object frame = job_caller(trusts_packages);
   if (!frame) return;
   checked(for_python([&]() -> py::object {
     note_rare_feature(name, PyFrame_GetLineNumber(as_frame(frame)), sees == Sees::kIdentity);
@@ -86,6 +90,9 @@ int audit(const char* event, PyObject* /*arguments*/, void* /*state*/) {
       {"sys._current_frames", "a frame"},
       {"sys._getframe", "a frame"},
   }};
+  if (std::string_view(event) == kSeesVariablesEvent) {
+    return succeeds([] { trip("a variable's name in a text", Sees::kIdentity, false); }) ? 0 : -1;
+  }
   for (const auto& [start, name] : kEvents) {
     if (!std::string_view(event).starts_with(start)) continue;
     return succeeds([&] { trip(name, Sees::kIdentity); }) ? 0 : -1;
@@ -167,7 +174,7 @@ void wire_attributes(const char* type_name, std::initializer_list<const char*> n
                      bool (*applies)(PyObject*) = always) {
   const py::object type = library_object(type_name);
   auto* const raw = reinterpret_cast<PyTypeObject*>(type.ptr());
-  const auto members = py::reinterpret_borrow<py::dict>(raw->tp_dict);
+  const auto members = py::reinterpret_borrow<py::dict>(members_of_type(raw));
   for (const char* name : names) {
     members[name] = NativeType<WiredAttribute>::make({members[name], name, sees, applies});
   }

@@ -1,5 +1,6 @@
 #include "driver/guard/withheld.h"
 
+#include "base/text.h"
 #include "cpython/convert.h"
 #include "cpython/objects.h"
 #include "driver/guard/callers.h"
@@ -17,7 +18,14 @@ py::object make_withheld_type() {
         "rmul",     "round",  "rsub", "rtruediv", "str",    "sub",   "truediv",   "trunc"}) {
     const std::string method = std::string("__") + name + "__";
     type.attr(method.c_str()) = py::cpp_function(
-        [method](py::handle self, const py::args& arguments) {
+        [method](py::handle self, const py::args& arguments) -> py::object {
+          // A package may work out how long it took. scikit-learn's searches report that as NaN.
+          const std::string package = find_caller().package;
+          if (!package.empty() && among(method, {"__add__", "__radd__", "__sub__", "__rsub__",
+                                                 "__mul__", "__rmul__", "__truediv__"})) {
+            return py::reinterpret_borrow<py::object>(self);
+          }
+          if (package == "sklearn" && method == "__float__") return py::float_(NAN);
           return self.attr("reveal")().attr(method.c_str())(*arguments);
         },
         py::is_method(type));

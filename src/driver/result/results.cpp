@@ -10,8 +10,10 @@
 
 #include "base/text.h"
 #include "cpython/convert.h"
+#include "cpython/packages.h"
 #include "cpython/record_dicts.h"
 #include "driver/result/identities.h"
+#include "driver/support.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
 #include "frontend/remote/stand_in.h"
@@ -193,6 +195,9 @@ py::object stand_in(py::handle object) {
   if (py::object name = name_in_client(object)) return name;
   if (py::object original = recipe_of_original(object)) return original;
   if (py::object laid_out = recipe_of_set_subclass(object)) return laid_out;
+  if (const py::object describe = has_packages() ? from_support("package_recipe") : py::object()) {
+    if (py::object recipe = describe(object); !recipe.is_none()) return recipe;
+  }
   // Almost always a defaultdict's factory.
   if (PyFunction_Check(object.ptr()) && is_local(object)) return factory_recipe(object);
   if (PyType_Check(object.ptr())) {

@@ -6,8 +6,8 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 #include "cpython/nans.h"
-#include "cpython/recursion.h"
 #include "cpython/scalars.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/deferred.h"

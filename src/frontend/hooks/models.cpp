@@ -41,6 +41,7 @@ Models::Models() : unit_(compile_unit({{.filename = "<chunkwise>", .text = kSour
   namespace_["__name__"] = "<chunkwise>";
   namespace_["__builtins__"] = hooked_builtins();
   namespace_["exact_sums"] = py::cpp_function(exact_sums_in);
+  namespace_["sum"] = sum_of_python(11);
   py::module_::import("builtins").attr("exec")(unit_->code.front(), namespace_);
 
   for (py::handle entry : namespace_["MODELS"]) {

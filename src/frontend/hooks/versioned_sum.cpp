@@ -85,6 +85,11 @@ class Sum {
 
 py::handle make_sum(Care care) {
   if (care == care_in(PY_MINOR_VERSION)) return own_sum();
+  // Only the models ask a newer Python for it, and add no floats. A copy has a library name.
+  if (care == Care::kNone) {
+    const auto* const own = reinterpret_cast<PyCFunctionObject*>(own_sum().ptr());
+    return PyCFunction_NewEx(own->m_ml, own->m_self, own->m_module);
+  }
   const auto sum = [care](py::handle iterable, py::handle start) {
     // The real one refuses strings as a start.
     return Sum(iterable, own_sum()(py::tuple(), start)).run(care);

@@ -4,7 +4,10 @@
 
 #include "cpython/decimal_context.h"
 #include "cpython/dict_digest.h"
+#include "cpython/internals.h"
 #include "cpython/objects.h"
+#include "cpython/package_calls.h"
+#include "cpython/packages.h"
 #include "frontend/classes.h"
 
 namespace chunkwise {
@@ -92,6 +95,11 @@ void ChangeWatch::add_contents(py::handle object, Root& root) {
 }
 
 void ChangeWatch::add_data(py::handle object, Root& root) {
+  if (object && is_package_class(Py_TYPE(object.ptr())) && !is_numpy_number(object)) {
+    root.contents.emplace_back(
+        py::dict());  // Nothing shows a change to an array, so one is assumed.
+    return;
+  }
   if (!object || PyObject_IS_GC(object.ptr()) == 0 || PyModule_Check(object.ptr())) return;
   if (PyType_Check(object.ptr()) || PyFunction_Check(object.ptr())) return add_code(object, root);
   if (!seen_.insert(object.ptr()).second) return;
@@ -118,7 +126,7 @@ void ChangeWatch::add_code(py::handle object, Root& root) {
     for (const py::handle base : object.attr("__mro__")) {
       add_code(base, root);
     }
-    const py::handle members = reinterpret_cast<PyTypeObject*>(raw)->tp_dict;
+    const py::handle members = members_of_type(reinterpret_cast<PyTypeObject*>(raw));
     add_contents(members, root);
     for (const auto [name, member] : py::reinterpret_borrow<py::dict>(members)) {
       if (PyFunction_Check(member.ptr()) || wraps_function(member)) add_code(member, root);

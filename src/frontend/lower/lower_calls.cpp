@@ -1,6 +1,7 @@
 // Calls, and the inlining of the job's functions and generators.
 #include <algorithm>
 
+#include "cpython/packages.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/versioned_sum.h"
@@ -350,7 +351,8 @@ Operand Lowerer::call_function(const Operand& function, Arguments arguments) {
     return call_helper("each", std::move(arguments.positional));
   }
   if (function.object.is(Models::get().helper("is_subclassed"))) {
-    return call_helper("is_enum_member", std::move(arguments.positional));
+    return call_helper(has_packages() ? "is_enum_member_or_numpy_float" : "is_enum_member",
+                       std::move(arguments.positional));
   }
   if (function.object.is(Models::get().helper("unfaithful"))) {
     out_->stop("");

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cpython/packages.h"
 #include "frontend/classes.h"
 #include "frontend/interrupt.h"
 #include "frontend/lower/lowerer.h"
@@ -231,6 +232,8 @@ Operand Lowerer::binary(const Node& node) {
     return side.form == Form::kLive ? PyType_Check(side.object.ptr())
                                     : side.form == Form::kTuple && side.node != nullptr;
   };
+  if (node.word("op") == "MatMult" && has_packages())
+    return emit(Op::kCallLibrary, sides, "_packages.matmul");
   if (!is_union_for_isinstance(node) || !is_class(sides[0])) {
     return emit(Op::kBinary, sides, symbol_of(node.word("op")));
   }

@@ -1,6 +1,7 @@
 // What the analysis is told of each variable: its value, its aliases and its later uses.
 #include <algorithm>
 
+#include "cpython/package_calls.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -8,6 +9,7 @@
 #include "frontend/lower/sharing.h"
 #include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
+#include "frontend/scoped.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/entry_uses.h"
 #include "frontend/uses/liveness.h"
@@ -123,6 +125,7 @@ void Lowerer::describe_value(VariableIndex index) {
   std::vector<const void*> mutables;
   try {
     if (object && draws_on_table(object)) throw NotPlainData("the table, or an iterator over it");
+    const Scoped reading(is_reading_variables, true);
     if (object) value = to_value(object, result_.definitions, &mutables);
     if (!program_.classes.empty()) value = with_factories(value);
   } catch (const NotPlainData& error) {

@@ -50,12 +50,16 @@ def require_fixed(value: Any) -> None:
 
 
 def is_subclassed(number: Any) -> bool:
-    """Of int or float. The lowering calls `is_enum_member`, as pieces meet no other subclass."""
+    """Of int or float. The lowering calls one of the next two, as pieces meet no other subclass."""
     return isinstance(number, (int, float)) and type(number) not in (int, float, bool)
 
 
 def is_enum_member(number: Any) -> bool:
     return isinstance(number, enum.Enum)
+
+
+def is_enum_member_or_numpy_float(number: Any) -> bool:
+    return isinstance(number, enum.Enum) or isinstance(number, float) and type(number) is not float
 
 
 def checked_length(result: Any) -> Any:

@@ -33,9 +33,7 @@ def add_up_with_care(real_function: Function, iterable: Items, /, start: Any = 0
     lost = 0.0
     floats = others = False
     for item in iterable:
-        if isinstance(item, float):
-            if is_subclassed(item):
-                unfaithful()
+        if isinstance(item, float) and not is_subclassed(item):
             floats = True
             after = running + item
             lost += (
@@ -59,8 +57,11 @@ def neumaier_sum(iterable: Items, start: Any, ints_too: bool) -> Any:
     total = start if isinstance(start, (int, float)) else sum((), start)
     lost = 0.0
     careful = isinstance(start, (int, float)) and not isinstance(start, bool)
+    if isinstance(start, float) and is_subclassed(start):
+        careful = False
     for item in iterable:
-        if isinstance(item, float) or isinstance(item, int) and abs(item) < 1 << 62:
+        is_float = isinstance(item, float) and not is_subclassed(item)
+        if is_float or isinstance(item, int) and abs(item) < 1 << 62:
             after = total + item
             if not isinstance(total, float):
                 if careful and abs(total) >= 1 << 62:

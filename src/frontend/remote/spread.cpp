@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "cpython/convert.h"
+#include "cpython/internals.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
@@ -129,7 +130,7 @@ py::object next_of(py::handle iterator) {
 py::handle container_of(py::handle items) {
   PyObject* const raw = items.ptr();
   if (!PyDictViewSet_Check(raw) && !PyDictValues_Check(raw)) return items;
-  return reinterpret_cast<PyObject*>(reinterpret_cast<_PyDictViewObject*>(raw)->dv_dict);
+  return dict_of_view(raw);
 }
 
 // The real iterator stays the truth, so it notices what it would have.

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include <set>
 #include <unordered_set>
 
 #include "base/error.h"
@@ -77,14 +78,28 @@ const Node* find_question_with_effect(const SyntaxTree& tree) {
   return nullptr;
 }
 
+// From 3.12 on, every generator has one handler at its end, which turns a StopIteration into an
+// error.
+bool has_own_handler(py::handle code) {
+  const auto table = code.attr("co_exceptiontable").cast<std::string>();
+  std::set<size_t> targets;
+  size_t field = 0;  // An entry has four: start, length, target and depth.
+  for (size_t number = 0; const char byte : table) {
+    number = number << 6 | (byte & 63);
+    if ((byte & 64) != 0) continue;
+    if (field++ % 4 == 2) targets.insert(number);
+    number = 0;
+  }
+  return targets.size() > (PY_MINOR_VERSION >= 12 ? 1 : 0);
+}
+
 // A generator that is freed in mid-run has its handlers and `finally` clauses run.
 bool has_finaliser(PyObject* object) {
   if (!PyGen_Check(object)) {
     return Py_TYPE(object)->tp_finalize != nullptr && is_job_class(py::type::handle_of(object));
   }
   const py::handle generator = object;
-  return generator.attr("gi_suspended").cast<bool>() &&
-         py::len(generator.attr("gi_code").attr("co_exceptiontable")) > 0;
+  return generator.attr("gi_suspended").cast<bool>() && has_own_handler(generator.attr("gi_code"));
 }
 
 // The functions and classes of the library's modules that pieces use, and the tables in those

@@ -130,7 +130,7 @@ Task<> HttpConnection::feed(Parser& parser, Duration silence, Done done) {
 Task<HttpRequest> HttpConnection::read_head() {
   incoming_ = std::make_unique<Incoming>();
   auto& parser = incoming_->parser;
-  parser.body_limit(kMaxRequestBytes);
+  parser.body_limit(kMaxAttachedRequestBytes);
   reading_since_ = now();
   const absl::Cleanup stop_reading = [this] { reading_since_.reset(); };
   co_await feed(parser, kIdleLimit, [&] { return parser.got_some(); });
@@ -143,6 +143,11 @@ Task<HttpRequest> HttpConnection::read_head() {
   const auto& head = incoming_->parser.get();
   HttpRequest request{{}, head.method_string(), head.target()};
   copy_headers(head, request);
+  if (parser.chunked() || request.header("content-type") != kAttachedJobType ||
+      request.target.find("/jobs") == std::string::npos) {
+    parser.body_limit(kMaxRequestBytes);
+    if (body_size() > kMaxRequestBytes) throw malformed(http::error::body_limit);
+  }
   co_return request;
 }
 

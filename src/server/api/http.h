@@ -14,6 +14,9 @@
 namespace chunkwise {
 
 inline constexpr uint64_t kMaxRequestBytes = uint64_t{160} << 20;
+inline constexpr uint64_t kMaxAttachedRequestBytes = uint64_t{512}
+                                                     << 20;  // A job's, with its type.
+inline constexpr std::string_view kAttachedJobType = "application/x-chunkwise-job";
 inline constexpr std::string_view kJsonType = "application/json";
 
 std::string percent_encode(std::string_view text);

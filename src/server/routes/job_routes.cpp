@@ -168,7 +168,7 @@ Inquiry listing(const ApiCall& call, Topic topic) {
 
 Task<HttpResponse> run_job(ApiCall& call) {
   const ChangeAttempt attempt = call.change_attempt();
-  JobRequest request = co_await call.take_body(read_job_request);
+  auto [request, needs] = co_await call.take_body(read_job_request);
   const bool detach = call.flag("detach");
   const bool keep = detach || call.flag("keep");
   Heartbeat heartbeat(call);
@@ -176,6 +176,7 @@ Task<HttpResponse> run_job(ApiCall& call) {
   ReadPoint point = co_await call.open_table();
   co_await open_second_tables(call, request, point);
   point.attempt = attempt;
+  point.needs = std::move(needs);
   point.token = call.token_digest();
   if (!call.says_when_it_began()) point.attempt.first_tried_after = point.snapshot.stamp.epoch;
   HttpResponse response = response_for(point, kJsonType);

@@ -9,7 +9,7 @@ import functools
 import inspect
 import re
 
-from . import checking, describing, members, originals, rebuilding, stand_ins
+from . import checking, describing, members, of_packages, originals, rebuilding, stand_ins
 
 _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 
@@ -18,3 +18,8 @@ _OWN_IMPORT = re.compile(r"^from \.\w+ import (\([^)]*\)|.*)", re.MULTILINE)
 def support_text(has_foreign: bool) -> str:
     parts = [members, describing, rebuilding, originals, checking] + [stand_ins] * has_foreign
     return _OWN_IMPORT.sub("", "".join(map(inspect.getsource, parts)))
+
+
+@functools.cache
+def text_for_packages() -> str:
+    return _OWN_IMPORT.sub("", inspect.getsource(of_packages))

@@ -158,8 +158,12 @@ Cell copy(const Call& call) {
 Cell total(const Call& call) {
   if (!call.takes(1) || call[0].tag != Tag::kCounter) return kDeclined;
   Cell sum = Cell::integer(0);
-  for_each_entry(table_of(call[0]), [&](Cell, Cell value) { sum = add(call.machine, sum, value); });
-  return sum;
+  int floats = 0;  // From 3.12, Python adds them with compensation.
+  for_each_entry(table_of(call[0]), [&](Cell, Cell value) {
+    floats += value.tag == Tag::kFloat ? 1 : 0;
+    sum = add(call.machine, sum, value);
+  });
+  return floats > 1 ? kDeclined : sum;
 }
 
 Cell most_common(const Call& call) {

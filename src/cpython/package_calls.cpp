@@ -1,0 +1,197 @@
+#include "cpython/package_calls.h"
+
+#include <absl/container/inlined_vector.h>
+#include <pybind11/eval.h>
+
+#include "base/optimisation.h"
+#include "base/text.h"
+#include "cpython/objects.h"
+#include "cpython/packages.h"
+#include "cpython/scalars.h"
+#include "program/packages.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr const char* kSource =
+#include "listed_calls.inc"
+    ;
+
+struct State {
+  py::handle module;
+  py::handle names;         // By function.
+  py::handle number_types;  // Their names, by class.
+  py::handle constants;     // By address.
+  py::handle array_type;
+  bool is_in_step = false;
+  bool is_spoiled = false;
+};
+
+State state;
+
+// The start of NumPy's PyArrayObject, which is part of its stable interface.
+struct ArrayHead {
+  static constexpr int kWritable = 0x400;
+
+  PyObject head;
+  char* data;
+  int dimensions;
+  std::array<void*, 4> others;
+  int flags;
+};
+
+// Many functions take an array to write to, by position too.
+class ReadOnlyArrays {
+ public:
+  explicit ReadOnlyArrays(std::span<PyObject* const> objects) {
+    for (PyObject* object : objects) {
+      auto* const array = reinterpret_cast<ArrayHead*>(object);
+      if (!state.array_type ||
+          !PyObject_TypeCheck(object, reinterpret_cast<PyTypeObject*>(state.array_type.ptr())) ||
+          (array->flags & ArrayHead::kWritable) == 0) {
+        continue;
+      }
+      arrays_.emplace_back(array)->flags &= ~ArrayHead::kWritable;
+    }
+  }
+  ReadOnlyArrays(const ReadOnlyArrays&) = delete;
+  ~ReadOnlyArrays() {
+    for (ArrayHead* array : arrays_) {
+      array->flags |= ArrayHead::kWritable;
+    }
+  }
+
+ private:
+  absl::InlinedVector<ArrayHead*, 4> arrays_;
+};
+
+bool is_of_package(PyObject* object) {
+  return is_package_class(Py_TYPE(object));
+}
+
+// A bound method is made anew at each lookup, so they go by equality.
+py::handle name_of(PyObject* function) {
+  const bool may_be_listed = PyType_Check(function) || PyCFunction_Check(function) ||
+                             PyFunction_Check(function) || PyMethod_Check(function) ||
+                             (is_of_package(function) && PyCallable_Check(function) != 0);
+  if (!may_be_listed) return {};
+  PyObject* const name = PyDict_GetItemWithError(state.names.ptr(), function);
+  if (name == nullptr) PyErr_Clear();
+  return name;
+}
+
+bool calls_package(const Step& step, std::span<PyObject* const> arguments) {
+  return step.op == Op::kCallMethod ? is_of_package(arguments[0])
+                                    : step.op == Op::kCallLibrary && name_of(step.object.ptr());
+}
+
+bool may_use_packages() {
+  return state.module.attr("has_first_settings")().cast<bool>() && CW_OPTIMISE("package_calls");
+}
+
+bool is_container(PyObject* object) {
+  return PyList_Check(object) || PyDict_Check(object) || PyAnySet_Check(object) ||
+         PyIter_Check(object) != 0;
+}
+
+bool holds_container(PyObject* sequence) {
+  return std::ranges::any_of(std::span(PySequence_Fast_ITEMS(sequence), Py_SIZE(sequence)),
+                             is_container);
+}
+
+bool is_allowed(const Step& step, std::span<PyObject* const> arguments) {
+  // A frame's text depends on options that pieces lack.
+  const auto is_frame = [](PyObject* each) {
+    return among(Py_TYPE(each)->tp_name, {"DataFrame", "Series"});
+  };
+  const bool shows = step.op == Op::kFormat || step.object.is(py::type::handle_of(py::str()));
+  if (shows && std::ranges::any_of(arguments, is_frame)) return false;
+  if (arguments.empty() || !is_of_package(arguments[0]) || is_numpy_number(arguments[0]))
+    return true;
+  if (step.op == Op::kCallMethod) return is_package_method(PyUnicode_AsUTF8(step.object.ptr()));
+  return step.op != Op::kInPlace && step.op != Op::kSetItem && step.op != Op::kDeleteItem &&
+         step.op != Op::kSetAttribute;
+}
+
+bool is_as_inferred(const Step& step, std::span<PyObject* const> arguments, PyObject* result) {
+  const bool looks_inside = step.op == Op::kGetItem || step.op == Op::kGetAttribute;
+  if (!(looks_inside ? is_of_package(arguments[0]) : calls_package(step, arguments))) return true;
+  if (step.op == Op::kCallMethod && gives_list(PyUnicode_AsUTF8(step.object.ptr()))) {
+    return PyList_CheckExact(result) && !holds_container(result);
+  }
+  return !(PyTuple_Check(result) ? holds_container(result) : is_container(result));
+}
+
+}  // namespace
+
+void load_listed_calls() {
+  state.module = PyImport_AddModule("_packages");
+  py::exec(kSource, state.module.attr("__dict__"));
+  state.names = for_ever(state.module.attr("NAMES"));
+  state.number_types = for_ever(state.module.attr("NUMBER_TYPES"));
+  state.constants = for_ever(py::dict());
+  if (py::len(state.number_types) > 0) state.array_type = for_ever(library_object("numpy.ndarray"));
+  packages_are_loaded = true;
+}
+
+std::optional<std::string> listed_name(py::handle object) {
+  const py::handle name = name_of(object.ptr());
+  return name && may_use_packages() ? std::optional(name.cast<std::string>()) : std::nullopt;
+}
+
+bool is_numpy_number(py::handle object) {
+  return PyDict_GetItem(state.number_types.ptr(), py::type::handle_of(object).ptr()) != nullptr;
+}
+
+Value package_to_value(py::handle object) {
+  const auto refusal = [&](std::string_view more = "") {
+    return NotPlainData(fmt::format("a {}{}", Py_TYPE(object.ptr())->tp_name, more));
+  };
+  if (is_reading_variables && !may_use_packages()) throw refusal(" under changed settings");
+  if (is_numpy_number(object)) {
+    const Value plain = PyFloat_Check(object.ptr()) ? Value::real(PyFloat_AS_DOUBLE(object.ptr()))
+                                                    : scalar_to_value(object.attr("item")());
+    if (!plain.bound()) throw refusal();
+    return Value::of_text(
+        Kind::kBuilt, state.number_types[py::type::handle_of(object)].cast<std::string>(), {plain});
+  }
+  if (const auto name = listed_name(object)) return Value::library(*name);
+  const py::int_ address(reinterpret_cast<uintptr_t>(object.ptr()));
+  if (!is_reading_variables && !state.constants.contains(address)) throw refusal();
+  try {
+    const Value bytes = scalar_to_value(state.module.attr("pickled")(object));
+    state.constants[address] = object;
+    return Value::of_text(Kind::kBuilt, std::string(kPickledValue), {bytes});
+  } catch (const py::error_already_set& error) {
+    if (!error.matches(PyExc_Exception) || error.matches(PyExc_MemoryError)) throw;
+    throw refusal(fmt::format(" ({})", py::str(error.value()).cast<std::string>()));
+  }
+}
+
+bool involves_package(const Step& step, std::span<PyObject* const> arguments) {
+  return std::ranges::any_of(arguments, is_of_package) ||
+         (step.op == Op::kCallLibrary && name_of(step.object.ptr()));
+}
+
+PyObject* apply_to_package(const Step& step, std::span<PyObject* const> arguments,
+                           const Definitions& definitions, bool is_in_piece) {
+  if (!is_allowed(step, arguments)) return nullptr;
+  const bool calls = calls_package(step, arguments);
+  const ReadOnlyArrays locked(calls && is_in_piece ? arguments : arguments.first(0));
+  const bool was_in_step = std::exchange(state.is_in_step, is_in_piece);
+  auto result = py::reinterpret_steal<py::object>(apply(step, arguments.data(), definitions));
+  state.is_in_step = was_in_step;
+  if (!result && PyErr_ExceptionMatches(PyExc_MemoryError) != 0) return nullptr;
+  if (std::exchange(state.is_spoiled, false) ||
+      (result ? !is_as_inferred(step, arguments, result.ptr()) : calls)) {
+    PyErr_Clear();
+    return nullptr;
+  }
+  return result.release().ptr();
+}
+
+bool spoil_package_step() {
+  return state.is_spoiled = state.is_in_step;
+}
+
+}  // namespace chunkwise

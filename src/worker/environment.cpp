@@ -1,0 +1,132 @@
+#include "worker/environment.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+#include "worker/messages.h"
+#include "worker/pipe.h"
+
+namespace chunkwise::worker {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kProbeMilliseconds = 20'000;
+constexpr const char* kProbe = R"(
+import os, site, sys, sysconfig
+print(sys.version.split()[0] + sys.abiflags)
+print(os.path.dirname(os.__file__))
+print(*filter(os.path.isdir, site.getsitepackages()), sep=":")
+print(sysconfig.get_config_var("TZPATH"))
+print(sys.base_prefix + "/lib", sysconfig.get_config_var("LIBDIR"), sep=":", end="")
+)";
+
+// Bits depend on how work is divided, and a sandboxed process cannot start a thread anyway.
+constexpr std::array kOneThread{"OMP_NUM_THREADS=1",
+                                "OMP_THREAD_LIMIT=1",
+                                "OPENBLAS_NUM_THREADS=1",
+                                "MKL_NUM_THREADS=1",
+                                "BLIS_NUM_THREADS=1",
+                                "NUMEXPR_NUM_THREADS=1",
+                                "JE_ARROW_MALLOC_CONF=background_thread:false",
+                                "ARROW_DEFAULT_MEMORY_POOL=system"};
+
+std::string output_of(const std::string& python) {
+  std::array<int, 2> ends{};
+  check_call(pipe2(ends.data(), O_CLOEXEC), "make a pipe");
+  const Descriptor output(ends[0]);
+  Descriptor input(ends[1]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const absl::Cleanup release = [&] { posix_spawn_file_actions_destroy(&actions); };
+  posix_spawn_file_actions_adddup2(&actions, input.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  const std::array<const char*, 5> arguments{python.c_str(), "-IB", "-c", kProbe, nullptr};
+  std::array<char*, 1> variables{};
+  pid_t pid = 0;
+  if (const int error = posix_spawn(&pid, python.c_str(), &actions, nullptr,
+                                    const_cast<char**>(arguments.data()), variables.data())) {
+    throw Error(ErrorCode::kInvalidInput, "{} cannot be run: {}", python,
+                std::generic_category().message(error));
+  }
+  input = {};
+  std::string text;
+  std::array<char, 4096> buffer{};
+  for (pollfd source{output.get(), POLLIN}; poll(&source, 1, kProbeMilliseconds) != 0;) {
+    const ssize_t count = read(output.get(), buffer.data(), buffer.size());
+    if (count <= 0) break;
+    text.append(buffer.data(), count);
+  }
+  kill(pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  return text;
+}
+
+Environment::Folders folders_in(const std::string& list) {
+  return absl::StrSplit(list, ':', absl::SkipEmpty());
+}
+
+fs::path folder_of_program() {
+  return fs::read_symlink("/proc/self/exe").parent_path();
+}
+
+bool exists(const std::string& path) {
+  return access(path.c_str(), R_OK) == 0;
+}
+
+}  // namespace
+
+Environment probe_environment(const std::string& prefix) {
+  const std::string python = fs::absolute(fs::path(prefix) / "bin/python3").lexically_normal();
+  const std::vector<std::string> lines = absl::StrSplit(output_of(python), '\n');
+  if (lines.size() != 5) throw Error(ErrorCode::kInvalidInput, "{} does not work", python);
+  Environment environment{prefix, lines[0], python, lines[1], folders_in(lines[2])};
+  if (environment.standard_library == CHUNKWISE_PYTHON_STDLIB) return environment;
+
+  environment.zone_folders = folders_in(lines[3]);
+  const std::string minor = environment.version.substr(0, environment.version.rfind('.'));
+  environment.runner = folder_of_program() / ("chunkwise-python" + minor);
+  if (!exists(environment.runner) || std::isdigit(environment.version.back()) == 0) {
+    throw Error(ErrorCode::kInvalidInput, "this build has no runner for Python {}",
+                environment.version);
+  }
+  const std::string library = fmt::format("libpython{}.so.1.0", minor);
+  for (const std::string& folder : folders_in(lines[4])) {
+    environment.shared_libraries = folder;
+    if (exists(fmt::format("{}/{}", folder, library))) return environment;
+  }
+  throw Error(ErrorCode::kInvalidInput, "it has no {}", library);
+}
+
+Launch launch_of(const Interpreter& interpreter) {
+  Launch launch{"/proc/self/exe", {"chunkwise", std::string(kZygoteArgument)}};
+  if (!interpreter.environment) return launch;
+  const Environment& environment = *interpreter.environment;
+  Environment::Folders readable = environment.zone_folders;
+  if (!environment.runner.empty()) {
+    launch.program = environment.runner;
+    // A tarball has the runner's other libraries in the second.
+    launch.variables.push_back(fmt::format("LD_LIBRARY_PATH={}:{}", environment.shared_libraries,
+                                           (folder_of_program().parent_path() / "lib").string()));
+    readable.push_back(environment.standard_library);
+    readable.push_back(environment.shared_libraries);
+  }
+  launch.arguments.push_back(environment.executable);
+  launch.arguments.push_back(fmt::to_string(fmt::join(readable, ":")));
+  if (interpreter.has_packages) {
+    launch.arguments.push_back(fmt::to_string(fmt::join(environment.package_folders, ":")));
+    launch.variables.insert(launch.variables.end(), kOneThread.begin(), kOneThread.end());
+  }
+  return launch;
+}
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,50 @@
+// A conda or venv prefix that jobs may run in (docs/environments.md). Plain values.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace chunkwise::worker {
+
+struct Environment {
+  using Folders = std::vector<std::string>;
+
+  std::string prefix;
+  std::string version;  // Such as "3.13.5".
+  std::string executable;
+  std::string standard_library;
+  Folders package_folders;
+  Folders zone_folders;
+  // These two are empty if its Python is the one that is built into this program.
+  std::string runner;
+  std::string shared_libraries;
+
+  std::vector<std::string> packages;  // Such as "scikit_learn 1.9.1".
+  // A checksum of all that an answer depends on, wherever it is installed.
+  std::string name;
+};
+
+// Asks the prefix's own interpreter for all but the last two, and waits for it. Throws
+// kInvalidInput, saying why no job can run there.
+Environment probe_environment(const std::string& prefix);
+
+// What a zygote has loaded.
+struct Interpreter {
+  std::shared_ptr<const Environment> environment;  // Null for the built-in Python alone.
+  bool has_packages = false;
+
+  auto operator<=>(const Interpreter&) const = default;
+};
+
+// How its zygote is started.
+struct Launch {
+  std::string program;
+  std::vector<std::string> arguments;
+  std::vector<std::string> variables;
+};
+
+Launch launch_of(const Interpreter& interpreter);
+
+}  // namespace chunkwise::worker

@@ -1,0 +1,207 @@
+"""Jobs with packages, in the test's own environment. Each case of package_jobs.txt is right bit for
+bit, or is refused in the words before its title. It is skipped if a package is missing here."""
+
+import io
+import os
+import pickle
+import random
+import re
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import ROWS
+
+import chunkwise
+from chunkwise.command import find_program
+from chunkwise.results import WITH_PACKAGES, load_value
+
+np = pytest.importorskip("numpy")
+RUNNER = Path(find_program()).with_name(f"chunkwise-python3.{sys.version_info.minor}")
+pytestmark = pytest.mark.skipif(sys.prefix != "/usr" and not RUNNER.exists(), reason="no runner")
+CASES = re.findall(
+    r"(?ms)^=== (.*?): (.*?)\n(.*?)(?=^===|\Z)",
+    Path(__file__).with_name("package_jobs.txt").read_text(),
+)
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with chunkwise.local(nodes=1, workers=2, node_memory_bytes="4G") as db:
+        yield db
+
+
+@pytest.fixture(scope="module")
+def txns(cluster):
+    columns = {"id": "int", "n": "int", "x": "float", "amount": "decimal", "name": "str"}
+    table = cluster.create_table("txns", columns, "id")
+    table.write(ROWS)
+    return table
+
+
+def bits(value):
+    kind = type(value)
+    package = kind.__module__.partition(".")[0]
+    if isinstance(value, list | tuple):
+        return kind, list(map(bits, value))
+    if isinstance(value, dict):
+        return kind, bits(list(value.items()))
+    if kind is np.ndarray or isinstance(value, np.generic):
+        items = bits(value.tolist()) if value.dtype.hasobject else value.tobytes()
+        return kind, value.dtype, value.shape, items
+    if kind.__name__ == "DataFrame":
+        return kind, bits([value.index, value.columns, *(each for _, each in value.items())])
+    if package == "pandas" and hasattr(value, "tolist"):
+        return kind, repr(value), bits([value.tolist(), getattr(value, "index", None)])
+    if package == "networkx":
+        return kind, list(value.nodes(data=True)), list(value.edges(data=True))
+    return kind, bits(value.toarray()) if package == "scipy" else repr(value)
+
+
+def outcome(run):
+    try:
+        return bits(run())
+    except chunkwise.Error:
+        raise
+    except Exception as error:
+        return (
+            [kind.__name__ for kind in type(error).__mro__][-4:],
+            type(error).__name__,
+            str(error),
+        )
+
+
+@pytest.mark.parametrize("verdict, text", [pytest.param(v, t, id=f"{v}: {n}") for v, n, t in CASES])
+def test_case(cluster, notebook, verdict, text):
+    notebook.module.ADDRESS = cluster.status()["nodes"][0]["address"]
+    try:
+        notebook.run(text)
+    except ModuleNotFoundError as error:
+        pytest.skip(str(error))
+    function, params = notebook.module.job, getattr(notebook.module, "PARAMS", {})
+    job = notebook.table.submit(function, params)
+    if verdict not in ("right", "parallel"):
+        with pytest.raises(chunkwise.Refused, match=verdict):
+            job.result()
+        return
+    assert outcome(job.result) == outcome(lambda: function(notebook.rows, **params))
+    if verdict == "parallel":
+        assert {
+            (p["mode"], p["reason"] * (p["mode"] != verdict)) for p in job.receipt["passes"]
+        } == {("parallel", "")}
+
+
+GRAMMAR = {
+    "NUM": """t.x; t.n; LIMIT; COUNT; SINGLE; W[t.n % 3]; RATES[t.n]; np.sqrt(NUM); np.float32(NUM);
+        (NUM + NUM); (NUM * NUM); (NUM / NUM); (NUM // 2); -NUM; abs(NUM); float(NUM); int(NUM);
+        round(NUM, 1); max(NUM, NUM); sum([NUM, NUM, 0.1]); sum(ARRAY); ARRAY.mean(); ARRAY[1];
+        (ARRAY @ W); np.median(ARRAY); TEST; (NUM if TEST else NUM); ARRAY.tolist()[0];
+        min(ARRAY)""",
+    "ARRAY": """W; np.array([t.x, t.n, 2]); np.full(3, NUM); (ARRAY * NUM); (ARRAY > NUM);
+        np.sort(ARRAY); ARRAY[::-1]; ARRAY.cumsum(); ([1, 2, 3] + ARRAY)""",
+    "TEST": """(t.x > LIMIT); (COUNT == t.n); (NUM < NUM); (not TEST); (TEST and TEST);
+        (NUM in ARRAY); isinstance(NUM, float); isinstance(NUM, int); (NUM in (1, 2.0));
+        (TEST is True); ARRAY.any()""",
+    "ANY": "NUM; NUM; NUM; TEST; ARRAY; (NUM, t.name); str(NUM); f'{NUM:.2f}'; list(ARRAY)",
+    "STEP": """out.append(ANY); total += NUM; total = max(total, NUM); last = ANY; seen.add(NUM);
+        by[t.name] = ANY; by[t.n] = by.get(t.n, 0) + NUM; by.setdefault(t.name, []).append(NUM);
+        by[TEST] = t.id; counts[NUM] += 1; counts[t.name] += TEST; total += 1;
+        last = (last, NUM)[TEST and 1 or 0]""",
+}
+RANDOM_JOB = """
+import collections, numpy as np
+LIMIT, COUNT, SINGLE, W = np.float64(0.7), np.int64(3), np.float32(0.1), np.array([0.5, -1, 3])
+RATES = dict(enumerate(np.arange(11) / 4))
+def job(txns):
+    out, total, last, seen, by, counts = [], 0, None, set(), {}, collections.Counter()
+    for t in txns:
+        if TEST:
+            STEP
+        STEP
+    return out, total, last, len(seen), list(by.items()), list(counts.items())
+"""
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CHUNKWISE_PACKAGE_JOBS", 60))))
+def test_a_random_job(cluster, notebook, seed):
+    def expand(text, depth):
+        def choose(word):
+            forms = GRAMMAR[word[0]].split(";")
+            return expand(rng.choice(forms if depth < 4 else forms[:2]).strip(), depth + 1)
+
+        return re.sub("|".join(GRAMMAR), choose, text)
+
+    rng = random.Random(seed)
+    notebook.run(text := expand(RANDOM_JOB, 0))
+    job = notebook.module.job
+    assert outcome(lambda: notebook.table.run(job)) == outcome(lambda: job(notebook.rows)), text
+
+
+def test_an_array_may_be_larger_than_any_other_request(txns):
+    def job(rows, weights):
+        return weights[[t.id * 100_000 for t in rows]].sum()
+
+    weights = np.arange(25e6)
+    assert txns.run(job, weights=weights) == weights[: 200 * 100_000 : 100_000].sum()
+
+
+def test_a_source_may_import_packages(txns):
+    source = chunkwise.Source(
+        "import numpy\ndef job(rows): return numpy.int8(len(rows) // 2)", "job"
+    )
+    assert bits(txns.run(source)) == bits(np.int8(100))
+
+
+def test_a_result_is_picked_up_without_its_function(cluster, txns):
+    job = txns.submit(lambda rows: np.arange(len(rows)), {})
+    assert bits(cluster.job(job.id).result()) == bits(np.arange(200))
+
+
+def test_numbers_of_numpy_are_saved(cluster, txns):
+    txns.save(lambda rows: {np.int64(t.id): np.sqrt(t.x) for t in rows}, {}, to="roots")
+    assert cluster.table("roots").get(7).value == np.sqrt(ROWS[7]["x"])
+
+
+def test_a_job_leaves_nothing_in_a_package_for_the_next(txns):
+    def leave(rows):
+        np.random.seed(1)
+        np.typecodes["mine"] = ""
+
+    txns.run(leave)
+    assert txns.run(lambda rows: "mine" in np.typecodes) is False
+    with pytest.raises(chunkwise.Refused, match="unseeded"):
+        txns.run(lambda rows: np.random.rand())
+
+
+def test_another_version_of_a_package_is_named(txns, monkeypatch):
+    monkeypatch.setattr("chunkwise.packing.packages.requirements", lambda _: ["numpy 0.1", "odd 2"])
+    wanted = f"with numpy 0.1, odd 2, .* has numpy {np.__version__}, no odd.* python_environments"
+    with pytest.raises(chunkwise.Refused, match=wanted):
+        txns.run(lambda rows: np.nan)
+
+
+def made(*parts):
+    """The start of a pickle that calls one of the client's makers."""
+    return b"c_chunkwise\npackage_value\n" + pickle.dumps(parts, 3)[2:-1] + b"R"
+
+
+@pytest.mark.parametrize(
+    "pickled",
+    [
+        pickle.dumps(np.zeros(2))[:-1],
+        pickle.dumps(os.getcwd)[:-1],
+        made("scalar", "O", b"12345678"),
+        made("array", [("a", "O")], (2,), "C", b""),
+        made("array", "i8", (1,), "C", b"12345678") + pickle.dumps((1, (9,)), 3)[2:-1] + b"b",
+        made("statistics", "os", "stat_result", (), {}),
+        made("sparse", "load_npz", "file", None),
+        made("sparse", "csr_matrix", ([1.0], [10**6], [0, 1]), (1, 1)),
+        made("graph", "read_gml", {}, {}, {}, None),
+    ],
+    ids=range(9),
+)
+def test_a_result_calls_only_the_checked_makers(pickled):
+    assert load_value(io.BytesIO(made("scalar", "u1", b"\7") + b"."), WITH_PACKAGES) == 7
+    with pytest.raises(chunkwise.Refused):
+        load_value(io.BytesIO(pickled + b"."), WITH_PACKAGES)
