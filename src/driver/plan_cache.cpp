@@ -62,6 +62,12 @@ class Entry {
     return is_same;
   }
 
+  std::optional<LoopResults> results(const LoweredLoop& loop, const analysis::IndexSet& variables) {
+    const auto known = std::ranges::find(results_, variables, [](auto& each) { return each.first; });
+    if (known != results_.end()) return known->second;
+    return results_.emplace_back(variables, find_results(loop, variables)).second;
+  }
+
  private:
   struct Number {
     std::shared_ptr<Value::Watch> watch;
@@ -99,6 +105,7 @@ class Entry {
   LoweredLoop loop_;
   std::vector<Number> numbers_;
   std::shared_ptr<const Plan> plan_;
+  std::vector<std::pair<analysis::IndexSet, std::optional<LoopResults>>> results_;
   bool in_use_ = true;
 };
 
@@ -132,6 +139,11 @@ std::shared_ptr<const Plan> cached_plan(const LoweredLoop& loop) {
   }
   if (kept.size() == kMostPlans) kept.pop_back();
   return kept.emplace_front(std::move(program), loop).plan();
+}
+
+std::optional<LoopResults> cached_results(const LoweredLoop& loop, const Plan& plan, const analysis::IndexSet& variables) {
+  const auto entry = std::ranges::find(entries(), &plan, [](auto& each) { return each.plan().get(); });
+  return entry != entries().end() ? entry->results(loop, variables) : find_results(loop, variables);
 }
 
 void release_plans() {

@@ -213,17 +213,24 @@ class Gathering {
       const auto run = catalog::overlapping(request.runs, tile.partial.interval);
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
       const bool ends = !stop && context_.ends_round(*order_.round, tile.partial);
+      const bool voids = !is_void_ && order_.round->page_records == 0 && !order_.round->relay && context_.executor.voids_round(tile.partial.body);
       const Key begin = tile.partial.interval.begin;
       tile.partial.costs.path.add_after(request.waited_for);
       std::optional<Baton> baton = take_baton(tile.partial);
       if (!ledger_.offer(std::move(tile))) continue;
+      is_void_ |= voids;
       if (ends) stop = begin;
       if (baton) batons.push_back(std::move(*baton));
     }
     for (Baton& baton : batons) {
       hand_on(std::move(baton));
     }
-    if (stop) leave_unread(*stop);
+    if (stop) note_stop(*stop);
+    // The round will be run again, and half of the answers show well enough what its calls hold.
+    if (is_void_ && 2 * durations_.size() > requests_.size() && !ledger_.complete() &&
+        CW_OPTIMISE("short_void_rounds")) {
+      leave_unread({});
+    }
     if (auto* known = route_.obstacle; known && *known && !ledger_.lacks((*known)->refusal.keys)) {
       known->reset();
     }
@@ -276,13 +283,17 @@ class Gathering {
   }
 
   // The loop ends in the tile at `stop`, so no answer for later keys is waited for.
-  void leave_unread(const Key& stop) {
+  void note_stop(const Key& stop) {
     if (!stop_ || stop < stop_->key) {
       stop_ = {stop, began_ + kSlowFactor * (env_.now() - began_) + kSlowMargin};
     }
+    leave_unread(stop);
+  }
+
+  void leave_unread(const Key& from) {
     for (const KeyInterval& gap :
          catalog::cut_along(ledger_.gaps(), order_.share.runs, order_.share.keys)) {
-      if (gap.begin < stop) continue;
+      if (gap.begin < from) continue;
       CW_PROBE("jobs.share_past_a_stop");
       ledger_.offer({{gap, 0, context_.executor.unread_body(gap)}});
     }
@@ -464,6 +475,7 @@ class Gathering {
   double slowest_plan_ = 0;
   int lost_workers_ = 0;
   bool hedged_ = false;
+  bool is_void_ = false;
   Completions<Answer> replies_;
   TaskGroup recalls_;
 };

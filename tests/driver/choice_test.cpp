@@ -14,7 +14,7 @@ Estimate on(uint64_t nodes, uint64_t sparseness, bool is_regrouped = false) {
 
 int sweeps_before_building(const Estimate& recipe) {
   int sweeps = 0;
-  while (choose_for_sweep(recipe, true, sweeps * cost_of_sweep(recipe)) == Way::kRunDemand) {
+  while (choose_for_sweep(recipe, 1, sweeps * cost_of_sweep(recipe)) == Way::kRunDemand) {
     ++sweeps;
   }
   return sweeps;
@@ -29,19 +29,24 @@ int lookups_before_building(const Estimate& recipe, const auto& cost_of_trip) {
 }
 
 TEST(Choice, TheLastReaderAlwaysSweeps) {
-  EXPECT_EQ(choose_for_sweep(on(64, 1000), false, 1e18), Way::kRunDemand);
+  EXPECT_EQ(choose_for_sweep(on(64, 1000), 0, 1e18), Way::kRunDemand);
 }
 
 TEST(Choice, WhatMayBeSmallIsTriedInTheDriverFirst) {
-  EXPECT_EQ(choose_for_sweep({kRecordsPerNode}, true, 0), Way::kBuildIfSmall);
+  EXPECT_EQ(choose_for_sweep({kRecordsPerNode}, 1, 0), Way::kBuildIfSmall);
 }
 
 TEST(Choice, AListThatFewRecordsPassIsBuiltAndOneThatMostPassIsNot) {
   for (const uint64_t nodes : {1, 64, 1000}) {
     EXPECT_EQ(sweeps_before_building(on(nodes, 100)), 0);
     EXPECT_GE(sweeps_before_building(on(nodes, 1)), 8);
-    EXPECT_LE(sweeps_before_building(on(nodes, 1)), 32);
+    EXPECT_LE(sweeps_before_building(on(nodes, 1)), 40);
   }
+}
+
+TEST(Choice, ManyReadersHaveItBuiltAtTheFirst) {
+  EXPECT_EQ(choose_for_sweep(on(64, 10), 1, 0), Way::kRunDemand);
+  EXPECT_EQ(choose_for_sweep(on(64, 10), 6, 0), Way::kBuild);
 }
 
 TEST(Choice, ALoopThatIsDearToRunIsBuiltSooner) {

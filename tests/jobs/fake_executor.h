@@ -83,6 +83,9 @@ class FakeExecutor final : public Executor {
   bool ends_round(std::string_view body) const override {
     return !stop_line.empty() && body.find("\n" + stop_line) != std::string_view::npos;
   }
+  bool voids_round(std::string_view body) const override {
+    return body.find("void\n") != std::string_view::npos;
+  }
   Bytes unread_body(const KeyInterval& /*keys*/) const override { return "unread\n"; }
 
   std::string stop_line;  // How the record begins at which loops end.

@@ -408,6 +408,23 @@ TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {
   EXPECT_EQ(text.substr(0, read), all.substr(0, read));
 }
 
+TEST(Scheduling, ARoundThatWillBeRunAgainDoesNotWaitForItsSlowestHolder) {
+  JobCluster cluster({.nodes = 6, .ranges = 100, .accounts = 1000});
+  cluster.set_time_per_record(100us);
+  scan_twice(cluster);
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.amend = [](const Piece&, PartialResult& result) {
+      result.body = "void\n";
+    };
+  }
+  cluster.node(3).executor.time_per_record = 1s;
+  const auto job = cluster.wait(cluster.start(0, {JobCluster::round()}));
+  const std::string text = FakeExecutor::text_of(job.rounds.at(0));
+  EXPECT_THAT(text, HasSubstr("void"));
+  EXPECT_THAT(text, HasSubstr("unread"));
+  EXPECT_GE(job.rounds[0].statistics.nodes.size(), 4);
+}
+
 // A holder with keys on both sides of another's stop cannot tell that it should answer.
 TEST(Scheduling, ARoundWaitsForNoHolderThatIsPastAStopElsewhere) {
   WaitList never;

@@ -83,12 +83,12 @@ Way choose_for_lookup(const Estimate& recipe, double cost, double spent) {
   return spent + cost < cost_of_building(recipe) ? Way::kRunDemand : Way::kBuild;
 }
 
-Way choose_for_sweep(const Estimate& recipe, bool is_used_again, double spent) {
-  if (!is_used_again) return Way::kRunDemand;
+Way choose_for_sweep(const Estimate& recipe, int later_uses, double spent) {
+  if (later_uses == 0) return Way::kRunDemand;
   if (!recipe.rows) return Way::kBuildIfSmall;
-  // This reader, and the next.
-  const double built = cost_of_building(recipe) + 2 * cost_of_reading(recipe);
-  return spent + 2 * cost_of_sweep(recipe) < built ? Way::kRunDemand : Way::kBuild;
+  const double readers = 1 + later_uses;
+  const double built = cost_of_building(recipe) + readers * cost_of_reading(recipe);
+  return std::max(spent, readers * cost_of_sweep(recipe)) < built ? Way::kRunDemand : Way::kBuild;
 }
 
 bool is_worth_another_scan(const Estimate& list) {

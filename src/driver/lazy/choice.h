@@ -38,7 +38,7 @@ uint64_t most_keys_to_send(const Estimate& recipe);
 
 // `cost` is that of the lookup, and `spent` that of the recipe's demands so far.
 Way choose_for_lookup(const Estimate& recipe, double cost, double spent);
-Way choose_for_sweep(const Estimate& recipe, bool is_used_again, double spent);
+Way choose_for_sweep(const Estimate& recipe, int later_uses, double spent);
 
 // Whether a list is worth leaving out of a pass that must run all the same.
 bool is_worth_another_scan(const Estimate& list);

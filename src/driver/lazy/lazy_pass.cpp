@@ -112,6 +112,10 @@ class LazyPass {
            !facts.best_only && !facts.is_summarised;
   }
 
+  std::optional<LoopResults> results_of(const IndexSet& variables) const {
+    return cached_results(loop_.lowered, planned_.plan, variables);
+  }
+
   bool seems_only_looked_up(VariableIndex variable) const {
     const StandInSpot& spot = loop_.spots.at(variable);
     return spot.seems_only_looked_up() && !is_read_by_another_pass(planned_.nest, spot.name());
@@ -128,20 +132,18 @@ class LazyPass {
   // Entries that end with their leading keys are cheap to sweep or to look up, however many they
   // are. So a loop that makes nothing else is not even tried.
   void choose_at_once() {
+    const Program& program = planned_.plan.program;
+    if (std::ranges::count(program.columns(), program.schema.key[0]) == 0) return;
     IndexSet variables;
     for (const auto& [variable, spot] : loop_.spots) {
       if (!is_candidate(variable)) continue;
-      const auto has_it = [&](const Log& log) {
-        return log.grows_steadily && std::ranges::count(log.variables, variable) > 0;
-      };
       if (loop_.lowered.facts[variable].value.kind() == Kind::kList ||
-          std::ranges::none_of(planned_.plan.logs, has_it) ||
           is_read_by_another_pass(planned_.nest, spot.name())) {
         return;
       }
       variables.insert(variable);
     }
-    auto results = loop_.lowered.fusion ? std::nullopt : find_results(loop_.lowered, variables);
+    auto results = loop_.lowered.fusion ? std::nullopt : results_of(variables);
     if (results && !results->has_others && results->end_with_leading_keys() &&
         CW_OPTIMISE("recipes_at_once")) {
       choice_ = {std::move(*results), estimate_for(planned_)};
@@ -158,7 +160,7 @@ class LazyPass {
       }
       variables.merge(IndexSet(large.log->variables));
     }
-    std::optional<LoopResults> results = find_results(loop_.lowered, variables);
+    std::optional<LoopResults> results = results_of(variables);
     if (!results) return false;
     Choice choice{std::move(*results), choice_ ? choice_->estimate : estimate_for(planned_),
                   !choice_ && logs.size() == 1 && completes_entries(logs[0])};

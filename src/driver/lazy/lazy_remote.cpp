@@ -62,7 +62,7 @@ bool LazyRemote::can_stream() const {
 
 uint64_t LazyRemote::weight_of_entry() const {
   return recipe_->is_built()   ? built()->weight_of_entry()
-         : result().is_mutable ? lookups_->records_per_key()
+         : result().is_mutable ? lookups_->weight_of_entry()
                                : 1;
 }
 
@@ -107,7 +107,7 @@ std::optional<std::vector<py::object>> LazyRemote::fetch_items(
     std::span<const py::object> indexes) {
   const auto number = [](const py::object& index) { return index.cast<uint64_t>(); };
   const auto [first, last] = std::ranges::minmax(std::views::transform(indexes, number));
-  if (result().is_mutable || last - first > JobTable::longest_built_list || !should_sweep(true)) {
+  if (result().is_mutable || last - first > JobTable::longest_built_list || !should_sweep(1 + count_later_uses(*this, {}))) {
     return std::nullopt;
   }
   const py::list window = sweep_with("gather_between", first, last + 1);
@@ -118,20 +118,20 @@ std::optional<std::vector<py::object>> LazyRemote::fetch_items(
   return items;
 }
 
-bool LazyRemote::should_sweep(bool is_used_again) {
+bool LazyRemote::should_sweep(int later_uses) {
   if (recipe_->is_built() || !recipe_->can_sweep()) return false;
   if (has_chosen_sweep_) return true;
-  const Way way = choose_for_sweep(recipe_->estimate(), is_used_again, recipe_->spent());
+  const Way way = choose_for_sweep(recipe_->estimate(), later_uses, recipe_->spent());
   if (way != Way::kBuildIfSmall) return way == Way::kRunDemand && CW_OPTIMISE("lazy_sweeps");
   recipe_->build_if_small();
-  return should_sweep(is_used_again);
+  return should_sweep(later_uses);
 }
 
 std::optional<uint64_t> LazyRemote::size() {
   if (recipe_->is_built()) return std::nullopt;
   recipe_->require_fresh();
   // A list's length is often asked on the way to its items.
-  if (!size_ && !has_lent_ && should_sweep(result().is_list() || seems_used_again(*this, {}))) {
+  if (!size_ && !has_lent_ && should_sweep(std::max<int>(result().is_list(), count_later_uses(*this, {})))) {
     size_ = sweep_with("length").cast<uint64_t>();
   }
   return size_;

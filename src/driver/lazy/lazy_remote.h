@@ -27,7 +27,7 @@ class LazyRemote final : public LazyEntries, public std::enable_shared_from_this
   }
   bool has_lookups() const;
   // Chooses the way for one more sweep, and may build it in finding out.
-  bool should_sweep(bool is_used_again);
+  bool should_sweep(int later_uses);
 
   HeldShape shape(Definitions& definitions) override;
   void build(StandIn& owner) override;

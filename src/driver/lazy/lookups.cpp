@@ -60,7 +60,20 @@ py::object Lookups::entries_at(std::span<const py::object> keys, const LazyResul
     noted_.insert(result.variable);
     recipe_->note(result, "is computed only at the keys that are looked up");
   }
+  if (result.is_mutable) weigh(last_[result.variable]);
   return std::move(last_[result.variable]);
+}
+
+void Lookups::weigh(py::handle entries) {
+  // A walk comes to the hubs first, and they say little of the rest.
+  constexpr size_t kMostCounted = 64;
+  for (const auto [key, value] : py::reinterpret_borrow<py::dict>(entries)) {
+    PyObject* const raw = value.ptr();
+    ++values_;
+    if (PyList_Check(raw) || PySet_Check(raw) || PyDict_Check(raw)) {
+      items_ += std::min(py::len(value), kMostCounted);
+    }
+  }
 }
 
 std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {

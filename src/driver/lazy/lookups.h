@@ -14,9 +14,12 @@ class Lookups {
   // A new collection, whose entries at `keys` are the result's. Null if that had better be built.
   py::object entries_at(std::span<const py::object> keys, const LazyResult& result);
 
-  uint64_t records_per_key() const { return 1 + records_ / std::max<uint64_t>(keys_, 1); }
+  // One, and the items in an average value so far.
+  uint64_t weight_of_entry() const { return 1 + items_ / std::max<uint64_t>(values_, 1); }
 
  private:
+  uint64_t records_per_key() const { return 1 + records_ / std::max<uint64_t>(keys_, 1); }
+  void weigh(py::handle entries);
   std::optional<Recipe::Outcome> seek(std::span<const py::object> keys);
   std::optional<Recipe::Outcome> scan(std::span<const py::object> keys);
 
@@ -25,6 +28,8 @@ class Lookups {
   uint64_t trips_ = 0;
   uint64_t keys_ = 0;
   uint64_t records_ = 0;
+  uint64_t values_ = 0;
+  uint64_t items_ = 0;
   std::vector<py::object> last_keys_;
   std::vector<py::object> last_;  // By variable. Null where it has been taken.
   analysis::IndexSet noted_;

@@ -54,9 +54,9 @@ class SweepStream final : public RecordStream, Sweep {
     if (asker.identity() == 0 || !remote_->stands_for(owner())) return false;
     if (!has_begun_) {
       const Nest nest = asker.nest(recipe()->context().source);
-      is_used_again_ = seems_used_again(*remote_, nest);
+      later_uses_ = count_later_uses(*remote_, nest);
       const bool may_be_small = !recipe()->estimate().rows;
-      if (!remote_->should_sweep(is_used_again_ && !(may_be_small && needs_a_pass(nest)))) {
+      if (!remote_->should_sweep(may_be_small && needs_a_pass(nest) ? 0 : later_uses_)) {
         return false;
       }
     }
@@ -136,7 +136,7 @@ class SweepStream final : public RecordStream, Sweep {
     if (reader.sets_entries || !remote_->stands_for(owner())) throw NotSwept();
     const Fused fused = fuse(reader.lowered, recipe()->loop(), recipe()->results(), seam);
     uses_up_ = fused == Fused::kUsesUp;
-    if (fused == Fused::kNo || (uses_up_ && is_used_again_)) throw NotSwept();
+    if (fused == Fused::kNo || (uses_up_ && later_uses_ > 0)) throw NotSwept();
     reader.entry_value = kNoRegister;
     // The builder's functions follow the reader's.
     std::vector<py::object>& functions = reader.definitions.functions;
@@ -157,7 +157,7 @@ class SweepStream final : public RecordStream, Sweep {
   std::unique_ptr<RecordStream> held_;  // If set, it has all that remain.
   bool is_reading_recipe_ = true;
   bool has_begun_ = false;
-  bool is_used_again_ = false;
+  int later_uses_ = 0;
   bool uses_up_ = false;
   bool was_skipped_ = false;
 };

@@ -239,7 +239,8 @@ std::vector<LargeLog> Outlets::large_logs() const {
     if (!outlet.route || !outlet.is_forced) continue;
     LargeLog& large = logs.emplace_back(outlet.log, &*outlet.route);
     for (const CallSighting& seen : seen_.sightings) {
-      if (has_sink(*outlet.log, seen.sink)) large.calls_per_record += 1;
+      if (!has_sink(*outlet.log, seen.sink) || seen.records == 0) continue;
+      large.calls_per_record += double(seen.calls) / double(seen.records);
     }
   }
   return logs;

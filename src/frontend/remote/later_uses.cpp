@@ -12,6 +12,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr int kLikelyTurns = 4;
+
 bool stands_for(py::handle object, const Remote& entries) {
   const StandIn* const owner = object ? stand_in_behind(object) : nullptr;
   return owner != nullptr && owner->remote().get() == &entries;
@@ -31,21 +33,22 @@ class Progress {
   Progress(const Node& function, uint32_t line, const Node* reader)
       : function_(function), line_(line), reader_(reader) {}
 
-  bool comes_back_to(const std::string& name) const {
-    if (function_.is_comprehension() || function_.kind == Syntax::kLambda)
-      return reader_ == nullptr;
+  int uses_ahead(const std::string& name) const {
+    if (function_.is_comprehension() || function_.kind == Syntax::kLambda) {
+      return reader_ == nullptr ? kLikelyTurns : 0;
+    }
     int here = 0;
-    bool comes_back = false;
+    int later = 0;
     walk(function_, [&](const Node& use) {
       if (!use.is_name(name) || use.word("ctx") != "Load") return true;
       const Node& statement = statement_of(use);
       const bool is_readers = reader_ != nullptr && use.is_inside(*reader_);
-      comes_back |= is_repeated(use, name) || (!is_readers && statement.line > line_);
+      later += is_repeated(use, name) ? kLikelyTurns : !is_readers && statement.line > line_;
       here += !is_readers && &use.enclosing_scope() == &function_ && statement.line <= line_ &&
               line_ <= (statement.list("body").empty() ? statement.end_line : use.line);
       return true;
     });
-    return comes_back || here > 1;
+    return later + std::max(here - 1, 0);
   }
 
  private:
@@ -91,7 +94,8 @@ bool may_end_early(const Nest& nest) {
   return may;
 }
 
-bool seems_used_again(const Remote& entries, const Nest& nest) {
+int count_later_uses(const Remote& entries, const Nest& nest) {
+  int uses = 0;
   const Scoped looking(splitter_is_looking, true);
   for (py::object frame = running_frame(); frame && !frame.is_none();
        frame = frame.attr("f_back")) {
@@ -103,13 +107,10 @@ bool seems_used_again(const Remote& entries, const Nest& nest) {
                             level != nest.end() ? level->loop : nullptr);
     for (const auto& [name, place] : Place::all_in(frame)) {
       const py::object value = place.get();
-      if (stands_for(value, entries) ? progress.comes_back_to(name)
-                                     : has_as_attribute(value, entries)) {
-        return true;
-      }
+      uses += stands_for(value, entries) ? progress.uses_ahead(name) : has_as_attribute(value, entries);
     }
   }
-  return false;
+  return uses;
 }
 
 }  // namespace chunkwise

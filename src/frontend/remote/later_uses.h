@@ -9,8 +9,8 @@ namespace chunkwise {
 // Whether its loops may be left without an exception.
 bool may_end_early(const Nest& nest);
 
-// Whether a stand-in of `entries` has another use than the one that is running. That is by the
+// How many uses a stand-in of `entries` has ahead, besides the one that is running. That is by the
 // loops of `nest`, if it has any.
-bool seems_used_again(const Remote& entries, const Nest& nest);
+int count_later_uses(const Remote& entries, const Nest& nest);
 
 }  // namespace chunkwise

@@ -137,6 +137,12 @@ class LookAhead::Batch {
     if (!known_.contains(item) && !taken_.contains(item)) add(item);
   }
 
+  // A column's keys are of one type, or None.
+  void consider_with_none(py::handle key) {
+    if (!key.is_none() && !needed_.is_none()) return consider(key);
+    if (!is_full() && !known_.contains(key) && !taken_.contains(key)) add(key);
+  }
+
   // A queue's or a heap's entry often holds a key beside its priority, or the path to it.
   void consider_entry(py::handle entry) {
     consider(entry);
@@ -199,8 +205,8 @@ std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& kno
   Batch batch(
       key, known,
       std::clamp<uint64_t>(earned - std::min(earned, guesses_), kLeastGuesses, kLargestBatch));
-  for (const auto& [site, keys] : std::exchange(noted_, {})) {
-    std::for_each(keys.begin(), keys.end(), [&](py::handle each) { batch.consider(each); });
+  for (const auto& [site, keys] : noted_) {
+    std::for_each(keys.begin(), keys.end(), [&](py::handle each) { batch.consider_with_none(each); });
   }
   const int64_t allowed = credit_ += kCreditPerTrip;
   add_from_containers(batch);
