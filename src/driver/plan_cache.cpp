@@ -63,7 +63,8 @@ class Entry {
   }
 
   std::optional<LoopResults> results(const LoweredLoop& loop, const analysis::IndexSet& variables) {
-    const auto known = std::ranges::find(results_, variables, [](auto& each) { return each.first; });
+    const auto known =
+        std::ranges::find(results_, variables, [](auto& each) { return each.first; });
     if (known != results_.end()) return known->second;
     return results_.emplace_back(variables, find_results(loop, variables)).second;
   }
@@ -141,8 +142,10 @@ std::shared_ptr<const Plan> cached_plan(const LoweredLoop& loop) {
   return kept.emplace_front(std::move(program), loop).plan();
 }
 
-std::optional<LoopResults> cached_results(const LoweredLoop& loop, const Plan& plan, const analysis::IndexSet& variables) {
-  const auto entry = std::ranges::find(entries(), &plan, [](auto& each) { return each.plan().get(); });
+std::optional<LoopResults> cached_results(const LoweredLoop& loop, const Plan& plan,
+                                          const analysis::IndexSet& variables) {
+  const auto entry =
+      std::ranges::find(entries(), &plan, [](auto& each) { return each.plan().get(); });
   return entry != entries().end() ? entry->results(loop, variables) : find_results(loop, variables);
 }
 

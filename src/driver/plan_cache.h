@@ -12,8 +12,10 @@ namespace chunkwise {
 // What plan_loop would give. It is valid until the job ends. For the driver's thread only.
 std::shared_ptr<const Plan> cached_plan(const LoweredLoop& loop);
 
-// As find_results, which goes by the types of values and not by their numbers. `plan` is the loop's.
-std::optional<LoopResults> cached_results(const LoweredLoop& loop, const Plan& plan, const analysis::IndexSet& variables);
+// As find_results, which goes by the types of values and not by their numbers. `plan` is the
+// loop's.
+std::optional<LoopResults> cached_results(const LoweredLoop& loop, const Plan& plan,
+                                          const analysis::IndexSet& variables);
 
 // No plan that has been given out is needed any more.
 void release_plans();

@@ -213,7 +213,8 @@ class Gathering {
       const auto run = catalog::overlapping(request.runs, tile.partial.interval);
       CW_CHECK(run.size() == 1 && run[0].contains(tile.partial.interval));
       const bool ends = !stop && context_.ends_round(*order_.round, tile.partial);
-      const bool voids = !is_void_ && order_.round->page_records == 0 && !order_.round->relay && context_.executor.voids_round(tile.partial.body);
+      const bool voids = !is_void_ && order_.round->page_records == 0 && !order_.round->relay &&
+                         context_.executor.voids_round(tile.partial.body);
       const Key begin = tile.partial.interval.begin;
       tile.partial.costs.path.add_after(request.waited_for);
       std::optional<Baton> baton = take_baton(tile.partial);

@@ -107,7 +107,8 @@ std::optional<std::vector<py::object>> LazyRemote::fetch_items(
     std::span<const py::object> indexes) {
   const auto number = [](const py::object& index) { return index.cast<uint64_t>(); };
   const auto [first, last] = std::ranges::minmax(std::views::transform(indexes, number));
-  if (result().is_mutable || last - first > JobTable::longest_built_list || !should_sweep(1 + count_later_uses(*this, {}))) {
+  if (result().is_mutable || last - first > JobTable::longest_built_list ||
+      !should_sweep(1 + count_later_uses(*this, {}))) {
     return std::nullopt;
   }
   const py::list window = sweep_with("gather_between", first, last + 1);
@@ -131,7 +132,8 @@ std::optional<uint64_t> LazyRemote::size() {
   if (recipe_->is_built()) return std::nullopt;
   recipe_->require_fresh();
   // A list's length is often asked on the way to its items.
-  if (!size_ && !has_lent_ && should_sweep(std::max<int>(result().is_list(), count_later_uses(*this, {})))) {
+  if (!size_ && !has_lent_ &&
+      should_sweep(std::max<int>(result().is_list(), count_later_uses(*this, {})))) {
     size_ = sweep_with("length").cast<uint64_t>();
   }
   return size_;

@@ -52,7 +52,8 @@ bool may_try_again(const PassFailed& failure) {
 
 void learn_size(Estimate& estimate, std::span<const LargeLog> logs) {
   for (const LargeLog& large : logs) {
-    const auto foreseen = static_cast<uint64_t>(std::min(large.calls_per_record * double(estimate.records), 0x1p56));
+    const auto foreseen =
+        static_cast<uint64_t>(std::min(large.calls_per_record * double(estimate.records), 0x1p56));
     estimate.rows = estimate.rows.value_or(0) + std::max(foreseen, most_rows_of(*large.log));
     estimate.is_regrouped |=
         large.route->way != LogRoute::Way::kHeld && !large.route->is_at_leading_key;
@@ -91,7 +92,8 @@ std::optional<Recipe::Outcome> Recipe::run(const LoweredLoop& form, const KeySet
                                            Holding::Review review) {
   return run_with(form, keys,
                   {.job = &context_.table,
-                   .lessons = &context_.lessons, .sieves = &context_.sieves,
+                   .lessons = &context_.lessons,
+                   .sieves = &context_.sieves,
                    .review = std::move(review),
                    .stream = &context_});
 }

@@ -117,8 +117,8 @@ const Sieve* Sieves::find(const Narrowing& narrowing, std::vector<ColumnIndex> c
   const auto has_place = [&](ColumnIndex column) { return entry.sieve.places[column].has_value(); };
   if (entry.sieve.table && std::ranges::all_of(columns, has_place)) return &entry.sieve;
 
-  const bool pays =
-      context.holding.reads_again ? writes_rows || entry.passes >= kPassesWorthASieve : entry.passes >= 2 * kPassesWorthASieve;
+  const bool pays = context.holding.reads_again ? writes_rows || entry.passes >= kPassesWorthASieve
+                                                : entry.passes >= 2 * kPassesWorthASieve;
   if (!pays || entry.has_failed || attempts_ == kMostAttempts ||
       job.rough_size() / kLeastRecordsPerEntry < Holding::threshold) {
     return nullptr;

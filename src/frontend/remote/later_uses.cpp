@@ -107,7 +107,8 @@ int count_later_uses(const Remote& entries, const Nest& nest) {
                             level != nest.end() ? level->loop : nullptr);
     for (const auto& [name, place] : Place::all_in(frame)) {
       const py::object value = place.get();
-      uses += stands_for(value, entries) ? progress.uses_ahead(name) : has_as_attribute(value, entries);
+      uses +=
+          stands_for(value, entries) ? progress.uses_ahead(name) : has_as_attribute(value, entries);
     }
   }
   return uses;

@@ -206,7 +206,8 @@ std::vector<py::object> LookAhead::keys_like(py::handle key, const py::dict& kno
       key, known,
       std::clamp<uint64_t>(earned - std::min(earned, guesses_), kLeastGuesses, kLargestBatch));
   for (const auto& [site, keys] : noted_) {
-    std::for_each(keys.begin(), keys.end(), [&](py::handle each) { batch.consider_with_none(each); });
+    std::for_each(keys.begin(), keys.end(),
+                  [&](py::handle each) { batch.consider_with_none(each); });
   }
   const int64_t allowed = credit_ += kCreditPerTrip;
   add_from_containers(batch);
