@@ -6,6 +6,7 @@ from itertools import groupby
 
 import pytest
 import random_hot_keys
+import random_orders
 import random_windows
 import tables
 from ledgers import FIXED_RANGES, SHARED_ROUNDS, Entry, connect_through, probe
@@ -156,13 +157,18 @@ def test_a_hot_keys_records_stay_in_the_cluster(start_cluster):
     assert probe(cluster, "jobs.seed_handed_on") == 0 and job.receipt["serial"]["steps"] < 50
 
 
-def test_random_hot_keys_outlive_a_lost_node(start_cluster):
-    cluster = start_cluster(5, hold_above=1, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
-    model = tables.awkward(600)
+def load_in_ranges(cluster, model):
     table = connect_through(cluster, 0).create_table("t", model.columns, model.key)
     cuts = random.Random(1).sample(model.rows, 30)
     table.presplit([{name: row[name] for name in model.key} for row in cuts], total_bytes=1 << 60)
     table.load(model.rows)
+    return table
+
+
+def test_random_hot_keys_outlive_a_lost_node(start_cluster):
+    cluster = start_cluster(5, hold_above=1, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
+    model = tables.awkward(600)
+    table = load_in_ranges(cluster, model)
     for seed in range(24):
         source, names = random_hot_keys.write(seed), {}
         if "t.wild" in source or "Pair(" in source:  # A NaN and a class have no equal here.
@@ -170,6 +176,22 @@ def test_random_hot_keys_outlive_a_lost_node(start_cluster):
         exec(source, names)
         job = table.submit(chunkwise.Source(source, "job"), timeout=120)
         if seed == 12:
+            cluster.kill(3)
+        assert outcome_of(job.result) == outcome_of(lambda: names["job"](model.records())), source
+
+
+def test_relays_and_streams_outlive_a_lost_node(start_cluster):
+    cluster = start_cluster(5, hold_above=100, workers=1, **FIXED_RANGES, **SHARED_ROUNDS)
+    model = tables.awkward(600)
+    table = load_in_ranges(cluster, model)
+    for seed in range(40):
+        source, names = random_orders.write(seed), {"__name__": "job"}
+        if "t.wild" in source:  # A NaN has no equal here.
+            continue
+        exec(source, names)
+        job = table.submit(chunkwise.Source(source, "job"), timeout=120)
+        if seed == 29:
+            assert probe(cluster, "jobs.seed_handed_on") > 0
             cluster.kill(3)
         assert outcome_of(job.result) == outcome_of(lambda: names["job"](model.records())), source
 
