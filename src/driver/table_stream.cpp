@@ -5,19 +5,22 @@
 #include "base/probe.h"
 #include "driver/loop_runner.h"
 #include "driver/picker.h"
+#include "frontend/hooks/positions.h"
 
 namespace chunkwise {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-class TableStream : public RecordStream {
+class TableStream : public KeyedStream {
  public:
   explicit TableStream(const StreamContext& context)
       : context_(context), runner_(context), picker_(context) {}
   TableStream(const TableStream&) = delete;
   TableStream& operator=(const TableStream&) = delete;
   ~TableStream() override { drop_reader(); }
+
+  void keep_to(const KeyInterval& keys) override { keys_ = KeySet(keys); }
 
   py::object next(const Asker& asker) override {
     if (runner_.take_asker(asker)) change_asker();

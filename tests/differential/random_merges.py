@@ -73,6 +73,10 @@ class Writer(random_structures.Writer):
 
     def value(self):
         key, record = self.key(), self.record()
+        if self.chance(0.06):
+            text = self.pick(["a", "max(a, b)", "small and b", "k + 1", "abs(b) if a else x"])
+            outer = self.pick(["{**t, 'a': 1, 'b': 2}", "{**t, **d, **e}", "{**t, **d}", "dict(t, **d)"])
+            return f"eval({text!r}, {outer}, {self.pick([record, 'd', self.mapping()])})"
         return self.pick(
             [f"d.get({key})", f"e.pop({key}, 7)", f"d.setdefault({key}, t.k)", f"({key} in e)"]
             + ["len(d)", "tuple(e.items())", "tuple(d)", "tuple(xs)", "pair", "box.a", "(not e)"]
@@ -134,7 +138,8 @@ class Writer(random_structures.Writer):
             "good, bad, by_tag, seen = Counter(), Counter(), defaultdict(Counter), set()",
             "last, ordered, out, ring = {}, OrderedDict(), [], deque(maxlen=5)",
             "first, before = {}, max(txns, key=lambda t: t.seq)",
-            "for t in txns:\n" + indent(body),
+            f"for t in {self.pick(['txns'] * 4 + ['txns[3:-2]', 'txns[9:][:70]'])}:\n"
+            + indent(body),
             f"return good, bad, by_tag, last, ordered, out, ring, {members}",
         ]
         prelude = PRELUDE

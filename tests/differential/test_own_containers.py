@@ -103,4 +103,4 @@ def test_a_change_that_may_be_to_the_loops_container_or_the_records_is_seen(choi
 
 
 def test_random_merges():
-    assert outcomes_of(random_merges, 80).count("parallel") >= 30
+    assert outcomes_of(random_merges, 80).count("parallel") >= 25

@@ -10,6 +10,7 @@ import functools
 import gc
 import graphlib
 import inspect
+import keyword
 import itertools
 import numbers
 import re
@@ -77,9 +78,16 @@ def complete(packer: Packer, parameters: str) -> list[Cache]:
 def mark_unsent(packer: Packer) -> None:
     """A job that finds globals through text may ask for one that nothing here foresaw."""
     searched = {home: scope for snippet, scope, home in packer.sent if _finds_globals(snippet)}
+    sent = {*packer.bound, *(place for place, _ in packer.definitions)}
     for home, scope in searched.items():
-        names = [n for n in scope.namespace if not n.startswith("__") and n not in vars(builtins)]
-        packer.units.add_statement(home, f"{SUPPORT}.mark_unsent(globals(), {names!r})")
+        for name in scope.namespace:
+            is_own = (
+                name.isidentifier() and not keyword.iskeyword(name) and not name.startswith("__")
+            )
+            if is_own and name not in vars(builtins) and Global(home, name) not in sent:
+                # A call of globals() would make the job run as plain Python.
+                statement = f"try: {name}\nexcept NameError: {name} = {SUPPORT}.unsent()"
+                packer.units.add_statement(home, statement)
 
 
 def _finds_globals(snippet: Snippet) -> bool:

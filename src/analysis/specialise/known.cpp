@@ -301,6 +301,8 @@ std::optional<bool> Folder::is_instance(Fact value, Fact type) const {
       {"builtins.list", kinds_of(Kind::kList)},
       {"builtins.tuple", kinds_of(Kind::kTuple)},
       {"builtins.set", kinds_of(Kind::kSet)},
+      {"collections.Counter", kinds_of(Kind::kCounter)},
+      {"collections.defaultdict", kinds_of(Kind::kDefaultDict)},
       {"decimal.Decimal", kDecimal}};
   if (type->is(Form::kTuple)) {
     for (const Fact each : type->items) {

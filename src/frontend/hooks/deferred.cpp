@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/positions.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/lower/inputs.h"
 #include "frontend/scoped.h"
@@ -200,13 +201,7 @@ py::object defer_copy(py::handle source) {
   // A list that has been built may yet be changed.
   if ((table.iterate && table.items) || current_run().banned.contains(kDeferredLists)) return {};
   if (table.iterate) return NativeType<Table>::make(table);
-  return NativeType<Table>::make({
-      .iterate = [whole = py::reinterpret_borrow<py::object>(source)]() -> py::object {
-        return py::iter(whole);
-      },
-      .length = table.length,
-      .in_key_order = true,
-  });
+  return table_between({}, table.length);
 }
 
 bool is_deferred(py::handle object) {

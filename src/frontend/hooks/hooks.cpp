@@ -12,8 +12,10 @@
 #include "frontend/classes.h"
 #include "frontend/hooks/deferred.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/positions.h"
 #include "frontend/hooks/shell.h"
 #include "frontend/hooks/table_object.h"
+#include "frontend/hooks/texts.h"
 #include "frontend/place.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/by_position.h"
@@ -236,7 +238,8 @@ class HookedCall {
   }
 
   void fill_what_no_model_reads() {
-    const bool modelled = find(name_, receiver_ ? 1 : 0) != nullptr;
+    const bool modelled =
+        find(name_, receiver_ ? 1 : 0) != nullptr && !name_.starts_with("random.");
     bool draws = false;
     for (size_t i = 0; i < arguments_.size(); ++i) {
       const py::object argument = arguments_[i];
@@ -401,6 +404,7 @@ py::dict hooked_builtins() {
                              method("id", hook_id, METH_O),
                              method("<offer>", hook_offer, METH_O),
                              method("<take>", hook_take, METH_NOARGS),
+                             method("<stretch>", hook_stretch, METH_FASTCALL),
                              method("<defer>", hook_defer, METH_FASTCALL)};
   py::dict builtins = py::module_::import("builtins").attr("__dict__").attr("copy")();
   for (PyMethodDef& hook : hooks) {
@@ -408,6 +412,7 @@ py::dict hooked_builtins() {
   }
   add_stand_in_hooks(builtins);
   add_spread_hooks(builtins);
+  add_text_hooks(builtins);
   for (const char* collector : {"<list>", "<set>", "<dict>"}) {
     builtins[collector] = collector;
   }

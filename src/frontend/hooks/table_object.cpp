@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <map>
 
 #include "base/error.h"
 #include "base/optimisation.h"
@@ -10,7 +9,9 @@
 #include "cpython/convert.h"
 #include "cpython/nans.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/positions.h"
 #include "frontend/hooks/shell.h"
+#include "frontend/hooks/texts.h"
 #include "frontend/place.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/stand_in.h"
@@ -77,62 +78,6 @@ bool is_within(py::handle index, Py_ssize_t size) {
          index.attr("step").is_none();
 }
 
-// The items around those of a table that were last indexed.
-struct Window {
-  py::object table;  // So that no other gets its address.
-  py::list items;
-  Py_ssize_t start = 0;
-  int passes = 0;
-};
-
-// For one run of a job.
-std::map<PyObject*, Window>& windows() {
-  static auto& by_table = *new std::map<PyObject*, Window>;
-  return by_table;
-}
-
-// Finds a few items by their places, with a pass that counts. Null if all are better built.
-py::object subscript_by_pass(PyObject* self, PyObject* index) {
-  constexpr int kMostWindows = 8;
-  const bool is_slice = PySlice_Check(index);
-  Py_ssize_t start = 0;
-  Py_ssize_t stop = 0;
-  Py_ssize_t step = 1;
-  if (is_slice) {
-    for (const char* part : {"start", "stop", "step"}) {
-      const py::object bound = py::handle(index).attr(part);
-      if (!bound.is_none() && !PyLong_CheckExact(bound.ptr())) return {};
-    }
-    checked(PySlice_Unpack(index, &start, &stop, &step));
-  } else if (PyLong_CheckExact(index)) {
-    start = PyNumber_AsSsize_t(index, nullptr);
-  } else {
-    return {};
-  }
-  const auto size = static_cast<Py_ssize_t>(py::len(self));
-  if (is_slice) {
-    PySlice_AdjustIndices(size, &start, &stop, step);
-  } else {
-    if (start < -size || start >= size) return {};
-    stop = (start += start < 0 ? size : 0) + 1;
-  }
-  const auto longest = static_cast<Py_ssize_t>(JobTable::longest_built_list);
-  if (step != 1 || stop <= start || stop - start > longest || size <= longest) return {};
-  Window& window = windows()[self];
-  if (start < window.start || stop > window.start + std::ssize(window.items)) {
-    if (++window.passes > kMostWindows || !CW_OPTIMISE("indexed_by_pass")) return {};
-    constexpr Py_ssize_t kNeighbours = 16;
-    const Py_ssize_t from = std::max<Py_ssize_t>(start - kNeighbours, 0);
-    window.table = py::reinterpret_borrow<py::object>(self);
-    window.items =
-        Models::get().helper("gather_between")(py::handle(self), from, stop + kNeighbours);
-    window.start = from;
-  }
-  PyObject* const items = window.items.ptr();
-  return checked(is_slice ? PyList_GetSlice(items, start - window.start, stop - window.start)
-                          : PySequence_GetItem(items, start - window.start));
-}
-
 PyObject* table_subscript(PyObject* self, PyObject* index) {
   return for_python([&] {
     Table& table = NativeType<Table>::of(self);
@@ -148,7 +93,7 @@ PyObject* table_subscript(PyObject* self, PyObject* index) {
     const bool early =
         table.head && !table.items && is_within(index, PyList_GET_SIZE(table.head.ptr()));
     if (!early && !table.items && draws_on_table(self)) {
-      if (py::object found = subscript_by_pass(self, index)) return found;
+      if (py::object found = subscript_by_position(self, index)) return found;
     }
     return checked(PyObject_GetItem((early ? table.head : Table::as_list(self)).ptr(), index));
   });
@@ -417,7 +362,8 @@ JobTable::JobTable(Open open, const Schema& schema, const JobSource& source, con
 
 JobTable::~JobTable() {
   on_doubt_about_nan(nullptr);
-  windows().clear();
+  forget_positions();
+  forget_texts();
   // Ending one may free others, which then take themselves off these lists.
   while (!the_run()->streams.empty()) {
     the_run()->streams.extract(the_run()->streams.begin()).value()->reset();

@@ -4,6 +4,7 @@
 #include "cpython/packages.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/texts.h"
 #include "frontend/hooks/versioned_sum.h"
 #include "frontend/lower/lowerer.h"
 #include "frontend/source/scopes.h"
@@ -100,6 +101,7 @@ Operand Lowerer::call_expression(const Node& node) {
   };
   if (function.kind != Syntax::kAttribute) {
     const Operand callee = expression(function);
+    if (callee.form == Form::kLive && is_eval(callee.object)) return call_eval(node);
     if (callee.form == Form::kRegister && function.kind == Syntax::kCall &&
         last_name(function.at("func")) != "get") {
       throw Unsupported{"a call of what a call returns"};

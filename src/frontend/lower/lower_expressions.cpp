@@ -337,6 +337,7 @@ Operand Lowerer::folded_set(const Node& node, const std::vector<Operand>& items)
   while (outermost->parent != nullptr) {
     outermost = outermost->parent;
   }
+  if (outermost->look_up) throw Unsupported{"a set of constants in a text, unless it is searched"};
   std::vector<py::object> found;
   find_frozensets(
       outermost->frame ? outermost->frame.attr("f_code") : outermost->callable.attr("__code__"),

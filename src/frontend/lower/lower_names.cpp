@@ -136,6 +136,7 @@ Place Lowerer::outer_place(const Activation& activation, const std::string& name
 
 Operand Lowerer::read_name(const std::string& name) {
   const auto [activation, local] = find_local(name);
+  if (local == nullptr && activation->look_up) return activation->look_up(name);
   if (local == nullptr) {
     const Place place = outer_place(*activation, name);
     if (place.get() || owner_of(name, *here_->function) != nullptr ||
@@ -227,7 +228,7 @@ Operand Lowerer::read_place(const Place& place, const std::string& name, const A
     const bool is_option = frame != nullptr && Models::get().holds(*frame->function) &&
                            (object.is_none() || PyBool_Check(object.ptr()));
     const bool is_instance = is_job_class(py::type::handle_of(object)) || is_namespace(object);
-    const bool is_live = is_code(object) || is_output(object);
+    const bool is_live = is_code(object) || is_output(object) || PyCode_Check(object.ptr());
     if (is_option || is_instance || is_live) settled_.insert(place);
     if (is_option) return Operand::constant(object);
     if (is_live) return Operand::live(object);

@@ -40,7 +40,9 @@ bool Lowerer::is_table_of_code(py::handle object, int depth) const {
   if (depth == 0 && ((is_dict && any_dict_is_table_) || names_columns(object))) return true;
   const py::object items = is_dict ? object.attr("values")() : borrowed(object);
   return std::any_of(items.begin(), items.end(), [&](py::handle item) {
-    return is_code(item) || is_job_class(py::type::handle_of(item)) ||
+    const bool may_be_rule =
+        PyCode_Check(item.ptr()) || (PyUnicode_CheckExact(item.ptr()) && source_.has_word("eval"));
+    return is_code(item) || may_be_rule || is_job_class(py::type::handle_of(item)) ||
            is_table_of_code(item, depth + 1);
   });
 }

@@ -251,6 +251,20 @@ class Lowerer {
 
   const Node* definition(const Operand& function) const;
 
+  // lower_eval.cpp
+  struct Namespace {
+    std::vector<Operand> parts;                    // A name is in the first that has it.
+    std::optional<std::vector<Operand>> builtins;  // If a display gives them.
+    bool is_fresh = false;                         // Nothing else holds its dict.
+  };
+  Namespace namespace_in(const Node& node);
+  bool has_name(const Operand& part, const std::string& name) const;
+  void require_absent(const Operand& part, const std::string& name);
+  Operand look_up(std::span<const Operand> parts, const std::string& name);
+  std::vector<Operand> globals_in(const Node& node);
+  Operand look_up_in_caller(const std::string& name, bool sees_locals);
+  Operand call_eval(const Node& call);
+
   // lower_stars.cpp
   Arguments arguments_of(const Node& call, const Operand& callee);
   std::vector<std::string> parameters_left(const Operand& callee, const Arguments& given) const;

@@ -111,6 +111,8 @@ struct Activation {
   Activation* parent = nullptr;
   py::object globals;
   py::object builtins;
+  // For the scope around a text that is evaluated, in place of all those.
+  std::function<Operand(const std::string&)> look_up;
 
   // For a frame: its loop, and whether that may get more items after the table's last.
   const Node* loop = nullptr;

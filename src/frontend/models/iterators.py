@@ -112,8 +112,13 @@ def stretch_in_one_loop(iterable: Items, start: int, stop: int | None, /) -> Ite
 @model("itertools.islice", lazy=True, only="driver")
 def stretch(iterable: Items, start: int | None, stop: int | None, /) -> Iterator[Any]:
     iterator = iter(iterable)
-    for _ in range(start or 0):
-        if next(iterator, iterator) is iterator:
+    skipped, first = 0, operator.index(start or 0)
+    if first:
+        for _ in iterator:
+            skipped += 1
+            if skipped == first:
+                break
+        else:
             return
     for item in head(iterator, None if stop is None else max(stop - (start or 0), 0)):
         yield item

@@ -95,6 +95,10 @@ class Rewriter {
     if (node.kind == Syntax::kWhile) hook_walk(object, node);
     if (node.kind == Syntax::kCall && !is_update(*node.parent)) hook_call(object, node);
     if (node.kind != Syntax::kCall && flow_.takes_stand_in(node)) return operation(object, node);
+    if (may_be_stretch(node)) {
+      return call("<stretch>", object, py::object(object.attr("value")),
+                  py::object(object.attr("slice")));
+    }
     if (asks_identity(node)) return hook_identity(object, node);
     if (node.kind == Syntax::kLambda && lambdas_[node.line] > 1) set_apart(object, node);
     return node.is_comprehension() ? hook_comprehension(result, node) : result;
@@ -152,6 +156,13 @@ class Rewriter {
                 py::object(object.attr("left")),
                 compares ? py::object(object.attr("comparators")[py::int_(0)])
                          : py::object(object.attr("right")));
+  }
+
+  // Whether it is a slice, perhaps of the table, that is only read as a sequence.
+  bool may_be_stretch(const Node& node) const {
+    return node.kind == Syntax::kSubscript && node.word("ctx") == "Load" && !modelled_.empty() &&
+           node.at("slice").kind == Syntax::kSlice && may_be_table(node.at("value")) &&
+           use_as_sequence(node, modelled_) == SequenceUse::kOnlyRead;
   }
 
   bool may_be_source(const Node& iterable) const {

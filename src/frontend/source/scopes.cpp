@@ -54,8 +54,16 @@ void declare(const Node& node) {
     owner->scope->generator = true;
   }
   if (node.kind == Syntax::kCall && introspection.contains(last_name(node.at("func")))) {
-    const bool of_object = last_name(node.at("func")) == "vars" && !node.list("args").empty();
-    if (!of_object) owner->scope->introspects = true;
+    const Nodes given = node.list("args");
+    const bool of_object = last_name(node.at("func")) == "vars" && !given.empty();
+    // With None for its globals, it makes the job run as plain Python.
+    const bool has_namespace = node.at("func").is_name("eval") && given.size() > 1 &&
+                               std::ranges::count(given, Syntax::kStarred, &Node::kind) == 0;
+    // An expression's scope shows the variables that it shares with the function around it.
+    for (const Node* seen = owner; !of_object && !has_namespace; seen = &seen->enclosing_scope()) {
+      seen->scope->introspects = true;
+      if (!seen->is_comprehension() && seen->kind != Syntax::kLambda) break;
+    }
   }
   const std::string name(bound_name(node));
   if (name.empty()) return;

@@ -9,6 +9,7 @@
 #include "cpython/convert.h"
 #include "frontend/classes.h"
 #include "frontend/hooks/models.h"
+#include "frontend/hooks/texts.h"
 #include "frontend/place.h"
 #include "frontend/source/rewrite.h"
 #include "frontend/source/scopes.h"
@@ -174,7 +175,8 @@ const Node* JobSource::definition_of(py::handle code) const {
   for (const auto& unit : units_) {
     if (const Node* node = find_in(*unit)) return node;
   }
-  return find_in(Models::get().unit());
+  const Node* const model = find_in(Models::get().unit());
+  return model != nullptr ? model : lambda_from_text(code);
 }
 
 bool JobSource::is_spread() const {

@@ -59,15 +59,13 @@ def _refuse_use(*_: Any, **_keywords: Any) -> None:
     sys.audit("chunkwise.unsent")
 
 
-def mark_unsent(namespace: dict[str, Any], names: list[str]) -> None:
-    """The client has these globals too. Any use of one refuses the job."""
+def unsent() -> Any:
+    """Stands for a global that only the client has. Any use of it refuses the job."""
     binary = "add sub mul truediv floordiv mod pow and or xor lshift rshift".split()
     others = """getattribute setattr call bool len iter contains getitem setitem hash repr str
         format eq ne lt le gt ge neg abs int float index round instancecheck""".split()
     operations = [*others, *binary, *(f"r{name}" for name in binary)]
-    unsent = type("Unsent", (), {f"__{name}__": _refuse_use for name in operations})()
-    for name in names:
-        namespace.setdefault(name, unsent)
+    return type("Unsent", (), {f"__{name}__": _refuse_use for name in operations})()
 
 
 def annotate(owner: Any, annotations: dict[str, Any]) -> None:

@@ -1,0 +1,163 @@
+#include "frontend/hooks/positions.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.h"
+#include "base/optimisation.h"
+#include "cpython/convert.h"
+#include "cpython/records.h"
+#include "cpython/scalars.h"
+#include "frontend/hooks/models.h"
+
+namespace chunkwise {
+namespace {
+
+// Passes over all the items, before a table gets its fences or a deferred list is built.
+constexpr int kMostWholePasses = 8;
+// In multiples of the longest built list: a table up to this long is built rather than fenced.
+constexpr Py_ssize_t kShortTable = 8;
+constexpr Py_ssize_t kWindowsInLongestList = 20;
+
+Py_ssize_t longest() {
+  return static_cast<Py_ssize_t>(JobTable::longest_built_list);
+}
+
+Key key_of(py::handle record) {
+  const Schema& schema = current_run().schema;
+  std::vector<Value> fields(schema.columns.size());
+  for (const ColumnIndex column : schema.key) {
+    fields[column] = scalar_to_value(record.attr(schema.columns[column].name.c_str()));
+  }
+  return key_of_record(schema, Value::of_items(Kind::kRecord, std::move(fields)));
+}
+
+// For Table::iterate.
+struct Between {
+  KeyInterval keys;
+
+  py::object operator()() const {
+    std::unique_ptr<RecordStream> stream = current_run().open();
+    dynamic_cast<KeyedStream&>(*stream).keep_to(keys);
+    return iterator_over(std::move(stream));
+  }
+};
+
+// None unless its items are all the records of the job's table between two keys.
+std::optional<KeyInterval> interval_of(py::handle sequence) {
+  const auto& iterate = NativeType<Table>::of(sequence.ptr()).iterate;
+  if (!iterate) return KeyInterval();
+  const auto* const between = iterate.target<Between>();
+  return between != nullptr ? std::optional(between->keys) : std::nullopt;
+}
+
+// The items around the one that was last indexed.
+struct Window {
+  py::object table;  // So that no other gets its address.
+  py::object items;
+  Py_ssize_t start = 0;
+  int passes = 0;
+  std::vector<Key> fences;  // Of evenly spaced records, so that a pass reads only between two.
+};
+
+// For one run of a job.
+std::map<PyObject*, Window>& windows() {
+  static auto& by_table = *new std::map<PyObject*, Window>;
+  return by_table;
+}
+
+py::object item_at(py::handle sequence, Py_ssize_t position, Py_ssize_t size) {
+  Window& window = windows()[sequence.ptr()];
+  window.table = py::reinterpret_borrow<py::object>(sequence);
+  const std::optional<KeyInterval> all = interval_of(sequence);
+  const py::object gather = Models::get().helper("gather_every");
+  const Py_ssize_t width = longest() / kWindowsInLongestList + 1;
+  const Py_ssize_t start = position / width * width;
+  if (window.items && window.start == start) return window.items[py::int_(position - start)];
+  if (++window.passes <= kMostWholePasses) {
+    window.items = gather(sequence, start, start + width, 1);
+  } else if (all && size > kShortTable * longest()) {
+    const Py_ssize_t stride = (size / longest() / width + 1) * width;
+    for (const py::handle record :
+         window.fences.empty() ? gather(sequence, 0, size, stride) : py::list()) {
+      window.fences.push_back(key_of(record));
+    }
+    KeyInterval keys = *all;
+    keys.begin = window.fences[start / stride];
+    if (start / stride + 1 < std::ssize(window.fences))
+      keys.end = window.fences[start / stride + 1];
+    window.items = gather(table_between(keys), start % stride, start % stride + width, 1);
+  } else {
+    return {};
+  }
+  window.start = start;
+  return window.items[py::int_(position - start)];
+}
+
+py::object positions_in(py::handle sequence, py::handle slice) {
+  return library_object("builtins.range")(py::len(sequence))[slice];
+}
+
+// Null unless it is long, and of neighbouring records.
+py::object stretch_of(py::handle sequence, const py::object& positions) {
+  std::optional<KeyInterval> keys = interval_of(sequence);
+  if (!keys || !py::int_(1).equal(py::object(positions.attr("step"))) ||
+      std::cmp_less_equal(py::len(positions), longest()) ||
+      current_run().banned.contains(kDeferredLists) || !CW_OPTIMISE("table_stretches")) {
+    return {};
+  }
+  py::list ends(py::make_tuple(positions.attr("start")));
+  if (positions.attr("stop").cast<size_t>() < py::len(sequence))
+    ends.append(positions.attr("stop"));
+  const py::list records = Models::get().helper("items_at")(sequence, ends);
+  keys->begin = key_of(records[0]);
+  if (records.size() > 1) keys->end = key_of(records[1]);
+  return table_between(*keys, py::int_(py::len(positions)));
+}
+
+// Whether no code of the job's runs to make ints of its parts.
+bool is_plain_slice(py::handle slice) {
+  return std::ranges::all_of(std::array{"start", "stop", "step"}, [&](const char* part) {
+    return slice.attr(part).is_none() || PyLong_Check(slice.attr(part).ptr());
+  });
+}
+
+}  // namespace
+
+py::object table_between(const KeyInterval& keys, py::object length) {
+  return NativeType<Table>::make(
+      {.iterate = Between{keys}, .length = std::move(length), .in_key_order = true});
+}
+
+void forget_positions() {
+  windows().clear();
+}
+
+py::object subscript_by_position(py::handle table, py::handle index) {
+  const bool is_slice = PySlice_Check(index.ptr());
+  if (is_slice ? !is_plain_slice(index) : !PyLong_Check(index.ptr())) return {};
+  const auto size = static_cast<Py_ssize_t>(py::len(table));
+  if (size <= longest() || !CW_OPTIMISE("indexed_by_pass")) return {};
+  if (is_slice) return Models::get().helper("items_in")(table, positions_in(table, index));
+  const Py_ssize_t position = PyNumber_AsSsize_t(index.ptr(), nullptr);
+  if (position < -size || position >= size) return py::object(py::list())[index];
+  return item_at(table, position < 0 ? position + size : position, size);
+}
+
+PyObject* hook_stretch(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
+  CW_CHECK(count == 2);
+  const py::handle sequence = arguments[0];
+  const py::handle slice = arguments[1];
+  if (!NativeType<Table>::is(sequence.ptr())) return PyObject_GetItem(sequence.ptr(), slice.ptr());
+  return for_python([&]() -> py::object {
+    const py::object stop = slice.attr("stop");
+    const bool is_glimpse = slice.attr("start").is_none() && PyLong_CheckExact(stop.ptr()) &&
+                            stop >= py::int_(0) && stop <= py::int_(longest());
+    if (!is_glimpse && is_plain_slice(slice) && draws_on_table(sequence)) {
+      if (py::object stretch = stretch_of(sequence, positions_in(sequence, slice))) return stretch;
+    }
+    return sequence[slice];
+  });
+}
+
+}  // namespace chunkwise

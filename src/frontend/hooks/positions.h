@@ -1,0 +1,29 @@
+// Items of the table, or of a deferred list, by their positions. Passes count their way to them, so
+// the rest are never built. For the driver's thread only.
+#pragma once
+
+#include "base/key.h"
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+
+// What JobTable::Open gives.
+class KeyedStream : public RecordStream {
+ public:
+  virtual void keep_to(const KeyInterval& keys) = 0;  // Before its first record.
+};
+
+// Stands for a list of the table's records between two keys. `length` is null if it is not known.
+py::object table_between(const KeyInterval& keys, py::object length = {});
+
+// `table[index]`, for any index or slice. Null if all the items are better built.
+py::object subscript_by_position(py::handle table, py::handle index);
+
+// `sequence[slice]`, where the result is only read as a sequence. A long stretch of the table's
+// records is then the table between two keys.
+PyObject* hook_stretch(PyObject* module, PyObject* const* arguments, Py_ssize_t count);
+
+// At the end of a run.
+void forget_positions();
+
+}  // namespace chunkwise
