@@ -130,6 +130,8 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Backlogs by the clock](backlogs-by-the-clock.md)
 - [Relays and streams, for state that needs the records in order](relays-and-streams.md)
 - [Jobs run in the analyst's own Python and packages](environments.md)
+- [Containers that are never made, and whole records](containers-never-made.md)
+- [Slices of the table, and rules as text](slices-and-texts.md)
 
 ## Bugs: lost data
 

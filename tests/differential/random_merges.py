@@ -75,7 +75,9 @@ class Writer(random_structures.Writer):
         key, record = self.key(), self.record()
         if self.chance(0.06):
             text = self.pick(["a", "max(a, b)", "small and b", "k + 1", "abs(b) if a else x"])
-            outer = self.pick(["{**t, 'a': 1, 'b': 2}", "{**t, **d, **e}", "{**t, **d}", "dict(t, **d)"])
+            outer = self.pick(
+                ["{**t, 'a': 1, 'b': 2}", "{**t, **d, **e}", "{**t, **d}", "dict(t, **d)"]
+            )
             return f"eval({text!r}, {outer}, {self.pick([record, 'd', self.mapping()])})"
         return self.pick(
             [f"d.get({key})", f"e.pop({key}, 7)", f"d.setdefault({key}, t.k)", f"({key} in e)"]
