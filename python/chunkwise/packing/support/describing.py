@@ -161,21 +161,26 @@ class Description:
                 return self._items(list(base.__iter__(value)), numbered)
         for base in set, frozenset:
             if isinstance(value, base):
-                return ", ".join(sorted([self._text(each, False) for each in base.__iter__(value)]))
+                if _are_plain(members := list(base.__iter__(value))):
+                    return ", ".join(sorted(map(ascii, members)))
+                return ", ".join(sorted([self._text(each, False) for each in members]))
         for base in int, float, decimal.Decimal:
             if isinstance(value, base):
                 return str(base.__repr__(value))
         return ascii(str.__str__(value)) if isinstance(value, str) else ""
 
     def _items(self, values: list[Any], numbered: bool) -> str:
-        kinds = set(map(type, values))
-        if kinds <= _ATOMS and (int not in kinds or kinds == {int} and _are_small(values)):
+        if _are_plain(values):
             return ascii(values)[1:-1]
         return ", ".join([self._text(value, numbered) for value in values])
 
 
-def _are_small(numbers: list[int]) -> bool:
-    return max(max(numbers), -min(numbers)).bit_length() <= 64
+def _are_plain(values: list[Any]) -> bool:
+    """Whether each is described by its repr."""
+    kinds = set(map(type, values))
+    if kinds == {int}:
+        return bool(max(max(values), -min(values)).bit_length() <= 64)
+    return kinds <= _ATOMS and int not in kinds
 
 
 def dict_of(value: Any) -> Any:

@@ -3,6 +3,7 @@
 import abc
 import collections
 import functools
+import json
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -16,6 +17,14 @@ def assign(owner: Any, name: str, value: Any) -> None:
         abc.update_abstractmethods(owner)
     else:
         object.__setattr__(owner, name, value)
+
+
+def read_list(text: str) -> Any:
+    return json.loads(text)
+
+
+def read_dict(keys: str, values: str) -> dict[Any, Any]:
+    return dict(zip(read_list(keys), read_list(values)))
 
 
 def with_dict(value: Any, attributes: dict[str, Any]) -> Any:
