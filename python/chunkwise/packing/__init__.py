@@ -10,6 +10,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   scopes.py        says what their names mean now
   classes.py       writes a class statement from a class
   values.py        writes a value as an expression; sets.py keeps a set's order
+  long_lists.py    writes many numbers or texts at once
   aliases.py       refuses what is one object here and would be two in the cluster
   packages.py      names the installed packages that it needs; package_values.py pickles theirs
   foreign.py       without an environment, the plain values that stand for NumPy's and pandas'
@@ -137,7 +138,8 @@ def _pack(
         name = packer.entry_point(function)
         last = {"module": packer.home, "filename": VALUES_FILENAME, "text": ""}
     parameters = packer.parameters(params)
-    caches = lookups.complete(packer, parameters)
+    searched = f"{parameters}\n{packer.values.long_lists.end_strings()}"
+    caches = lookups.complete(packer, searched)
     if packer.packages and not has_environment:
         raise packages.missing(packer.packages)
     if totals is Totals.AS_WRITTEN and not has_environment:
@@ -156,14 +158,14 @@ def _pack(
         packer.call(f"{SUPPORT}.set_up_packages", settings, user="a package's settings")
     library.send_settings(packer, lookups.words_of(packer))
     words = lookups.words_of(packer) | versions.words_of_source(text or "")
-    releases.compare(packer, words, f"{parameters}\n{text or ''}")
+    releases.compare(packer, words, f"{searched}\n{text or ''}")
     sources = packer.finish()
     values = [
         unit["text"]
         for unit in sources
         if unit["filename"] == VALUES_FILENAME and unit["module"] != foreign_checks.MODULE
     ]
-    written = "".join([*values, parameters])
+    written = "".join([*values, searched])
     for snippet, scope, _ in packer.sent:
         versions.refuse_undefined_hints(snippet, scope)
     if not has_environment:

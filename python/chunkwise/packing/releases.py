@@ -116,12 +116,15 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
 }
 _USERS = {name for users, _ in _LATER_CHANGES.values() for name in users.split()}
 _USERS.update(name for _, users, _ in _QUESTIONS for name in users.split())
+_LONG_NUMBERS = re.compile(r"\[[0-9,.e+-]{500,}\]")
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 
 def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     """`others` is the job's text apart from the packer's: its parameters, and a Source."""
-    text = "\n".join([others, *(unit["text"] for unit in packer.units.to_json())])
+    parts = [others, *(unit["text"] for unit in packer.units.to_json())]
+    others, *units = [_LONG_NUMBERS.sub("", part) for part in parts]
+    text = "\n".join([others, *units])
     if _POSSESSIVE_GROUP.search(text) and re.search(r"\bre\b", text):
         differs = _differs("re", "{}.findall('(?:ab?c)*+', 'aca')")
         call = f"refuse_release_if({differs}, 'a possessive count on a group')"

@@ -36,6 +36,7 @@ from ..errors import InvalidInput, Refused
 from . import package_values
 from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, viewed
 from .foreign import Kind, common_kind, kind_of, plain_value
+from .long_lists import LongLists
 from .packages import is_installed, module_of
 from .sets import is_plain_subclass, layout_of, unusual_layout
 from .support.describing import VIEWS, dict_of
@@ -215,6 +216,7 @@ class ValueWriter:
         """`shared` are the ids of objects that are reached more than once."""
         self.repeated: set[int] = set()
         self.aliases = Aliases()
+        self.long_lists = LongLists()
         self.foreign: dict[Kind, list[Any]] = {}  # Some of the values of NumPy and pandas.
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self.pickles: list[bytes] = []  # The attachment's.
@@ -346,6 +348,8 @@ class ValueWriter:
         if kind is dict and (foreign := common_kind(value.values())):
             plain = self._pairs(zip(value, map(plain_value, value.values())), module)
             return self._foreign(foreign, next(iter(value.values())), plain)
+        if expression := self._long(value):
+            return expression
         if kind is list:
             return f"[{self._items(value, module)}]"
         if kind is tuple:
@@ -389,6 +393,14 @@ class ValueWriter:
         expression = self._reduced(value, module)
         self.aliases.leave_unwritten(value, since)
         return expression
+
+    def _long(self, value: Any) -> str | None:
+        as_json = self.long_lists.as_json
+        if type(value) in (list, tuple) and (items := as_json(value)):
+            return f"{SUPPORT}.read_{type(value).__name__}({items!r})"
+        if type(value) is dict and (held := as_json(value.values())) and (keys := as_json(value)):
+            return f"{SUPPORT}.read_dict({keys!r}, {held!r})"
+        return None
 
     def _build_behaviour(self, value: Any, module: str) -> str | None:
         """For the parts of classes, and their like, that pickle cannot copy."""

@@ -149,7 +149,11 @@ class Description:
         if isinstance(value, dict):
             ordered: Any = collections.OrderedDict
             keys = list((ordered if isinstance(value, ordered) else dict).keys(value))
-            held = [dict.__getitem__(value, key) for key in keys]
+            held = (
+                list(value.values())
+                if type(value) is dict
+                else [dict.__getitem__(value, key) for key in keys]
+            )
             if isinstance(value, collections.defaultdict):
                 held.append(value.default_factory)
             return f"{self._items(keys, numbered)}: {self._items(held, numbered)}"

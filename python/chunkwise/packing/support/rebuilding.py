@@ -23,6 +23,10 @@ def read_list(text: str) -> Any:
     return json.loads(text)
 
 
+def read_tuple(text: str) -> tuple[Any, ...]:
+    return tuple(read_list(text))
+
+
 def read_dict(keys: str, values: str) -> dict[Any, Any]:
     return dict(zip(read_list(keys), read_list(values)))
 
