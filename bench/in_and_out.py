@@ -89,7 +89,11 @@ def main() -> None:
         for title, run in cases(db, dataset, options.ids):
             if options.cases and not any(part in title for part in options.cases):
                 continue
-            clocks: list[Callable[[], float]] = [time.monotonic, time.process_time, partial(cluster_cpu_seconds, Path(name))]
+            clocks: list[Callable[[], float]] = [
+                time.monotonic,
+                time.process_time,
+                partial(cluster_cpu_seconds, Path(name)),
+            ]
             figures = []
             for _ in range(options.runs):
                 before = [clock() for clock in clocks]

@@ -132,6 +132,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Jobs run in the analyst's own Python and packages](environments.md)
 - [Containers that are never made, and whole records](containers-never-made.md)
 - [Slices of the table, and rules as text](slices-and-texts.md)
+- [Large parameters, results and saves](in-and-out.md)
 
 ## Bugs: lost data
 
