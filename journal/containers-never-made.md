@@ -33,6 +33,6 @@ So trust only ratios well over three.
 
 Of the 246 tuning jobs, three splittable ones were not. `shoppers_also_visit` went through a set of a nullable column, and the inference still took None's hash for an address, though the embedding had long fixed it.
 Its receipt blamed `next()`, because the refusal cost `groupby` its model, and the reason was not kept for the next run. `suspicious_rings` is still partly parallel: its union-find shortens paths as it goes,
-so each change depends on the earlier ones. One pass of `reissue_candidates`, which takes sort keys from held objects, still falls to CPython, and why was not found.
+so each change depends on the earlier ones. One pass of `reissue_candidates` fell to CPython. Why was not found, and other changes have since made the job native.
 
 **Tests.** `test_own_containers.py`, `test_whole_records.py` and `random_merges.py`, which also found [an older wrong answer](wrong-answer-change-through-a-choice.md).

@@ -1,6 +1,6 @@
 # Slices of the table, and rules as text
 
-The method is that of [containers that are never made](containers-never-made.md), with 1 GiB for a job. Figures are ns for each record of the table.
+The method is that of [containers that are never made](containers-never-made.md), with 1 GiB for a job. Figures are ns for each record of the table. The first four answers were checked only as smaller jobs, in the tests.
 
 | job | before | after |
 |---|--:|--:|
