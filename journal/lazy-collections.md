@@ -1,7 +1,7 @@
-# A trial and a design for lazy collections
+# Lazy collections
 
-Nothing here is built. The lead was to keep a large collection as a recipe, and to run that recipe for what its reader demands. This entry says which jobs
-would gain, what respelling nine of them by hand gave, and how to build it.
+The lead was to keep a large collection as a recipe, and to run that recipe for what its reader demands. This entry says which jobs would gain, what respelling nine
+of them by hand gave, and [what was built](#what-was-built). docs/lazy-collections.md describes the result.
 
 ## Which jobs
 
@@ -48,67 +48,67 @@ histograms, to judge by their steps, were themselves regrouped. So a demand must
 
 The commonest shape is a chain: a dict, a comprehension over it, a sort, a slice. A demand must pass *through* a reader to be of use.
 
-## Design
+## What was built
 
-```cpp
-// driver/lazy/recipe.h. Immutable, and shared by the stand-ins of all that one loop builds.
-struct Recipe {
-  LoweredLoop loop;               // With its variables' values at entry.
-  Definitions definitions;
-  Inputs code;                    // Inputs::kCodeOnly: what must not be rebound.
-  KeySet keys;
-  std::shared_ptr<Recipe> source; // Null for the table.
-  std::vector<VariableIndex> results;
-  Estimate estimate;              // Records that pass, entries, bytes, the largest key.
-};
+Recipes replaced views and put-off dicts, with the source analysis that chose the latter. The design that came with the trial was changed in five ways.
 
-// analysis/demand/demand.h. Pure.
-struct Keys { std::vector<Value> keys; };
-struct Greatest { uint64_t count; bool reverse; std::optional<LoweredLoop> rank; };
-struct Ranks { std::vector<uint64_t> ranks; };
-struct Sizes {};
-struct Sweep { std::vector<LoweredLoop> readers; };
-using Demand = std::variant<Keys, Greatest, Ranks, Sizes, Sweep>;
-
-// A loop whose one result is the answer. None unless that is shown.
-std::optional<LoweredLoop> apply(const LoweredLoop& recipe, VariableIndex result, const Demand&);
-
-// driver/lazy/choice.h. Pure.
-enum class Way { kRunDemand, kBuild };
-Way choose(const Estimate&, const Plan& demanded, const Plan& whole, Cost spent, ClusterSize);
-```
-
-`LazyRemote : Remote` holds a recipe and one of its results. `fetch` is `Keys`, `size` is `Sizes`, and `open` is `Sweep`. `sorted`, `sort` and a comprehension over a lazy
-collection give another one, whose `source` is the first. A slice, an index, `most_common` or `nlargest` on that is `Greatest` or `Ranks`. So demands come from the stand-in's own calls, and
-helpers and classes need no analysis of the source. `fill`, and any write, build it as today.
-
-**Where it is made.** In `LoopRunner::attempt`, in place of `make_views` and `put_off`, for a parallel plan whose large results start empty, have a `StandInSpot` and share nothing.
-The loop first runs as today. If it fits in the driver nothing is lazy, which is what `fraud_ticker` needs. The `Misfit` that now starts a regrouping makes the recipe, and its sightings are the estimate.
-
-| what | how it stays exact |
-|---|---|
-| an exception, an exit or a print in the loop | the loop runs **in its turn**, with the lazy sinks' calls dropped and every risky expression still evaluated. If it stops, it is built up to the stop. That pass is left out only if `always_finishes` holds and the loop has no other effect |
-| an exception in a handler, such as a sum of unlike types | a sink is lazy only if the inference shows that its handler cannot raise |
-| a sort that would raise, or meets a NaN | the pass in its turn notes the kinds of the keys. Unless they are totally ordered, the list is built |
-| a comprehension or a key function over a recipe | the same rules, at its own line. If it may raise, it costs a fused sweep there, and the next demand another; `choose` then builds the source |
-| a variable that changes before the reader | the recipe has copies of its entry values, and the snapshot is fixed |
-| a function, class or Decimal context that changes | `Inputs::unchanged` before each demand. Otherwise the job starts again with that loop banned, as today |
-| mutable values, and aliases | each run makes new copies, so a recipe has one `Kinship`. A second copy of an element starts the job again |
-| order | an answer carries each entry's first position. `Greatest` breaks ties by it, which is what a stable sort does |
-
-Unlike a put-off dict, a recipe owes no exception when the job goes on, so a job that never reads it does not start again.
-
-**Shared sweeps** are the one part that needs the source, since CPython calls readers one at a time. Do without that: the first `Sweep` of a recipe that few records pass builds it on a few
-nodes, which is today's sieve, and later readers visit only those.
-
-## Work packages
-
-| | builds | deletes |
+| designed | built | why |
 |---|---|---|
-| 1. Recipes | `driver/lazy/{recipe,lazy_remote}`, the checking pass in `loop_runner.cpp`, `Keys` and `Sweep` | `driver/view.*`, `driver/put_off_dicts.*`, `frontend/uses/entry_uses.*` |
-| 2. Demands | `analysis/demand/`, with `groups/fusion`, `groups/members` and `separable` moved in as `Sweep`, `Sizes` and `Keys`. It is pure, and tested on printed programs | `analysis/write/leaders.*`, `runtime/leaders.*` |
-| 3. Lists | lazy `sorted`, slices and comprehensions in `frontend/remote/{sorting,algebra}`; a generator that changes, aliases and raises between a loop and its reader | `frontend/hooks/deferred.*`, `frontend/uses/{shortlist,top_counts,sequence_uses}.*`, `frontend/lower/lower_{shortlist,top_counts}.cpp` |
-| 4. Choice | `driver/lazy/choice`, `Estimate` from `pass/outlets`, its line in `explain`, building on a few nodes | `driver/pass/sieves.*` |
+| a `Demand` variant, and a recipe with a `source` | a stand-in's own `fetch`, `size` and `open` | a fused loop is a loop over the table, so a chain is just another recipe |
+| the loop always runs in its turn, as a check | a loop with no other result is skipped, and owes the check | any sweep, build or scan for keys pays it at no cost |
+| the job starts again when a recipe cannot serve | it is built in place | so a wrong guess costs nothing, and no guess from the source is needed to be lazy |
+| sinks are dropped from the plan | statements are dropped from the loop, by taint | the rest is planned like any loop. For keys, each stretch becomes `if key in wanted: all else: its untainted part`, so no statement moves, and the scan is the check too |
+| sieves go | sieves stay | they serve passes over the table, where there is no collection. Without them `account_rank` took 154 ms of pieces' time and 65 messages a node, against 91 and 26 |
 
-Those are about 2,400 lines. Agree on `demand.h` and `recipe.h` first; package 3's generator should land before any of the rest. Delete `runtime/leaders.*` last, and only if `Greatest` on a
-count by the leading key is as quick: it prunes while merging, which a sweep does not. Picks (`driver/picker.*`, `pass/picks.*`) serve sequential loops, have no collection, and should stay.
+### What it gains
+
+Jobs written for this, on 10 one-worker processes of 400,000 records with `hold_above=2560`, counted with `bench/growth.py`'s meter. The load average was
+often over 100, and times of one build differed by half between sittings, so trust the bytes. Each serial time is three runs in a row, before and after; the builds were not
+alternated. Answers had the same `repr`.
+
+| job | serial ms, before | after | kB a node |
+|---|--:|--:|--:|
+| counts for every merchant, 20 looked up | 78, 75, 66 | 36, 46, 34 | 278 → 3 |
+| the same beside a second Counter, whose top 20 are looked up | 79, 76, 74 | 50, 49, 56 | 276 → 9 |
+| the same in two passes | 98, 90, 101 | 34, 40, 34 | 653 → 9 |
+| a class with a dataclass for each device, 20 looked up | 945, 925, 946 | 30, 41, 34 | 8,423 → 6 |
+| `{t.txn_id: t for t in txns}`, 20 looked up | 289, 277, 185 | 25, 24, 24 | 6,910 → 4 |
+| the same, from a second table of 2,000 | out of memory | 37, 43, 38 | 36 |
+| two levels of a walk by counterparty | 69, 62, 65 | 36, 32, 38 | 282 → 6 |
+| five reductions over a loop's list of all purchases | 121, 118, 100 | 60, 40, 70 | 16 → 15 |
+| the length of a set of accounts | 22, 20, 26 | 16, 17, 19 | 22 → 3 |
+| the length of a set of devices | 72, 61, 85 | 56, 78, 73 | 749 → 747 |
+| five reductions over the frauds, which are built on one node as before | 36, 88, 37 | 60, 39, 51 | 78 → 79 |
+| a loop's finds and three readers, likewise built | 38, 38, 35 | 57, 49, 53 | 23 → 17 |
+
+`reach` and `follow_the_money` take the same rounds as with views, and 8 and 6 ms against 10 and 7.
+
+**Recipes by themselves did not lower the bytes of the tuning batches' everyday mix.** As the first table foretold, hardly any of those jobs look a few keys up, and their
+dicts with one reader were fused already. The bytes are in regroupings whose every entry is read. So the aim of 50 kB a node is not met by this.
+
+### Choosing
+
+The constants in `driver/lazy/choice.cpp` are round figures from those runs: writing and reading back the list of purchases cost about 80 ns a row, and a scan for
+merchants about 20 ns a record. The cost of visiting a node, and the weight of the driver's time on a large cluster, are guesses that no large cluster has checked.
+
+| wrong guess | what it cost | now |
+|---|---|---|
+| every record makes a row, before pieces reported their rate | `account_pagerank` swept a list of 5% of the records in each iteration, and sent twice the bytes | the first pieces' calls for each record |
+| a pass may be sent as many keys as cost half of building | `devices_tainted_by_fraud` took 794 ms against 26 | keys are sought only where building costs 16 scans, and each is priced at 4 µs |
+| sweep until that has cost what building would | three readers of a list paid for two sweeps and then the build | the source's later uses are counted, and the choice is made at the first |
+| a walk's guesses will do for scans | `for m, n in bad.most_common(20)` took 20 scans, as that list is in no variable | loops announce their items, and each further scan is priced at twice the last |
+| an entry weighs as much as its key's records | `reach_by_hops` had its dict built, to spread a narrow level: 76 ms against 14 | the items in the fetched values |
+
+### The first round
+
+A collection at another key than the leading one is still found to be large by a round that is then void. A pilot on one piece would add a wait to every job with a dict, and a memory of
+earlier jobs would depend on their parameters; neither was built. Instead a void round ends once over half of its holders have answered (`short_void_rounds`), so it waits for the median
+queue and not the slowest. Ending at the first answer would judge types and rates from one node. It changes no count on an idle cluster, and its gain under load was not measured.
+
+### Wrong answers on the way
+
+`random_recipes.py` found none in about 10,000 seeds. An old test found one, and reading the code two. None was in a release.
+
+- A reader deleted from the dict that it went through, and did not raise. The source analysis had excluded that by accident.
+- A reader changed the recipe's other dict, and a value that the driver had fetched earlier was served again.
+- A loop that went on from a stopped sweep appended to its list, and missed the new item.

@@ -142,6 +142,7 @@ DICT_READS = [
     "see([(k, v) for k, v in @.items() if k != 3])",
     "see([(k, {other}.get(k)) for k in @])",
     "for k in @:\n    see(@[k] == @[{k}])",
+    "f = lambda: {other}.get({k})\nsee(f())\nfor k in @:\n    {other}[k] = 5\nsee(f())",
 ]
 READS = {
     "numbers": [*KEYED_READS, *DICT_READS, "see(sum(@.values()))", "@[{k}] += 1"],
@@ -161,6 +162,8 @@ READS = {
         "@[1].append(99)",
         "for x in @:\n    x.append(99)",
         "for x in @:\n    if x == 3 and len(@) < 500:\n        @.append(4)",
+        "it = (x for x in @)\nnext(x for x in it if x != 1)\n"
+        "for i, x in enumerate(it):\n    see(x)\n    if i == 3:\n        @.append(x)",
         "see(heapq.nlargest(3, @))",
         "see(sorted(@, key=str)[:3])",
         "see(Counter(@).get({k}))",

@@ -58,7 +58,7 @@ def test_only_the_keys_that_are_looked_up_are_computed(body):
 def test_the_keys_of_a_list_in_no_variable_are_fetched_together():
     body = """
         n = Counter(t.seq % 90 for t in txns)
-        return [n[key] * weight for key, weight in sorted(zip(range(40), range(40)))]
+        return [n[key] * weight for key, weight in Counter([None, *range(40)]).most_common()]
     """
     assert ways_of(body) == {"scanned"}
 
@@ -121,6 +121,46 @@ def test_a_value_that_the_job_has_changed_is_kept_when_the_rest_is_built():
         return sum(map(sum, d.values()))
     """
     assert ways_of(body) == {"scanned", "built"}
+
+
+def test_a_value_that_was_fetched_is_forgotten_once_a_reader_has_changed_it():
+    body = """
+        a, b = Counter(), Counter()
+        def shown():
+            return b[1]
+        for t in txns:
+            a[t.k] += 1
+            b[t.k] += t.small
+        before = shown()
+        for k, n in a.items():
+            b[k] += n
+        return before, shown()
+    """
+    assert "swept" in ways_of(body)
+
+
+def test_a_list_may_grow_in_a_loop_that_goes_on_from_a_sweep():
+    body = """
+        xs = []
+        for t in txns:
+            xs.append(t.seq)
+        rest = (x for x in xs)
+        for x in rest:
+            if x == 5:
+                break
+        total = 0
+        for x in rest:
+            total += x
+            if x == 200:
+                xs.append(1000)
+        return total
+    """
+    assert "swept" in ways_of(body)
+
+
+def test_none_is_looked_up_beside_other_keys():
+    body = "n = Counter(t.maybe and t.seq for t in txns)\nreturn [n[k] for k in [None, 0, 7]]"
+    assert ways_of(body) == {"scanned"}
 
 
 def test_a_long_chain_of_lookups_has_it_built():

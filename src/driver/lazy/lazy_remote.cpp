@@ -99,7 +99,13 @@ py::object LazyRemote::sweep_with(const char* model, More... more) {
   const py::object view = NativeType<StandInView>::make(
       {StandIn::make(std::move(empty), shared_from_this(), recipe_->name_of(index_)),
        EntryPart::kKeys, !result().is_list()});
-  return Models::get().helper(model)(view, more...);
+  try {
+    return Models::get().helper(model)(view, more...);
+  } catch (const py::error_already_set& error) {
+    // CPython would have needed no frame for this.
+    if (error.matches(PyExc_RecursionError)) recipe_->give_up();
+    throw;
+  }
 }
 
 // A pass that counts the items finds those that are near one another.

@@ -198,7 +198,7 @@ void Recipe::note(const LazyResult& result, std::string text) const {
 }
 
 void Recipe::require_fresh() {
-  if (is_used_up_) give_up();
+  if (is_used_up_ || library_is_patched()) give_up();
   for (Recipe* each = this; each != nullptr; each = each->parts_.source.get()) {
     if (!each->code_.unchanged()) give_up();
   }

@@ -39,7 +39,9 @@ class SweepStream final : public RecordStream, Sweep {
       if (keys_.empty()) return is_reading_recipe_ = false, py::object();
       if (!sweep(asker)) go_on_without_sweep(asker);
     }
-    return held_->next(asker);
+    py::object item = held_->next(asker);
+    if (is_reading_recipe_) require_unchanged();
+    return item;
   }
 
  private:
@@ -67,6 +69,7 @@ class SweepStream final : public RecordStream, Sweep {
       return true;
     } catch (const NotSwept&) {
       CW_PROBE("driver.recipe_not_swept");
+      shared_.clear();
       return false;
     }
   }
@@ -78,7 +81,14 @@ class SweepStream final : public RecordStream, Sweep {
                       "is not built for this loop, which takes each entry as it is completed");
     }
     recipe()->charge(cost_of_sweep(recipe()->estimate()));
-    if (uses_up_) recipe()->use_up();
+    if (uses_up_) {
+      recipe()->use_up();
+      // What they have fetched may be out of date.
+      for (const py::object& shared : shared_) {
+        StandIn::of(shared)->replace(LazyRemote::of(shared));
+      }
+    }
+    shared_.clear();
     keys_ = stop ? keys_.intersect(KeyInterval{stop->successor()}) : KeySet();
     if (stop) {
       CW_PROBE("driver.sweep_stopped");
@@ -121,6 +131,7 @@ class SweepStream final : public RecordStream, Sweep {
 
   void fuse_into(LiveLoop& reader) override {
     recipe()->require_fresh();
+    shared_.clear();
     const std::vector<uint32_t> classes = reader.lowered.source->classes;
     Seam seam{classes, remote_->result()};
     for (const auto& [variable, object] : std::map(reader.stand_ins)) {
@@ -128,6 +139,7 @@ class SweepStream final : public RecordStream, Sweep {
       if (!own || own->recipe() != recipe()) continue;
       if (StandIn::of(object) == nullptr || !own->stands_for(*StandIn::of(object)))
         throw NotSwept();
+      shared_.push_back(object);
       seam.shared.emplace_back(variable, own->result().variable);
       reader.lowered.facts[variable] = {.value = Value::none()};
       reader.stand_ins.erase(variable);
@@ -155,6 +167,7 @@ class SweepStream final : public RecordStream, Sweep {
   LoopRunner runner_;
   py::object at_hand_;                  // An iterator over the items that come before those.
   std::unique_ptr<RecordStream> held_;  // If set, it has all that remain.
+  std::vector<py::object> shared_;  // The recipe's stand-ins that the running pass uses.
   bool is_reading_recipe_ = true;
   bool has_begun_ = false;
   int later_uses_ = 0;

@@ -30,8 +30,8 @@ bool has_as_attribute(py::handle object, const Remote& entries) {
 class Progress {
  public:
   // `reader` is its loop over the collection, or null.
-  Progress(const Node& function, uint32_t line, const Node* reader)
-      : function_(function), line_(line), reader_(reader) {}
+  Progress(const Node& function, uint32_t line, const Node* reader, const Nest& nest)
+      : function_(function), line_(line), reader_(reader), nest_(nest) {}
 
   int uses_ahead(const std::string& name) const {
     if (function_.is_comprehension() || function_.kind == Syntax::kLambda) {
@@ -42,9 +42,9 @@ class Progress {
     walk(function_, [&](const Node& use) {
       if (!use.is_name(name) || use.word("ctx") != "Load") return true;
       const Node& statement = statement_of(use);
-      const bool is_readers = reader_ != nullptr && use.is_inside(*reader_);
+      const bool is_readers = std::ranges::any_of(nest_, [&](auto& level) { return use.is_inside(*level.loop); });
       later += is_repeated(use, name) ? kLikelyTurns : !is_readers && statement.line > line_;
-      here += !is_readers && &use.enclosing_scope() == &function_ && statement.line <= line_ &&
+      here += !is_readers && use.enclosing_scope().kind != Syntax::kLambda && statement.line <= line_ &&
               line_ <= (statement.list("body").empty() ? statement.end_line : use.line);
       return true;
     });
@@ -78,6 +78,7 @@ class Progress {
   const Node& function_;
   const uint32_t line_;
   const Node* const reader_;
+  const Nest& nest_;
 };
 
 }  // namespace
@@ -104,7 +105,7 @@ int count_later_uses(const Remote& entries, const Nest& nest) {
     const auto level = std::ranges::find_if(nest, [&](auto& each) { return each.frame.is(frame); });
     const Progress progress(*function,
                             PyFrame_GetLineNumber(reinterpret_cast<PyFrameObject*>(frame.ptr())),
-                            level != nest.end() ? level->loop : nullptr);
+                            level != nest.end() ? level->loop : nullptr, nest);
     for (const auto& [name, place] : Place::all_in(frame)) {
       const py::object value = place.get();
       uses +=
