@@ -167,7 +167,7 @@ class SweepStream final : public RecordStream, Sweep {
   LoopRunner runner_;
   py::object at_hand_;                  // An iterator over the items that come before those.
   std::unique_ptr<RecordStream> held_;  // If set, it has all that remain.
-  std::vector<py::object> shared_;  // The recipe's stand-ins that the running pass uses.
+  std::vector<py::object> shared_;      // The recipe's stand-ins that the running pass uses.
   bool is_reading_recipe_ = true;
   bool has_begun_ = false;
   int later_uses_ = 0;

@@ -42,9 +42,11 @@ class Progress {
     walk(function_, [&](const Node& use) {
       if (!use.is_name(name) || use.word("ctx") != "Load") return true;
       const Node& statement = statement_of(use);
-      const bool is_readers = std::ranges::any_of(nest_, [&](auto& level) { return use.is_inside(*level.loop); });
+      const bool is_readers =
+          std::ranges::any_of(nest_, [&](auto& level) { return use.is_inside(*level.loop); });
       later += is_repeated(use, name) ? kLikelyTurns : !is_readers && statement.line > line_;
-      here += !is_readers && use.enclosing_scope().kind != Syntax::kLambda && statement.line <= line_ &&
+      here += !is_readers && use.enclosing_scope().kind != Syntax::kLambda &&
+              statement.line <= line_ &&
               line_ <= (statement.list("body").empty() ? statement.end_line : use.line);
       return true;
     });

@@ -244,7 +244,8 @@ class Rewriter {
 
   bool may_spread(const Node& loop) const {
     const Node& items = loop.at("iter");
-    const bool is_made = items.kind == Syntax::kCall || items.kind == Syntax::kSubscript || !items.list("elts").empty();
+    const bool is_made = items.kind == Syntax::kCall || items.kind == Syntax::kSubscript ||
+                         !items.list("elts").empty();
     return may_look_into_held(loop) && (is_made || may_be_source(items));
   }
 
