@@ -5,14 +5,14 @@
 
 #include "base/codec.h"
 #include "base/key.h"
+#include "base/optimisation.h"
 #include "program/built_times.h"
 #include "program/compare.h"
 
 namespace chunkwise {
 namespace {
 
-// A wider record is boxed, which keeps a scratch table's columns few.
-constexpr size_t kMostRecordColumns = 32;
+constexpr size_t kMostKindsInUnion = 3;
 // Past this many, a tuple is boxed. The rest are for the row's other values.
 constexpr size_t kMostColumnsForTuples = kMaxColumns / 4;
 
@@ -37,10 +37,69 @@ std::optional<Column> column_for(const Type& type) {
   return column;
 }
 
-bool has_fixed_fields(const Shape& object, const Program& program) {
-  const Class& type = program.classes.at(object.number);
-  return type.has_fixed_fields() && object.names == type.fields && !type.fields.empty() &&
-         type.fields.size() <= kMaxTuplePositions;
+bool suits_union(const Type& type) {
+  const auto has = [&](Kind kind) { return std::ranges::count(type.shapes, kind, &Shape::kind); };
+  const size_t kinds = std::ranges::count_if(kColumnKinds, has);
+  return kinds > 0 && kinds <= kMostKindsInUnion &&
+         kinds + has(Kind::kNone) == type.shapes.size() && type.shapes.size() > 1 &&
+         has(Kind::kStr) + has(Kind::kBytes) < 2;
+}
+
+// The column of a union's values of one kind, or null.
+const Packing* alternative(const Packing& packing, const Schema& schema, Kind kind) {
+  for (const Packing& item : std::span(packing.items).subspan(1)) {
+    if (kind_of(schema.columns[*item.column].type) == kind) return &item;
+  }
+  return nullptr;
+}
+
+// Of an object, a dict or a list that is to be taken apart.
+std::optional<Whole> whole_for(const Shape& shape, const Program& program) {
+  const size_t items = (shape.kind == Kind::kObject ? shape.parts : shape.fields).size();
+  if (items == 0 || items > kMostItemsInColumns) return std::nullopt;
+  Whole whole{.kind = shape.kind, .names = shape.field_names};
+  if (shape.kind == Kind::kObject) {
+    const Class& type = program.classes.at(shape.number);
+    if (type.has_fixed_fields() && shape.names == type.fields)
+      return Whole::named_tuple(program, shape.number);
+    if (type.kind != ClassKind::kPlain && type.kind != ClassKind::kDataclass) return std::nullopt;
+    whole = {Kind::kObject, shape.number, {}, shape.names};
+  }
+  return CW_OPTIMISE("objects_in_columns") ? std::optional(whole) : std::nullopt;
+}
+
+ColumnIndex take_column(Schema& schema, const Column& wanted, std::vector<ColumnIndex>& spare) {
+  const auto found = std::ranges::find_if(spare, [&](ColumnIndex index) {
+    const Column& column = schema.columns[index];
+    return column.type == wanted.type && column.nullable == wanted.nullable;
+  });
+  if (found == spare.end()) return add_column(schema, wanted.type, wanted.nullable);
+  const ColumnIndex column = *found;
+  spare.erase(found);
+  return column;
+}
+
+Packing add_union(Schema& schema, const Type& type, std::vector<ColumnIndex>& spare) {
+  // As with a box, a column of its own keeps what it is seen to hold apart from the others'.
+  Packing packing{.items = {{add_column(schema, ColumnType::kInt)}},
+                  .whole = Whole::a_union(type.shapes[0].kind == Kind::kNone)};
+  for (const Shape& shape : type.shapes) {
+    if (shape.kind == Kind::kNone) continue;
+    packing.items.push_back({take_column(schema, *column_for({{shape}}), spare)});
+  }
+  return packing;
+}
+
+bool pack_union(const Packing& packing, const Value& value, RecordBatch& rows) {
+  rows.columns.at(*packing.items.at(0).column).append(static_cast<int64_t>(value.kind()));
+  bool fits = value.kind() == Kind::kNone && packing.whole.number != 0;
+  for (const Packing& item : std::span(packing.items).subspan(1)) {
+    ColumnData& column = rows.columns.at(*item.column);
+    const bool is_own = value.kind() == kind_of(column.type);
+    is_own ? column.append(value.as_field()) : column.append_blank();
+    fits |= is_own;
+  }
+  return fits;
 }
 
 Type type_of(const Column& column) {
@@ -56,11 +115,11 @@ Whole Whole::record_of(const Program& program) {
 }
 
 Whole Whole::named_tuple(const Program& program, int64_t number) {
-  return {Kind::kObject, number, {}, program.classes.at(number).fields};
+  return {Kind::kObject, number, {}, program.classes.at(number).fields, true};
 }
 
 Value Whole::make(std::vector<Value> items) const {
-  if (kind == Kind::kTuple) return Value::tuple(std::move(items));
+  if (kind == Kind::kTuple || kind == Kind::kList) return Value::of_items(kind, std::move(items));
   if (*this == range()) {
     return Value::of_text(kind, "builtins.range",
                           {Value::integer(0), items.at(0), Value::integer(1)});
@@ -71,18 +130,42 @@ Value Whole::make(std::vector<Value> items) const {
     if (!is_record) parts[2 * i] = Value::str(names.at(i));
     parts.at(is_record ? columns.at(i) : 2 * i + 1) = std::move(items[i]);
   }
-  return Value::of_items(is_record ? kind : Kind::kObject, std::move(parts),
-                         is_record ? 0 : number);
+  return Value::of_items(kind, std::move(parts), is_record ? 0 : number);
 }
 
 const Value* Whole::item_of(const Value& value, size_t index, size_t count) const {
   const std::span<const Value> items = value.items();
   if (value.kind() != kind) return nullptr;
-  if (kind == Kind::kTuple) return items.size() == count ? &items[index] : nullptr;
+  if (kind == Kind::kTuple || kind == Kind::kList)
+    return items.size() == count ? &items[index] : nullptr;
   if (kind == Kind::kRecord) {
     return columns.at(index) < items.size() ? &items[columns[index]] : nullptr;
   }
-  return value.number() == number && items.size() == 2 * count ? &items[2 * index + 1] : nullptr;
+  const bool fits = value.number() == number && items.size() == 2 * count &&
+                    items[2 * index].kind() == Kind::kStr &&
+                    items[2 * index].text() == names.at(index);
+  return fits ? &items[2 * index + 1] : nullptr;
+}
+
+Type Whole::type(std::vector<Type> items) const {
+  if (*this == range()) return type_of(make({Value::integer(0)}));
+  if (kind == Kind::kRecord) return {{Shape{.kind = kind}}};
+  if (kind == Kind::kTuple || kind == Kind::kObject) {
+    return {
+        {Shape{kind, kind == Kind::kTuple ? std::ssize(items) : number, names, std::move(items)}}};
+  }
+  Shape shape{.kind = kind,
+              .parts = {Type()},
+              .mutable_keys = std::vector<Value>(),
+              .fields = items,
+              .field_names = names};
+  if (kind == Kind::kDict) shape.parts.insert(shape.parts.begin(), type_of(Value::str("")));
+  for (int64_t i = 0; i < std::ssize(items); ++i) {
+    widen(shape.parts.back(), items[i]);
+    if (std::ranges::none_of(items[i].shapes, is_mutable_container, &Shape::kind)) continue;
+    add_mutable_key(shape, kind == Kind::kDict ? Value::str(names.at(i)) : Value::integer(i));
+  }
+  return {{std::move(shape)}};
 }
 
 Kind kind_of(ColumnType type) {
@@ -110,7 +193,7 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
   const Kind kind = shape != nullptr ? shape->kind : Kind::kUnbound;
   const bool has_room = schema.columns.size() < kMostColumnsForTuples;
   if (has_room && kind == Kind::kRecord && maker != nullptr &&
-      maker->record_columns.size() <= kMostRecordColumns) {
+      maker->record_columns.size() <= kMostItemsInColumns) {
     packing.whole = Whole::record_of(*maker);
     for (const ColumnIndex column : packing.whole.columns) {
       packing.items.push_back(
@@ -118,45 +201,52 @@ Packing add_packing(Schema& schema, const Type& type, std::vector<ColumnIndex>& 
     }
     return packing;
   }
-  const bool is_named =
-      kind == Kind::kObject && maker != nullptr && has_fixed_fields(*shape, *maker);
-  if (has_room && (is_named || (kind == Kind::kTuple && shape->number != kAnyLength))) {
-    if (is_named) packing.whole = Whole::named_tuple(*maker, shape->number);
-    for (const Type& part : shape->parts) {
-      packing.items.push_back(add_packing(schema, part, spare, maker));
+  std::optional<Whole> whole;
+  if (kind == Kind::kTuple && shape->number != kAnyLength) whole.emplace();
+  if (!whole && shape != nullptr && maker != nullptr) whole = whole_for(*shape, *maker);
+  if (has_room && whole) {
+    packing.whole = std::move(*whole);
+    for (const Type& part : shape->fields.empty() ? shape->parts : shape->fields) {
+      // An attribute that starts as None may never be left so, and a union can be narrowed.
+      packing.items.push_back(!packing.whole.is_row() && suits_union(part)
+                                  ? add_union(schema, part, spare)
+                                  : add_packing(schema, part, spare, maker));
     }
     return packing;
   }
   const std::optional<Column> wanted = column_for(type);
+  if (!wanted && has_room && maker != nullptr && suits_union(type) &&
+      CW_OPTIMISE("union_columns")) {
+    return add_union(schema, type, spare);
+  }
   // A column of its own keeps its type apart from the others'.
   if (!wanted) return {.column = add_column(schema, ColumnType::kBytes), .boxed = type};
-  const auto found = std::ranges::find_if(spare, [&](ColumnIndex index) {
-    const Column& column = schema.columns[index];
-    return column.type == wanted->type && column.nullable == wanted->nullable;
-  });
-  if (found == spare.end()) {
-    packing.column = add_column(schema, wanted->type, wanted->nullable);
-  } else {
-    packing.column = *found;
-    spare.erase(found);
+  return {take_column(schema, *wanted, spare)};
+}
+
+void narrow_union(Packing& packing, const Schema& schema, const Type& seen) {
+  Packing narrow{.items = {packing.items.at(0)}, .whole = Whole::a_union(false)};
+  for (const Shape& shape : seen.shapes) {
+    if (shape.kind == Kind::kNone) narrow.whole = packing.whole;
+    if (const Packing* own = alternative(packing, schema, shape.kind)) narrow.items.push_back(*own);
   }
-  return packing;
+  const bool is_plain = narrow.items.size() == 2 && narrow.whole.number == 0;
+  if (!seen.shapes.empty()) packing = is_plain ? narrow.items[1] : narrow;
 }
 
 Type type_of(const Packing& packing, const Schema& schema) {
   if (packing.boxed) return *packing.boxed;
-  if (packing.whole == Whole::range()) return type_of(packing.whole.make({Value::integer(0)}));
-  if (packing.whole.kind == Kind::kRecord) return {{Shape{.kind = Kind::kRecord}}};
-  if (!packing.column) {
-    const Whole& whole = packing.whole;
-    Shape tuple{whole.kind, whole.kind == Kind::kTuple ? std::ssize(packing.items) : whole.number,
-                whole.names};
-    for (const Packing& item : packing.items) {
-      tuple.parts.push_back(type_of(item, schema));
-    }
-    return {{std::move(tuple)}};
+  if (packing.column) return type_of(schema.columns[*packing.column]);
+  std::vector<Type> items;
+  for (const Packing& item : packing.items) {
+    items.push_back(type_of(item, schema));
   }
-  return type_of(schema.columns[*packing.column]);
+  if (!packing.whole.is_union()) return packing.whole.type(std::move(items));
+  Type any = packing.whole.number != 0 ? type_of(Value::none()) : Type();
+  for (const Type& item : std::span(items).subspan(1)) {
+    widen(any, item);
+  }
+  return any;
 }
 
 bool append_value(ColumnData& column, const Value& value) {
@@ -177,6 +267,7 @@ bool pack(Packing& packing, const Value& value, RecordBatch& rows) {
     column.append(std::string_view(encode(value)));
     return true;
   }
+  if (packing.whole.is_union()) return pack_union(packing, value, rows);
   for (size_t i = 0; i < packing.items.size(); ++i) {
     const Value* item = packing.whole.item_of(value, i, packing.items.size());
     if (item == nullptr || !pack(packing.items[i], *item, rows)) return false;
@@ -190,6 +281,11 @@ Value unpack(const Packing& packing, const Schema& schema, const ColumnBatch& ba
     const Field field = batch.columns[*packing.column].field(type, row);
     return packing.boxed ? decode<Value>(std::get<std::string_view>(field))
                          : Value::of_field(type, field);
+  }
+  if (packing.whole.is_union()) {
+    const auto kind = static_cast<Kind>(unpack(packing.items.at(0), schema, batch, row).number());
+    const Packing* const own = alternative(packing, schema, kind);
+    return own != nullptr ? unpack(*own, schema, batch, row) : Value::none();
   }
   std::vector<Value> items;
   for (const Packing& item : packing.items) {

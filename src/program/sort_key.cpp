@@ -92,7 +92,8 @@ bool are_ordered(const std::vector<const Type*>& types) {
 // As append_sort_key on what unpack() gives, without making tuples.
 bool append_packed(Bytes& out, const Packing& packing, const Schema& schema,
                    const ColumnBatch& batch, size_t row) {
-  if (packing.column) return append_sort_key(out, unpack(packing, schema, batch, row));
+  if (packing.column || packing.whole.is_union())
+    return append_sort_key(out, unpack(packing, schema, batch, row));
   for (const Packing& item : packing.items) {
     out += '\1';
     if (!append_packed(out, item, schema, batch, row)) return false;

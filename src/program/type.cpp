@@ -133,12 +133,9 @@ std::string describe(const Shape& shape) {
   return shape.parts.empty() ? text : text + "]";
 }
 
-void add_mutable_key(Shape& shape, const Value& key) {
-  constexpr size_t kMostKeys = 8;
-  std::optional<std::vector<Value>>& keys = shape.mutable_keys;
-  if (!keys || std::ranges::count(*keys, key) != 0) return;
-  const bool is_name = key.kind() == (shape.kind == Kind::kDict ? Kind::kStr : Kind::kInt);
-  is_name && keys->size() < kMostKeys ? keys->push_back(key) : keys.reset();
+void forget_fields(Shape& shape) {
+  shape.fields.clear();
+  shape.field_names.clear();
 }
 
 void note_mutable_keys(Shape& shape, const Value& value) {
@@ -157,6 +154,7 @@ void widen(Type& type, const Value& value, bool notes_keys) {
   Shape& shape = is_new ? place_of(type, outline(value)) : *known;
   if (shape.kind == Kind::kDict || shape.kind == Kind::kList) {
     if (is_new) shape.mutable_keys.emplace();
+    forget_fields(shape);
     notes_keys ? note_mutable_keys(shape, value) : shape.mutable_keys.reset();
   }
   for_each_part(shape, value,
@@ -168,7 +166,8 @@ void widen(Type& type, const Value& value, bool notes_keys) {
 void Type::save(Encoder& encoder) const {
   encoder(static_cast<uint32_t>(shapes.size()));
   for (const Shape& shape : shapes)
-    encoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys);
+    encoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys, shape.fields,
+            shape.field_names);
 }
 
 void Type::load(Decoder& decoder) {
@@ -178,7 +177,8 @@ void Type::load(Decoder& decoder) {
   shapes.clear();
   for (uint32_t i = 0; i < count; ++i) {
     Shape& shape = shapes.emplace_back();
-    decoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys);
+    decoder(shape.kind, shape.number, shape.names, shape.parts, shape.mutable_keys, shape.fields,
+            shape.field_names);
     if (shape.kind > Kind::kBuilt) throw Error(ErrorCode::kCorrupt, "a type has an unknown kind");
   }
 }
@@ -191,6 +191,14 @@ bool is_mutable_container(Kind kind) {
   return kind > Kind::kTuple && kind < Kind::kRecord && kind != Kind::kFrozenSet;
 }
 
+void add_mutable_key(Shape& shape, const Value& key) {
+  constexpr size_t kMostKeys = 8;
+  std::optional<std::vector<Value>>& keys = shape.mutable_keys;
+  if (!keys || std::ranges::count(*keys, key) != 0) return;
+  const bool is_name = key.kind() == (shape.kind == Kind::kDict ? Kind::kStr : Kind::kInt);
+  is_name && keys->size() < kMostKeys ? keys->push_back(key) : keys.reset();
+}
+
 void widen_box(Type& type, const Value& value) {
   widen(type, value, true);
 }
@@ -198,6 +206,10 @@ void widen_box(Type& type, const Value& value) {
 void widen(Type& type, const Type& other) {
   for (const Shape& shape : other.shapes) {
     Shape& place = place_of(type, shape);
+    if (place.fields.size() != shape.fields.size() || place.field_names != shape.field_names)
+      forget_fields(place);
+    for (size_t i = 0; i < place.fields.size(); ++i)
+      widen(place.fields[i], shape.fields[i]);
     if (!shape.mutable_keys) place.mutable_keys.reset();
     for (const Value& key : shape.mutable_keys.value_or(std::vector<Value>()))
       add_mutable_key(place, key);
@@ -219,6 +231,8 @@ Type renumber_classes(const Type& type, std::span<const uint32_t> classes) {
     if (shape.kind == Kind::kObject) shape.number = new_number(shape.number, classes);
     for (Type& part : shape.parts)
       part = renumber_classes(part, classes);
+    for (Type& field : shape.fields)
+      field = renumber_classes(field, classes);
     widen(result, Type{{std::move(shape)}});
   }
   return result;

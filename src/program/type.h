@@ -30,6 +30,10 @@ struct Shape {
   // kDict and kList, in a box: the only keys or indexes at which it has containers, if they are
   // few.
   std::optional<std::vector<Value>> mutable_keys;
+  // kDict and kList, only for choosing columns: if all are likely to have the same few strs as
+  // keys, or the same length, what is at each. A list's have no names.
+  std::vector<Type> fields;
+  std::vector<std::string> field_names;
 
   bool operator==(const Shape&) const = default;
 };
@@ -51,6 +55,8 @@ void widen(Type& type, const Value& value);
 void widen(Type& type, const Type& other);
 // The same, but it also notes Shape::mutable_keys, which tell `row["count"]` from `row["seen"]`.
 void widen_box(Type& type, const Value& value);
+// Its step for a dict or list that has a container at `key`.
+void add_mutable_key(Shape& shape, const Value& key);
 
 // Whether it is a list, set, deque or dict.
 bool is_mutable_container(Kind kind);

@@ -1,6 +1,7 @@
 #include "program/value.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/codec.h"
@@ -162,8 +163,9 @@ bool Value::operator==(const Value& other) const {
 }
 
 void ValueHead::append_to(Bytes& out) const {
-  out += static_cast<char>(kind);
-  if (has_number(kind)) append_number(out, number);
+  std::array<char, 1 + sizeof number> start{static_cast<char>(kind)};
+  std::memcpy(&start[1], &number, sizeof number);
+  out.append(start.data(), has_number(kind) ? start.size() : 1);
   if (has_text(kind)) append_number(out, static_cast<uint32_t>(text.size())), out += text;
   if (has_items(kind)) append_number(out, items);
 }

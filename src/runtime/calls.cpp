@@ -11,8 +11,8 @@ namespace chunkwise {
 namespace {
 
 bool can_make(const Whole& whole, size_t items) {
-  if (whole.kind == Kind::kObject) return whole.names.size() == items;
-  if (whole.kind != Kind::kRecord) return whole.kind == Kind::kTuple;
+  if (whole.kind == Kind::kObject || whole.kind == Kind::kDict) return whole.names.size() == items;
+  if (whole.kind != Kind::kRecord) return whole.kind == Kind::kTuple || whole.kind == Kind::kList;
   return whole.columns.size() == items && whole.number >= 0 &&
          std::cmp_less_equal(whole.number, kMaxColumns) &&
          std::ranges::all_of(whole.columns, [&](int64_t column) { return column < whole.number; });
@@ -26,6 +26,12 @@ void append_picked(std::vector<T>& to, const std::vector<T>& from, std::span<con
 }
 
 }  // namespace
+
+void EncodedValues::push_back(const Value& value) {
+  boxes.push_back(Kind::kBytes, boxes.add_entry(encode(value)));
+  widen_box(type, value);
+  has_nan = has_nan || holds_nan(value);
+}
 
 ValueColumn ValueColumn::of_scalars(Scalars scalars) {
   if (scalars.size() == 0) return {};
@@ -57,6 +63,11 @@ void ValueColumn::load(Decoder& decoder) {
   decoder(items_);
   items_.empty() ? decoder(storage_) : decoder(whole_);
   if (const Scalars* scalars = flat()) scalars->verify();
+  const EncodedValues* const boxes = encoded();
+  if (boxes != nullptr) boxes->boxes.verify();
+  if (boxes != nullptr && boxes->size() > 0 && boxes->boxes.kind != Kind::kBytes) {
+    throw Error(ErrorCode::kCorrupt, "a column of containers is malformed");
+  }
   const auto is_even = [&](const ValueColumn& item) { return item.size() == size(); };
   if (!can_make(whole_, items_.size()) || !std::ranges::all_of(items_, is_even)) {
     throw Error(ErrorCode::kCorrupt, "a column of tuples is malformed");
@@ -64,6 +75,38 @@ void ValueColumn::load(Decoder& decoder) {
 }
 
 std::optional<ScalarsView> ValueColumn::scalars() const {
+  const std::optional<ScalarsView> view = any_scalars();
+  return view && view->kind != Kind::kUnbound ? view : std::nullopt;
+}
+
+Type ValueColumn::type() const {
+  if (size() == 0) return {};
+  if (encoded() != nullptr) return encoded()->type;
+  if (!items_.empty()) {
+    std::vector<Type> items(items_.size());
+    std::ranges::transform(items_, items.begin(), &ValueColumn::type);
+    return whole_.type(std::move(items));
+  }
+  Type type;
+  const std::optional<ScalarsView> view = any_scalars();
+  std::array<bool, static_cast<size_t>(Kind::kTuple)> is_seen{};
+  for (size_t row = 0, rows = size(); row < rows; ++row) {
+    if (!view || !std::exchange(is_seen[static_cast<size_t>(view->kind_at(row))], true))
+      widen(type, at(row));
+  }
+  return type;
+}
+
+EncodedValues ValueColumn::encode_all() && {
+  if (auto* boxes = std::get_if<EncodedValues>(&storage_)) return std::move(*boxes);
+  EncodedValues boxes;
+  for (size_t row = 0; row < size(); ++row) {
+    boxes.push_back(at(row));
+  }
+  return boxes;
+}
+
+std::optional<ScalarsView> ValueColumn::any_scalars() const {
   if (const auto* words = integers()) return ScalarsView{Kind::kInt, words->size(), words->data()};
   if (const auto* words = floats()) return ScalarsView{Kind::kFloat, words->size(), words->data()};
   const auto* const scalars = std::get_if<Scalars>(&storage_);
@@ -71,17 +114,16 @@ std::optional<ScalarsView> ValueColumn::scalars() const {
 }
 
 bool ValueColumn::holds_nan() const {
-  if (const std::optional<ScalarsView> view = scalars()) {
-    bool found = false;
-    for (size_t row = 0; view->kind == Kind::kFloat && row < view->size; ++row) {
-      found |= std::isnan(std::bit_cast<double>(view->word(row)));
+  if (const std::optional<ScalarsView> view = any_scalars()) {
+    if (view->kind != Kind::kFloat && view->kinds == nullptr) return false;
+    for (size_t row = 0; row < view->size; ++row) {
+      if (std::isnan(std::bit_cast<double>(view->word(row))) && view->kind_at(row) == Kind::kFloat)
+        return true;
     }
-    return found;
+    return false;
   }
   if (const auto* boxed = values()) return std::ranges::any_of(*boxed, chunkwise::holds_nan);
-  if (const auto* boxes = encoded()) {
-    return std::ranges::any_of(*boxes, chunkwise::holds_nan, &EncodedValue::specimen);
-  }
+  if (const auto* boxes = encoded()) return boxes->has_nan;
   return whole_.kind != Kind::kRecord && std::ranges::any_of(items_, &ValueColumn::holds_nan);
 }
 
@@ -93,7 +135,7 @@ size_t ValueColumn::size() const {
 Value ValueColumn::at(size_t row) const {
   if (const auto* values = integers()) return Value::integer((*values)[row]);
   if (const auto* values = floats()) return Value::real((*values)[row]);
-  if (const auto* values = encoded()) return decode<Value>((*values)[row].bytes);
+  if (const auto* values = encoded()) return decode<Value>(values->boxes.view().text_at(row));
   if (const auto* scalars = std::get_if<Scalars>(&storage_)) return scalars->view().at(row);
   if (items_.empty()) return std::get<2>(storage_)[row];
   std::vector<Value> tuple(items_.size());
@@ -138,10 +180,10 @@ void ValueColumn::append(const ValueColumn& other, std::span<const uint32_t> row
                 ? ValueColumn()
                 : of_items(std::vector<ValueColumn>(other.items_.size()), other.whole_);
     if (other.floats() != nullptr) storage_.emplace<std::vector<double>>();
-    if (other.encoded() != nullptr) storage_.emplace<std::vector<EncodedValue>>();
+    if (other.encoded() != nullptr) storage_.emplace<EncodedValues>();
   }
-  const std::optional<ScalarsView> own = scalars();
-  const std::optional<ScalarsView> more = other.scalars();
+  const std::optional<ScalarsView> own = any_scalars();
+  const std::optional<ScalarsView> more = other.any_scalars();
   if (!items_.empty() && items_.size() == other.items_.size() && whole_ == other.whole_) {
     for (size_t i = 0; i < items_.size(); ++i) {
       items_[i].append(other.items_[i], rows);
@@ -150,9 +192,17 @@ void ValueColumn::append(const ValueColumn& other, std::span<const uint32_t> row
     append_picked(*integers(), *other.integers(), rows);
   } else if (floats() != nullptr && other.floats() != nullptr) {
     append_picked(std::get<std::vector<double>>(storage_), *other.floats(), rows);
-  } else if (encoded() != nullptr && other.encoded() != nullptr) {
-    append_picked(std::get<std::vector<EncodedValue>>(storage_), *other.encoded(), rows);
-  } else if (own && more && (own->size == 0 || Scalars{own->kind}.takes(more->kind))) {
+  } else if (encoded() != nullptr || other.encoded() != nullptr) {
+    EncodedValues all = std::move(*this).encode_all();
+    if (const EncodedValues* boxes = other.encoded()) {
+      all.boxes.append(boxes->boxes.view(), rows);
+      widen(all.type, boxes->type);
+      all.has_nan |= boxes->has_nan;
+    } else {
+      std::ranges::for_each(rows, [&](uint32_t row) { all.push_back(other.at(row)); });
+    }
+    *this = ValueColumn(std::move(all));
+  } else if (own && more) {
     if (flat() == nullptr) {
       Scalars scalars;
       if (own->size > 0) scalars.append(*own, row_range(0, own->size));

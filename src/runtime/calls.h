@@ -16,21 +16,24 @@
 
 namespace chunkwise {
 
-// A value as its encoding, which is how a scratch table boxes it.
-struct EncodedValue {
-  Bytes bytes;
-  // It has the same type, and a NaN if the value has, but perhaps few of the items.
-  Value specimen;
+// Values as their encodings, which is how a scratch table boxes them.
+struct EncodedValues {
+  Scalars boxes;  // Of bytes.
+  // These may also be true of values that are no longer among them.
+  Type type;
+  bool has_nan = false;
 
-  CW_FIELDS(bytes, specimen)
+  size_t size() const { return boxes.size(); }
+  void push_back(const Value& value);
+  CW_FIELDS(boxes, type, has_nan)
 };
 
-// Values, packed while they are all ints or all floats. Other scalars may be kept flat, tuples and
-// records as columns of their items, and containers encoded.
+// Values, packed while they are all ints or all floats. Other scalars may be kept flat, what has a
+// fixed few items as columns of those, and other containers encoded.
 class ValueColumn {
  public:
   using Storage = std::variant<std::vector<int64_t>, std::vector<double>, std::vector<Value>,
-                               std::vector<EncodedValue>, Scalars>;
+                               EncodedValues, Scalars>;
 
   ValueColumn() = default;
   explicit ValueColumn(Storage storage) : storage_(std::move(storage)) {}
@@ -48,8 +51,9 @@ class ValueColumn {
   const std::vector<int64_t>* integers() const { return std::get_if<0>(&storage_); }
   std::vector<int64_t>* integers() { return std::get_if<0>(&storage_); }
   const std::vector<double>* floats() const { return std::get_if<1>(&storage_); }
-  // Of ints and floats too.
+  // Of ints and floats too, but not of mixed ones.
   std::optional<ScalarsView> scalars() const;
+  std::optional<ScalarsView> any_scalars() const;
   // These are null or empty unless it is kept so.
   Scalars* flat() { return std::get_if<Scalars>(&storage_); }
   const std::vector<Value>* values() const {
@@ -58,13 +62,10 @@ class ValueColumn {
   const std::vector<ValueColumn>& items() const { return items_; }
   const Whole& whole() const { return whole_; }
 
-  const std::vector<EncodedValue>* encoded() const {
-    return std::get_if<std::vector<EncodedValue>>(&storage_);
-  }
-  // Of the type of at(row), and with a NaN if that has one.
-  Value specimen(size_t row) const {
-    return encoded() != nullptr ? (*encoded())[row].specimen : at(row);
-  }
+  const EncodedValues* encoded() const { return std::get_if<EncodedValues>(&storage_); }
+  // Covers every row.
+  Type type() const;
+  EncodedValues encode_all() &&;
 
   // Those in a record's fields do not count.
   bool holds_nan() const;

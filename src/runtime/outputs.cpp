@@ -32,21 +32,6 @@ CallTable spread_addends(CallTable table, uint64_t& next_tick) {
   return spread;
 }
 
-Type type_of(const ValueColumn& column) {
-  Type type;
-  if (const std::optional<ScalarsView> flat = column.scalars()) {
-    std::array<bool, 2> is_seen{};
-    for (size_t row = 0; row < flat->size; ++row) {
-      if (!std::exchange(is_seen[flat->is_none(row) ? 1 : 0], true)) widen(type, flat->at(row));
-    }
-    return type;
-  }
-  for (size_t row = 0; row < column.size(); ++row) {
-    widen(type, column.specimen(row));
-  }
-  return type;
-}
-
 // The number of each row's value, and how many values there are: more than kFewGroups if they are
 // too many to number, or no keys.
 std::pair<std::vector<uint32_t>, uint32_t> number_values(const ValueColumn& column) {
@@ -91,12 +76,12 @@ std::vector<std::vector<uint32_t>> few_groups(const CallTable& calls,
 CallSighting sighting_of(SinkIndex sink, const CallTable& table) {
   CallSighting sighting{sink};
   for (size_t i = 0; i < table.keys.size() + table.operands.size(); ++i) {
-    sighting.arguments.push_back(type_of(argument_of(table, i)));
+    sighting.arguments.push_back(argument_of(table, i).type());
     sighting.values.push_back(number_values(argument_of(table, i)).second);
   }
   if (!table.addend_rows.empty() || !table.rough.empty()) {
     sighting.arguments[table.keys.size()] =
-        table.rough.empty() ? type_of(table.addends) : type_of(Value::real(0));
+        table.rough.empty() ? table.addends.type() : type_of(Value::real(0));
   }
   return sighting;
 }
@@ -107,20 +92,27 @@ uint64_t rough_bytes(const Value& value) {
          (items.empty() ? 0 : items.size() * rough_bytes(items.back()));
 }
 
-// What its large operands count for, in rows.
+// What its large values count for, in rows.
+uint64_t weight_of(const ValueColumn& column, bool is_item = false) {
+  uint64_t rows = 0;
+  for (const ValueColumn& item : column.items()) {
+    rows += weight_of(item, true);
+  }
+  std::optional<ScalarsView> flat = is_item ? std::nullopt : column.scalars();
+  if (column.encoded() != nullptr) flat = column.encoded()->boxes.view();
+  for (size_t row = 0; flat && has_entries(flat->kind) && row < flat->size; ++row) {
+    rows += (sizeof(int64_t) + flat->text_at(row).size()) / kBytesPerRow;
+  }
+  for (size_t row = 0; column.values() != nullptr && row < column.size(); ++row) {
+    rows += rough_bytes(column.at(row)) / kBytesPerRow;
+  }
+  return rows;
+}
+
 uint64_t weight_of(const CallTable& table) {
   uint64_t rows = 0;
   for (const ValueColumn& column : table.operands) {
-    const std::optional<ScalarsView> flat = column.scalars();
-    for (size_t row = 0; flat && has_entries(flat->kind) && row < flat->size; ++row) {
-      rows += (sizeof(int64_t) + flat->text_at(row).size()) / kBytesPerRow;
-    }
-    const auto* const encoded = column.encoded();
-    if (encoded == nullptr && column.values() == nullptr) continue;
-    for (size_t row = 0; row < column.size(); ++row) {
-      rows += (encoded != nullptr ? (*encoded)[row].bytes.size() : rough_bytes(column.at(row))) /
-              kBytesPerRow;
-    }
+    rows += weight_of(column);
   }
   return rows;
 }

@@ -60,8 +60,9 @@ struct WrittenRun {
   SinkIndex sink = 0;
   RowRun run;
   uint64_t ticks = 0;  // Above every tick in the run, before `first_position` is added.
-  std::map<ColumnIndex, Type> boxes;  // What its boxed columns hold.
-  Value group;                        // The tuple of its Output::split_by.
+  std::map<ColumnIndex, Type>
+      boxes;    // What its boxes hold, and its unions, by their first columns.
+  Value group;  // The tuple of its Output::split_by.
 
   CW_FIELDS(sink, run, ticks, boxes, group)
 };

@@ -69,6 +69,34 @@ bool fill_flat(ColumnData& column, const ScalarsView& from) {
   return true;
 }
 
+// False if they have a kind that it lacks.
+bool fill_union(const Packing& packing, const ScalarsView& from, RecordBatch& rows) {
+  const std::span<int64_t> kinds =
+      make_values<int64_t>(rows.columns.at(*packing.items.at(0).column), from.size);
+  for (size_t row = 0; row < from.size; ++row) {
+    kinds[row] = static_cast<int64_t>(from.kind_at(row));
+  }
+  const auto count = [&](Kind kind) -> size_t {
+    return std::ranges::count(kinds, static_cast<int64_t>(kind));
+  };
+  size_t filled = packing.whole.number != 0 ? count(Kind::kNone) : 0;
+  std::vector<int64_t> words(from.size);
+  for (const Packing& item : std::span(packing.items).subspan(1)) {
+    ColumnData& column = rows.columns.at(*item.column);
+    const Kind kind = kind_of(column.type);
+    const auto first = std::ranges::find(kinds, static_cast<int64_t>(kind));
+    if (first == kinds.end()) continue;
+    // One of its own values packs better than a zero would.
+    const int64_t blank = from.word(first - kinds.begin());
+    for (size_t row = 0; row < from.size; ++row) {
+      words[row] = kinds[row] == *first ? from.word(row) : blank;
+    }
+    fill_flat(column, {kind, from.size, words.data(), nullptr, from.offsets, from.text});
+    filled += count(kind);
+  }
+  return filled == from.size;
+}
+
 // Writes the append_identity of a column's rows, without making Values of tuples and texts.
 class IdentityWriter {
  public:
@@ -117,6 +145,8 @@ class RowMaker {
       if (!output_.copies_rows && argument_of(calls_, i).holds_nan())
         throw FoldFailed(output_.sink, "it keeps a NaN");
       if (!fill(*output_.arguments[i], argument_of(calls_, i))) return std::nullopt;
+      for_each_union(*output_.arguments[i],
+                     [&](const Packing& each) { note_kinds(*each.items[0].column); });
     }
     if (output_.group && !fill_groups(*output_.group)) return std::nullopt;
     if (output_.order && !output_.order->fill(output_.schema, rows_)) {
@@ -147,10 +177,14 @@ class RowMaker {
       ColumnData& column = rows_.columns.at(*packing.column);
       if (!column.values.empty()) return true;  // Another argument is the same field.
       if (const std::optional<ScalarsView> flat = values.scalars()) return fill_flat(column, *flat);
-      return values.values() != nullptr && fill_scalars(column, *values.values());
     }
-    if (packing.column && values.encoded() != nullptr) {
-      return fill_boxes(*packing.column, *values.encoded()), true;
+    if (const std::optional<ScalarsView> flat = values.any_scalars();
+        flat && packing.whole.is_union()) {
+      return fill_union(packing, *flat, rows_);
+    }
+    if (packing.boxed && values.encoded() != nullptr) {
+      widen(boxes_[*packing.column], values.encoded()->type);
+      return fill_flat(rows_.columns.at(*packing.column), values.encoded()->boxes.view());
     }
     if (packing.column || values.items().empty() || values.whole() != packing.whole)
       return fill_each(packing, values);
@@ -161,16 +195,14 @@ class RowMaker {
     return fits;
   }
 
-  void fill_boxes(ColumnIndex column, std::span<const EncodedValue> values) {
-    for (const auto& [bytes, specimen] : values) {
-      rows_.columns.at(column).append(std::string_view(bytes));
-      widen_box(boxes_[column], specimen);
+  void note_kinds(ColumnIndex column) {
+    uint64_t kinds = 0;
+    for (const int64_t kind : make_values<int64_t>(rows_.columns.at(column), rows_.size)) {
+      kinds |= uint64_t{1} << kind;
     }
-  }
-
-  static bool fill_scalars(ColumnData& column, std::span<const Value> values) {
-    return std::ranges::all_of(values,
-                               [&](const Value& value) { return append_value(column, value); });
+    for (; kinds != 0; kinds &= kinds - 1) {
+      widen(boxes_[column], Type{{Shape{.kind = static_cast<Kind>(std::countr_zero(kinds))}}});
+    }
   }
 
   bool fill_each(Packing packing, const ValueColumn& values) {

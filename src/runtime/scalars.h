@@ -1,4 +1,4 @@
-// A column of scalars of one kind, and of Nones, in flat arrays. It costs a word for each row,
+// A column of scalars in flat arrays. It costs a word for each row,
 // where a Value costs four and an allocation for its text.
 #pragma once
 
@@ -25,8 +25,12 @@ struct ScalarsView {
   const uint8_t* nones = nullptr;  // Null if there are none.
   std::span<const uint32_t> offsets;
   std::string_view text;
+  const uint8_t* kinds = nullptr;  // Null unless they are mixed.
 
   bool is_none(size_t row) const { return nones != nullptr && nones[row] != 0; }
+  Kind kind_at(size_t row) const {
+    return is_none(row) ? Kind::kNone : kinds != nullptr ? static_cast<Kind>(kinds[row]) : kind;
+  }
   int64_t word(size_t row) const {
     int64_t word = 0;
     std::memcpy(&word, static_cast<const int64_t*>(words) + row, sizeof word);
@@ -47,24 +51,35 @@ struct Scalars {
   // Entry n is text[offsets[n], offsets[n + 1]). Entries may repeat or go unused.
   std::vector<uint32_t> offsets;
   Bytes text;
+  // By row, once they are *mixed*: of two kinds besides None. `kind` is then kUnbound.
+  std::vector<uint8_t> kinds;
 
   size_t size() const { return words.size(); }
   ScalarsView view() const;
-  bool takes(Kind other) const {
-    return kind == other || kind == Kind::kNone || other == Kind::kNone;
+  bool is_mixed() const { return kind == Kind::kUnbound; }
+  // The word is as `words` has it.
+  void push_back(Kind own, int64_t word) {
+    if (own != kind) note_kind(own);
+    words.push_back(word);
+    if (!nones.empty() || own == Kind::kNone) {
+      nones.resize(size());
+      nones.back() = own == Kind::kNone ? 1 : 0;
+    }
   }
 
   // Returns its number.
   int64_t add_entry(std::string_view entry);
   // False, with nothing changed, if it does not fit.
   bool push_back(const Value& value);
-  // It takes their kind.
   void append(const ScalarsView& from, std::span<const uint32_t> rows);
 
   // Throws kCorrupt.
   void verify() const;
 
-  CW_FIELDS(kind, words, nones, offsets, text)
+  CW_FIELDS(kind, words, nones, offsets, text, kinds)
+
+ private:
+  void note_kind(Kind own);
 };
 
 }  // namespace chunkwise

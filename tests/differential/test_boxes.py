@@ -133,3 +133,67 @@ def job(txns):
     harness.check(source, table, cuts=[150])
     explained = harness.split(source, table, threshold=0, explain=True).value.decode()
     assert missing or "a copy of" not in explained
+
+
+ENTRIES = """
+from dataclasses import dataclass
+
+@dataclass
+class Data:
+    n: int = 0
+    total: float = 0
+    last: object = None
+
+    @property
+    def mean(self):
+        return self.total / self.n
+
+class Plain:
+    def __init__(self):
+        self.n, self.total, self.last = 0, 0, None
+
+def job(txns):
+    state = {{}}
+    for t in txns:
+        s = state.setdefault(t.seq % 70, {made})
+        {n} += 1
+        if t.seq % 70 < 60 and t.flag:
+            {total} = {total} / 2 + t.x
+            {last} = t.tag
+    busy = [(key, s) for key, s in state.items() if {n} > 2]
+    busy.sort(key=lambda item: (-{rank}, item[0]))
+    return busy, state
+"""
+
+
+@pytest.mark.parametrize(
+    "made, parts",
+    [
+        ("Data()", "s.n s.total s.last item[1].mean"),
+        ("Plain()", "s.n s.total s.last item[1].total"),
+        ("{'n': 0, 'total': 0, 'last': None}", "s['n'] s['total'] s['last'] item[1]['total']"),
+        ("[0, 0, None]", "s[0] s[1] s[2] item[1][1]"),
+    ],
+)
+def test_small_entries_of_mixed_kinds_stay_in_columns(made, parts):
+    names = dict(zip(("n", "total", "last", "rank"), parts.split()))
+    source, table = ENTRIES.format(made=made, **names), tables.awkward(400)
+    harness.check(source, table, cuts=[20, 150])
+    run = harness.split(source, table, threshold=0)
+    assert len(run.programs) > 1 and run.engines == {"native"}
+    assert not any("unbox" in program for program in run.programs)
+
+
+@pytest.mark.parametrize("entry", ["[part, part]", "{'a': part, 'b': (part, 1)}"])
+def test_a_part_in_two_columns_stays_one(entry):
+    source = f"""
+def job(txns):
+    entries = {{}}
+    for t in txns:
+        part = [t.small]
+        entries[t.seq % 70] = {entry}
+    for entry in entries.values():
+        entry[0 if isinstance(entry, list) else 'a'].append(0)
+    return entries
+"""
+    harness.check(source, tables.awkward(200), cuts=[150])

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "analysis/classify/cell_writer.h"
+#include "analysis/route/likely_types.h"
 #include "base/optimisation.h"
 #include "program/sort_key.h"
 
@@ -14,26 +15,6 @@ namespace {
 constexpr uint32_t kBaseKey = 0;
 constexpr uint32_t kBaseValue = 1;
 constexpr uint32_t kBasePosition = 2;
-
-bool has_kind(const Type& type, Kind kind) {
-  return std::ranges::count(type.shapes, kind, &Shape::kind) != 0;
-}
-
-// What is likely, out of all that is possible. A wrong guess costs a round.
-Type likely(Type type) {
-  const bool has_float = has_kind(type, Kind::kFloat) || has_kind(type, Kind::kDecimal);
-  const bool has_int = has_kind(type, Kind::kInt);
-  std::erase_if(type.shapes, [&](const Shape& shape) {
-    return shape.kind == Kind::kBigInt || (shape.kind == Kind::kInt && has_float) ||
-           (shape.kind == Kind::kBool && has_int);
-  });
-  for (Shape& shape : type.shapes) {
-    for (size_t i = 0; shape.kind == Kind::kTuple && i < shape.parts.size(); ++i) {
-      shape.parts[i] = likely(shape.parts[i]);
-    }
-  }
-  return type;
-}
 
 void add_position(RowFormat& format) {
   format.position = add_column(format.schema, ColumnType::kInt);
@@ -77,7 +58,7 @@ Layouts::Layouts(const Basis& basis, const Log& log, const Misfit& seen)
     if (is_seen) call.values = sighting->values;
     for (size_t i = 0; i < call.arguments.size(); ++i) {
       Type& type = call.arguments[i].type;
-      type = is_seen ? sighting->arguments.at(i) : likely(type);
+      type = is_seen ? likely(type, sighting->arguments.at(i)) : likely(type);
       if (call.arguments[i].is_unused) call.unused.push_back(i);
     }
     if (!basis.in_order) {

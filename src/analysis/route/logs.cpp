@@ -9,6 +9,28 @@
 namespace chunkwise::analysis {
 namespace {
 
+// If it is a dict or list that keeps the keys or the length that it is made with.
+void add_fields(const Heap& heap, const Object& object, int depth, Shape& shape) {
+  const auto is_field = [](const Object::Part& part) {
+    return part.from_birth && part.key.kind() == Kind::kStr;
+  };
+  if (object.loses_items || object.shifts || object.parts.size() > kMostItemsInColumns || depth > 2)
+    return;
+  if (object.kind == Kind::kDict && object.rest.kinds == 0 && object.rest.objects.empty() &&
+      std::ranges::all_of(object.parts, is_field)) {
+    for (const Object::Part& part : object.parts) {
+      shape.field_names.emplace_back(part.key.text());
+      shape.fields.push_back(type_from(heap, part.value, depth + 1));
+    }
+  } else if (object.kind == Kind::kList &&
+             std::cmp_less_equal(object.length, kMostItemsInColumns)) {
+    for (int64_t i = 0; i < object.length; ++i) {
+      const Value position = Value::integer(i);
+      shape.fields.push_back(type_from(heap, heap.item(object, &position), depth + 1));
+    }
+  }
+}
+
 Shape shape_from(const Heap& heap, const Object& object, int depth) {
   Shape shape{.kind = object.kind == kRange ? Kind::kBuilt : object.kind};
   const auto add = [&](const Abstract& part) {
@@ -31,6 +53,7 @@ Shape shape_from(const Heap& heap, const Object& object, int depth) {
     if (object.is(kDicts)) add(object.keys);
     add(heap.item(object, nullptr));
     if (object.kind == Kind::kDefaultDict) add(object.factory);
+    add_fields(heap, object, depth, shape);
   } else if (object.kind != Kind::kFunction) {
     shape.names.push_back(object.name);
   }

@@ -338,6 +338,9 @@ void note_boxes(LogRoute& route, std::span<const WrittenRun> runs) {
     for_each_leaf(*packing, [&](Packing& leaf) {
       if (leaf.boxed && boxes.contains(*leaf.column)) leaf.boxed = boxes[*leaf.column];
     });
+    for_each_union(*packing, [&](Packing& each) {
+      narrow_union(each, route.format.schema, boxes[*each.items[0].column]);
+    });
   };
   note(route.format.key);
   note(route.format.value);

@@ -132,6 +132,21 @@ bool is_read_once_a_row(const Loop& loop, VariableIndex variable) {
          });
 }
 
+Register read_union(const Schema& schema, const Packing& packing, Builder& out, size_t item = 1) {
+  if (item == packing.items.size()) return out.constant(Value::none());
+  const auto field = [&](size_t i) {
+    return out.value({.op = Op::kField, .index = *packing.items[i].column});
+  };
+  if (item + 1 == packing.items.size() && packing.whole.number == 0) return field(item);
+  const auto kind = static_cast<int64_t>(kind_of(schema.columns[*packing.items[item].column].type));
+  const Register value = out.new_register();
+  out.branch(
+      out.compare(field(0), "==", out.constant(Value::integer(kind))),
+      [&] { out.move(value, field(item)); },
+      [&] { out.move(value, read_union(schema, packing, out, item + 1)); });
+  return value;
+}
+
 // Joins the variable, unless it is joined already. Returns the first column that the join adds.
 ColumnIndex add_side(Loop& loop, VariableIndex variable) {
   const RowFormat& format = loop.facts[variable].held->format;
@@ -163,15 +178,22 @@ Box box_of(const HeldShape& held) {
 }
 
 Register read_packed(Loop& loop, const Packing& packing, const Box& model, Builder& out) {
+  if (packing.whole.is_union()) return read_union(loop.program.schema, packing, out);
   if (!packing.column) {
     std::vector<Register> items;
     for (const Packing& item : packing.items) {
+      if (packing.whole.kind == Kind::kDict) {
+        items.push_back(out.constant(Value::str(packing.whole.names.at(items.size() / 2))));
+      }
       items.push_back(read_packed(loop, item, model, out));
     }
     const Whole& whole = packing.whole;
     if (whole == Whole::range()) return out.call("builtins.range", std::move(items));
-    Instruction make{.op = Op::kMakeTuple, .arguments = std::move(items), .keywords = whole.names};
+    Instruction make{.op = Op::kMakeTuple, .arguments = std::move(items)};
+    if (whole.kind == Kind::kDict) make.op = Op::kMakeDict;
+    if (whole.kind == Kind::kList) make.op = Op::kMakeList;
     if (whole.kind == Kind::kObject) {
+      make.keywords = whole.names;
       make.op = Op::kMakeObject;
       make.index = model.classes.empty() ? whole.number : model.classes.at(whole.number);
     }

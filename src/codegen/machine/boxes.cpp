@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "codegen/machine/decimals.h"
 #include "codegen/machine/table.h"
+#include "program/compare.h"
 #include "program/value_head.h"
 
 namespace chunkwise::codegen {
@@ -15,114 +16,103 @@ namespace {
 
 constexpr Tags kTexts = Tag::kStr | Tag::kBytes | Tag::kDecimal;
 constexpr Tags kScalars = kImmediates | kTexts;
-constexpr Tags kRows = kTuples | kFixedFields | Tag::kRecord;
 
 class BoxWriter {
  public:
-  explicit BoxWriter(const Machine& machine) : machine_(machine) {}
+  BoxWriter(const Machine& machine, EncodedValues& values)
+      : machine_(machine), bytes_(values.boxes.text), has_nan_(values.has_nan) {}
 
-  EncodedValue write_all(Cell cell) {
-    Value specimen = write(cell, 0);
-    if (may_share_) machine_.require_trees({&cell, 1});
-    return {std::move(bytes_), std::move(specimen)};
+  // Widens `type` as widen_box() would.
+  void write(Cell cell, Type& type, int depth) {
+    if (is(cell, kScalars)) {
+      const auto kind = static_cast<Kind>(cell.tag);
+      if (std::ranges::count(type.shapes, kind, &Shape::kind) == 0)
+        widen(type, Type{{Shape{kind}}});
+      has_nan_ |= cell.tag == Tag::kFloat && std::isnan(cell.as_float());
+      return write_scalar(cell);
+    }
+    if (depth > kMaxNesting) give_up();
+    if (is(cell, kTables)) return write_table(cell, shape_for(cell, type, depth), depth + 1);
+    if (cell.tag == Tag::kRecord)
+      return shape_for(cell, type, depth), write_record(sequence_of(cell).cells());
+    if (is(cell, kIndexables | kFixedFields) &&
+        (cell.tag != Tag::kTuple || object_of(cell).number == 0)) {
+      return write_sequence(cell, shape_for(cell, type, depth), depth + 1);
+    }
+    const Value value = machine_.to_value(cell, depth);
+    Encoder{bytes_}(value);
+    widen_box(type, value);
+    has_nan_ |= holds_nan(value);
   }
 
  private:
-  // The items of one container's specimen, and the types of those among them that are flat.
-  struct Sample {
-    std::vector<Value> items;
-    std::vector<std::string> signatures;
-  };
+  static Kind kind_of(Cell cell) {
+    return is(cell, kFixedFields) ? Kind::kObject : static_cast<Kind>(cell.tag);
+  }
 
-  // Returns the specimen.
-  Value write(Cell cell, int depth) {
-    if (depth > kMaxNesting) give_up();
-    const bool is_table = is(cell, kTables);
-    const bool is_container = is_table || is(cell, Tag::kList | Tag::kDeque);
-    may_share_ |= is(cell, kCompounds) && (depth > 0 || !is_container);
-    if (!is_container) return write_whole(cell, depth);
-
+  static bool is_outline(const Shape& shape, Cell cell) {
     const Object& object = object_of(cell);
+    if (shape.kind != kind_of(cell)) return false;
+    if (cell.tag == Tag::kTuple) {
+      return shape.number ==
+             (std::cmp_greater(object.size, kMaxTuplePositions) ? kAnyLength : object.size);
+    }
+    if (shape.kind != Kind::kObject) return true;
+    bool is_same = shape.number == object.number && std::ssize(shape.names) == object.size;
+    if (!is_same || cell.tag != Tag::kObject) return is_same;
+    size_t next = 0;
+    for_each_entry(table_of(cell),
+                   [&](Cell name, Cell) { is_same &= text_of(name) == shape.names[next++]; });
+    return is_same;
+  }
+
+  Shape& shape_for(Cell cell, Type& type, int depth) const {
+    const auto fits = [&](const Shape& shape) { return is_outline(shape, cell); };
+    if (const auto known = std::ranges::find_if(type.shapes, fits); known != type.shapes.end())
+      return *known;
+    // Only these have an outline that depends on their items.
+    const bool is_whole = kind_of(cell) == Kind::kObject || cell.tag == Tag::kTuple;
+    widen_box(type, is_whole ? machine_.to_value(cell, depth) : Value::of_items(kind_of(cell), {}));
+    return *std::ranges::find_if(type.shapes, fits);
+  }
+
+  static bool is_container(Cell cell) { return is(cell, kMutables - Tag::kObject); }
+
+  void write_table(Cell cell, Shape& shape, int depth) {
+    const Table& table = table_of(cell);
     const bool has_factory = cell.tag == Tag::kDefaultDict;
-    const uint32_t width = is_table && !is(cell, kSets) ? 2 : 1;
-    const auto kind = static_cast<Kind>(cell.tag);
-    ValueHead{kind, object.number, {}, static_cast<uint32_t>(object.size * width + has_factory)}
+    ValueHead{
+        shape.kind, table.number, {}, static_cast<uint32_t>(table.size * table.width + has_factory)}
         .append_to(bytes_);
-    // A list's specimen shows at which indexes its mutable items are.
-    const bool may_thin = is_table ? cell.tag != Tag::kObject
-                                   : std::ranges::none_of(sequence_of(cell).cells(), [](Cell item) {
-                                       return is(item, kMutables);
-                                     });
-    Sample sample;
-    const auto add = [&](Cell first, Cell second) {
-      const std::array entry{first, second};
-      write_entry(std::span(entry).first(width), may_thin, sample, depth + 1);
-    };
-    if (is_table) {
-      for_each_entry(table_of(cell), add);
-    } else {
-      std::ranges::for_each(sequence_of(cell).cells(), [&](Cell item) { add(item, {}); });
-    }
-    if (has_factory) sample.items.push_back(write(table_of(cell).factory, depth + 1));
-    return Value::of_items(kind, std::move(sample.items), object.number);
+    size_t next = 0;
+    for_each_entry(table, [&](Cell key, Cell value) {
+      if (cell.tag == Tag::kObject)
+        return write_scalar(key), write(value, shape.parts[next++], depth);
+      write(key, shape.parts[0], depth);
+      if (table.width > 1) write(value, shape.parts[1], depth);
+      if (is_container(value) && shape.mutable_keys) add_mutable_key(shape, machine_.to_value(key));
+    });
+    if (has_factory) write(table.factory, shape.parts[2], depth);
   }
 
-  void write_entry(std::span<const Cell> entry, bool may_thin, Sample& sample, int depth) {
-    signature_.clear();
-    if (!std::ranges::all_of(entry, [&](Cell part) { return sign(part); })) {
-      for (const Cell part : entry) {
-        sample.items.push_back(write(part, depth));
-      }
-      return;
-    }
-    std::ranges::for_each(entry, [&](Cell part) { write_flat(part); });
-    constexpr size_t kMostSignatures = 32;
-    if (may_thin && std::ranges::count(sample.signatures, signature_) > 0) return;
-    if (sample.signatures.size() < kMostSignatures) sample.signatures.push_back(signature_);
-    for (const Cell part : entry) {
-      sample.items.push_back(machine_.to_value(part));
+  void write_sequence(Cell cell, Shape& shape, int depth) {
+    const Sequence& sequence = sequence_of(cell);
+    ValueHead{
+        shape.kind, sequence.number, {}, static_cast<uint32_t>(sequence.size + shape.names.size())}
+        .append_to(bytes_);
+    for (int64_t i = 0; i < sequence.size; ++i) {
+      if (!shape.names.empty()) ValueHead{Kind::kStr, 0, shape.names[i]}.append_to(bytes_);
+      write(sequence.items[i], shape.parts[shape.parts.size() > 1 ? i : 0], depth);
+      if (is_container(sequence.items[i])) add_mutable_key(shape, Value::integer(i));
     }
   }
 
-  // Adds its type to the signature. False unless it is a scalar, or a row of them.
-  bool sign(Cell cell) {
-    if (is(cell, kScalars)) return sign_scalar(cell), true;
-    if (!is(cell, kRows) || (cell.tag == Tag::kTuple && object_of(cell).number != 0)) return false;
-    signature_ += static_cast<char>(cell.tag);
-    if (is(cell, kFixedFields)) signature_ += fmt::format("({})", object_of(cell).number);
-    for (const Cell item : sequence_of(cell).cells()) {
-      if (!is(item, kScalars)) return false;
-      sign_scalar(item);
-    }
-    signature_ += ';';
-    return true;
-  }
-
-  void sign_scalar(Cell cell) {
-    const bool is_nan = cell.tag == Tag::kFloat && std::isnan(cell.as_float());
-    signature_ += is_nan ? 'N' : static_cast<char>(cell.tag);
-  }
-
-  void write_flat(Cell cell) {
+  void write_scalar(Cell cell) {
     const auto kind = static_cast<Kind>(cell.tag);
     if (is(cell, kImmediates)) return ValueHead{kind, cell.word}.append_to(bytes_);
-    if (is(cell, kTexts)) {
-      if (is_object(cell)) return ValueHead{kind, 0, atom_of(cell).text}.append_to(bytes_);
-      return ValueHead{kind, 0, to_string(*small_decimal(cell))}.append_to(bytes_);
-    }
-    if (cell.tag == Tag::kRecord) return write_record(sequence_of(cell).cells());
-    const std::span<const Cell> items = sequence_of(cell).cells();
-    if (is(cell, kFixedFields)) {
-      ValueHead{Kind::kObject, object_of(cell).number, {}, static_cast<uint32_t>(2 * items.size())}
-          .append_to(bytes_);
-      for (size_t i = 0; i < items.size(); ++i) {
-        ValueHead{Kind::kStr, 0, machine_.class_of(cell).fields.at(i)}.append_to(bytes_);
-        write_flat(items[i]);
-      }
-      return;
-    }
-    ValueHead{kind, 0, {}, static_cast<uint32_t>(items.size())}.append_to(bytes_);
-    std::ranges::for_each(items, [&](Cell item) { write_flat(item); });
+    if (!is(cell, kTexts)) give_up();
+    if (is_object(cell)) return ValueHead{kind, 0, atom_of(cell).text}.append_to(bytes_);
+    ValueHead{kind, 0, to_string(*small_decimal(cell))}.append_to(bytes_);
   }
 
   void write_record(std::span<const Cell> fields) {
@@ -131,20 +121,13 @@ class BoxWriter {
     ValueHead{Kind::kRecord, 0, {}, width}.append_to(bytes_);
     for (ColumnIndex column = 0, next = 0; column < width; ++column) {
       const bool is_kept = next < fields.size() && program.record_columns[next] == column;
-      is_kept ? write_flat(fields[next++]) : ValueHead().append_to(bytes_);
+      write_scalar(is_kept ? fields[next++] : Cell());
     }
   }
 
-  Value write_whole(Cell cell, int depth) {
-    Value value = machine_.to_value(cell, depth);
-    Encoder{bytes_}(value);
-    return value;
-  }
-
   const Machine& machine_;
-  Bytes bytes_;
-  std::string signature_;
-  bool may_share_ = false;  // Some object might be reached twice.
+  Bytes& bytes_;
+  bool& has_nan_;
 };
 
 Cell read(Machine& machine, std::string_view& bytes, int depth);
@@ -182,8 +165,8 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
     return cell;
   }
   const std::vector<Class>& classes = machine.program().classes;
-  if (tag == Tag::kObject && static_cast<uint64_t>(head.number) < classes.size() &&
-      classes[head.number].has_fixed_fields()) {
+  const bool has_class = tag == Tag::kObject && static_cast<uint64_t>(head.number) < classes.size();
+  if (has_class && classes[head.number].has_fixed_fields()) {
     const Cell cell =
         heap.blank_sequence(tag_of_instances(classes[head.number]), head.items / 2, head.number);
     for (Cell& item : sequence_of(cell).cells()) {
@@ -192,12 +175,12 @@ Cell read(Machine& machine, std::string_view& bytes, int depth) {
     }
     return cell;
   }
-  if ((kSets | kDicts).has(tag)) {
+  if ((kSets | kDicts).has(tag) || (has_class && classes[head.number].kind != ClassKind::kEnum)) {
     absl::InlinedVector<Cell, 16> items(head.items);
     for (Cell& item : items) {
       item = read(machine, bytes, depth + 1);
     }
-    return make_table(machine, tag, 0, items);
+    return make_table(machine, tag, head.number, items);
   }
   Decoder decoder(whole);
   Value value;
@@ -232,8 +215,9 @@ void SealedDict::open(Cell& value) noexcept {
   }
 }
 
-EncodedValue to_box(const Machine& machine, Cell cell) {
-  return BoxWriter(machine).write_all(cell);
+void push_box(const Machine& machine, Cell cell, EncodedValues& values) {
+  BoxWriter(machine, values).write(cell, values.type, 0);
+  values.boxes.push_back(Kind::kBytes, values.boxes.add_entry(""));  // It ends what was written.
 }
 
 Cell from_box(Machine& machine, std::string_view bytes) {

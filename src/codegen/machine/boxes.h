@@ -6,8 +6,8 @@
 
 namespace chunkwise::codegen {
 
-// What encoding Machine::to_tree() would give. It gives up where that does.
-EncodedValue to_box(const Machine& machine, Cell cell);
+// As pushing Machine::to_value() would. It gives up where that does.
+void push_box(const Machine& machine, Cell cell, EncodedValues& values);
 
 // As Machine::to_cell() of what the bytes encode. Throws kCorrupt.
 Cell from_box(Machine& machine, std::string_view bytes);

@@ -71,17 +71,22 @@ Cell Machine::to_cell(const Value& value) {
 }
 
 void Machine::require_trees(std::span<const Cell> roots) const {
-  std::vector<int64_t> mutables;
-  const std::function<void(Cell)> visit = [&](Cell cell) {
-    if (!is(cell, kCompounds) ||
-        (cell.tag == Tag::kObject && class_of(cell).kind == ClassKind::kEnum))
-      return;
+  absl::InlinedVector<int64_t, 16> mutables;
+  const auto visit = [&](const auto& self, Cell cell) -> void {
+    if (cell.tag == Tag::kObject && class_of(cell).kind == ClassKind::kEnum) return;
     if (is(cell, kMutables) && !(cell.tag == Tag::kObject && class_of(cell).frozen))
       mutables.push_back(cell.word);
-    if (is(cell, kSequences)) std::ranges::for_each(sequence_of(cell).cells(), std::cref(visit));
-    if (is(cell, kTables)) for_each_entry(table_of(cell), [&](Cell, Cell value) { visit(value); });
+    const auto enter = [&](Cell part) {
+      if (is(part, kCompounds)) self(self, part);
+    };
+    if (is(cell, kSequences)) std::ranges::for_each(sequence_of(cell).cells(), enter);
+    if (is(cell, kTables - kSets))
+      for_each_entry(table_of(cell), [&](Cell, Cell value) { enter(value); });
   };
-  std::ranges::for_each(roots, std::cref(visit));
+  for (const Cell root : roots) {
+    if (is(root, kCompounds)) visit(visit, root);
+  }
+  if (mutables.size() < 2) return;
   std::ranges::sort(mutables);
   if (std::ranges::adjacent_find(mutables) != mutables.end()) give_up();
 }

@@ -108,7 +108,7 @@ Packing as_compared(Packing packing, const HeldCollection& held) {
         .attr(method)
         .is(py::type::of(py::tuple()).attr(method));
   };
-  if (packing.whole.kind == Kind::kObject && is_inherited("__lt__") && is_inherited("__eq__")) {
+  if (packing.whole.has_fixed_fields && is_inherited("__lt__") && is_inherited("__eq__")) {
     packing.whole = {};
   }
   for (Packing& item : packing.items) {
@@ -141,15 +141,15 @@ HeldCollection::Ptr upload_items(const HeldCollection& like, py::handle items, c
 
 int64_t python_hash(const Packing& packing, const Schema& schema, const ColumnBatch& batch,
                     size_t row, Definitions& definitions) {
-  if (!packing.column) {
+  if (!packing.column && packing.whole.is_row()) {
     TupleHash hash;
     for (const Packing& item : packing.items) {
       hash.add(python_hash(item, schema, batch, row, definitions));
     }
     return hash.finish();
   }
-  const Column& column = schema.columns[*packing.column];
-  if (column.type == ColumnType::kInt && !column.nullable) {
+  const Column* const column = packing.column ? &schema.columns[*packing.column] : nullptr;
+  if (column != nullptr && column->type == ColumnType::kInt && !column->nullable) {
     return hash_of_int(static_cast<const int64_t*>(batch.columns[*packing.column].values)[row]);
   }
   return py::hash(to_python(unpack(packing, schema, batch, row), definitions));

@@ -47,14 +47,19 @@ void for_each_page(const HeldCollection& held,
 void append_encoding(Bytes& out, const Packing& packing, const HeldShape& shape,
                      const ColumnBatch& batch, size_t row) {
   const Schema& schema = shape.format.schema;
-  if (packing.whole.kind != Kind::kTuple) {
-    const Value whole = unpack(packing, schema, batch, row);
-    out += encode(shape.classes.empty() ? whole : renumber_classes(whole, shape.classes));
-  } else if (!packing.column) {
-    ValueHead{.kind = Kind::kTuple, .items = static_cast<uint32_t>(packing.items.size())}.append_to(
-        out);
-    for (const Packing& item : packing.items) {
-      append_encoding(out, item, shape, batch, row);
+  const Whole& whole = packing.whole;
+  if (whole.kind == Kind::kRecord || whole.kind == Kind::kBuilt) {
+    out += encode(unpack(packing, schema, batch, row));
+  } else if (!packing.column && !whole.is_union()) {
+    const bool renumbers = whole.kind == Kind::kObject && !shape.classes.empty();
+    ValueHead{whole.kind,
+              renumbers ? shape.classes.at(whole.number) : whole.number,
+              {},
+              static_cast<uint32_t>(packing.items.size() + whole.names.size())}
+        .append_to(out);
+    for (size_t i = 0; i < packing.items.size(); ++i) {
+      if (!whole.names.empty()) ValueHead{Kind::kStr, 0, whole.names[i]}.append_to(out);
+      append_encoding(out, packing.items[i], shape, batch, row);
     }
   } else if (!packing.boxed) {
     const Value scalar = unpack(packing, schema, batch, row);

@@ -31,8 +31,7 @@ bool FlatResult::add_fields(const Packing& packing) {
   };
   if (packing.column) return add(packing);
   const Whole& whole = packing.whole;
-  // Only an object with fixed fields has columns of its own.
-  return (whole.kind == Kind::kTuple || whole.kind == Kind::kObject) &&
+  return (whole.kind == Kind::kTuple || whole.has_fixed_fields) &&
          std::ranges::all_of(packing.items, add);
 }
 

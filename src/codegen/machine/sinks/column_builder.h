@@ -1,4 +1,4 @@
-// Builds a ValueColumn from cells, without making Values of scalars, records and tuples.
+// Builds a ValueColumn from cells, seldom making Values.
 #pragma once
 
 #include <utility>
@@ -33,12 +33,11 @@ class ColumnBuilder {
   // `read` gives the text, unless it has lately been pushed.
   template <class Read>
   void push_text(Kind kind, TextName name, const Read& read) {
-    if (flat_.kind != kind && !admit(kind)) {
-      return values_.push_back(Value::of_text(kind, std::string(read())));
-    }
+    if (form_ != Form::kFlat) return push_value(Value::of_text(kind, std::string(read())));
+    if (recent_.empty()) recent_.resize(size_t{1} << kRecentBits);
     Recent& recent = recent_[name.place * kHashMultiplier >> (64 - kRecentBits)];
     if (recent.name != name) recent = {name, flat_.add_entry(read())};
-    flat_.words.push_back(recent.entry);
+    kind == flat_.kind ? flat_.words.push_back(recent.entry) : push_flat(kind, recent.entry);
   }
   void forget_texts();
 
@@ -53,24 +52,28 @@ class ColumnBuilder {
     int64_t entry = 0;
   };
 
-  void push_other(const Machine& machine, Cell cell);
-  bool push_items(const Machine& machine, Cell cell);
-  // Whether `flat_` can take a scalar of this kind. If not, all that there is has gone to
-  // `values_`.
-  bool admit(Kind kind);
-  void box_all();
-  bool is_empty() const {
-    return flat_.size() == 0 && items_.empty() && values_.empty() && boxes_.empty();
-  }
+  // Which of the members below has the rows.
+  enum class Form : uint8_t { kFlat, kItems, kValues, kBoxes };
 
-  // At most one of flat_, items_, values_ and boxes_ is in use.
+  void push_other(const Machine& machine, Cell cell);
+  void push_flat(Kind kind, int64_t word);
+  bool push_items(const Machine& machine, Cell cell);
+  bool has_names(const Table& table);
+  void push_value(const Value& value);
+  // What has been pushed becomes Values, or boxes.
+  void give_up_columns(bool as_boxes);
+
+  Form form_ = Form::kFlat;
+  int depth_ = 0;              // Within another builder's items.
   Scalars flat_;               // Its `nones` may stop short.
   Tag packed_ = Tag::kFailed;  // That of flat_, if a cell's word is all that it keeps.
   std::vector<Recent> recent_;
   std::vector<ColumnBuilder> items_;
-  Whole whole_;  // Of items_.
+  Whole whole_;                      // Of items_.
+  Cell model_;                       // Their tag, and their number.
+  std::vector<int64_t> name_words_;  // The atoms of the whole's names, or zeros.
   std::vector<Value> values_;
-  std::vector<EncodedValue> boxes_;  // If the first was a container.
+  EncodedValues boxes_;
 };
 
 // What a tuple, named tuple or record with this tag and number is.
