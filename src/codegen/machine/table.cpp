@@ -93,10 +93,7 @@ uint64_t hash_other(const Machine& machine, Cell key, int depth) {
                            : compare_decimals(key, own) == std::strong_ordering::equal;
 }
 
-// Comparing may give up, so it waits until the whole hashes agree.
-[[gnu::noinline]] bool equals_other(const Machine& machine, Cell key, Cell own) {
-  return own.bound() && hash(machine, key) == hash(machine, own) && equal(machine, key, own);
-}
+bool equals_other(const Machine& machine, Cell key, Cell own);
 
 [[gnu::always_inline]] inline bool is_same_key(const Machine& machine, Cell key, Cell own) {
   return key == own ||
@@ -110,6 +107,12 @@ uint64_t hash_other(const Machine& machine, Cell key, int depth) {
     if (!is_same_key(machine, item, *next++)) return false;
   }
   return true;
+}
+
+[[gnu::noinline]] bool equals_other(const Machine& machine, Cell key, Cell own) {
+  if (is(key, kTuples)) return is_same_key(machine, SpreadKey{sequence_of(key).cells()}, own);
+  // Comparing may give up, so it waits until the whole hashes agree.
+  return own.bound() && hash(machine, key) == hash(machine, own) && equal(machine, key, own);
 }
 
 struct Found {

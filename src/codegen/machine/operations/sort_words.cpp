@@ -71,10 +71,13 @@ SortKeys sort_words(std::span<const Cell> keys, bool descending) {
 
 void sort_by_words(std::vector<SortWords>& words) {
   const size_t size = words.size();
+  const auto precedes = [](const SortWords& a, const SortWords& b) {
+    return std::tie(a.lead, a.last, a.place) < std::tie(b.lead, b.last, b.place);
+  };
+  // As what is appended in the order of time often is.
+  if (std::ranges::is_sorted(words, precedes)) return;
   if (size < kLeastForRadix || !CW_OPTIMISE("radix_sorted_lists")) {
-    std::ranges::sort(words, [](const SortWords& a, const SortWords& b) {
-      return std::tie(a.lead, a.last, a.place) < std::tie(b.lead, b.last, b.place);
-    });
+    std::ranges::sort(words, precedes);
     return;
   }
   // As rows whose key is four ints.

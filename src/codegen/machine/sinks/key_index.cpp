@@ -124,8 +124,7 @@ uint32_t KeyIndex::find(const PickedWords* keys, size_t call) const {
 void KeyIndex::clear() {
   first_group_ = 0;
   // The next stretch is likely to have as many keys as this one.
-  if (used_ > 0)
-    allocate(std::min<size_t>(state_.mask + 1, 2 * slots_for(std::exchange(used_, 0))));
+  if (used_ > 0) allocate(std::min<size_t>(state_.mask + 1, slots_for(std::exchange(used_, 0))));
 }
 
 }  // namespace chunkwise::codegen

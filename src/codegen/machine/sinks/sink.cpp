@@ -84,11 +84,17 @@ void NativeSink::prepare_sweep() {
 }
 
 bool NativeSink::pin(std::span<const Cell> keys) {
-  return std::ranges::all_of(keys, [&](Cell key) {
-    if (is(key, kAtoms)) pins_.push_back(key);
-    if (key.tag == Tag::kObject) return machine_.class_of(key).kind == ClassKind::kEnum;
-    return !is(key, kSequences) || pin(sequence_of(key).cells());
-  });
+  bool can_index = true;
+  for (const Cell key : keys) {
+    if (is(key, kAtoms)) {
+      pins_.push_back(key);
+    } else if (is(key, kSequences)) {
+      can_index &= pin(sequence_of(key).cells());
+    } else if (key.tag == Tag::kObject) {
+      can_index &= machine_.class_of(key).kind == ClassKind::kEnum;
+    }
+  }
+  return can_index;
 }
 
 Value NativeSink::make_value(const Form& form, std::span<const Cell>& cells) const {
@@ -205,6 +211,13 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
   }
   const std::span<Cell> state = state_of(group);
   const auto operands = arguments.subspan(sink_.keys);
+  // The latest time of each key gets a better call from nearly every record.
+  if (!collector_ && operands.size() == 1 && operands[0].tag == state[1].tag &&
+      is(state[1], kTimes | Tag::kInt)) {
+    const auto [least, greatest] = std::minmax({operands[0].word, state[1].word});
+    state[0].word = state[1].word = sink_.greatest ? greatest : least;
+    return;
+  }
   const bool first = !state[1].bound();
   const bool plain = plainly_alike(operands[0], first ? operands[0] : state[1], false);
   if (!plain && !collector_) hand_over_to_collector();
