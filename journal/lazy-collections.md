@@ -81,7 +81,9 @@ alternated. Answers had the same `repr`.
 | five reductions over the frauds, which are built on one node as before | 36, 88, 37 | 60, 39, 51 | 78 → 79 |
 | a loop's finds and three readers, likewise built | 38, 38, 35 | 57, 49, 53 | 23 → 17 |
 
-`reach` and `follow_the_money` take the same rounds as with views, and 8 and 6 ms against 10 and 7.
+Over 40 draws on 2 million records, `reach`, `follow_the_money` and three walks of the wide set take the same rounds and pieces' time as with views, and up to a tenth more of the driver's.
+A walk through the whole graph took 1,080 ms against 1,700. It ends in the driver, because the lists that it had fetched before its dict was built count as changed, and are too many to write back.
+Watching those lists as a held dict does gained nothing there (1,170 ms), and was not kept.
 
 **Recipes by themselves did not lower the bytes of the tuning batches' everyday mix.** As the first table foretold, hardly any of those jobs look a few keys up, and their
 dicts with one reader were fused already. The bytes are in regroupings whose every entry is read. So the aim of 50 kB a node is not met by this.
@@ -98,6 +100,7 @@ merchants about 20 ns a record. The cost of visiting a node, and the weight of t
 | sweep until that has cost what building would | three readers of a list paid for two sweeps and then the build | the source's later uses are counted, and the choice is made at the first |
 | a walk's guesses will do for scans | `for m, n in bad.most_common(20)` took 20 scans, as that list is in no variable | loops announce their items, and each further scan is priced at twice the last |
 | an entry weighs as much as its key's records | `reach_by_hops` had its dict built, to spread a narrow level: 76 ms against 14 | the items in the fetched values |
+| a level is worth a pass when it would be over a held dict | 8 of 40 draws of `follow_the_money` read the whole table, and the 40 took three times the pieces' time | only once fetching it costs what building does |
 
 ### The first round
 

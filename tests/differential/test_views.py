@@ -6,7 +6,7 @@ import random
 
 import pytest
 import tables
-from harness import check
+from harness import check, split
 from test_language import load
 
 ACCOUNTS = 400
@@ -64,6 +64,19 @@ def test_a_recursive_walk_reads_no_further_than_its_depth():
     run = check(source, tables.Table(payments().columns, payments().key, rows), cuts=[40])
     assert records_read(run) == 2 * len(pickle.loads(run.value)) == 62
     assert run.passes[0]["rounds"] == 5
+
+
+def test_a_level_is_fetched_while_that_costs_less_than_building():
+    source = """
+        def job(txns):
+            graph = {}
+            for t in txns:
+                graph.setdefault(t.account, []).append(t.payee)
+            level = list(range(0, 400, 10))
+            return [len(graph.get(account, ())) for account in level]
+    """
+    run = split(source, payments(), threshold=20)
+    assert 0 < records_read(run) <= len(payments().rows) / 4
 
 
 @pytest.mark.parametrize("source", load("not_views.txt"))

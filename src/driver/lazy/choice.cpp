@@ -22,7 +22,7 @@ constexpr double kRowsOfOneNode = 100'000;  // A smaller scratch table is not sp
 constexpr double kTrip = 500'000;
 constexpr double kSoughtKey = 1'000;
 constexpr double kListedKey = 4'000;  // For a scan, with its entry.
-constexpr double kFetchedRecord = 100;
+constexpr double kFetchedItem = 200;
 // While the driver works alone, its job could have had one node in this many.
 constexpr double kJobsInFlight = 8;
 
@@ -69,8 +69,12 @@ double cost_of_search(const Estimate& recipe, uint64_t earlier) {
   return (cost_of_scan(recipe) + rows_of(recipe) * kSearchedRow) * std::exp2(earlier);
 }
 
-double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t records) {
-  return alone(recipe, kTrip + double(keys) * kSoughtKey + double(records) * kFetchedRecord);
+double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t items) {
+  return alone(recipe, kTrip + double(keys) * kSoughtKey + double(items) * kFetchedItem);
+}
+
+uint64_t items_worth_building(const Estimate& recipe) {
+  return static_cast<uint64_t>(cost_of_building(recipe) / alone(recipe, kFetchedItem));
 }
 
 uint64_t most_keys_to_send(const Estimate& recipe) {

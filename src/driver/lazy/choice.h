@@ -30,8 +30,10 @@ double cost_of_building(const Estimate& recipe);
 double cost_of_sweep(const Estimate& recipe);
 // Of a scan for some keys, after so many `earlier` ones. Each makes it likelier that more follow.
 double cost_of_search(const Estimate& recipe, uint64_t earlier);
-// Of reading these `records` of so many leading `keys`, for the driver.
-double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t records);
+// Of bringing the driver the entries at so many leading `keys`, with these `items` in them.
+double cost_of_seeking(const Estimate& recipe, uint64_t keys, uint64_t items);
+// Bringing the driver this many items costs what building does.
+uint64_t items_worth_building(const Estimate& recipe);
 
 // With more, building costs less than a scan that every node is sent them for.
 uint64_t most_keys_to_send(const Estimate& recipe);

@@ -66,6 +66,11 @@ uint64_t LazyRemote::weight_of_entry() const {
                                : 1;
 }
 
+uint64_t LazyRemote::least_work_for_pass() const {
+  const bool seeks = !recipe_->is_built() && recipe_->results().is_separable;
+  return seeks ? items_worth_building(recipe_->estimate()) : 0;
+}
+
 uint64_t LazyRemote::rough_size() {
   const Estimate& estimate = recipe_->estimate();
   return recipe_->is_built() ? built()->rough_size() : estimate.rows.value_or(estimate.records);

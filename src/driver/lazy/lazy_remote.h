@@ -38,6 +38,7 @@ class LazyRemote final : public LazyEntries, public std::enable_shared_from_this
   py::object fill(py::handle collection) override { return built()->fill(collection); }
   uint64_t fill_cost() const override { return UINT64_MAX; }
   uint64_t weight_of_entry() const override;
+  uint64_t least_work_for_pass() const override;
   uint64_t rough_size() override;
   bool can_stream() const override;
   bool scans_to_fetch() const override {

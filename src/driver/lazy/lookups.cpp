@@ -14,6 +14,7 @@ namespace {
 
 // A held collection would take these trips too.
 constexpr uint64_t kFreeTrips = 32;
+constexpr uint64_t kKeysInFreeTrip = 4096;
 
 // The records whose leading key is one of `keys`. None if that cannot be told, as 1.0 equals 1.
 std::optional<KeySet> records_of(const Schema& schema, std::span<const py::object> keys) {
@@ -79,21 +80,16 @@ void Lookups::weigh(py::handle entries) {
 std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {
   const Estimate& estimate = recipe_->estimate();
   const std::optional<KeySet> records = records_of(recipe_->context().table.schema(), keys);
-  const double cost = cost_of_seeking(estimate, keys.size(), keys.size() * records_per_key());
-  if (!records || (++trips_ > kFreeTrips &&
-                   choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild)) {
+  const double cost = cost_of_seeking(estimate, keys.size(), keys.size() * weight_of_entry());
+  const bool is_free = ++trips_ <= kFreeTrips && keys.size() <= kKeysInFreeTrip;
+  if (!records || (!is_free && choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild)) {
     return std::nullopt;
   }
   recipe_->check();
   if (recipe_->is_built()) return std::nullopt;
   CW_PROBE("driver.recipe_sought");
-  const uint64_t before = recipe_->receipt().records;
-  auto outcome = recipe_->run_in_driver(*records);
-  const uint64_t read = recipe_->receipt().records - before;
-  recipe_->charge(cost_of_seeking(estimate, keys.size(), read));
-  keys_ += keys.size();
-  records_ += read;
-  return outcome;
+  recipe_->charge(cost);
+  return recipe_->run_in_driver(*records);
 }
 
 std::optional<Recipe::Outcome> Lookups::scan(std::span<const py::object> keys) {

@@ -18,7 +18,6 @@ class Lookups {
   uint64_t weight_of_entry() const { return 1 + items_ / std::max<uint64_t>(values_, 1); }
 
  private:
-  uint64_t records_per_key() const { return 1 + records_ / std::max<uint64_t>(keys_, 1); }
   void weigh(py::handle entries);
   std::optional<Recipe::Outcome> seek(std::span<const py::object> keys);
   std::optional<Recipe::Outcome> scan(std::span<const py::object> keys);
@@ -26,8 +25,6 @@ class Lookups {
   const Recipe::Ptr recipe_;
   std::optional<std::optional<LoweredLoop>> at_keys_;  // Once it has been asked for.
   uint64_t trips_ = 0;
-  uint64_t keys_ = 0;
-  uint64_t records_ = 0;
   uint64_t values_ = 0;
   uint64_t items_ = 0;
   std::vector<py::object> last_keys_;

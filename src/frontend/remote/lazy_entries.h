@@ -11,6 +11,9 @@ class LazyEntries : public Remote {
  public:
   bool is_lazy() const final { return true; }
 
+  // A loop that looks up fewer entries and items than this had better fetch them than be a pass.
+  virtual uint64_t least_work_for_pass() const = 0;
+
   // Only its types, which is enough to lower a loop that uses it, but not to plan one.
   virtual HeldShape shape(Definitions& definitions) = 0;
 };

@@ -10,6 +10,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/place.h"
+#include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
 
 namespace chunkwise {
@@ -57,6 +58,8 @@ class Site {
     uint64_t entries = 0;
     for (const py::object& used : values_named()) {
       if (StandIn* stand_in = StandIn::of(used); stand_in != nullptr && work_in(*stand_in) > 0) {
+        const auto* const lazy = dynamic_cast<const LazyEntries*>(stand_in->remote().get());
+        if (lazy != nullptr && items * work_in(*stand_in) < lazy->least_work_for_pass()) continue;
         work = std::max(work, items * work_in(*stand_in));
         entries += stand_in->remote()->rough_size();
       } else if (PyDict_Check(used.ptr()) || PySet_Check(used.ptr()) || PyList_Check(used.ptr())) {
