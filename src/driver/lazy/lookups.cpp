@@ -82,7 +82,8 @@ std::optional<Recipe::Outcome> Lookups::seek(std::span<const py::object> keys) {
   const std::optional<KeySet> records = records_of(recipe_->context().table.schema(), keys);
   const double cost = cost_of_seeking(estimate, keys.size(), keys.size() * weight_of_entry());
   const bool is_free = ++trips_ <= kFreeTrips && keys.size() <= kKeysInFreeTrip;
-  if (!records || (!is_free && choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild)) {
+  if (!records ||
+      (!is_free && choose_for_lookup(estimate, cost, recipe_->spent()) == Way::kBuild)) {
     return std::nullopt;
   }
   recipe_->check();
