@@ -24,7 +24,8 @@ To the analysis a package's value is an unchanging `kBuilt`, as a datetime is. T
 - `view = totals[:1]; view *= 0.5` in a loop gave a **wrong answer**: simplification turned `*=` into `*` before the piece's check could see it. A written case found that.
 - 3.13 calls `set.union` and five others with an array, not a tuple. Hooking the one place that had an assertion left two that crashed; the six are now turned back at the start.
 - conda's Python calls `stat`, where Debian's calls `newfstatat`, so late imports failed in the sandbox. `stat` and `lstat` now pass the same screen of paths.
-- 3.13's `PyDict_GetItem` prints the error that it used to drop, and opens the job's source to do so. A NaN key was refused as a use of files.
+- 3.13's `PyDict_GetItem` prints the error that it used to drop, and opens the job's source to do so. A NaN key was refused as a use of files. A hook now drops these reports.
+- Time zones were refused as files in a prefix that was named through a link. That was first taken for another of those reports, until 3.12 failed too.
 - On 3.13, clearing an object's dict keeps its shared keys, and the guard of dict iterators missed changes.
 - Every generator has an exception table from 3.12 on, and every dataclass a `__replace__` from 3.13 on. Both looked like the job's own.
 
@@ -38,6 +39,25 @@ references, and dicts have lost `ma_version_tag`, which needs dict watchers. A 3
 
 `tests/client/package_jobs.txt` compares bits with the client's own run, on Debian's 3.11 and conda-forge's 3.13. `test_a_random_job` generates loops over NumPy's numbers and arrays.
 `tests/system/test_environments.py` has matching, and nodes that differ. Seven differential cases are right but do not split with the `sum` of 3.12 (`UNSPLIT` in `harness.py`); each has a `sum`, and the cause was not traced further.
+
+## Costs
+
+Four cores of a machine that was compiling on all of them, so only large differences count. 600,000 records, two nodes, Python 3.13; the second to fourth runs, in ms.
+
+| job | plain CPython | cluster | as |
+|---|---|---|---|
+| count over a float | 35 | 79, 13, 7 | native |
+| the same, with `np.log` of the count | 47 | 69, 64, 72 | native, with a new driver each time |
+| count over a `float64` | 69 | 2869, 85, 85 | native; each node's first job with packages imports them |
+| total of `float(np.log1p(x))` | 193 | 344, 348, 371 | parallel, two rounds |
+| total of `np.log1p(x)` | 310 | 811, 789, 1006 | partly |
+| total of a `float64` times `x` | 127 | 1391, 1619, 1390 | partly |
+| `np.percentile` for each of 6,000 accounts | 491 | 474, 504, 587 | parallel |
+| a rolling mean of a series for each | 1044 | 841, 787, 649 | parallel |
+| LightGBM's `predict` for each | 1836 | 1528, 1239, 1139 | parallel |
+
+So the gain from more cores is not shown here. The zygote with packages takes 59 MiB (proportional share), and each of its workers 34 to 52 MiB; that node ran in 350 MiB, with `node_memory_bytes=2G`.
+A small job without packages takes 6.29, 7.26 and 6.62 ms with an environment on offer, and 6.07, 7.19 and 6.42 ms without. The runners of 3.12 and 3.13 took 47 minutes of processor time to compile.
 
 ## What remains
 

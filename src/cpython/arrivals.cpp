@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "cpython/dict_entry.h"
-
 namespace chunkwise {
 
 void Arrivals::note(py::handle set, py::handle member) {
@@ -21,7 +19,7 @@ py::list Arrivals::members_of(py::handle set) const {
   std::vector<std::pair<int64_t, py::handle>> ranked;
   for (const py::handle member : set) {
     PyObject* const rank =
-        noted == sets_.end() ? nullptr : entry_if_any(noted->second.ranks.ptr(), member.ptr());
+        noted == sets_.end() ? nullptr : PyDict_GetItem(noted->second.ranks.ptr(), member.ptr());
     ranked.emplace_back(rank == nullptr ? INT64_MIN + std::ssize(ranked) : PyLong_AsLong(rank),
                         member);
   }

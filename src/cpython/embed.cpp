@@ -27,6 +27,16 @@ void keep_sign_of_nan() {
   };
 }
 
+// From 3.13 on, PyDict_GetItem, PyObject_HasAttr and the like print the errors that they drop.
+void keep_lookups_quiet() {
+  const py::module_ sys = py::module_::import("sys");
+  sys.attr("unraisablehook") =
+      py::cpp_function([plain = py::object(sys.attr("unraisablehook"))](py::handle report) {
+        const std::string message = py::str(report.attr("err_msg"));
+        if (!message.starts_with("Exception ignored in Py")) plain(report);
+      });
+}
+
 }  // namespace
 
 std::span<const char* const> preloaded_modules() {
@@ -66,6 +76,7 @@ void start_python(const char* executable) {
   PyConfig_Clear(&config);
   if (PyStatus_Exception(status) != 0) Py_ExitStatusException(status);
 
+  if (PY_MINOR_VERSION >= 13) keep_lookups_quiet();
   install_set_twins();
   for (const char* name : preloaded_modules()) {
     pybind11::module_::import(name);

@@ -7,7 +7,6 @@
 #include "base/codec.h"
 #include "cpython/classes.h"
 #include "cpython/decimal_context.h"
-#include "cpython/dict_entry.h"
 #include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
@@ -169,7 +168,7 @@ void PythonEngine::emit(SinkIndex index, std::span<PyObject* const> arguments) {
     return collect(index, arguments);
   }
   PyObject* const groups = groups_[index].ptr();
-  PyObject* const group = entry_if_any(groups, arguments[0]);
+  PyObject* const group = PyDict_GetItem(groups, arguments[0]);
   if (group != nullptr) {
     if (const Value addend = scalar_to_value(arguments[1]); addend.bound()) {
       return collectors_[index].add_to(PyLong_AsLong(group), addend);

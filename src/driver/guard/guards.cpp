@@ -71,9 +71,8 @@ constexpr std::array<std::pair<std::string_view, const char*>, 28> kEvents = {{
 bool opens_time_zone(std::string_view event, PyObject* arguments) {
   if (event != "open" || !PyUnicode_Check(PyTuple_GET_ITEM(arguments, 0))) return false;
   const auto path = py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>();
-  static const std::string kOwn =
-      fmt::format("'{}/share/zoneinfo/", text_of(PySys_GetObject("base_prefix")));
-  return (path.starts_with("'/usr/share/zoneinfo/") || path.starts_with(kOwn)) &&
+  // An environment has its own, and may have been named through a link. The sandbox knows which.
+  return path.starts_with("'/") && path.find("/share/zoneinfo/") != std::string::npos &&
          path.find("..") == std::string::npos;
 }
 

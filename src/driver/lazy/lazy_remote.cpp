@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/optimisation.h"
-#include "cpython/dict_entry.h"
 #include "driver/lazy/lookups.h"
 #include "driver/lazy/sweep.h"
 #include "frontend/hooks/models.h"
@@ -86,7 +85,7 @@ std::optional<std::vector<py::object>> LazyRemote::fetch(std::span<const py::obj
   if (!found) return std::nullopt;
   std::vector<py::object> values;
   for (const py::object& key : keys) {
-    PyObject* const value = PyDict_Check(found.ptr()) ? entry_if_any(found.ptr(), key.ptr())
+    PyObject* const value = PyDict_Check(found.ptr()) ? PyDict_GetItem(found.ptr(), key.ptr())
                             : found.contains(key)     ? Py_True
                                                       : nullptr;
     has_lent_ |= value != nullptr && result().is_mutable;

@@ -7,7 +7,6 @@
 #include <span>
 
 #include "cpython/convert.h"
-#include "cpython/dict_entry.h"
 #include "cpython/nans.h"
 #include "cpython/objects.h"
 #include "cpython/scalars.h"
@@ -242,7 +241,7 @@ void LookAhead::add_from_containers(Batch& batch) {
 
 void LookAhead::add_from_values(Batch& batch, const py::dict& known) {
   const auto search = [&](py::handle key, auto visit) {
-    PyObject* const value = entry_if_any(known.ptr(), key.ptr());
+    PyObject* const value = PyDict_GetItem(known.ptr(), key.ptr());
     if (value != nullptr && rank_of(value)) for_each_part(value, credit_, visit);
   };
   std::optional<size_t> followed;

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "base/probe.h"
-#include "cpython/dict_entry.h"
 #include "cpython/objects.h"
 #include "cpython/set_clone.h"
 #include "frontend/hooks/table_object.h"
@@ -168,7 +167,7 @@ std::optional<py::object> StandIn::find(py::handle key) {
         fetch(PyList_Check(original_.ptr()) ? ahead_.indexes_near(key, *remote_->size(), known_)
                                             : ahead_.keys_like(key, known_));
     if (!fetched) return std::nullopt;
-    value = entry_if_any(known_.ptr(), key.ptr());
+    value = PyDict_GetItem(known_.ptr(), key.ptr());
   }
   return value == absent().ptr() ? py::object() : borrowed(value);
 }
