@@ -8,6 +8,49 @@
 namespace chunkwise::codegen {
 namespace {
 
+Wire has_key(Flow& f, Ref table, Wire row, Ref key) {
+  const Wire same = f.both(f.CreateICmpEQ(f.load_word(row), key->tag),
+                           f.CreateICmpEQ(f.load_word(row, offsetof(Cell, word)), key->payload));
+  if (!table->tags().has(kDicts) ||
+      std::ranges::none_of(f.program.variables, &Variable::is_read_by_key)) {
+    return same;
+  }
+  // Only the machine opens a sealed value.
+  return f.both(same, f.CreateICmpNE(f.load_word(row, sizeof(Cell)), f.word(Tag::kFailed)));
+}
+
+// Most keys are at the first slot that their hash leads to. `search` is for the rest, and for a
+// free slot too if it `adds` the key.
+Wire at_first_slot(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wire()> search) {
+  constexpr size_t kMostBlocks = 400;
+  if (!key->is(kExactWords) || !(table->is(kSets) || table->is(kDicts)) ||
+      f.function().size() > kMostBlocks || !CW_OPTIMISE("inline_probes")) {
+    return search();
+  }
+  const int64_t width = table->is(kSets) ? 1 : 2;
+  const Wire shift = f.CreateZExt(
+      f.CreateLoad(f.getInt8Ty(), f.at(table->payload, offsetof(Table, shift))), f.getInt64Ty());
+  const Wire first = f.CreateLShr(f.CreateMul(key->payload, f.getInt64(kHashMultiplier)), shift);
+  const Wire slot = f.load_word(
+      f.element(f.load_pointer(table->payload, offsetof(Table, slots)), first, sizeof(uint64_t)));
+  Join found(f);
+  const auto give = [&](Wire address) {
+    found.arrive(f.integer(address));
+    throw DeadEnd();
+  };
+  if (!adds) f.when(f.CreateIsNull(slot), [&] { give(f.word(0)); });
+  f.when(adds ? f.CreateIsNotNull(slot) : f.getTrue(), [&] {
+    const Wire place = f.CreateSub(f.CreateAnd(slot, UINT32_MAX), f.word(1));
+    const Wire row = f.CreateAdd(f.load_word(table->payload, offsetof(Table, rows)),
+                                 f.CreateMul(place, f.getInt64(width * sizeof(Cell))));
+    f.when(
+        has_key(f, table, row, key),
+        [&] { give(f.CreateAdd(row, f.getInt64((width - 1) * sizeof(Cell)))); }, Odds::kLikely);
+  });
+  found.take([&] { return f.integer(search()); });
+  return found.finish()->payload;
+}
+
 // A literal str is likely to be in the row where this code last found it, in whatever table.
 Wire at_last_place(Flow& f, Ref table, Ref name, llvm::function_ref<Wire(Wire place)> search) {
   const size_t number = f.knowledge.name_places++ % kMaxNamePlaces;
@@ -17,13 +60,7 @@ Wire at_last_place(Flow& f, Ref table, Ref name, llvm::function_ref<Wire(Wire pl
   const Wire safe = f.CreateSelect(f.CreateICmpULT(last, f.size_of(table)), last, f.word(0));
   const Wire row = f.CreateAdd(f.load_word(table->payload, offsetof(Table, rows)),
                                f.CreateMul(safe, f.word(2 * sizeof(Cell))));
-  Wire same = f.both(f.CreateICmpEQ(f.load_word(row), name->tag),
-                     f.CreateICmpEQ(f.load_word(row, offsetof(Cell, word)), name->payload));
-  // Only the machine opens a sealed value.
-  if (table->tags().has(kDicts) &&
-      std::ranges::any_of(f.program.variables, &Variable::is_read_by_key)) {
-    same = f.both(same, f.CreateICmpNE(f.load_word(row, sizeof(Cell)), f.word(Tag::kFailed)));
-  }
+  const Wire same = has_key(f, table, row, name);
   const auto found = [&] { return f.integer(f.CreateNUWAdd(row, f.word(sizeof(Cell)))); };
   return f.choose(same, found, [&] { return f.integer(search(place)); }, Odds::kLikely)->payload;
 }
@@ -49,7 +86,9 @@ Wire add_key(Flow& f, const std::string& helper, Ref table, const std::string& p
   } else {
     key = f.boxed(key);
     f.types.store(table->type.node, part, key->type);
-    result = f.call_checked(helper, {f.frame(), table->payload, key->tag, f.as_word(key)});
+    result = at_first_slot(f, table, key, true, [&] {
+      return f.call_checked(helper, {f.frame(), table->payload, key->tag, f.as_word(key)});
+    });
   }
   f.site = site;
   return result;
@@ -64,7 +103,9 @@ Wire emit_lookup(Flow& f, Ref table, Ref key) {
     });
   }
   if (key->is(kPlainKeys)) {
-    return f.call("lookup", {f.frame(), table->payload, key->tag, f.as_word(key)});
+    return at_first_slot(f, table, key, false, [&] {
+      return f.call("lookup", {f.frame(), table->payload, key->tag, f.as_word(key)});
+    });
   }
   if (stays_spread(key)) {
     return f.call_checked("lookup_spread", {f.frame(), table->payload, f.spill(key->items),

@@ -18,7 +18,7 @@ constexpr size_t kLeastForRadix = 128;
 constexpr uint64_t kSign = uint64_t{1} << 63;
 
 // None unless it is of the same sort as `first`.
-std::optional<uint64_t> word_of(Cell cell, Cell first) {
+[[gnu::always_inline]] inline std::optional<uint64_t> word_of(Cell cell, Cell first) {
   if (cell.tag != first.tag) return std::nullopt;
   if (is(cell, kIntegers | kTimes)) return cell.word ^ kSign;
   if (cell.tag == Tag::kFloat && !std::isnan(cell.as_float())) {

@@ -10,13 +10,14 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr size_t kLeastSlots = 256;
+constexpr size_t kLeastLargeSlots = 32768;
 constexpr size_t kMostToSort = 10'000;
 constexpr size_t kLeastForgotten = 1024;
 
 // A second probe is a mispredicted branch, so tables are sparse until the cache matters more.
 size_t slots_for(size_t keys) {
   return std::bit_ceil(std::max({kLeastSlots, std::min<size_t>(32 * keys, 8192),
-                                 std::min<size_t>(4 * keys, 32768), 2 * keys}));
+                                 std::min<size_t>(4 * keys, kLeastLargeSlots), 2 * keys}));
 }
 
 // `Words` is their number, as a constant for the usual ones.
@@ -79,7 +80,8 @@ void KeyIndex::allocate(size_t slots) {
 
 void KeyIndex::commit(uint64_t* entry, uint32_t group) {
   entry[0] = uint64_t{group} + 1;
-  if (slots_for(++used_) > state_.mask + 1) rebuild(2 * slots_for(used_), first_group_);
+  const size_t slots = slots_for(++used_);
+  if (slots > state_.mask + 1) rebuild(slots < kLeastLargeSlots ? 2 * slots : slots, first_group_);
 }
 
 void KeyIndex::forget_below(uint32_t group) {
