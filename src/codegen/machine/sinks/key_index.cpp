@@ -20,14 +20,6 @@ size_t slots_for(size_t keys) {
                                  std::min<size_t>(4 * keys, kLeastLargeSlots), 2 * keys}));
 }
 
-[[gnu::always_inline]] inline uint64_t hash_of(size_t words, const PickedWords* keys,
-                                               size_t position) {
-  uint64_t hash = 0;
-  for (size_t i = 0; i < words; ++i)
-    hash = (hash + keys[i][position]) * kHashMultiplier;
-  return hash;
-}
-
 // `Words` is their number, as a constant for the usual ones.
 template <class Words>
 [[gnu::always_inline]] inline uint32_t probe(KeyIndexState index, Words words,
@@ -39,7 +31,10 @@ template <class Words>
       difference |= entry[1 + i] ^ keys[i][position];
     return difference == 0;
   };
-  size_t slot = hash_of(words, keys, position) >> index.shift;
+  uint64_t hash = 0;
+  for (size_t i = 0; i < words; ++i)
+    hash = (hash + keys[i][position]) * kHashMultiplier;
+  size_t slot = hash >> index.shift;
   // A free entry may seem to hold the key, and then rightly gives kMissing.
   while (!holds_key(entry_at(slot)) && *entry_at(slot) != 0) [[unlikely]]
     slot = (slot + 1) & index.mask;
@@ -122,15 +117,6 @@ void KeyIndex::rebuild(size_t slots, uint32_t first_group) {
 
 void KeyIndex::find_all(const PickedWords* keys, std::span<uint32_t> groups) const {
   find_all_in(state_, stride_ - 1, keys, groups.size(), groups.data());
-}
-
-void KeyIndex::prefetch(const PickedWords* keys, size_t calls) const {
-  for (size_t call = 0; call < calls; ++call) {
-    const uint64_t* const entry =
-        &entries_[(hash_of(stride_ - 1, keys, call) >> state_.shift) * stride_];
-    __builtin_prefetch(entry);
-    __builtin_prefetch(entry + stride_);
-  }
 }
 
 uint32_t KeyIndex::find(const PickedWords* keys, size_t call) const {

@@ -24,9 +24,6 @@ class KeyIndex {
   // The groups of some calls or of one, with an array of `keys` for each word.
   void find_all(const PickedWords* keys, std::span<uint32_t> groups) const;
   uint32_t find(const PickedWords* keys, size_t call) const;
-  // Whether a probe is likely to miss the second-level cache.
-  bool is_large() const { return entries_.size() * sizeof(uint64_t) >= size_t{512} << 10; }
-  void prefetch(const PickedWords* keys, size_t calls) const;
 
  private:
   void allocate(size_t slots);

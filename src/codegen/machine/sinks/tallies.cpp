@@ -4,7 +4,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/vector_clones.h"
 #include "codegen/machine/session.h"
@@ -82,9 +81,6 @@ Tallies::Tallies(Session& session) : session_(session), bits_(session.manifest.t
 bool Tallies::is_worth_trying() {
   if (tallies_.empty()) return false;
   if (blocks_to_skip_ == 0) return true;
-  // The body would wait for the cache at each call, so the loop runs only to show it the keys.
-  const auto is_large = [&](const Tally& tally) { return has_large_index(tally); };
-  if (std::ranges::any_of(tallies_, is_large) && CW_OPTIMISE("prefetched_groups")) return true;
   --blocks_to_skip_;
   return false;
 }
@@ -126,20 +122,10 @@ void Tallies::look_up(Tally& tally, std::span<uint32_t> groups) {
   });
 }
 
-bool Tallies::has_large_index(const Tally& tally) const {
-  return !tally.plan.key_arrays.empty() && session_.indexes[tally.plan.key_index].is_large();
-}
-
-void Tallies::prefetch_groups(const Tally& tally) {
-  const size_t count = tally.bits.count();
-  if (count == 0 || !has_large_index(tally)) return;
-  pick_keys(tally, count);
-  codes_to_atoms(tally.plan, 0, count);
-  session_.indexes[tally.plan.key_index].prefetch(keys_.data(), count);
-}
-
-void Tallies::pick_keys(const Tally& tally, size_t count) {
+void Tallies::find_groups(Tally& tally) {
   const TallyPlan& plan = tally.plan;
+  tally.has_one_group = plan.fixed_words.size() == plan.key_arrays.size();
+  const size_t count = tally.has_one_group ? 1 : tally.count;
   for (uint32_t i = 0; i < plan.key_arrays.size(); ++i) {
     const RowWords& words = words_[plan.key_arrays[i]];
     if (std::ranges::count(plan.fixed_words, i) > 0) {
@@ -148,13 +134,6 @@ void Tallies::pick_keys(const Tally& tally, size_t count) {
       picker_.pick(tally.bits, words, keys_[i]);
     }
   }
-}
-
-void Tallies::find_groups(Tally& tally) {
-  const TallyPlan& plan = tally.plan;
-  tally.has_one_group = plan.fixed_words.size() == plan.key_arrays.size();
-  const size_t count = tally.has_one_group ? 1 : tally.count;
-  pick_keys(tally, count);
   if (!tally.has_one_group) return look_up(tally, {tally.groups.data(), count});
   if (plan.key_arrays.empty()) {
     tally.groups[0] = session_.frame.sinks[plan.sink].groups > 0 ? 0 : KeyIndex::kMissing;
@@ -275,13 +254,6 @@ bool Tallies::prepare(size_t rows) {
     any |= bits;
   }
   rows_with_effects_ = any.count();
-  if (blocks_to_skip_ > 0) {
-    --blocks_to_skip_;
-    for (const Tally& tally : tallies_)
-      prefetch_groups(tally);
-    for_body = any;
-    return false;
-  }
   const auto is_too_much = [&] {
     return for_body.count() * (queues_.empty() ? kCallsPerRow : kCallsPerBreak) > calls_;
   };

@@ -60,9 +60,6 @@ class Tallies {
   void look_up(Tally& tally, std::span<uint32_t> groups);
   // These two list in `for_body_` the calls that the body must make.
   void find_groups(Tally& tally);
-  void pick_keys(const Tally& tally, size_t count);
-  bool has_large_index(const Tally& tally) const;
-  void prefetch_groups(const Tally& tally);
   void screen(Tally& tally);
   // Whether it has given the body any more rows.
   bool sort_calls(Tally& tally);
