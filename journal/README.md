@@ -133,6 +133,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Containers that are never made, and whole records](containers-never-made.md)
 - [Slices of the table, and rules as text](slices-and-texts.md)
 - [Large parameters, results and saves](in-and-out.md)
+- [Flat state in the machine, and objects as columns](flat-machine.md)
 
 ## Bugs: lost data
 
