@@ -138,7 +138,14 @@ Operand Lowerer::look_up_in_caller(const std::string& name, bool sees_locals) {
     throw Unsupported{"eval of " + name + "; give it a dict of its names"};
   // No other assignment is known to come before the text's reads.
   const bool is_target = local->single && local->operand && here_->loop->at("target").is_name(name);
-  return is_target ? *local->operand : read_place(*local->place, name, here_);
+  if (is_target) return *local->operand;
+  const Place& place = *local->place;
+  // A text takes a local that is unset from the globals.
+  if (!place.get() || assumptions_.assigned.contains(place)) {
+    const VariableIndex own = variable(place, name, here_);
+    require(Operand::in(out_->value({.op = Op::kIsBound, .index = own})), {Op::kStop});
+  }
+  return read_place(place, name, here_);
 }
 
 Operand Lowerer::call_eval(const Node& call) {

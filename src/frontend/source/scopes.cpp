@@ -85,6 +85,8 @@ void note_capture(const Node& node) {
   if (!bound.empty()) owner->scope->written_inside.emplace(name);
   for (; scope != owner; scope = &scope->enclosing_scope()) {
     if (!runs_at_once(*scope)) owner->scope->escaping.emplace(name);
+    // An inner function's frame shows the variables that it shares too.
+    owner->scope->introspects |= scope->scope->introspects;
   }
 }
 
