@@ -79,6 +79,8 @@ FILLS = {
         ("{}", "e = @.get({key})\nif e is None:\n    e = @[{key}] = Tally()\ne.add({number})"),
         ("{}", "@[{key}] = @[{key2}] = [t.seq]"),
         ("{}", "@[{key}] = weights"),
+        ("{}", "k, r = {key}, [1]\n@[k] = r\n@[k][0] = {number}\n@[{key2}] = [r[0]]"),
+        ("{}", "k, r = {key}, [1]\n@[k] = r\n@[k][0] = t.small\ntotal += r[0]"),
     ],
     "set": [
         ("set()", "@.add({key})"),
@@ -139,6 +141,7 @@ DICT_READS = [
     "for t in txns:\n    if t.small in @:\n        see(@[t.small] == @.get(t.other))",
     "for t in txns:\n    see(@.get(@.get({key})))",
     "for t in txns:\n    see(@.get({key}))\n    if t.seq == 20:\n        break",
+    "for t in txns:\n    r = [1]\n    (r, [1])[{key} in @][0] = {key2}\n    see(@.get(r[0]))",
     "see([(k, v) for k, v in @.items() if k != 3])",
     "see([(k, {other}.get(k)) for k in @])",
     "for k in @:\n    see(@[k] == @[{k}])",

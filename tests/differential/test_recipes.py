@@ -92,6 +92,42 @@ def test_a_pass_gets_only_the_entries_that_it_looks_up():
     assert ways_of(body) == {"scanned", "excerpted"}
 
 
+@pytest.mark.parametrize(
+    "change",
+    [
+        "last[t.k] = row; last[t.k]['ref'] += 1",
+        "(row, {})[by_id[t.seq] == 'a']['ref'] = t.seq + 1",
+    ],
+)
+def test_a_key_may_change_through_an_alias(change):
+    ways_of(
+        f"""
+        by_id = {{t.seq: t.tag for t in txns}}
+        last, found = {{}}, []
+        for t in txns:
+            if t.seq % 50 == 1:
+                row = {{'ref': t.seq}}
+                {change}
+                found.append(by_id.get(row['ref']))
+        return found
+        """
+    )
+
+
+def test_an_entry_may_depend_on_another_through_an_alias():
+    ways_of(
+        """
+        rows, sizes = {}, {}
+        for t in txns:
+            row = {'size': 1}
+            rows[t.seq] = row
+            rows[t.seq]['size'] = 9
+            sizes[t.seq + 1] = row['size']
+        return rows[3], sizes[7]
+        """
+    )
+
+
 FINDS = "finds = []\nfor t in txns:\n    if t.small > 0:\n        finds.append((t.small, t.tag))\n"
 
 

@@ -16,6 +16,18 @@ using namespace analysis;  // NOLINT(google-build-using-namespace)
 
 using Statements = std::span<const Instruction>;
 
+// Tainted code may change an object that other code made, and still has. That code is tainted too.
+Taint taint_with_aliases(const Loop& loop, const Inference& inference, const IndexSet& variables) {
+  Taint taint(loop, inference, variables);
+  IndexSet changed;
+  do {
+    for_each_instruction(loop.body().body, [&](const Instruction& step) {
+      if (taint.has(step)) changed.merge(inference.of(step).mutated | inference.of(step).filled);
+    });
+  } while (taint.pin(changed));
+  return taint;
+}
+
 // Whether the code that depends on the variables does nothing but change them.
 bool can_be_left_out(const Loop& loop, const Inference& inference, const Taint& taint,
                      const IndexSet& lazy) {
@@ -184,7 +196,7 @@ void keep_only(Loop& loop, const IndexSet& results) {
 std::optional<LoweredLoop> without_results(const LoweredLoop& lowered, const IndexSet& lazy) {
   Loop loop = simplified(lowered);
   const Inference inference(loop);
-  const Taint taint(loop, inference, lazy);
+  const Taint taint = taint_with_aliases(loop, inference, lazy);
   if (!can_be_left_out(loop, inference, taint, lazy)) return std::nullopt;
   loop.body().body = untainted(loop.body().body, taint);
   for (const VariableIndex variable : lazy) {
@@ -204,7 +216,7 @@ std::optional<LoweredLoop> at_keys(const LoweredLoop& lowered, const IndexSet& l
   const VariableIndex wanted =
       loop.add_variable("the keys that are looked up", Value::of_items(Kind::kSet, {}));
   const Inference inference(loop);
-  const Taint taint(loop, inference, lazy);
+  const Taint taint = taint_with_aliases(loop, inference, lazy);
   auto used = keys_of_uses(loop, inference, taint, lazy, has_key);
   if (!used || has_repeats(loop, inference, lazy) || !can_be_left_out(loop, inference, taint, lazy))
     return std::nullopt;
@@ -226,7 +238,7 @@ std::optional<LoweredLoop> keys_looked_up(const LoweredLoop& lowered, const Inde
       loop.add_variable("the keys that are looked up", Value::of_items(Kind::kDict, {}));
   loop.facts[found].used_after = loop.facts[found].may_hold = true;
   const Inference inference(loop);
-  const Taint taint(loop, inference, searched | inference.written);
+  const Taint taint = taint_with_aliases(loop, inference, searched | inference.written);
   const auto used = keys_of_uses(loop, inference, taint, searched, only_looks_up);
   // A handler that only tainted code leads to would never be reached.
   bool catches = false;
