@@ -91,7 +91,10 @@ def test_the_driver_makes_only_the_call_that_gives_globals_their_builtins():
         ("run = eval\nfor t in txns:\n    n = t.k\nhits[run('n')] = 1", "0"),
         ("for t in txns:\n    n = t.k\nhits[eval('n')] = 1", "0"),
         ("xs = [t.x for t in txns]\ndef f():\n    return len(xs), eval('type(xs) == list')", "f()"),
-        ("xs = [t.x for t in txns]\ndef f():\n    return len(xs), type(locals()['xs'])", "str(f())"),
+        (
+            "xs = [t.x for t in txns]\ndef f():\n    return len(xs), type(locals()['xs'])",
+            "str(f())",
+        ),
         ("LIMIT = 1\ndel LIMIT", "0", "try:\n    eval('LIMIT')\nexcept NameError:\n    continue"),
         ("", "eval('max([k, small], key=lambda v: v % m)', {'m': 3}, t)"),
         ("", "eval('list({1, 9, 17})[k % 3]', {}, t)"),
