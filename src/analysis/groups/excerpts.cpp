@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <numeric>
 
+#include "analysis/classify/sharing.h"
 #include "analysis/edit.h"
 #include "analysis/groups/growth.h"
 #include "analysis/route/logs.h"
 #include "analysis/route/sides.h"
+#include "analysis/survey.h"
 #include "analysis/write/assemble.h"
 
 namespace chunkwise {
@@ -176,6 +178,32 @@ Excerpts::Turn Excerpts::turn_of(const Function& function, const Instruction& lo
   turn.program.job_schema.reset();
   turn.program.variables.resize(variable_count() + homes.size(), {.name = "a value of one group"});
   return turn;
+}
+
+bool Excerpts::arguments_are_final(const LoweredLoop& excerpt) const {
+  const Survey survey(excerpt);
+  const Inference& inference = survey.inference;
+  std::vector<Abstract> lists;
+  IndexSet list_objects;
+  IndexSet lasting;  // For another record, or another turn of an inner loop.
+  for (VariableIndex index = 0; index < excerpt.facts.size(); ++index) {
+    if (first_list() <= index && index < variable_count()) {
+      list_objects.merge(lists.emplace_back(inference.variables[index]).objects);
+    } else {
+      lasting.merge(inference.reach[index]);
+    }
+  }
+  IndexSet given;
+  bool is_changed = false;
+  for_each_instruction(survey.loop.body().body, [&](const Instruction& step) {
+    const Behaviour& behaviour = inference.of(step);
+    is_changed |= (behaviour.mutated | behaviour.filled).intersects(given);
+    if (behaviour.mutated.intersects(list_objects))
+      given.merge(inference.heap.mutable_reach(behaviour.arguments.back()));
+  });
+  const IndexSet changing = given & inference.mutated;
+  if (!changing.empty()) lasting.merge(Sharing(survey.loop, inference).shared_among(lists));
+  return !is_changed && !changing.intersects(lasting);
 }
 
 Program Excerpts::replay_of(VariableIndex list, const HeldShape& held) const {

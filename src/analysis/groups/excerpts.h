@@ -37,6 +37,10 @@ class Excerpts {
   Turn turn_of(const Function& function, const Instruction& loop,
                std::span<const uint32_t> fields) const;
 
+  // A sink would have copied a call's arguments, and a list does not. So an excerpt may run only if
+  // it changes none of them afterwards.
+  bool arguments_are_final(const LoweredLoop& excerpt) const;
+
   // An item of a list of calls has its sink first, and that one's arguments from this position on.
   size_t first_argument(SinkIndex sink) const { return places_[sink].first_argument; }
 

@@ -232,6 +232,7 @@ std::optional<Key> Workspace::run_loop(const Function& function, const Instructi
 std::optional<Key> Workspace::run(const LoweredLoop& loop, TableLink& table, const KeySet& keys,
                                   Holding& holding, std::vector<py::object>& state,
                                   PassReceipt& receipt) {
+  if (!excerpts_.arguments_are_final(loop)) throw CannotSplit();
   Plan plan = plan_loop(loop);
   if (plan.mode == Mode::kSequential || plan.program.keys_grow) throw CannotSplit();
   // It takes a side's columns for the table's own.
