@@ -5,7 +5,7 @@ import dataclasses
 import sys
 from pathlib import Path
 
-from . import checker, nemesis, record, recorder
+from . import checker, machines, nemesis, record, recorder
 from .transports import Cluster
 
 
@@ -19,7 +19,7 @@ def _parse():
         "--faults",
         nargs="*",
         default=nemesis.FAULTS,
-        choices=nemesis.FAULTS + nemesis.FURTHER_FAULTS,
+        choices=nemesis.FAULTS + nemesis.FURTHER_FAULTS + nemesis.LINK_FAULTS,
     )
     remote = commands.add_parser("record", help="record a cluster that is already running")
     remote.add_argument("--address", required=True, help="every node, as HOST:PORT,...")
@@ -59,7 +59,9 @@ def main():
     if arguments.command == "record":
         cluster = Cluster(arguments.address.split(","), arguments.credentials)
         return recorder.record(cluster, folder, _options(arguments))
-    with nemesis.LocalCluster(folder / "cluster", arguments.nodes, arguments.set) as cluster:
+    cuts_links = set(arguments.faults) & set(nemesis.LINK_FAULTS)
+    kind = machines.Machines if cuts_links else nemesis.LocalCluster
+    with kind(folder / "cluster", arguments.nodes, arguments.set) as cluster:
         faults = arguments.faults and nemesis.Nemesis(cluster, arguments.seed, arguments.faults)
         recorder.record(cluster.for_clients(), folder / "record", _options(arguments), faults)
     return _check(folder / "record")

@@ -20,9 +20,9 @@ EXACT, AMBIGUOUS, UNDECIDED, WRONG = "exact", "ambiguous", "undecided", "wrong"
 def reference_answer(name, parameters, rows):
     second = jobs.second_table(name, rows)
     try:
-        return abridged(repr(getattr(jobs, name)(rows, **parameters, **second)))
-    except ValueError as error:
-        return f"raises ValueError: {error}"
+        return abridged(repr(jobs.function(name)(rows, **parameters, **second)))
+    except (ValueError, ZeroDivisionError) as error:
+        return f"raises {type(error).__name__}: {error}"
 
 
 def _bounds(op):

@@ -7,6 +7,8 @@ import collections
 import hashlib
 import time
 
+from . import later_reads
+
 
 def count(txns):
     records = 0
@@ -341,6 +343,17 @@ def raise_at_first(txns, least):
     return seen
 
 
+def with_numpy(txns, percent):
+    import numpy
+
+    limit = numpy.percentile([0.0] + [t.amount for t in txns if t.device == 3], percent)
+    spread = {}
+    for t in txns:
+        if t.amount > limit:
+            spread[t.status] = spread.get(t.status, 0.0) + float(numpy.log1p(t.batch))
+    return float(limit), spread
+
+
 def hoards(txns):
     kept = []
     while True:
@@ -389,11 +402,17 @@ PARAMETERS = {
     "digest": lambda rng, account: {"device": rng.randrange(12)},
     "raise_at_first": lambda rng, account: {"least": rng.uniform(1e5, 1e6)},
     "reads_clock": lambda rng, account: {},
+    **later_reads.PARAMETERS,
 }
 SAVED = "hash_by_account"  # Its dict is in the order of its keys, as a table is.
+WITH_PACKAGES = "with_numpy"
 MUST_BE_REFUSED = "reads_clock"
 MUST_BE_STOPPED = "hoards"
 UNANSWERABLE = (MUST_BE_REFUSED, MUST_BE_STOPPED)
+
+
+def function(name):
+    return getattr(later_reads, name) if name in later_reads.PARAMETERS else globals()[name]
 
 
 def second_table(name, table):

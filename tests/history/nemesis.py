@@ -50,11 +50,13 @@ DISK_FAULTS = ("old_disk", "old_disk_reboot", "empty_disk", "corrupt_disk")
 FAULTS = PROCESS_FAULTS + DISK_FAULTS
 # Only if asked for. A full disk needs the right to mount one.
 FURTHER_FAULTS = ("drain", "full_disk")
+# Only on a cluster of machines.py.
+LINK_FAULTS = ("cut", "cut_leader", "cut_relay", "cut_two", "cut_one_way", "cut_between_two")
 # One disk may be lost at a time. This is ample to copy a node's few megabytes, or to scrub them.
 REPAIR_SECONDS = 12
 
 
-def _is_running(node):
+def is_running(node):
     try:
         stat = Path(f"/proc/{node['pid']}/stat").read_text()
     except OSError:
@@ -82,6 +84,10 @@ class LocalCluster:
         line = [PROGRAM, *words, "--dir", self.folder]
         return subprocess.run(line, stdout=subprocess.PIPE, text=True)
 
+    def start(self):
+        """Starts the nodes that are not running, and returns the exit status."""
+        return self.command("up").returncode
+
     def nodes(self):
         return json.loads((self.folder / "cluster.json").read_text())["nodes"]
 
@@ -98,12 +104,12 @@ class LocalCluster:
             return False
 
     def send(self, number, nodes):
-        for node in filter(_is_running, nodes):
+        for node in filter(is_running, nodes):
             os.kill(node["pid"], number)
 
     def kill(self, nodes):
         self.send(signal.SIGKILL, nodes)
-        while any(map(_is_running, nodes)):
+        while any(map(is_running, nodes)):
             time.sleep(0.01)
 
 
@@ -150,12 +156,14 @@ class Nemesis:
     def _inflict(self, fault):
         cluster = self._cluster
         for node in cluster.nodes():
-            if not _is_running(node):
+            if not is_running(node):
                 self._log.note("exit", node=node["address"])
         victims = self._victims(fault)
         self._log.note("fault", fault=fault, nodes=[node["dir"] for node in victims])
         if fault.startswith("pause"):
             cluster.send(signal.SIGSTOP, victims)
+        elif fault in LINK_FAULTS:
+            self._cut(fault, victims)
         elif fault.startswith("slow"):
             self._slow_down(victims)
         elif fault.startswith("old_disk"):
@@ -175,10 +183,20 @@ class Nemesis:
                 self._corrupt(node)
         time.sleep(self._longest * self._rng.random() ** 2)
         cluster.send(signal.SIGCONT, victims)
-        started = cluster.command("up")
-        self._log.note("restored", status=started.returncode)
+        if fault in LINK_FAULTS:
+            cluster.heal()
+        self._log.note("restored", status=cluster.start())
         if fault in DISK_FAULTS:
             self._disks_sound_at = time.monotonic() + REPAIR_SECONDS
+
+    def _cut(self, fault, victims):
+        others = [node for node in self._cluster.nodes() if node not in victims]
+        sides = [victims[:1], victims[1:]] if fault == "cut_between_two" else [victims, others]
+        self._rng.shuffle(sides)
+        self._cluster.cut(*sides)
+        if fault != "cut_one_way":
+            self._cluster.cut(*reversed(sides))
+        time.sleep(self._longest / 6)
 
     def _slow_down(self, nodes):
         """They run often enough to answer pings, but too little to keep up."""
@@ -206,7 +224,7 @@ class Nemesis:
         try:
             shutil.copytree(aside, folder, dirs_exist_ok=True)
             shutil.rmtree(aside)
-            self._cluster.command("up")
+            self._cluster.start()
             with contextlib.suppress(OSError):
                 (folder / "foreign").write_bytes(bytes(size))
             time.sleep(self._longest)

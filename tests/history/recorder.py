@@ -26,6 +26,7 @@ class Options:
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
+    package_share: float = 0.0  # Of jobs, which use NumPy and so need `python_environments`.
     stewards: int = 0  # In each process; see steward.py.
     keepers: int = 0  # Of the processes, how many have one; see keeper.py.
     backfillers: int = 0  # In each process; see backfill.py.

@@ -22,7 +22,7 @@ from .record import COLUMNS, NO_REPLY, TABLE, UNKNOWN_OUTCOMES, UNREACHABLE, Fai
 from .saving import SavedTable
 
 GRACE_SECONDS = 1
-IMPORTS = "import collections, hashlib, time\n"
+IMPORTS = "import collections, hashlib, heapq, statistics, time\n"
 
 
 @dataclass
@@ -100,7 +100,7 @@ class Library:
 
     def job(self, request):
         job = self._table.submit(
-            getattr(jobs, request["job"]),
+            jobs.function(request["job"]),
             request["parameters"] | jobs.second_table(request["job"], self._table),
             snapshot=request["at"],
             timeout=request["timeout"],
@@ -175,7 +175,7 @@ class Http:
 
     def job(self, request):
         body = {
-            "source": IMPORTS + inspect.getsource(getattr(jobs, request["job"])),
+            "source": IMPORTS + inspect.getsource(jobs.function(request["job"])),
             "function": request["job"],
             "parameters": request["parameters"],
             "result_format": "repr",

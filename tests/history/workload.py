@@ -274,12 +274,14 @@ class Analyst:
             return self._save()
         if client.options.hoard_share and rng.random() < client.options.hoard_share:
             name, parameters = jobs.MUST_BE_STOPPED, {}
+        elif client.options.package_share and rng.random() < client.options.package_share:
+            name, parameters = jobs.WITH_PACKAGES, {"percent": rng.uniform(50, 99)}
         else:
             name = rng.choice(list(jobs.PARAMETERS))
             parameters = jobs.PARAMETERS[name](rng, client.account(rng))
         user = rng.randrange(len(client.users)) if client.users else None
         library, http = client.users[user] if client.users else (client.library, client.http)
-        transport = rng.choice([library, http])
+        transport = library if name == jobs.WITH_PACKAGES else rng.choice([library, http])
         detached = transport is http and rng.random() < 0.1
         client.read(
             rng,
