@@ -4,10 +4,11 @@
 // Linux keeps freed pages in a list for each core, up to hundreds of megabytes. The first thread to
 // free a socket's buffers on that core hands the whole list back, and is charged for it. So a call
 // on a socket counts for at most what its bytes could cost. A soft interrupt can hand the list
-// back too, so a long turn of the main thread is excused its core's time in those. Everything else
-// counts in full.
+// back too, so a long turn of the main thread is excused its core's time in those, up to its own
+// time in the kernel. Everything else counts in full.
 #include <dlfcn.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -51,6 +52,13 @@ int64_t thread_time() {
   return read_clock(CLOCK_THREAD_CPUTIME_ID);
 }
 
+// With the soft interrupts that the thread was charged for.
+int64_t time_in_kernel() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return (usage.ru_stime.tv_sec * kNanosecondsPerSecond) + (usage.ru_stime.tv_usec * 1000);
+}
+
 // By core. It is empty if the process has no descriptor left.
 std::map<int, int64_t> time_in_soft_interrupts() {
   std::map<int, int64_t> times;
@@ -70,16 +78,18 @@ std::map<int, int64_t> time_in_soft_interrupts() {
 void excuse_soft_interrupts() {
   static auto& counted = *new std::map<int, int64_t>;
   static int64_t counted_at = 0;
+  static int64_t counted_in_kernel = 0;
   static int64_t last_reading = 0;
   const int64_t turn = thread_time() - not_its_own - last_reading;
   if (turn > kLongTurn || read_clock(CLOCK_MONOTONIC) - counted_at > kBetweenCounts) {
     std::map<int, int64_t> now = time_in_soft_interrupts();
     if (const int core = sched_getcpu();
         turn > kLongTurn && counted.contains(core) && now.contains(core)) {
-      const int64_t most = std::min(turn - kLongTurn, kMostLeftOut);
+      const int64_t most = std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostLeftOut});
       not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
     }
     counted = std::move(now);
+    counted_in_kernel = time_in_kernel();
     counted_at = read_clock(CLOCK_MONOTONIC);
   }
   last_reading = thread_time() - not_its_own;
