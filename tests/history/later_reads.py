@@ -120,12 +120,12 @@ def wide_join(txns, width):
     """Its rows take megabytes, so they spill if `job_memory_bytes` is low."""
     notes = {}
     for t in txns:
-        notes[t.ts] = f"{t.id} {t.batch} " * width
+        notes[t.id] = f"{t.id} {t.batch} " * width
     lengths = same = 0
     for t in txns:
-        note = notes.get(t.ts ^ 1, "") + notes[t.ts]
+        note = notes.get(t.ts, "") + notes[t.id]
         lengths += len(note)
-        same += note.startswith(f"{t.id} {t.batch} ")
+        same += note.startswith(str(t.batch % 10))
     return lengths, same, len(notes)
 
 

@@ -13,7 +13,9 @@ from . import backfill
 from .keeper import Keeper
 from .record import COLUMNS, KEY, TABLE, Failure, Log
 from .steward import Steward
-from .workload import Analyst, Client, Designer, Detective, Reader, Writer
+from .workload import Analyst, Client, Designer, Detective, Reader, Writer, random_row
+
+SETTLED_PAGE = 50_000
 
 
 @dataclass
@@ -22,6 +24,7 @@ class Options:
     seed: int = 1
     processes: int = 4
     records: int = 20000  # The table's size at high tide.
+    settled_records: int = 0  # More, which are loaded first. Jobs on many shuffle and spill.
     tide_seconds: float = 60.0
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
@@ -160,6 +163,17 @@ def _write_through(client, node):
     )
 
 
+def _load_settled(client):
+    """Their accounts lie above the busy ones."""
+    rng = random.Random(client.options.seed)
+    ids = range(client.options.settled_records)
+    for first in ids[::SETTLED_PAGE]:
+        batch = client.log.new_id()
+        keys = [(10**4 + n // 40, rng.randrange(10**5), n) for n in ids[first:][:SETTLED_PAGE]]
+        rows = [random_row(rng, key, batch) for key in keys]
+        client.perform(client.library, id=batch, kind="load", rows=rows, witness=keys[0])
+
+
 def _add_users(database, count):
     """Returns their tokens."""
     tokens = []
@@ -181,6 +195,7 @@ def record(cluster, folder, options, disturb=None):
     log.note("options", **asdict(options))
     began = time.monotonic()
     client = Client(cluster, log, options, began)
+    _load_settled(client)
     context = multiprocessing.get_context("spawn")
     ready, stop = context.Barrier(options.processes + 1), context.Event()
     processes = [

@@ -23,6 +23,11 @@ CONTENDED = [[(0, 0, pair), (10**6, 0, pair)] for pair in range(2)]
 STATUSES = ["ok"] * 5 + ["declined"] * 4 + ["", "gel\u00f6scht"]
 
 
+def random_row(rng, key, batch):
+    amount = round(rng.uniform(-0.2, 1) * 10 ** rng.randrange(7), 2)
+    return [*key, batch, amount, rng.choice(STATUSES), rng.choice([None, *range(12)])]
+
+
 class Client:
     def __init__(self, cluster, log, options, began):
         self.log = log
@@ -112,11 +117,6 @@ class Writer:
         self._made += 1
         return self._client.account(self._rng), self._rng.randrange(10**5), self._made
 
-    def _row(self, key, batch):
-        rng = self._rng
-        amount = round(rng.uniform(-0.2, 1) * 10 ** rng.randrange(7), 2)
-        return [*key, batch, amount, rng.choice(STATUSES), rng.choice([None, *range(12)])]
-
     def _write(self):
         rng, client = self._rng, self._client
         bulk = rng.random() < 0.02
@@ -124,7 +124,7 @@ class Writer:
         old = [rng.choice(self._keys) for _ in range(rng.randrange(6))] if self._keys else []
         shared = rng.choice(CONTENDED) if rng.random() < 0.25 else []
         batch = client.log.new_id()
-        rows = [self._row(key, batch) for key in fresh + old + shared + fresh[1:2]]
+        rows = [random_row(rng, key, batch) for key in fresh + old + shared + fresh[1:2]]
         request = {"id": batch, "kind": "load" if bulk else "write", "rows": rows}
         if rng.random() < 0.01:
             rows[-1][4] = "not a number"
