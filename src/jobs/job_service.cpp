@@ -64,10 +64,25 @@ std::string describe_timeout(const ReadPoint& point) {
                      to_seconds(point.waited));
 }
 
-Error timeout_error(const ReadPoint& point, const jobs::Reader& reader,
+// A job that has asked for no keys yet may need any, so a longer timeout is no remedy to offer.
+std::optional<Error> obstacle_ahead(const ClusterView& view, const ReadPoint& point) {
+  const JobProgress& progress = *point.progress;
+  if (progress.rounds > 0 || progress.paged_records > 0 || progress.waiting) return std::nullopt;
+  const auto any_keys = [](const KeyInterval&) { return true; };
+  std::optional<Error> obstacle = view.obstacle(point.table.id, any_keys);
+  for (const TableInfo& table : point.second_tables) {
+    if (!obstacle) obstacle = view.obstacle(table.id, any_keys);
+  }
+  if (!obstacle) return std::nullopt;
+  return Error(obstacle->code(), "the job had read nothing at its timeout of {}, and {}",
+               describe_timeout(point), obstacle->what());
+}
+
+Error timeout_error(const ClusterView& view, const ReadPoint& point, const jobs::Reader& reader,
                     const jobs::ResultTaker& result, const Costs& costs) {
   if (std::optional<Error> obstacle = reader.obstacle()) return *obstacle;
   if (std::optional<Error> obstacle = result.obstacle()) return *obstacle;
+  if (std::optional<Error> obstacle = obstacle_ahead(view, point)) return *obstacle;
   if (const std::string& cause = reader.shortage(); !cause.empty()) {
     return {
         ErrorCode::kLimitExceeded,
@@ -343,7 +358,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   } else {
     report.sampled_costs = reader.costs_so_far();
     report.outcome.failure =
-        failure_of(outcome.ok() ? timeout_error(point, reader, result, report.sampled_costs)
+        failure_of(outcome.ok() ? timeout_error(parts_->context.view, point, reader, result, report.sampled_costs)
                                 : outcome.error());
   }
   co_await result.settle(report.outcome);

@@ -274,6 +274,31 @@ TEST(Retries, ARangeWithoutAMajorityIsNamedWhileOthersWorkAndItRecovers) {
   cluster.check(cluster.wait(waiting));
 }
 
+TEST(Retries, ARangeWithoutAMajorityIsNamedToAJobThatHasNotBegunToRead) {
+  JobCluster cluster({.nodes = 9, .cell_size = 3, .ranges = 9});
+  const CellId home = cluster.node(0).store.view().cell();
+  const auto ranges = cluster.layout().ranges_in(cluster.table);
+  const auto is_near = [&](const Range* each) { return cluster.layout().cell_of(*each) == home; };
+  const Range near = **std::ranges::find_if(ranges, is_near);
+  const Range far = **std::ranges::find_if_not(ranges, is_near);
+  const auto time_out = [&](std::optional<KeySet> read_first) {
+    cluster.node(0).executor.before_rounds = [&, read_first](JobLink& link) -> Task<> {
+      if (read_first) co_await link.run_round(JobCluster::round(*read_first));
+      co_await cluster.machine(0).env().sleep(1h);
+    };
+    return cluster.wait(cluster.start(0, {}, {.timeout = 2s})).report.outcome.failure.value();
+  };
+  EXPECT_EQ(time_out({}).code, ErrorCode::kLimitExceeded);
+
+  cluster.machine(cluster.index_of(far.holders[0].node)).pause();
+  cluster.machine(cluster.index_of(far.holders[1].node)).pause();
+  cluster.simulator.run_for(4s);
+  const JobFailure failure = time_out({});
+  EXPECT_EQ(failure.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(failure.message, HasSubstr(cluster.layout().describe(far)));
+  EXPECT_EQ(time_out(KeySet(near.keys)).code, ErrorCode::kLimitExceeded);
+}
+
 // Every piece is refused until `until`, and from then on takes longer than the job has.
 JobFailure time_out_after_refusals(Duration until, ReadOptions options) {
   JobCluster cluster({});
