@@ -12,6 +12,7 @@
 #include "cluster/host.h"
 #include "io/real/folder.h"
 #include "io/real/machine_memory.h"
+#include "server/founding_record.h"
 #include "server/logging.h"
 #include "server/settings.h"
 
@@ -145,7 +146,7 @@ class Supervisor {
       int status = 0;
       if (child.pid == 0 || waitpid(child.pid, &status, WNOHANG) != child.pid) continue;
       child.pid = 0;
-      if (child.options.found && status == 0) {
+      if (child.options.found && status == 0 && !FoundingRecord(child.options.credentials).exists()) {
         goes_on = false;
       } else if (!stopping_) {
         spdlog::warn("{} ended with {} {}, and is started again", child.options.address,

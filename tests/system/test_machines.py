@@ -110,6 +110,26 @@ def test_a_machine_restarts_its_nodes_and_keeps_their_number(machines):
         assert db.table("t").run(len) == 1
 
 
+def test_a_founder_that_is_told_to_stop_is_restarted_like_any_node(machines):
+    machine = machines.start(HOSTS[0], "--nodes=2", "--found")
+    wait_until(lambda: len(machines.nodes_up(HOSTS[0])) == 2, what="two nodes")
+    founder, other = children(machine.pid)
+    os.kill(founder, signal.SIGTERM)
+    wait_until(lambda: machine.poll() is not None or set(children(machine.pid)) - {founder, other})
+    assert machine.poll() is None and other in children(machine.pid)
+
+
+def test_a_machine_stops_after_founding_if_that_cannot_be_recorded(machines):
+    if subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("this user cannot make a folder read-only")
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    line = ["unshare", "-m", "sh", "-c", script, machines.folder / "keys"]
+    machines.processes.append(
+        subprocess.Popen(line + machines.line(HOSTS[0], "--nodes=2", "--found"))
+    )
+    assert machines.processes[0].wait(60) == 0
+
+
 def test_a_new_machine_has_a_node_for_every_eight_cores(machines):
     machines.start(HOSTS[0], "--found")
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
