@@ -1,8 +1,13 @@
 """A short run of the recorder, the nemesis and the checker on real processes."""
 
+import os
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
+
+import chunkwise
 
 from . import checker, jobs, nemesis, record, recorder
 
@@ -48,6 +53,22 @@ def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
     write.update(error="Unavailable", message="no node answered")
     rules = {violation.rule for violation in checker.check(ops, processes=2).violations}
     assert {"job_answer", "scan_answer"} <= rules
+
+
+def test_state_that_stays_in_the_cluster_is_exact_while_links_are_cut(tmp_path):
+    links = "ip link add type bridge && ip link add type veth"
+    if subprocess.run(["unshare", "-n", "sh", "-c", links]).returncode:
+        pytest.skip("this user cannot make a network")
+    # In a process of its own, since that moves to the new network.
+    line = [sys.executable, "-m", "history", "local", tmp_path, "--set=hold_above=50", "--nodes=4"]
+    line += ["--seconds=20", "--processes=2", "--records=2000", "--settled-records=2000"]
+    line += ["--faults", "cut_leader", "cut_one_way", "cut_between_two"]
+    paths = [Path(__file__).parents[1], Path(chunkwise.__file__).parents[1]]
+    environment = {**os.environ, "PYTHONPATH": os.pathsep.join(map(str, paths))}
+    assert subprocess.run(line, env=environment).returncode == 0
+    ops = record.read(tmp_path / "record")
+    assert any(op["kind"] == "fault" for op in ops)
+    assert any(op.get("collections") for op in ops)
 
 
 def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
