@@ -146,7 +146,8 @@ class Supervisor {
       int status = 0;
       if (child.pid == 0 || waitpid(child.pid, &status, WNOHANG) != child.pid) continue;
       child.pid = 0;
-      if (child.options.found && status == 0 && !FoundingRecord(child.options.credentials).exists()) {
+      if (child.options.found && status == 0 &&
+          !FoundingRecord(child.options.credentials).exists()) {
         goes_on = false;
       } else if (!stopping_) {
         spdlog::warn("{} ended with {} {}, and is started again", child.options.address,

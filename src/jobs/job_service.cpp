@@ -358,7 +358,8 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   } else {
     report.sampled_costs = reader.costs_so_far();
     report.outcome.failure =
-        failure_of(outcome.ok() ? timeout_error(parts_->context.view, point, reader, result, report.sampled_costs)
+        failure_of(outcome.ok() ? timeout_error(parts_->context.view, point, reader, result,
+                                                report.sampled_costs)
                                 : outcome.error());
   }
   co_await result.settle(report.outcome);

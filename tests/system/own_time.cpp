@@ -85,7 +85,8 @@ void excuse_soft_interrupts() {
     std::map<int, int64_t> now = time_in_soft_interrupts();
     if (const int core = sched_getcpu();
         turn > kLongTurn && counted.contains(core) && now.contains(core)) {
-      const int64_t most = std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostLeftOut});
+      const int64_t most =
+          std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostLeftOut});
       not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
     }
     counted = std::move(now);
