@@ -45,12 +45,14 @@ struct RoundRequest {
   bool keep_cuts = false;
   // Merge neighbouring results on the way back. Otherwise each piece's result arrives by itself.
   bool merge = true;
+  // In key order, and they hold all of `keys`. No piece or merged result has parts of two.
+  std::vector<KeyInterval> runs = {KeyInterval{}};
   // A piece without a seed waits for the result before it, and takes that one's `next_seed`. If
   // there is none, the keys up to the next seed are not run, and have an empty body.
   bool relay = false;
   Source source;
 
-  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge, relay, source)
+  CW_FIELDS(code, keys, bounds, seeds, keep_cuts, merge, runs, relay, source)
 };
 
 struct Piece {

@@ -36,6 +36,18 @@ std::map<Key, Bytes> place_seeds(std::map<Key, Bytes> seeds, const KeySet& keys)
   return placed;
 }
 
+std::vector<KeyInterval> checked_runs(std::vector<KeyInterval> runs, const KeySet& keys) {
+  const auto are_out_of_order = [](const KeyInterval& run, const KeyInterval& next) {
+    return !run.end || next.begin < *run.end;
+  };
+  if (std::ranges::any_of(runs, &KeyInterval::empty) ||
+      std::ranges::adjacent_find(runs, are_out_of_order) != runs.end() ||
+      keys.intersect(KeySet(runs)) != keys) {
+    throw Error(ErrorCode::kInvalidInput, "a round's runs must be in order and hold its keys");
+  }
+  return runs;
+}
+
 RoundResult result_of(Answer answer) {
   RoundResult result;
   catalog::Tile all;
@@ -145,6 +157,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
                            .began_nanoseconds = point_.started.time_since_epoch().count(),
                            .source = std::move(source)},
                           request.keys);
+  order.share.runs = checked_runs(std::move(request.runs), request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   RoundResult result = result_of(co_await gather_all(order, route_to_heads(order)));
   space_->note_readers(request.source, result.statistics.nodes);

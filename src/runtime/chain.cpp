@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "runtime/rough_links.h"
 
 namespace chunkwise {
 namespace {
@@ -143,23 +142,27 @@ std::vector<HotKey> Chain::skipped_keys() {
   return skipped;
 }
 
-void Chain::settle(const Rerun& rerun, std::vector<Link> links) {
-  if (links.empty()) return;
-  settled_.insert(begin_of(links.back()));
-  accept({&rerun, 1}, std::move(links));
+void Chain::settle(const Rerun& rerun, SplitKey split) {
+  if (split.links.empty()) return;
+  const Key last = begin_of(split.links.back());
+  const bool has_calls = split.make_calls && !split.links.back().empty();
+  accept({&rerun, 1}, std::move(split.links));
+  settled_.insert(last);
+  if (has_calls) late_calls_[last] = std::move(split.make_calls);
   waited_records_ = 0;
 }
 
-std::vector<Rerun> Chain::next_round(const Peek& peek) {
+std::vector<Rerun> Chain::next_round(const SumSoFar& at_entry) {
   relaying_ = false;
   const std::vector<size_t> broken = broken_seams();
   if (broken.empty()) {
     // A later round that is cut anew breaks seams of its own.
     is_slow_ = serial_records() > 0;
     tries_ = {};
+    make_late_calls(at_entry);
   }
   std::vector<Rerun> reruns = broken.empty() ? ask_for_windows() : repair(broken);
-  return with_windows(reruns.empty() ? second_round(peek) : std::move(reruns));
+  return with_windows(reruns.empty() ? second_round(at_entry) : std::move(reruns));
 }
 
 bool Chain::can_start_at(size_t link) const {
@@ -345,14 +348,31 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
   return lanes;
 }
 
-std::vector<Rerun> Chain::second_round(const Peek& peek) {
+// In key order, since each needs the sums of those before it.
+void Chain::make_late_calls(const SumSoFar& at_entry) {
+  for (size_t i = 0; i < links_.size() && !late_calls_.empty(); ++i) {
+    const auto late = late_calls_.extract(begin_of(links_[i]));
+    if (!late) continue;
+    Link made = late.mapped()(sums_after(program_, std::span(links_).first(i), at_entry));
+    links_[i].calls = std::move(made.calls);
+    links_[i].runs = std::move(made.runs);
+  }
+  late_calls_.clear();
+}
+
+std::vector<Rerun> Chain::second_round(const SumSoFar& at_entry) {
   if (std::ranges::none_of(links_, &Link::rough)) return {};
-  rerunning_all_ = settled_.empty() && is_mostly_rough(links_);
+  const bool reruns_all = is_mostly_rough(links_);
   auto starts = guess_starts(program_, links_,
-                             [&](SinkIndex sink, size_t, auto keys) { return peek(sink, keys); });
+                             [&](SinkIndex sink, size_t, auto keys) { return at_entry(sink, keys); });
   std::vector<Rerun> reruns;
+  bool is_in_run = false;
   for (size_t i = 0; i < links_.size(); ++i) {
-    if (!rerunning_all_ && !links_[i].rough()) continue;
+    const Link& link = links_[i];
+    const bool is_rerun = link.rough() || (reruns_all && !settled_.contains(begin_of(link)));
+    if (!std::exchange(is_in_run, is_rerun) && is_rerun) merged_runs_.push_back(link.interval);
+    if (!is_rerun) continue;
+    merged_runs_.back().end = link.interval.end;
     const auto carry = carry_before(i);
     reruns.push_back({links_[i].interval,
                       {.carry = {carry.begin(), carry.end()}, .starts = std::move(starts[i])}});
@@ -367,13 +387,18 @@ uint64_t Chain::serial_records() const {
              : 0;
 }
 
+void Chain::accept_merged(std::vector<Link> links) {
+  const KeySet rerun(std::exchange(merged_runs_, {}));
+  std::erase_if(links_, [&](const Link& link) { return rerun.overlaps(link.interval); });
+  std::erase_if(links, [](const Link& link) { return link.empty(); });
+  std::ranges::move(links, std::back_inserter(links_));
+  std::ranges::sort(links_, {}, begin_of);
+  earlier_.clear();
+}
+
 void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
   take_windows(links);
-  if (std::exchange(rerunning_all_, false)) {
-    links_ = std::move(links);
-    earlier_.clear();
-    return;
-  }
+  if (!merged_runs_.empty()) return accept_merged(std::move(links));
   std::vector<Link> fresh;
   std::vector<uint64_t> records(reruns.size() + 1);
   auto rerun = reruns.begin();
@@ -400,6 +425,7 @@ void Chain::accept(std::span<const Rerun> reruns, std::vector<Link> links) {
       kept.push_back(std::move(old));
       continue;
     }
+    late_calls_.erase(old.interval.begin);
     if (next->interval.begin == old.interval.begin && next->records == old.records &&
         old.end < LinkEnd::kStop) {
       earlier_[old.interval.begin] = samples_of(old);

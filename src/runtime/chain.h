@@ -9,6 +9,7 @@
 
 #include "runtime/forecast.h"
 #include "runtime/lanes.h"
+#include "runtime/rough_links.h"
 
 namespace chunkwise {
 
@@ -24,11 +25,15 @@ struct HotKey {
 // State that outlives the leading key has to go from piece to piece, and is too large for that.
 struct CarryGrew {};
 
+// What a hot key came to. Its links chain from its seed, over the first part of its keys or all.
+struct SplitKey {
+  std::vector<Link> links;
+  // If set, the last link has no calls yet. This gives them, from the sums before that link.
+  std::function<Link(const SumSoFar&)> make_calls;
+};
+
 class Chain {
  public:
-  // A group's sum at loop entry.
-  using Peek = std::function<double(SinkIndex, std::span<const Value> keys)>;
-
   // `links` are the first round's over `keys`, and `entry` is the carry before them. If the links
   // are to stay `apart`, each must end up able to be a seed. A relayed program needs a `leg`, and
   // no first round. With one, next_round() may throw CarryGrew.
@@ -38,13 +43,14 @@ class Chain {
   // To be asked before any further round.
   std::vector<HotKey> skipped_keys();
   // As `accept`, for links that are not to be run again with all the others.
-  void settle(const Rerun& rerun, std::vector<Link> links);
+  void settle(const Rerun& rerun, SplitKey split);
 
   // Empty once the links chain from the entry to the end or to a stop, and none is rough.
-  std::vector<Rerun> next_round(const Peek& peek);
+  std::vector<Rerun> next_round(const SumSoFar& at_entry);
 
-  // Whether the last reruns are of every link, so that neighbouring results may be merged.
-  bool reruns_all() const { return rerunning_all_; }
+  // The stretches of which the last reruns cover every link, so that results there may be merged.
+  // None for repairs.
+  const std::vector<KeyInterval>& merged_runs() const { return merged_runs_; }
 
   // Whether they are lanes, whose pieces must hand their carries on.
   bool relays() const { return relaying_; }
@@ -91,7 +97,9 @@ class Chain {
   void lengthen_lanes(const BrokenSeams& seams);
   std::vector<CarrySample> samples_of(const Link& link) const;
   std::vector<Rerun> repair_by_forecast(size_t first);
-  std::vector<Rerun> second_round(const Peek& peek);
+  void make_late_calls(const SumSoFar& at_entry);
+  std::vector<Rerun> second_round(const SumSoFar& at_entry);
+  void accept_merged(std::vector<Link> links);
 
   const Program& program_;
   const KeySet& keys_;
@@ -104,7 +112,8 @@ class Chain {
   Tries tries_;
   uint64_t longest_key_lane_ = 0;
   std::set<Key> settled_;  // Where such links begin.
-  bool rerunning_all_ = false;
+  std::map<Key, std::function<Link(const SumSoFar&)>> late_calls_;  // Likewise.
+  std::vector<KeyInterval> merged_runs_;
   bool relaying_ = false;
   bool is_slow_ = false;         // Whether `waited_records_` may be a large part of all.
   uint64_t waited_records_ = 0;  // Of the longest repair in each round.

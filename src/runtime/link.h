@@ -5,6 +5,7 @@
 // chain from the loop's entry state to the end, each starting from the carry of the one before.
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <span>
 #include <string>
@@ -42,8 +43,10 @@ struct PageLimit {
 
 struct RoundArguments {
   EngineInputs inputs;
-  // A sum with fewer addends than this in a link lists them, and needs no second round.
+  // A link whose float sums have fewer addends than both of these lists them, and needs no second
+  // round.
   uint64_t min_summarised = 0;
+  double min_summarised_per_record = INFINITY;
 
   Value decimal_context;  // The driver's, which the job may have changed.
   ClientPython client;
@@ -52,7 +55,7 @@ struct RoundArguments {
   std::optional<PageLimit> page;
   bool is_relayed = false;
 
-  CW_FIELDS(inputs, min_summarised, decimal_context, client, outputs, portion, page, is_relayed)
+  CW_FIELDS(inputs, min_summarised, min_summarised_per_record, decimal_context, client, outputs, portion, page, is_relayed)
 };
 
 struct Checkpoint {

@@ -8,6 +8,7 @@
 #include "runtime/group_forecast.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
+#include "runtime/rough_links.h"
 #include "runtime/row_stream.h"
 #include "runtime/sealed_carry.h"
 
@@ -418,20 +419,20 @@ class PieceRunner {
       std::ranges::move(write_outputs(program_, arguments_.outputs, link.calls, *writer_),
                         std::back_inserter(link.runs));
     }
-    for (SinkIndex sink = 0; sink < program_.sinks.size(); ++sink) {
-      if (program_.sinks[sink].fold != Fold::kSum || seed_.only_closes) continue;
-      for (Link& link : read) {
-        CallTable& table = link.calls[sink];
-        if (!worth_summarising(table, arguments_.min_summarised)) continue;
-        if (const auto stream = open_stream(link.interval.begin, sink)) stream->finish(table);
-      }
-    }
     for (Link& link : read) {
-      if (!seed_.only_closes) kept_.keep(link);
+      if (!seed_.only_closes) summarise(link);
       drop_stragglers(arguments_.inputs.sinks, link.calls);
       check_sizes(arguments_.inputs.sinks, link.calls, link.records);
+      if (link.rough()) keep_only_rough_sums(link);
     }
     return std::move(links_);
+  }
+
+  void summarise(Link& link) {
+    for (const SinkIndex sink : sums_to_summarise(arguments_, link, !seed_.starts.empty())) {
+      if (auto stream = open_stream(link.interval.begin, sink)) stream->finish(link.calls[sink]);
+    }
+    kept_.keep(link);
   }
 
   // Null if the second round has no guesses for this sum, which then stays listed.

@@ -38,6 +38,12 @@ class RunningSums {
     return before;
   }
 
+  double sum_of(std::span<const Value> keys) {
+    const uint32_t group = groups_.insert(keys);
+    if (group == sums_.size()) sums_.push_back(before_(sink_, group, keys));
+    return sums_[group];
+  }
+
   CallTable take(size_t operands) {
     CallTable table{.ticks = std::vector<uint64_t>(sums_.size()), .keys = groups_.take_keys()};
     std::iota(table.ticks.begin(), table.ticks.end(), 0);
@@ -53,7 +59,39 @@ class RunningSums {
   std::vector<double> sums_;
 };
 
+bool has_addends(const CallTable& table) {
+  return !table.rough.empty() || !table.addend_rows.empty();
+}
+
 }  // namespace
+
+std::vector<SinkIndex> sums_to_summarise(const RoundArguments& arguments, const Link& link,
+                                         bool is_second_round) {
+  std::vector<SinkIndex> sinks;
+  uint64_t addends = 0;
+  for (SinkIndex sink = 0; sink < link.calls.size(); ++sink) {
+    // What is left of a sum that became rows is little, and they would all be written again.
+    const bool has_rows = std::ranges::count(arguments.outputs, sink, &Output::sink) != 0;
+    if (!worth_summarising(link.calls[sink], has_rows ? arguments.min_summarised : 0)) continue;
+    sinks.push_back(sink);
+    addends += link.calls[sink].addend_rows.size();
+  }
+  const bool are_many =
+      addends >= arguments.min_summarised ||
+      double(addends) >= arguments.min_summarised_per_record * double(link.records + 1);
+  return is_second_round || are_many || link.rough() ? sinks : std::vector<SinkIndex>();
+}
+
+void keep_only_rough_sums(Link& link) {
+  link.runs.clear();
+  for (CallTable& table : link.calls) {
+    if (!has_addends(table)) {
+      table = {};
+    } else if (table.rough.empty() && table.runs.empty()) {
+      make_rough_sums()->finish(table);
+    }
+  }
+}
 
 bool is_mostly_rough(std::span<const Link> links) {
   constexpr uint64_t kRoughPerOther = 10;
@@ -81,16 +119,25 @@ std::vector<std::vector<std::vector<double>>> guess_starts(const Program& progra
   return starts;
 }
 
+SumSoFar sums_after(const Program& program, std::span<const Link> chain, SumSoFar before) {
+  const auto sums = std::make_shared<std::vector<RunningSums>>();
+  for (SinkIndex sink = 0; sink < program.sinks.size(); ++sink) {
+    sums->emplace_back(program, sink,
+                       [before](SinkIndex own, size_t, auto keys) { return before(own, keys); });
+    for (const Link& link : chain) {
+      if (has_addends(link.calls[sink])) sums->back().advance(link.calls[sink]);
+    }
+  }
+  return [sums](SinkIndex sink, auto keys) { return (*sums)[sink].sum_of(keys); };
+}
+
 Link condense(const Program& program, std::span<const Link> chain) {
   Link whole = span_of(chain);
   whole.calls.resize(program.sinks.size());
   whole.condensed = chain.size();
   for (SinkIndex sink = 0; sink < program.sinks.size(); ++sink) {
-    const auto has_addends = [&](const Link& link) {
-      return !link.calls[sink].rough.empty() || !link.calls[sink].addend_rows.empty();
-    };
-    if (program.sinks[sink].fold != Fold::kSum || std::ranges::none_of(chain, has_addends))
-      continue;
+    const auto adds = [&](const Link& link) { return has_addends(link.calls[sink]); };
+    if (program.sinks[sink].fold != Fold::kSum || std::ranges::none_of(chain, adds)) continue;
     RunningSums sums(program, sink, [](auto&&...) { return 0.0; });
     for (const Link& link : chain) {
       sums.advance(link.calls[sink]);

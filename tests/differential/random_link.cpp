@@ -17,7 +17,10 @@ RoundResult RandomLink::run_round(const RoundRequest& asked) {
   // Small tables must take the path of large ones.
   PieceCode code = request.code;
   auto arguments = decode<RoundArguments>(code.arguments);
-  if (arguments.min_summarised != UINT64_MAX) arguments.min_summarised = 1;
+  if (arguments.min_summarised != UINT64_MAX) {
+    arguments.min_summarised = options_.piece_records % 2 == 0 ? 1 : 40;
+    arguments.min_summarised_per_record = 0.5;
+  }
   code.arguments = encode(arguments);
 
   RoundResult result{.statistics = {.nodes = {1}, .not_native = machine_code.reason}};
@@ -50,7 +53,7 @@ RoundResult RandomLink::run_round(const RoundRequest& asked) {
   opened.table.skip_outside({});
   result.statistics.pieces = result.partials.size();
   result.table_records = 1000 * table_.rows_in(KeySet::all()).size();  // As if it were large.
-  if (request.merge) merge_at_random(code, result.partials, !request.keep_cuts);
+  if (request.merge) merge_at_random(code, request, result.partials);
   return result;
 }
 
@@ -77,6 +80,9 @@ std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
   for (const auto& [key, seed] : request.seeds) {
     cuts.insert(key);
   }
+  for (const KeyInterval& run : request.runs) {
+    cuts.insert({run.begin, run.end.value_or(run.begin)});
+  }
   for (const Key& cut : request.relay && !opened.one_part ? first_cuts_ : std::set<Key>()) {
     if (one_in(2)) cuts.insert(cut);
   }
@@ -91,8 +97,12 @@ std::set<Key> RandomLink::choose_cuts(const RoundRequest& request,
   return cuts;
 }
 
-void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResult>& partials,
-                                 bool may_withhold) {
+void RandomLink::merge_at_random(const PieceCode& code, const RoundRequest& request,
+                                 std::vector<PartialResult>& partials) {
+  const bool may_withhold = !request.keep_cuts;
+  const auto run_of = [&](const PartialResult& partial) {
+    return std::ranges::upper_bound(request.runs, partial.interval.begin, {}, &KeyInterval::begin);
+  };
   for (size_t level = table_.random() % 4; level > 0; --level) {
     std::vector<PartialResult> merged;
     for (size_t next = 0; next < partials.size();) {
@@ -102,7 +112,7 @@ void RandomLink::merge_at_random(const PieceCode& code, std::vector<PartialResul
         group.interval.end = partials[next].interval.end;
         group.records += partials[next].records;
         bodies.emplace_back(partials[next++].body);
-      } while (next < partials.size() && !one_in(4));
+      } while (next < partials.size() && run_of(partials[next]) == run_of(group) && !one_in(4));
       group.body = merge_partials(code, bodies, may_withhold && level == 1 ? &withheld_ : nullptr);
     }
     partials = std::move(merged);

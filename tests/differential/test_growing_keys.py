@@ -103,6 +103,14 @@ def test_a_list_that_a_group_is_sifted_into_is_not_made(use):
     assert "a hot key was split" not in probes
 
 
+def test_a_split_keys_float_addends_do_not_come_to_the_driver():
+    counting = SPLITTABLE["first sight"]
+    adding = counting.replace("t.shop not in seen", "t.x / (1 + (t.shop in seen))")
+    (ints, _), (floats, probes) = run_body(counting), run_body(adding)
+    assert "a hot key was split" in probes
+    assert floats.passes[0]["result_bytes"] < ints.passes[0]["result_bytes"] + 2 * len(TABLE.rows)
+
+
 def test_a_set_that_stays_small_goes_along_a_lane():
     run, probes = run_body(SPLITTABLE["first sight"].replace("t.shop", "t.shop % 20"))
     assert run.modes == {"parallel"} and "gathered a scratch table" not in probes

@@ -75,6 +75,22 @@ def test_heads_work_out_where_their_pieces_float_sums_start(cluster):
     assert probe(cluster, "jobs.seed_divided") > before
 
 
+def rare_and_common_sums(entries, common):
+    rare = total = 0.0
+    for e in entries:
+        if e.amount % 3 == 0:
+            rare += e.amount / 7
+        if common:
+            total += e.amount / 3
+    return rare, total
+
+
+@pytest.mark.parametrize("common", [False, True])
+def test_addends_that_are_few_in_each_piece_but_many_in_all_stay_there(cluster, common):
+    receipt = run(cluster, rare_and_common_sums, common=common)
+    assert receipt["rounds"] == 2 and receipt["result_bytes"] < len(ENTRIES) / 3
+
+
 def checksum(entries):
     x = 0
     for e in entries:

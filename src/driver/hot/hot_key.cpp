@@ -47,10 +47,10 @@ class HotKeyRunner {
         seed_(key.rerun.seed),
         closes_(program_.closing && program_.closing->at_keys) {}
 
-  std::vector<Link> run() {
+  SplitKey run() {
     try {
       if (!excerpts_.is_possible()) throw CannotSplit();
-      if (is_better_in_lane()) return std::move(links_);
+      if (is_better_in_lane()) return std::move(split_);
       for (int stops = 0; !run_rest(); ++stops) {
         if (stops == kMostStops) throw CannotSplit();
       }
@@ -59,7 +59,7 @@ class HotKeyRunner {
     } catch (const NotPlainData&) {
       leave_to_lane();
     }
-    return std::move(links_);
+    return std::move(split_);
   }
 
  private:
@@ -124,9 +124,10 @@ class HotKeyRunner {
       CW_PROBE("a hot group was closed in one piece");
       space.restore(before);
       note([&](VariableIndex index) { return wanted.contains(index); });
-      std::vector<Link> parts = space.take_links();
-      parts.push_back(pass_.rounds.close_group(rest_, carry));
-      carry = parts.back().carry_out;
+      std::vector<Calls> parts = space.take_links();
+      Link closed = pass_.rounds.close_group(rest_, carry);
+      carry = closed.carry_out;
+      parts.push_back(calls_of(std::move(closed)));
       add_link(space, std::move(parts), std::move(carry));
       report("were split, but one piece took all that they came to");
     }
@@ -134,10 +135,16 @@ class HotKeyRunner {
     return true;
   }
 
-  void add_link(const Workspace& space, std::vector<Link> parts, std::vector<Value> carry) {
-    Link link = fuse(program_, pass_.rounds.arguments().inputs.sinks, parts);
+  void add_link(const Workspace& space, std::vector<Calls> parts, std::vector<Value> carry) {
+    split_.make_calls = [&rounds = pass_.rounds, parts = std::move(parts)](const SumSoFar& before) {
+      std::vector<Link> links;
+      for (const Calls& part : parts) {
+        links.push_back(part(sums_after(rounds.program(), links, before)));
+      }
+      return fuse(rounds.program(), rounds.arguments().inputs.sinks, links);
+    };
     const SealedCarry sealed(std::move(carry));
-    links_.push_back({.interval = rest_,
+    split_.links.push_back({.interval = rest_,
                       .end = closes_ ? LinkEnd::kClosed : LinkEnd::kOpen,
                       .records = space.records(),
                       .native_records = space.is_native() ? space.records() : 0,
@@ -145,8 +152,7 @@ class HotKeyRunner {
                       .carry_in = seed_.carry,
                       .carry_out = sealed.values(),
                       .windows = sealed.windows(),
-                      .calls = std::move(link.calls),
-                      .runs = std::move(link.runs)});
+                      .calls = std::vector<CallTable>(program_.sinks.size())});
   }
 
   // The pass's own program runs the records before `end`. True if that stops too.
@@ -158,7 +164,7 @@ class HotKeyRunner {
     const std::optional<Windows> windows = windows_of(lane.back().carry_out, lane.back().windows);
     if (chains && windows) seed_ = {lane.back().carry_out, *windows};
     rest_.begin = end;
-    std::ranges::move(lane, std::back_inserter(links_));
+    std::ranges::move(lane, std::back_inserter(split_.links));
     return !chains || !windows;
   }
 
@@ -169,7 +175,7 @@ class HotKeyRunner {
   KeyInterval rest_;
   Seed seed_;
   const bool closes_;
-  std::vector<Link> links_;
+  SplitKey split_;
 };
 
 }  // namespace
@@ -184,7 +190,7 @@ void report_lanes(const HotPass& pass) {
       schema.columns[schema.key[0]].name, lane);
 }
 
-std::vector<Link> split_hot_key(const HotPass& pass, const HotKey& key) {
+SplitKey split_hot_key(const HotPass& pass, const HotKey& key) {
   const Holding& holding = pass.context.holding;
   if (!is_worth_splitting(key.records, key.rank) || !pass.context.may_regroup ||
       holding.stream == nullptr || holding.hot_keys_around == kMostHotKeysWithinOneAnother ||

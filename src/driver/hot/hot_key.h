@@ -20,8 +20,8 @@ struct HotPass {
   std::string& why_partly;  // Set if much of the work is done in one place.
 };
 
-// Links that chain from the key's seed, over the first part of its interval or all of it.
-std::vector<Link> split_hot_key(const HotPass& pass, const HotKey& key);
+// The pass's rounds must outlive the result.
+SplitKey split_hot_key(const HotPass& pass, const HotKey& key);
 
 // After the rounds: says so if a key that was worth splitting has gone along a lane.
 void report_lanes(const HotPass& pass);

@@ -289,7 +289,9 @@ void Workspace::take_calls(VariableIndex list, const HeldCollection::Ptr& held, 
   if (held) {
     end_link();
     const Program replay = excerpts_.replay_of(list, shape_of(*held, definitions()));
-    links_.push_back(pass_.rounds.run_sinks(replay, *held->table));
+    links_.emplace_back([&rounds = pass_.rounds, replay, held](const SumSoFar& before) {
+      return rounds.run_sinks(replay, *held->table, before);
+    });
     return;
   }
   for (const py::handle item : items) {
@@ -333,11 +335,12 @@ Value Workspace::to_plain(py::handle object) {
 void Workspace::end_link() {
   const RoundArguments& arguments = pass_.rounds.arguments();
   if (!collectors_.empty() || program().sinks.empty()) {
-    Link& link = links_.emplace_back();
+    Link link;
     for (Collector& collector : std::exchange(collectors_, {})) {
       link.calls.push_back(collector.take());
     }
     link.runs = write_outputs(program(), arguments.outputs, link.calls, *own_->job.scratch());
+    links_.push_back(calls_of(std::move(link)));
   }
   for (SinkIndex sink = 0; sink < program().sinks.size(); ++sink) {
     collectors_.emplace_back(program().sinks[sink], sink, arguments.inputs.sinks[sink],
@@ -346,7 +349,7 @@ void Workspace::end_link() {
   tick_ = 0;
 }
 
-std::vector<Link> Workspace::take_links() {
+std::vector<Calls> Workspace::take_links() {
   end_link();
   return std::exchange(links_, {});
 }

@@ -14,6 +14,13 @@ namespace chunkwise {
 // Any call of a Workspace may throw it.
 struct CannotSplit {};
 
+// Gives a link with nothing but calls and runs, from the sums before it.
+using Calls = std::function<Link(const SumSoFar&)>;
+
+inline Calls calls_of(Link link) {
+  return [link = std::move(link)](const SumSoFar&) mutable { return std::move(link); };
+}
+
 class Workspace {
  public:
   // `pass` and `excerpts` must outlive this.
@@ -33,8 +40,8 @@ class Workspace {
   void emit(SinkIndex sink, std::span<const py::object> arguments);
   Value value_of(VariableIndex variable) { return to_plain(variables[variable]); }
 
-  // With nothing but calls and runs, in their order. There is at least one.
-  std::vector<Link> take_links();
+  // In their order. There is at least one. They may outlive this, and each is called once.
+  std::vector<Calls> take_links();
 
   struct Saved {
     std::vector<py::object> variables;
@@ -73,7 +80,7 @@ class Workspace {
   const Scoped<const RecordClass*> uses_own_records_;
   std::vector<Collector> collectors_;
   uint64_t tick_ = 0;
-  std::vector<Link> links_;
+  std::vector<Calls> links_;
   uint64_t records_ = 0;
   bool is_parallel_ = true;
   bool is_native_ = true;

@@ -16,6 +16,13 @@ namespace {
 // Below this, shipping a piece's addends costs less than a second round.
 constexpr uint64_t kMinSummarised = 4096;
 
+// So does shipping this many from all pieces together. A round costs more where there are more.
+double listed_addends_per_record(uint64_t records) {
+  constexpr double kAlwaysListed = 32'768;
+  constexpr double kLeastPerRecord = 1.0 / 4096;
+  return std::max(kLeastPerRecord, kAlwaysListed / double(records + 1));
+}
+
 void add_to(RoundStatistics& total, const RoundStatistics& round, bool is_cover) {
   total.pieces += round.pieces;
   total.dropped += round.dropped;
@@ -52,6 +59,11 @@ Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution
       arguments_{.min_summarised = caution >= Caution::kListAddends ? UINT64_MAX : kMinSummarised,
                  .decimal_context = current_decimal_context(),
                  .client = followed_client()} {
+  // The driver may have run the loop's first records itself.
+  const auto& intervals = narrowing.keys.intervals();
+  if (caution < Caution::kListAddends && intervals.size() == 1 && !intervals[0].end) {
+    arguments_.min_summarised_per_record = listed_addends_per_record(table.rough_size());
+  }
   for (const Sink& sink : program.sinks) {
     // There a Decimal's 0 - 0 is -0, but its 0 + -0 is 0.
     if (sink.subtracts && sink.peek && rounds_to_floor()) {
@@ -147,10 +159,12 @@ std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed) {
   return links;
 }
 
-Link Rounds::run_sinks(const Program& program, TableLink& table) {
+Link Rounds::run_sinks(const Program& program, TableLink& table, SumSoFar before) {
   const Narrowing all{KeySet::all()};
-  Rounds rounds(program, {}, Caution::kListAddends, all, table, interpreter_, definitions_,
-                receipt_);
+  const bool lists = arguments_.min_summarised == UINT64_MAX;
+  Rounds rounds(program, {}, lists ? Caution::kListAddends : Caution::kNone, all, table,
+                interpreter_, definitions_, receipt_);
+  rounds.at_entry_ = std::move(before);
   rounds.arguments_.outputs = arguments_.outputs;
   rounds.arguments_.inputs.sinks = arguments_.inputs.sinks;
   for (SinkOptions& options : rounds.arguments_.inputs.sinks) {
@@ -204,10 +218,12 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
   for (const HotKey& key : split_key ? chain.skipped_keys() : std::vector<HotKey>()) {
     chain.settle(key.rerun, split_key(key));
   }
-  const Chain::Peek peeker = [this](SinkIndex sink, auto keys) { return peek(sink, keys); };
-  for (auto reruns = chain.next_round(peeker); !reruns.empty(); reruns = chain.next_round(peeker)) {
+  for (auto reruns = chain.next_round(at_entry_); !reruns.empty();
+       reruns = chain.next_round(at_entry_)) {
+    const std::vector<KeyInterval>& runs = chain.merged_runs();
     RoundRequest request{
-        .keep_cuts = true, .merge = merge && chain.reruns_all(), .relay = chain.relays()};
+        .keep_cuts = true, .merge = merge && !runs.empty(), .relay = chain.relays()};
+    if (!runs.empty()) request.runs = runs;
     std::vector<KeyInterval> intervals;
     for (const Rerun& rerun : reruns) {
       intervals.push_back(rerun.interval);

@@ -19,6 +19,7 @@ class Rounds {
   Rounds(const Program& program, const std::vector<Value>& values, Caution caution,
          const Narrowing& narrowing, TableLink& table, Interpreter& interpreter,
          Definitions& definitions, PassReceipt& receipt);
+  Rounds(const Rounds&) = delete;
 
   // The carry at loop entry.
   const std::vector<Value>& entry() const { return entry_; }
@@ -41,7 +42,7 @@ class Rounds {
   std::optional<Leg> leg;  // As for a Chain.
 
   // If set, it is offered each key that the first round has skipped, and may give links for it.
-  std::function<std::vector<Link>(const HotKey&)> split_key;
+  std::function<SplitKey(const HotKey&)> split_key;
 
   // The rest is for that function.
   const Program& program() const { return program_; }
@@ -50,7 +51,7 @@ class Rounds {
   // Closes the carry's open group, which has no records past `keys`.
   Link close_group(const KeyInterval& keys, const std::vector<Value>& carry);
   // One link for all of a table, from a program that has the same sinks and no carry.
-  Link run_sinks(const Program& program, TableLink& table);
+  Link run_sinks(const Program& program, TableLink& table, SumSoFar before);
 
  private:
   template <class Attempt>
@@ -71,6 +72,7 @@ class Rounds {
   PieceCode code_;
   RoundArguments arguments_;
   std::vector<Value> entry_;
+  SumSoFar at_entry_ = std::bind_front(&Rounds::peek, this);
   uint64_t serial_records_ = 0;
   uint64_t longest_key_lane_ = 0;
 };
