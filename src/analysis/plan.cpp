@@ -16,6 +16,7 @@
 #include "analysis/normalize/package_numbers.h"
 #include "analysis/normalize/settled.h"
 #include "analysis/normalize/simplify.h"
+#include "analysis/route/local_keys.h"
 #include "analysis/route/prefetch.h"
 #include "analysis/route/routes.h"
 #include "analysis/route/sides.h"
@@ -239,6 +240,29 @@ void prefer_copies(Loop& loop, Plan& plan) {
   plan = std::move(other);
 }
 
+// Lets the driver plan it again, should its keys prove local.
+void offer_in_place(const Loop& loop, Plan& plan, std::function<Plan(const IndexSet&)> in_place) {
+  const auto is_remote = [](const VariableFacts& facts) { return facts.held || facts.sent; };
+  const Schema& schema = loop.program.schema;
+  const bool has_plain_key = !Grouping::for_keys(type_of(Packing{schema.key[0]}, schema)).by_identity;
+  if (loop.group || loop.program.job_schema || !has_plain_key ||
+      std::ranges::any_of(loop.facts, is_remote)) {
+    return;
+  }
+  plan.regrouped = std::make_shared<Regrouped>(Regrouped{loop, std::move(in_place)});
+}
+
+Plan plan_at_local_keys(Loop loop, const IndexSet& local) {
+  for (const VariableIndex variable : local) {
+    loop.facts[variable].keys_are_local = true;
+  }
+  Plan plan = plan_normalised(loop, {});
+  if (plan.mode == Mode::kSequential) return plan;
+  mark_reset_carry(plan);
+  mark_growing_keys(plan);
+  return plan;
+}
+
 Plan plan_checked(Loop loop, const LoweredLoop& lowered, Carrying carrying = Carrying::kBounded) {
   normalize(loop);
   if (lowered.is_of_drivers_items && read_settled_entries(loop)) normalize(loop);
@@ -255,6 +279,9 @@ Plan plan_checked(Loop loop, const LoweredLoop& lowered, Carrying carrying = Car
   mark_reset_carry(plan);
   mark_growing_keys(plan);
   if (carrying != Carrying::kBounded) return plan;
+  if (!loop.reader && !std::ranges::all_of(plan.logs, &Log::is_folded)) {
+    offer_in_place(loop, plan, std::bind_front(plan_at_local_keys, loop));
+  }
   if (std::vector<Prefetch> uploads = upload_constants(loop, lowered.most_sent); !uploads.empty()) {
     Plan joined = plan_normalised(loop, {});
     std::ranges::move(uploads, std::inserter(joined.prefetches, joined.prefetches.begin()));
@@ -293,9 +320,15 @@ Plan plan_fused(Loop loop, const LoweredLoop& lowered) {
     if (!read_entries_at_keys(loop, fusion)) return {};
     return plan_closed(std::move(loop), lowered, std::move(remark));
   }
+  const auto in_place = [loop, fusion](const IndexSet& local) {
+    const LoweredLoop as_if{.fusion = Fusion{fusion.mark, fusion.dicts, true, true}};
+    return fusion.dicts.size() == 1 && local.contains(fusion.dicts[0]) ? plan_fused(loop, as_if)
+                                                                       : Plan();
+  };
   if (!set_reader_aside(loop, fusion)) return {};
   loop.remarks.push_back({loop.line, std::move(remark)});
-  Plan plan = plan_checked(std::move(loop), lowered);
+  Plan plan = plan_checked(loop, lowered);
+  offer_in_place(loop, plan, in_place);
   const bool reads = std::ranges::any_of(plan.logs, [&](const Log& log) {
     return log.must_stay && std::ranges::count(log.variables, fusion.dicts[0]) != 0;
   });

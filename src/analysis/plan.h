@@ -85,6 +85,8 @@ struct VariableFacts {
   bool is_large = false;  // It is held afterwards, whatever its size.
   // Of a defaultdict: later code may notice the entries that this loop's lookups insert.
   bool keys_seen = true;
+  // Of an empty dict or set: each key that the loop uses comes with only one leading key.
+  bool keys_are_local = false;
 
   // Of a held variable, without its entries.
   const Value& container() const { return held ? held->empty : sent ? sent->shape.empty : value; }
@@ -186,7 +188,8 @@ struct Prefetch {
 
 namespace analysis {
 struct Basis;
-}
+struct Regrouped;
+}  // namespace analysis
 
 struct Plan {
   Mode mode = Mode::kSequential;
@@ -235,6 +238,7 @@ struct Plan {
   bool traced = false;
   bool whole_keys = false;  // The state of one leading key is too large to carry across a cut.
   std::shared_ptr<const analysis::Basis> basis;  // What later stages are planned from.
+  std::shared_ptr<const analysis::Regrouped> regrouped;  // See route/local_keys.h.
 };
 
 Plan plan_loop(const LoweredLoop& loop);

@@ -48,7 +48,9 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
     if (!deletes && !looks_up && !use.tests_membership()) return std::nullopt;
     cell.deletes |= deletes;
     std::optional<size_t> position;
-    if (const Instruction* key = definitions[use.key()]; !is_leading(use.key())) {
+    if (facts.keys_are_local) {
+      position = 0;  // Any will do for a container that starts empty.
+    } else if (const Instruction* key = definitions[use.key()]; !is_leading(use.key())) {
       if (key == nullptr || key->op != Op::kMakeTuple) return std::nullopt;
       position = std::ranges::find_if(key->arguments, is_leading) - key->arguments.begin();
       if (position == key->arguments.size()) return std::nullopt;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "analysis/normalize/normalize.h"
 #include "program/operations.h"
 #include "program/packages.h"
 
@@ -239,6 +238,13 @@ void foresee_size(Log& log, const Program& program, const Arguments& arguments) 
   }
 }
 
+bool is_use_by_key(const Use& use) {
+  return use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
+         use.is(Op::kDeleteItem) ||
+         use.calls({Operation::kGet, Operation::kSetDefault, Operation::kPop, Operation::kAdd,
+                    Operation::kDiscard, Operation::kRemove});
+}
+
 Access access_of(const Function& handler, VariableIndex variable) {
   const Origins origins(handler);
   Access access;
@@ -246,10 +252,7 @@ Access access_of(const Function& handler, VariableIndex variable) {
     for (size_t i = 0; instruction.op != Op::kMove && i < instruction.arguments.size(); ++i) {
       if (!origins.is_variable(instruction.arguments[i], variable)) continue;
       const Use use{&instruction, i};
-      const bool has_key = use.tests_membership() || use.is(Op::kGetItem) || use.is(Op::kSetItem) ||
-                           use.is(Op::kDeleteItem) ||
-                           use.calls({Operation::kGet, Operation::kSetDefault, Operation::kPop,
-                                      Operation::kAdd, Operation::kDiscard, Operation::kRemove});
+      const bool has_key = is_use_by_key(use);
       const auto parameter =
           has_key || use.calls({Operation::kAppend}) ? origins.parameter(use.key()) : std::nullopt;
       if (!parameter) {

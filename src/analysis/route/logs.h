@@ -2,7 +2,7 @@
 // their calls hold.
 #pragma once
 
-#include "analysis/infer/inference.h"
+#include "analysis/normalize/normalize.h"
 #include "analysis/write/sinks.h"
 
 namespace chunkwise::analysis {
@@ -55,6 +55,9 @@ IndexSet hidden_state(const Loop& loop, const IndexSet& state);
 
 // The variables that a function loads or stores itself.
 IndexSet variables_in(const Function& function);
+
+// Whether it touches one entry of a dict or set, that of its key().
+bool is_use_by_key(const Use& use);
 
 // How one handler uses a container.
 struct Access {

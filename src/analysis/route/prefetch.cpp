@@ -62,12 +62,7 @@ Register row_key(const Loop& loop, Builder& out) {
 
 std::optional<Plan> plan_finder(Loop loop, VariableIndex variable, VariableIndex found) {
   const bool of_set = is_set(loop.facts[variable].container());
-  IndexSet stable;
-  for (const Instruction* definition : sole_definitions(loop.body())) {
-    if (definition != nullptr) stable.insert(definition->result);
-  }
-  add_probes(loop.body().body, *uses_of(loop, Inference(loop), variable), stable, {});
-  if (!keep_probes(loop)) return std::nullopt;
+  if (!probe_keys(loop, *uses_of(loop, Inference(loop), variable))) return std::nullopt;
   rewrite(loop.body(), loop.body().body, [&](const Instruction& probe, Builder& out) {
     if (probe.name != kProbe) return false;
     out.line = loop.line;
@@ -125,6 +120,15 @@ std::optional<HeldShape> shape_of_constant(const Loop& loop, const Value& value)
 }
 
 }  // namespace
+
+bool probe_keys(Loop& loop, const std::vector<Use>& uses) {
+  IndexSet stable;
+  for (const Instruction* definition : sole_definitions(loop.body())) {
+    if (definition != nullptr) stable.insert(definition->result);
+  }
+  add_probes(loop.body().body, uses, stable, {});
+  return keep_probes(loop);
+}
 
 std::optional<Prefetch> prefetch(Loop& loop, VariableIndex variable) {
   const Schema& source = loop.program.schema;

@@ -4,9 +4,13 @@
 // loop then reads that dict, as a side, in the collection's place.
 #pragma once
 
-#include "analysis/infer/inference.h"
+#include "analysis/normalize/normalize.h"
 
 namespace chunkwise::analysis {
+
+// Cuts the body down to what does not depend on the loop's state, and has it emit to sink 0 each
+// key at which these of its `uses` may be. False if that depends on the state.
+bool probe_keys(Loop& loop, const std::vector<Use>& uses);
 
 // Rewrites `loop`, whose source has one row for each leading key. None, and no change, unless the
 // keys follow from the row alone, and neither the variable nor its values can change.

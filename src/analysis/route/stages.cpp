@@ -25,6 +25,9 @@ Loop next_loop(const Loop& earlier, const Schema& schema) {
   for (Variable& variable : program.variables) {
     variable = {.name = variable.name};
   }
+  for (VariableFacts& facts : loop.facts) {
+    facts.keys_are_local = false;
+  }
   loop.group.reset();
   loop.deferrals.clear();
   loop.plain_cells.clear();

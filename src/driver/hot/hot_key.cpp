@@ -80,6 +80,10 @@ class HotKeyRunner {
         !may_stay_small(seed_.carry)) {
       return false;
     }
+    const Workspace space(pass_, excerpts_, unseal(seed_.carry, seed_.windows));
+    if (space.only_folds(key_.value, wanted_variables()) && CW_OPTIMISE("folded_hot_keys")) {
+      return false;
+    }
     return run_lane(cut->first) || may_stay_small(seed_.carry);
   }
 
@@ -91,15 +95,20 @@ class HotKeyRunner {
            (pass_.plan.restore && pass_.plan.restore_at_end);
   }
 
+  analysis::IndexSet wanted_variables() const {
+    analysis::IndexSet wanted = excerpts_.read_at_end();
+    for (const VariableIndex index : program_.carry()) {
+      if (outlives_key(index) || !program_.variables[index].grows) wanted.insert(index);
+    }
+    return wanted;
+  }
+
   // False if some records are left.
   bool run_rest() {
     const std::vector<VariableIndex> carried = program_.carry();
     std::vector<Value> carry = unseal(seed_.carry, seed_.windows);
     Workspace space(pass_, excerpts_, carry);
-    analysis::IndexSet wanted = excerpts_.read_at_end();
-    for (const VariableIndex index : carried) {
-      if (outlives_key(index) || !program_.variables[index].grows) wanted.insert(index);
-    }
+    const analysis::IndexSet wanted = wanted_variables();
     if (const std::optional<Key> stop = space.run_key(key_.value, rest_, wanted)) {
       CW_PROBE("a hot key's loop stopped");
       return run_lane(stop->successor());

@@ -107,8 +107,7 @@ Workspace::~Workspace() {
   }
 }
 
-std::optional<Key> Workspace::run_key(const Value& key, const KeyInterval& keys,
-                                      const analysis::IndexSet& wanted) {
+LoweredLoop Workspace::loop_within(const Value& key, const analysis::IndexSet& wanted) const {
   LoweredLoop loop{excerpts_.within_key(key, values_)};
   for (VariableIndex index = 0; index < values_.size(); ++index) {
     const Variable& variable = program().variables[index];
@@ -127,6 +126,18 @@ std::optional<Key> Workspace::run_key(const Value& key, const KeyInterval& keys,
          .is_large = is_collection && is_wanted && kind == Kind::kSet && orders_sets()});
   }
   loop.facts.resize(excerpts_.variable_count(), facts_of_calls());
+  return loop;
+}
+
+bool Workspace::only_folds(const Value& key, const analysis::IndexSet& wanted) const {
+  const Plan plan = plan_loop(loop_within(key, wanted));
+  return plan.mode == Mode::kParallel && plan.program.carry().empty() &&
+         std::ranges::count(plan.program.sinks, Fold::kAll, &Sink::fold) == 0;
+}
+
+std::optional<Key> Workspace::run_key(const Value& key, const KeyInterval& keys,
+                                      const analysis::IndexSet& wanted) {
+  const LoweredLoop loop = loop_within(key, wanted);
   Holding holding;
   PassReceipt receipt;
   const KeySet own = pass_.rounds.keys().intersect(keys);

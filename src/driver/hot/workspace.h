@@ -32,6 +32,9 @@ class Workspace {
   std::optional<Key> run_key(const Value& key, const KeyInterval& keys,
                              const analysis::IndexSet& wanted);
 
+  // Whether that would need only folds, and so write no rows.
+  bool only_folds(const Value& key, const analysis::IndexSet& wanted) const;
+
   // Runs a kForEach of `function` over `rows`, up to the one at which it stops.
   std::optional<Key> run_loop(const Function& function, const Instruction& loop,
                               const HeldRows& rows, EntryPart part,
@@ -62,6 +65,7 @@ class Workspace {
   class KeepingLink;
   struct Surroundings;
 
+  LoweredLoop loop_within(const Value& key, const analysis::IndexSet& wanted) const;
   bool shows_layout(const Program& excerpt, const Value& value) const;
   VariableFacts facts_of(py::handle object, Holding& holding, VariableIndex index,
                          std::map<const void*, VariableIndex>& owners);

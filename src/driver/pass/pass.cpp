@@ -1,6 +1,7 @@
 #include "driver/pass/pass.h"
 
 #include "base/probe.h"
+#include "driver/pass/key_check.h"
 #include "driver/pass/stage.h"
 
 namespace chunkwise {
@@ -26,25 +27,41 @@ class Pass {
     if (strategy.stop) keys = keys.intersect(KeyInterval{{}, *strategy.stop});
     context_.traces = strategy.traces;
     context_.stopping = strategy.stop.has_value();
-    PassStage stage(plan_, table_, nullptr, variables_, context_);
-    stage.prepare(keys);
-    const Link& link = stage.link();
-    const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
-    if (outcome.stop && context_.holding.must_finish)
-      throw PassFailed{PassFailed::Remedy::kWithdrawn};
-    report(stage.records(), stage.verdict());
-    spoiled_ = true;
-    stage.commit();
-    variables_ = stage.variables();
-    for (const VariableIndex variable : plan_.counted) {
-      make_ranges(variables_[variable]);
+    // After a stop, the driver goes on with records that the check would not have seen.
+    const bool may_stay = context_.may_regroup && &table_ == context_.holding.job &&
+                          !strategy.traces && !strategy.stop;
+    const std::optional<Plan> in_place =
+        may_stay ? plan_in_place(plan_, keys, variables_, context_) : std::nullopt;
+    try {
+      if (in_place) return run(*in_place, strategy, keys);
+    } catch (const PassFailed& failure) {
+      if (spoiled_ || failure.remedy != PassFailed::Remedy::kMoreCaution) throw;
+    } catch (const CannotRegroup&) {
+      if (spoiled_) throw;
     }
-    return outcome;
+    return run(plan_, strategy, keys);
   }
 
   bool spoiled() const { return spoiled_; }
 
  private:
+  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys) {
+    PassStage stage(plan, table_, nullptr, variables_, context_);
+    stage.prepare(keys);
+    const Link& link = stage.link();
+    const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
+    if (outcome.stop && context_.holding.must_finish)
+      throw PassFailed{PassFailed::Remedy::kWithdrawn};
+    report(plan, stage.records(), stage.verdict());
+    spoiled_ = true;
+    stage.commit();
+    variables_ = stage.variables();
+    for (const VariableIndex variable : plan.counted) {
+      make_ranges(variables_[variable]);
+    }
+    return outcome;
+  }
+
   // The loop will stop no later than this does.
   void run_finder(const Plan& plan, const KeySet& keys) {
     CW_PROBE("entries were fetched for each row");
@@ -67,11 +84,11 @@ class Pass {
     if (!held) held = upload(prefetch.entries, prefetch.format, *context_.holding.job);
   }
 
-  void report(uint64_t records, const Verdict& verdict) {
+  void report(const Plan& plan, uint64_t records, const Verdict& verdict) {
     PassReceipt& receipt = context_.receipt;
     receipt.records += records;
-    receipt.reason = plan_.mode == Mode::kParallel ? verdict.why_partly : plan_.reason;
-    receipt.mode = plan_.mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
+    receipt.reason = plan.mode == Mode::kParallel ? verdict.why_partly : plan.reason;
+    receipt.mode = plan.mode == Mode::kParallel && receipt.reason.empty() ? "parallel" : "partly";
     const std::string& not_native = receipt.statistics.not_native;
     const bool native =
         (not_native.empty() || records > 0) && verdict.is_native && finders_are_native_;

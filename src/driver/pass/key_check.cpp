@@ -1,0 +1,135 @@
+#include "driver/pass/key_check.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "analysis/route/local_keys.h"
+#include "base/optimisation.h"
+#include "base/probe.h"
+#include "program/compare.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr uint64_t kSampledRecords = 2048;
+// In a smaller table, for each entry of Holding::threshold, a round's fixed costs decide.
+constexpr uint64_t kLeastRecordsPerEntry = 64;
+// The check moves a row for each key, and reads the table once more.
+constexpr uint64_t kLeastUsesPerKey = 3;
+constexpr uint64_t kScannedPerRegrouped = 16;
+
+// Whether the column's values repeat, but only within a leading key.
+bool seems_local(const Schema& schema, const ColumnBatch& sample, ColumnIndex column) {
+  const auto value_at = [&](ColumnIndex index, size_t row) {
+    const ColumnType type = schema.columns[index].type;
+    return Value::of_field(type, sample.columns[index].field(type, row));
+  };
+  std::unordered_map<uint64_t, Value> owners;
+  uint64_t uses = 0;
+  for (size_t row = 0; row < sample.size; ++row) {
+    const Value value = value_at(column, row);
+    if (value.kind() == Kind::kNone) continue;
+    const Value owner = value_at(schema.key[0], row);
+    if (owners.try_emplace(hash_key(value, {}).value_or(0), owner).first->second != owner) {
+      return false;
+    }
+    ++uses;
+  }
+  return uses >= kLeastUsesPerKey * owners.size();
+}
+
+class KeyCheck {
+ public:
+  KeyCheck(const LocalKeys& plans, Narrowing narrowing, PassContext& context)
+      : plans_(plans), narrowing_(std::move(narrowing)), context_(context) {}
+
+  bool pays_in(const KeyInterval& sample) {
+    const Link link =
+        run(plans_.finder, job_, {narrowing_.keys.intersect(sample), narrowing_.bounds}, {});
+    if (link.end == LinkEnd::kStop || link.calls.empty()) return false;
+    const CallTable& pairs = link.calls[LocalKeys::kPairs];
+    if (pairs.size() == 0) return false;
+    Collector keys({.fold = Fold::kFirst, .keys = 1}, 0, {}, plans_.finder.program.classes);
+    keys.absorb({.ticks = pairs.ticks, .keys = {pairs.keys[0]}}, 0);
+    const uint64_t uses = link.calls[LocalKeys::kUses].operands[0].at(0).number();
+    return keys.least_size() == pairs.size() && uses >= kLeastUsesPerKey * pairs.size() &&
+           uses * kScannedPerRegrouped >= link.records;
+  }
+
+  bool holds() {
+    context_.has_regrouped = true;
+    const Link link = run(plans_.finder, job_, narrowing_, {plans_.pairs});
+    if (link.end == LinkEnd::kStop) return false;
+    GatherRequest request{.schema = plans_.pairs.schema, .position = plans_.pairs.ticks};
+    std::ranges::transform(link.runs, std::back_inserter(request.runs), &WrittenRun::run);
+    const ScratchLink::Ptr pairs = ScratchLink::gather(job_, request);
+    return run(plans_.checker, *pairs, {KeySet::all()}, {}).end != LinkEnd::kStop;
+  }
+
+ private:
+  Link run(const Plan& plan, TableLink& table, const Narrowing& narrowing,
+           std::vector<Output> outputs) {
+    std::vector<py::object> variables(plan.program.variables.size());
+    Interpreter interpreter(plan.program, context_.definitions, variables);
+    Rounds rounds(plan.program, plan.values, Caution::kNone, narrowing, table, interpreter,
+                  context_.definitions, context_.receipt);
+    rounds.arguments().outputs = std::move(outputs);
+    return rounds.run_fused({});
+  }
+
+  const LocalKeys& plans_;
+  const Narrowing narrowing_;
+  PassContext& context_;
+  TableLink& job_ = *context_.holding.job;
+};
+
+bool are_local(KeyCheck check, const KeyInterval& sample) {
+  try {
+    return check.pays_in(sample) && CW_OPTIMISE("local_keys") && check.holds();
+  } catch (const Misfit&) {
+    return false;
+  } catch (const PassFailed&) {
+    return false;
+  } catch (const FoldFailed&) {
+    return false;
+  } catch (const Error& error) {
+    if (!is_over_a_limit(error.code())) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+std::optional<Plan> plan_in_place(const Plan& plan, const KeySet& keys,
+                                  std::vector<py::object> variables, PassContext& context) {
+  TableLink& job = *context.holding.job;
+  if (job.rough_size() / kLeastRecordsPerEntry < Holding::threshold) return std::nullopt;
+  const std::vector<ColumnIndex> columns = columns_of_regrouped_keys(plan);
+  if (columns.empty()) return std::nullopt;
+
+  for (size_t i = variables.size(); i < plan.program.variables.size(); ++i) {
+    variables.push_back(to_python(plan.values.at(i), context.definitions));
+  }
+  Interpreter interpreter(plan.program, context.definitions, variables);
+  Narrowing narrowing = narrow(plan, keys, interpreter);
+  if (narrowing.keys != keys || keys.empty()) return std::nullopt;
+
+  const analysis::IndexSet read = analysis::IndexSet(columns) | analysis::IndexSet{job.schema().key[0]};
+  const Page sample = job.read_page({keys, {read.begin(), read.end()}, kSampledRecords});
+  const ColumnBatch records = sample.records.view(job.schema());
+  analysis::IndexSet likely;
+  for (const ColumnIndex column : columns) {
+    if (seems_local(job.schema(), records, column)) likely.insert(column);
+  }
+  std::optional<LocalKeys> plans = likely.empty() ? std::nullopt : plan_local_keys(plan, likely);
+  if (!plans) return std::nullopt;
+  if (are_local({*plans, std::move(narrowing), context}, {{}, sample.resume})) {
+    CW_PROBE("state at local keys stayed in place");
+    return std::move(plans->in_place);
+  }
+  CW_PROBE("keys that seemed local were regrouped");
+  if (context.has_regrouped) job.scratch()->drop_runs();
+  return std::nullopt;
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,65 @@
+"""State at keys that each come with one leading key is not regrouped."""
+
+import textwrap
+
+import pytest
+import random_local_keys
+from random_local_keys import IN_PLACE, REGROUPED
+from seeds import outcomes_of
+
+SPELLINGS = {
+    "the last value": """
+        last = {}
+        for t in txns:
+            if KEY in last and t.x > last[KEY]:
+                out.append(t.seq)
+            last[KEY] = t.x""",
+    "streaks": """
+        streak = defaultdict(int)
+        for t in txns:
+            if t.flag:
+                streak[KEY] += 1
+                continue
+            if streak.pop(KEY, 0) > 1:
+                out.append(t.seq)""",
+    "an attribute": """
+        class Watch:
+            def __init__(self):
+                self.seen = set()
+            def is_known(self, key, learns):
+                known = key in self.seen
+                if learns:
+                    self.seen.add(key)
+                return known
+        watch = Watch()
+        out = sum(t.x for t in txns if watch.is_known(KEY, t.flag))""",
+    "a dict and its reader": """
+        amounts = defaultdict(list)
+        for t in txns:
+            amounts[KEY].append(t.x)
+        out = [(key, sorted(xs)[len(xs) // 2]) for key, xs in amounts.items()]""",
+}
+
+
+def outcomes(spelling, key):
+    body = textwrap.indent(textwrap.dedent(SPELLINGS[spelling]).replace("KEY", key), "    ")
+    source = f"from collections import defaultdict\ndef job(txns):\n    out = []{body}\n    return out"
+    return {random_local_keys.check(source, seed) for seed in range(6)}
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("key", ["t.card", "(t.card.upper(), t.small > 6)"])
+def test_state_by_card_stays_in_place(spelling, key):
+    assert IN_PLACE in outcomes(spelling, key)
+
+
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("key", ["t.number % 170", "(t.number if t.seq != 333 else 20.0)"])
+def test_a_key_with_a_second_account_is_found(spelling, key):
+    found = outcomes(spelling, key)
+    assert REGROUPED in found and IN_PLACE not in found
+
+
+def test_random_local_keys_give_cpythons_answer():
+    found = outcomes_of(random_local_keys, 100)
+    assert found.count(IN_PLACE) >= 10 and found.count(REGROUPED) >= 5
