@@ -243,9 +243,7 @@ void prefer_copies(Loop& loop, Plan& plan) {
 // Lets the driver plan it again, should its keys prove local.
 void offer_in_place(const Loop& loop, Plan& plan, std::function<Plan(const IndexSet&)> in_place) {
   const auto is_remote = [](const VariableFacts& facts) { return facts.held || facts.sent; };
-  const Schema& schema = loop.program.schema;
-  const bool has_plain_key = !Grouping::for_keys(type_of(Packing{schema.key[0]}, schema)).by_identity;
-  if (loop.group || loop.program.job_schema || !has_plain_key ||
+  if (loop.group || loop.program.job_schema || !has_plain_leading_key(loop) ||
       std::ranges::any_of(loop.facts, is_remote)) {
     return;
   }

@@ -237,7 +237,7 @@ struct Plan {
   // Each kAll call with a handler ends in the fields of its row's key.
   bool traced = false;
   bool whole_keys = false;  // The state of one leading key is too large to carry across a cut.
-  std::shared_ptr<const analysis::Basis> basis;  // What later stages are planned from.
+  std::shared_ptr<const analysis::Basis> basis;          // What later stages are planned from.
   std::shared_ptr<const analysis::Regrouped> regrouped;  // See route/local_keys.h.
 };
 

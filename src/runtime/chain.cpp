@@ -363,8 +363,8 @@ void Chain::make_late_calls(const SumSoFar& at_entry) {
 std::vector<Rerun> Chain::second_round(const SumSoFar& at_entry) {
   if (std::ranges::none_of(links_, &Link::rough)) return {};
   const bool reruns_all = is_mostly_rough(links_);
-  auto starts = guess_starts(program_, links_,
-                             [&](SinkIndex sink, size_t, auto keys) { return at_entry(sink, keys); });
+  auto starts = guess_starts(
+      program_, links_, [&](SinkIndex sink, size_t, auto keys) { return at_entry(sink, keys); });
   std::vector<Rerun> reruns;
   bool is_in_run = false;
   for (size_t i = 0; i < links_.size(); ++i) {

@@ -111,7 +111,7 @@ class Chain {
   std::map<Key, std::vector<CarrySample>> earlier_;  // Replaced runs, by where their link begins.
   Tries tries_;
   uint64_t longest_key_lane_ = 0;
-  std::set<Key> settled_;  // Where such links begin.
+  std::set<Key> settled_;                                           // Where such links begin.
   std::map<Key, std::function<Link(const SumSoFar&)>> late_calls_;  // Likewise.
   std::vector<KeyInterval> merged_runs_;
   bool relaying_ = false;

@@ -35,7 +35,8 @@ class RandomLink : public TableLink {
   bool one_in(size_t odds) { return table_.random() % odds == 0; }
   RoundRequest with_seeds_divided(RoundRequest request);
   std::set<Key> choose_cuts(const RoundRequest& request, const MemoryScratch::Opened& opened);
-  void merge_at_random(const PieceCode& code, const RoundRequest& request, std::vector<PartialResult>& partials);
+  void merge_at_random(const PieceCode& code, const RoundRequest& request,
+                       std::vector<PartialResult>& partials);
   const CompiledProgram& compiled(const Bytes& program);
 
   MemoryTable& table_;

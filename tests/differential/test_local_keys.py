@@ -11,9 +11,10 @@ SPELLINGS = {
     "the last value": """
         last = {}
         for t in txns:
-            if KEY in last and t.x > last[KEY]:
+            key = KEY
+            if key in last and t.x > last[key]:
                 out.append(t.seq)
-            last[KEY] = t.x""",
+            last[key] = t.x""",
     "streaks": """
         streak = defaultdict(int)
         for t in txns:
@@ -25,11 +26,11 @@ SPELLINGS = {
     "an attribute": """
         class Watch:
             def __init__(self):
-                self.seen = set()
+                self.seen = {}
             def is_known(self, key, learns):
                 known = key in self.seen
                 if learns:
-                    self.seen.add(key)
+                    self.seen[key] = True
                 return known
         watch = Watch()
         out = sum(t.x for t in txns if watch.is_known(KEY, t.flag))""",
@@ -43,7 +44,9 @@ SPELLINGS = {
 
 def outcomes(spelling, key):
     body = textwrap.indent(textwrap.dedent(SPELLINGS[spelling]).replace("KEY", key), "    ")
-    source = f"from collections import defaultdict\ndef job(txns):\n    out = []{body}\n    return out"
+    source = (
+        f"from collections import defaultdict\ndef job(txns):\n    out = []{body}\n    return out"
+    )
     return {random_local_keys.check(source, seed) for seed in range(6)}
 
 
@@ -54,7 +57,7 @@ def test_state_by_card_stays_in_place(spelling, key):
 
 
 @pytest.mark.parametrize("spelling", SPELLINGS)
-@pytest.mark.parametrize("key", ["t.number % 170", "(t.number if t.seq != 333 else 20.0)"])
+@pytest.mark.parametrize("key", ["t.number % 170", "t.number - 170.0 * (t.seq == 333)"])
 def test_a_key_with_a_second_account_is_found(spelling, key):
     found = outcomes(spelling, key)
     assert REGROUPED in found and IN_PLACE not in found

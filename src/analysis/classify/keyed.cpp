@@ -9,12 +9,15 @@
 
 namespace chunkwise::analysis {
 
+bool has_plain_leading_key(const Loop& loop) {
+  const ColumnType type = loop.program.schema.columns[loop.program.schema.key[0]].type;
+  return type != ColumnType::kFloat && type != ColumnType::kDecimal;
+}
+
 IndexSet leading_key_registers(const Loop& loop) {
   const ColumnIndex leading = loop.program.schema.key[0];
-  const ColumnType type = loop.program.schema.columns[leading].type;
   IndexSet registers;
-  // Equal floats and decimals may be spelled differently.
-  if (type == ColumnType::kFloat || type == ColumnType::kDecimal) return registers;
+  if (!has_plain_leading_key(loop)) return registers;
   for (const Instruction* definition : sole_definitions(loop.body())) {
     if (definition != nullptr && definition->op == Op::kField && definition->index == leading) {
       registers.insert(definition->result);
@@ -28,7 +31,7 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
   const VariableFacts& facts = loop.facts[variable];
   const auto uses = uses_of(loop, inference, variable);
   if ((kinds_of(facts.value.kind()) & (kDicts | kinds_of(Kind::kSet))) == 0 || !uses ||
-      keys.empty() ||
+      (keys.empty() && !facts.keys_are_local) ||
       (facts.value.kind() == Kind::kDefaultDict &&
        facts.value.items().back().kind() == Kind::kNone)) {
     return std::nullopt;

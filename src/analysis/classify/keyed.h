@@ -8,6 +8,9 @@
 
 namespace chunkwise::analysis {
 
+// Whether equal values of the leading key are identical, as floats and decimals need not be.
+bool has_plain_leading_key(const Loop& loop);
+
 // The registers that always hold the record's leading key.
 IndexSet leading_key_registers(const Loop& loop);
 

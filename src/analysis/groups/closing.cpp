@@ -183,7 +183,7 @@ bool gather_groups(Loop& loop, const Grouper& grouper) {
 
 bool group_by_leading_key(Loop& loop, std::span<const Instruction* const> users,
                           const GroupAction& close, const GroupAction& open) {
-  if (users.empty() || leading_key_registers(loop).empty()) return false;
+  if (users.empty() || !has_plain_leading_key(loop)) return false;
   const auto [block, index] = place_before(loop.body().body, users);
   Block code;
   Builder out(loop.body(), code, (*block)[index].line);

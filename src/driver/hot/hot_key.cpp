@@ -154,14 +154,14 @@ class HotKeyRunner {
     };
     const SealedCarry sealed(std::move(carry));
     split_.links.push_back({.interval = rest_,
-                      .end = closes_ ? LinkEnd::kClosed : LinkEnd::kOpen,
-                      .records = space.records(),
-                      .native_records = space.is_native() ? space.records() : 0,
-                      .first_key = program_.current_key ? key_.value : Value(),
-                      .carry_in = seed_.carry,
-                      .carry_out = sealed.values(),
-                      .windows = sealed.windows(),
-                      .calls = std::vector<CallTable>(program_.sinks.size())});
+                            .end = closes_ ? LinkEnd::kClosed : LinkEnd::kOpen,
+                            .records = space.records(),
+                            .native_records = space.is_native() ? space.records() : 0,
+                            .first_key = program_.current_key ? key_.value : Value(),
+                            .carry_in = seed_.carry,
+                            .carry_out = sealed.values(),
+                            .windows = sealed.windows(),
+                            .calls = std::vector<CallTable>(program_.sinks.size())});
   }
 
   // The pass's own program runs the records before `end`. True if that stops too.

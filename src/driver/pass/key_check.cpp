@@ -114,7 +114,8 @@ std::optional<Plan> plan_in_place(const Plan& plan, const KeySet& keys,
   Narrowing narrowing = narrow(plan, keys, interpreter);
   if (narrowing.keys != keys || keys.empty()) return std::nullopt;
 
-  const analysis::IndexSet read = analysis::IndexSet(columns) | analysis::IndexSet{job.schema().key[0]};
+  const analysis::IndexSet read =
+      analysis::IndexSet(columns) | analysis::IndexSet{job.schema().key[0]};
   const Page sample = job.read_page({keys, {read.begin(), read.end()}, kSampledRecords});
   const ColumnBatch records = sample.records.view(job.schema());
   analysis::IndexSet likely;
