@@ -216,6 +216,18 @@ class Opening {
   bool has_rest_ = false;
 };
 
+// Whether the dict is empty at loop entry, or has only values that are alike and empty. Notes
+// those.
+bool starts_with_empties(std::vector<Value>& empties) {
+  const std::span<const Value> entries = entries_of(empties[0]);
+  if (entries.empty()) return true;
+  const Value& value = empties[1] = entries[1];
+  for (size_t i = 1; i < entries.size(); i += 2) {
+    if (entries[i] != value) return false;
+  }
+  return empties.size() == 2 && is_mutable_container(value.kind()) && entries_of(value).empty();
+}
+
 // Fills in what the dicts' factories make. False unless every level is made in one known way.
 bool agrees_with_factories(const Program& program, std::vector<Value>& empties) {
   for (size_t level = 1; level < empties.size(); ++level) {
@@ -237,13 +249,13 @@ std::optional<Groups> find_groups(const Basis& basis, const Log& log, size_t dep
   const Loop& loop = *basis.split;
   const VariableIndex dict = log.variables[0];
   const VariableFacts& facts = loop.facts[dict];
-  if (log.variables.size() > 1 || facts.held_depth < depth || !entries_of(facts.value).empty() ||
-      !basis.in_order) {
+  if (log.variables.size() > 1 || facts.held_depth < depth || !basis.in_order) {
     return std::nullopt;
   }
   if (!hidden_state(loop, {dict}).empty()) return std::nullopt;
   std::vector<Value> empties(depth + 1);
   empties[0] = facts.value;
+  if (!starts_with_empties(empties)) return std::nullopt;
   Groups groups{basis, log, {}, loop.program};
   groups.log.sinks.clear();
   for (const SinkIndex index : log.sinks) {

@@ -17,8 +17,8 @@ struct Groups {
   Program makers;
 };
 
-// `depth` keys lead to a value. None unless the dict starts empty, and each handler first makes any
-// missing value, always in one way, and then uses that value alone.
+// `depth` keys lead to a value. None unless the dict or its values start empty, and each handler
+// first makes any missing value, always in one way, and then uses that value alone.
 std::optional<Groups> find_groups(const Basis& basis, const Log& log, size_t depth);
 
 }  // namespace chunkwise::analysis

@@ -282,17 +282,20 @@ bool only_assigns(const Function& handler, VariableIndex dict) {
   return assignments == 1;
 }
 
+bool only_calls(const Function& handler, Operation method) {
+  size_t calls = 0;
+  for (const Instruction& step : handler.body) {
+    if (step.op == Op::kReturn) break;
+    if (step.op == Op::kMove || step.op == Op::kLoad || step.op == Op::kConstant) continue;
+    if (!Use{&step}.calls({method})) return false;
+    ++calls;
+  }
+  return calls == 1;
+}
+
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list) {
   const Access access = access_of(handler, list);
-  const auto works = [](const Instruction& step) {
-    return step.op != Op::kMove && step.op != Op::kLoad && step.op != Op::kConstant;
-  };
-  const auto end = std::ranges::find(handler.body, Op::kReturn, &Instruction::op);
-  if (access.items.size() != 1 || std::count_if(handler.body.begin(), end, works) != 1 ||
-      std::ranges::any_of(handler.body,
-                          [](const Instruction& step) { return !step.blocks.empty(); })) {
-    return std::nullopt;
-  }
+  if (access.items.size() != 1 || !only_calls(handler, Operation::kAppend)) return std::nullopt;
   return access.items[0];
 }
 

@@ -71,6 +71,9 @@ Access access_of(const Function& handler, VariableIndex variable);
 // Whether all that the handler does is `dict[first parameter] = second parameter`.
 bool only_assigns(const Function& handler, VariableIndex dict);
 
+// Whether all that the handler does is to call this method once.
+bool only_calls(const Function& handler, Operation method);
+
 // The parameter that the handler appends to `list`, if it does nothing else.
 std::optional<uint32_t> only_appends(const Function& handler, VariableIndex list);
 

@@ -7,7 +7,9 @@
 #include "analysis/route/layouts.h"
 #include "analysis/route/stages.h"
 #include "analysis/write/leaders.h"
+#include "base/optimisation.h"
 #include "program/compare.h"
+#include "program/operations.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
@@ -91,18 +93,33 @@ class Router {
     const auto groups = std::make_shared<const Groups>(std::move(*found));
     const Router inner(groups->basis, groups->log, seen_);
     const bool of_lists = inner.container_of(log_.variables[0]).kind() == Kind::kList;
+    size_t count = 0;
     for (const auto& [sink, path] : groups->paths) {
-      if (layouts_.count_values(sink, path) > (of_lists ? kFewGroups : kFewRegroupedGroups)) {
-        return std::nullopt;
-      }
+      count = std::max<size_t>(count, layouts_.count_values(sink, path));
     }
+    if (count > kFewGroups) return std::nullopt;
     std::optional<Choice> choice = of_lists ? inner.as_list() : inner.by_key();
     if (!choice) return std::nullopt;
+    choice->route.is_family = inner.only_adds_members(choice->route) && CW_OPTIMISE("set_families");
+    if (!of_lists && !choice->route.is_family && count > kFewRegroupedGroups) return std::nullopt;
     choice->route.groups = groups;
     for (Output& output : choice->route.outputs) {
       output.split_by = groups->paths.at(output.sink);
     }
     return choice;
+  }
+
+  bool only_adds_members(const LogRoute& route) const {
+    const VariableIndex set = log_.variables[0];
+    if (!is_set(container_of(set))) return false;
+    for (size_t i = 0; i < log_.sinks.size(); ++i) {
+      if (!only_calls(handler_of(log_.sinks[i]), Operation::kAdd) || !route.keys[i] ||
+          route.outputs[i].arguments[*route.keys[i]] !=
+              route.outputs[0].arguments[*route.keys[0]]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   const Function& handler_of(SinkIndex sink) const {

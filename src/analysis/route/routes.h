@@ -48,6 +48,8 @@ struct LogRoute {
 
   // If set, each of these has a table of its own, and all else here is about one of them.
   std::shared_ptr<const analysis::Groups> groups;
+  // But sets that are only added to share one table, with no next stage (driver/held/census.h).
+  bool is_family = false;
 };
 
 // None if the log cannot stay in the cluster. `seen` has all that its calls were seen to hold.

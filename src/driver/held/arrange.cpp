@@ -1,5 +1,9 @@
 #include "driver/held/arrange.h"
 
+#include <bit>
+
+#include "base/optimisation.h"
+#include "driver/held/row_pass.h"
 #include "driver/pass/outlets.h"
 #include "frontend/remote/look_ahead.h"
 #include "program/set_order.h"
@@ -202,6 +206,21 @@ HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set) {
     request.runs.push_back(set->job->scratch()->write(schema, std::move(rows)));
   }
   return Copier::list_of(*set, request, std::move(items));
+}
+
+HeldCollection::Ptr in_order_if_dense(const HeldCollection& set) {
+  if (set.format.grouping != Grouping{ColumnType::kInt, false}) return nullptr;
+  // CPython keeps a set under three fifths full.
+  const auto least_slots = static_cast<int64_t>(std::bit_ceil(set.size() * 5 / 3));
+  RowPass strays(set, {.name = "the members", .fold = Fold::kFirst});
+  analysis::Builder& out = strays.out;
+  out.branch(out.binary(strays.field(0), "&", strays.argument(Value::integer(-least_slots))),
+             [&] { out.emit(0, {}); });
+  const Link link = strays.run();
+  if (link.calls.empty() || link.calls[0].size() > 0 || !CW_OPTIMISE("dense_sets")) return nullptr;
+  HeldCollection members = set;
+  members.format.value = Packing{0};
+  return sorted_list(members, KeySet::all(), false, false);
 }
 
 HeldCollection::Ptr ranked(const HeldCollection& list, const KeySet& keys) {

@@ -25,6 +25,9 @@ HeldCollection::Ptr zipped_lists(std::span<const HeldCollection::Ptr> lists, con
 // The list of a set's members in CPython's order, if its rows are as they were added to a new set,
 // and its members are plain. The driver reads their columns, but keeps no object.
 HeldCollection::Ptr in_set_order(const HeldCollection::Ptr& set);
+// The same without the driver, for a set that has lost no member. Null unless all are ints below
+// the size of its hash table, so that each lies in the slot of its own number.
+HeldCollection::Ptr in_order_if_dense(const HeldCollection& set);
 
 // The list of `keys`, which are those of `held`, in the order given.
 HeldCollection::Ptr uploaded_keys(const HeldCollection& held, py::handle keys);

@@ -46,7 +46,7 @@ class EntryStream : public RecordStream {
     if (first && HeldRemote::of(view_.owner) != source_.remote)
       return read_real(asker, "a loop over it");
     if (first && is_any_set(view_.owner) && !view_.any_order &&
-        !source_.remote->order_fits_in_driver()) {
+        !source_.remote->order_fits_in_driver() && !source_.remote->is_ordered_by_value()) {
       return read_real(asker, "the order of a loop over it");
     }
     if (first) {

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "cpython/objects.h"
+#include "driver/held/row_pass.h"
 #include "driver/pass/outlets.h"
 #include "program/value_head.h"
 
@@ -15,22 +16,6 @@ constexpr uint64_t kPageRows = 1 << 16;
 
 Type type_in(const RowFormat& format, const std::optional<Packing>& packing) {
   return packing ? type_of(*packing, format.schema) : Type();
-}
-
-// Emits every column of each row as it is.
-Program copying_program(const HeldCollection& held) {
-  const Schema& schema = held.format.schema;
-  const auto columns = static_cast<uint32_t>(schema.columns.size());
-  Function body{.name = "copy", .registers = columns};
-  for (const ColumnIndex column : schema.all_columns()) {
-    body.body.push_back({.op = Op::kField, .result = column, .index = column});
-  }
-  body.body.push_back({.op = Op::kEmit, .arguments = schema.all_columns()});
-  return {.schema = schema,
-          .job_schema = held.job->schema(),
-          .files = {""},
-          .functions = {std::move(body)},
-          .sinks = {{.name = "the entries", .operands = columns}}};
 }
 
 void for_each_page(const HeldCollection& held,
@@ -127,15 +112,10 @@ HeldShape shape_of(const HeldCollection& held, Definitions& definitions) {
 }
 
 GatherRequest copy_of_rows(const HeldCollection& held, const Schema& schema, const KeySet& keys) {
-  Output output{.schema = schema, .copies_rows = true};
-  for (const ColumnIndex column : schema.all_columns()) {
-    output.arguments.emplace_back(Packing{column});
-  }
-  Definitions definitions{.records = held.records};
-  PassReceipt unused;
+  RowPass pass(held, {.name = "the entries", .operands = uint32_t(schema.columns.size())});
+  pass.emit_row();
   GatherRequest request{.schema = schema};
-  for (const WrittenRun& written :
-       copy_rows(copying_program(held), output, *held.table, definitions, unused, keys)) {
+  for (const WrittenRun& written : pass.run({output_of_copies(schema)}, keys).runs) {
     request.runs.push_back(written.run);
   }
   return request;

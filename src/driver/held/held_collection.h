@@ -31,6 +31,10 @@ struct HeldCollection {
   std::vector<py::object> classes;
   const RecordClass* records = nullptr;
 
+  // What censuses have found, by the numbers of their tables. Its copies share them.
+  using Censuses = std::map<std::vector<uint64_t>, std::map<uint32_t, int64_t>>;
+  std::shared_ptr<Censuses> censuses = std::make_shared<Censuses>();
+
   uint64_t size() const { return table->table().rows; }
 };
 
@@ -80,6 +84,7 @@ struct Holding {
     VariableIndex variable = 0;
     py::tuple keys;
     HeldCollection::Ptr held;
+    bool is_in_family = false;  // Then `held` has the rows of all, which come in turn (census.h).
   };
   std::vector<Group> groups;
 

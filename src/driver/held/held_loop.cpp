@@ -8,6 +8,7 @@
 #include "analysis/survey.h"
 #include "base/probe.h"
 #include "driver/held/arrange.h"
+#include "driver/held/census.h"
 #include "driver/result/results.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/uses/liveness.h"
@@ -333,7 +334,14 @@ void HeldLoop::install(VariableIndex index, const HeldRemote::Ptr& remote) {
 
 void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kinship>& kin) {
   std::set<VariableIndex> dicts;
-  for (const auto& [variable, keys, held] : holding.groups) {
+  std::shared_ptr<SetFamily> family;
+  size_t place = 0;  // In that.
+  for (const auto& [variable, keys, held, is_in_family] : holding.groups) {
+    if (is_in_family && (!family || ++place == family->sets())) {
+      family = family_of(context_, held,
+                         std::ranges::count(holding.groups, held, &Holding::Group::held));
+      place = 0;
+    }
     std::string name = loop_.spots.at(variable).name();
     py::object dict = loop_.places[variable].get();
     for (size_t level = 0; level < keys.size(); ++level) {
@@ -342,7 +350,10 @@ void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kin
       py::object value = dict[key];
       if (level + 1 == keys.size()) {
         dict[key] =
-            StandIn::make(value, HeldRemote::make(context_, held, name, kin[variable]), name);
+            StandIn::make(value,
+                          is_in_family ? set_in_family(family, place)
+                                       : HeldRemote::make(context_, held, name, kin[variable]),
+                          name);
       } else if (const StandIn* inner = StandIn::of(value)) {
         dict = py::reinterpret_borrow<py::object>(inner->original());
       } else {
@@ -350,7 +361,9 @@ void HeldLoop::commit_groups(const Holding& holding, std::map<VariableIndex, Kin
         dict = std::move(value);
       }
     }
-    note_collection(name, fmt::format("stays in the cluster, with {} entries", held->size()));
+    note_collection(name, is_in_family
+                              ? "stays in the cluster, in one table with the other sets"
+                              : fmt::format("stays in the cluster, with {} entries", held->size()));
     dicts.insert(variable);
   }
   for (const VariableIndex variable : dicts) {

@@ -8,6 +8,7 @@
 #include "cpython/set_clone.h"
 #include "driver/held/amend.h"
 #include "driver/held/arrange.h"
+#include "driver/held/census.h"
 #include "driver/held/entry_stream.h"
 #include "frontend/classes.h"
 #include "program/sort_key.h"
@@ -118,7 +119,7 @@ HeldRows HeldRemote::in_order() {
   if (is_list()) return rows_;
   HeldCollection::Ptr& ordered = *ordered_;
   if (!ordered && rows_.held->format.value) ordered = put_in_order(rows_.held);
-  if (!ordered && rows_give_order()) ordered = in_set_order(rows_.held);
+  if (!ordered && !is_ordered_by_value() && rows_give_order()) ordered = in_set_order(rows_.held);
   if (!ordered) ordered = uploaded_keys(*rows_.held, fill(py::set()));
   return {ordered};
 }
@@ -148,6 +149,13 @@ bool HeldRemote::rows_give_order() const {
 bool HeldRemote::order_fits_in_driver() const {
   return *ordered_ || (rows_give_order() ? size_ * kLeastBytesPerEntry + bytes() < driver_memory / 2
                                          : fits_in_driver());
+}
+
+bool HeldRemote::is_ordered_by_value() {
+  if (!*ordered_ && (!build_ || is_built_by_adding_) && size_ > Holding::threshold) {
+    *ordered_ = in_order_if_dense(*rows_.held);
+  }
+  return *ordered_ != nullptr;
 }
 
 bool HeldRemote::is_tiny() const {
@@ -332,6 +340,7 @@ HeldEntries::Ptr HeldRemote::copy(py::handle empty) {
   copy->size_ = size_;
   copy->first_rank_ = first_rank_;
   copy->build_ = build_;
+  copy->is_built_by_adding_ = is_built_by_adding_;
   copy->operands_bytes_ = operands_bytes_;
   if (*ordered_ && !PySet_Check(empty.ptr())) *copy->ordered_ = retyped(**ordered_, empty);
   return copy;
@@ -345,13 +354,40 @@ HeldEntries::Ptr HeldRemote::copy_keys(py::handle empty) {
 }
 
 HeldEntries::Ptr HeldRemote::as_set(std::function<py::object()> build,
-                                    std::vector<py::handle> operands) {
+                                    std::vector<py::handle> operands, bool only_adds) {
   const Ptr set = relative(retyped(*rows_.held, py::set()));
   set->build_ = once(std::move(build));
   for (const py::handle operand : operands) {
-    if (const Ptr held = of(operand)) set->operands_bytes_ += held->bytes_with_operands();
+    const Ptr held = of(operand);
+    if (held) set->operands_bytes_ += held->bytes_with_operands();
+    only_adds &= held ? !held->build_ || held->is_built_by_adding_ : py::len(operand) == 0;
   }
+  set->is_built_by_adding_ = only_adds;
   return set;
+}
+
+bool HeldRemote::can_join(const HeldEntries& other) const {
+  const RowFormat& own = rows_.held->format;
+  const RowFormat& theirs = static_cast<const HeldRemote&>(other).rows_.held->format;
+  const auto key_of = [](const RowFormat& format) {
+    Column column = format.schema.columns[0];
+    column.name.clear();
+    return std::tuple(format.grouping, format.schema.key, column);
+  };
+  return own.schema.key == std::vector<ColumnIndex>{0} && key_of(own) == key_of(theirs);
+}
+
+Census HeldRemote::count_among(std::span<const HeldEntries::Ptr> others) {
+  if (others.empty()) return {{0, size_}};
+  std::vector<uint64_t> numbers = {table_number()};
+  std::vector<HeldCollection::Ptr> tables;
+  for (const HeldEntries::Ptr& other : others) {
+    numbers.push_back(other->table_number());
+    tables.push_back(static_cast<HeldRemote&>(*other).rows_.held);
+  }
+  HeldCollection::Censuses& known = *rows_.held->censuses;
+  if (!known.contains(numbers)) known[numbers] = chunkwise::count_among(*rows_.held, tables);
+  return known[numbers];
 }
 
 HeldEntries::Ptr HeldRemote::slice(uint64_t begin, uint64_t end) {

@@ -40,6 +40,8 @@ class HeldRemote final : public HeldEntries {
   Kinship::Outlet outlet() const { return outlet_; }
   bool fits_in_driver() const;
   bool order_fits_in_driver() const;  // Of a set.
+  // Whether the cluster alone can put a set in its order. It does so, if it can.
+  bool is_ordered_by_value();
   // Whether `in_order` can do without the real set.
   bool can_list_in_order() const { return rows_give_order() && order_fits_in_driver(); }
   bool is_built() const { return static_cast<bool>(build_); }
@@ -66,8 +68,11 @@ class HeldRemote final : public HeldEntries {
   Type value_type() const override;
   HeldEntries::Ptr copy(py::handle empty) override;
   HeldEntries::Ptr copy_keys(py::handle empty) override;
-  HeldEntries::Ptr as_set(std::function<py::object()> build,
-                          std::vector<py::handle> operands) override;
+  HeldEntries::Ptr as_set(std::function<py::object()> build, std::vector<py::handle> operands,
+                          bool only_adds) override;
+  uint64_t table_number() const override { return rows_.held->table->table().id.value; }
+  bool can_join(const HeldEntries& other) const override;
+  Census count_among(std::span<const HeldEntries::Ptr> others) override;
   HeldEntries::Ptr slice(uint64_t begin, uint64_t end) override;
   HeldEntries::Ptr sorted(bool paired, bool reverse) override;
   HeldEntries::Ptr reversed() override;
@@ -102,7 +107,8 @@ class HeldRemote final : public HeldEntries {
   std::optional<int64_t> first_rank_;
   std::shared_ptr<HeldCollection::Ptr> ordered_ = std::make_shared<HeldCollection::Ptr>();
   std::function<py::object()> build_;  // Of a set that no pass made.
-  uint64_t operands_bytes_ = 0;        // What that takes in the driver, besides the set.
+  bool is_built_by_adding_ = false;
+  uint64_t operands_bytes_ = 0;  // What that takes in the driver, besides the set.
 
   Kinship kin_;
   Kinship::Outlet outlet_ = Kinship::new_outlet();

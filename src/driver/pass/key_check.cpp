@@ -4,8 +4,10 @@
 #include <unordered_map>
 
 #include "analysis/route/local_keys.h"
+#include "base/codec.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "cpython/decimal_context.h"
 #include "program/compare.h"
 
 namespace chunkwise {
@@ -56,7 +58,20 @@ class KeyCheck {
            uses * kScannedPerRegrouped >= link.records;
   }
 
+  // A job that plans a loop again, or repeats it, need not check again.
   bool holds() {
+    const Bytes proof = encode(plans_.finder.program) + encode(plans_.finder.values) +
+                        encode(narrowing_.keys) + encode(narrowing_.bounds) +
+                        encode(current_decimal_context());
+    std::map<Bytes, Misfit>* const lessons = context_.holding.lessons;
+    if (lessons != nullptr && lessons->contains(proof)) return true;
+    if (!check()) return false;
+    if (lessons != nullptr) lessons->try_emplace(proof);
+    return true;
+  }
+
+ private:
+  bool check() {
     context_.has_regrouped = true;
     const Link link = run(plans_.finder, job_, narrowing_, {plans_.pairs});
     if (link.end == LinkEnd::kStop) return false;
@@ -66,15 +81,10 @@ class KeyCheck {
     return run(plans_.checker, *pairs, {KeySet::all()}, {}).end != LinkEnd::kStop;
   }
 
- private:
   Link run(const Plan& plan, TableLink& table, const Narrowing& narrowing,
            std::vector<Output> outputs) {
-    std::vector<py::object> variables(plan.program.variables.size());
-    Interpreter interpreter(plan.program, context_.definitions, variables);
-    Rounds rounds(plan.program, plan.values, Caution::kNone, narrowing, table, interpreter,
-                  context_.definitions, context_.receipt);
-    rounds.arguments().outputs = std::move(outputs);
-    return rounds.run_fused({});
+    return run_without_replay(plan.program, plan.values, narrowing, std::move(outputs), table,
+                              context_.definitions, context_.receipt);
   }
 
   const LocalKeys& plans_;

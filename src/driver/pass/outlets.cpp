@@ -6,6 +6,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/pass/consumer.h"
+#include "program/compare.h"
 #include "runtime/group_index.h"
 #include "runtime/leaders.h"
 
@@ -86,12 +87,7 @@ uint64_t most_rows_of(const Log& log) {
 std::vector<WrittenRun> copy_rows(const Program& program, const Output& output, TableLink& table,
                                   Definitions& definitions, PassReceipt& receipt,
                                   const KeySet& keys) {
-  std::vector<py::object> variables(program.variables.size());
-  Interpreter interpreter(program, definitions, variables);
-  const Narrowing all{keys};
-  Rounds rounds(program, {}, Caution::kNone, all, table, interpreter, definitions, receipt);
-  rounds.arguments().outputs = {output};
-  Link link = rounds.run_fused({});
+  Link link = run_without_replay(program, {}, {keys}, {output}, table, definitions, receipt);
   if (link.end == LinkEnd::kStop) throw CannotRegroup{"its entries cannot be copied"};
   return std::move(link.runs);
 }
@@ -316,6 +312,10 @@ std::vector<GatheredLog> Outlets::gather(Link& link) {
     if (has_left() || outlet.log->has_entries) leaving.push_back(&outlet);
   }
   for (const Outlet* outlet : leaving) {
+    if (outlet->route->is_family) {
+      logs.push_back(gather_family(*outlet, runs_by_table(*outlet, link)));
+      continue;
+    }
     for (std::vector<WrittenRun>& runs : runs_by_table(*outlet, link)) {
       logs.push_back(gather(*outlet, std::move(runs)));
     }
@@ -392,6 +392,37 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   gathered.table = ScratchLink::gather(*context_.holding.job, request);
   gathered.in_key_order = route.format.schema.key[0] == route.format.position ||
                           (route.is_at_leading_key && route.bases.empty());
+  return gathered;
+}
+
+// The sets come in the order of their keys, if those have one, as a job tends to take them.
+GatheredLog Outlets::gather_family(const Outlet& outlet,
+                                   std::vector<std::vector<WrittenRun>> sets) {
+  std::vector<std::vector<WrittenRun>*> ordered;
+  int64_t share = 0;
+  for (std::vector<WrittenRun>& set : sets) {
+    const auto is_later = [&](auto* other) {
+      return compare(other->at(0).group, set[0].group) > 0;
+    };
+    ordered.insert(std::ranges::find_if(ordered, is_later), &set);
+    for (const WrittenRun& written : set) {
+      share = std::max<int64_t>(share, written.run.first_position + written.ticks);
+    }
+  }
+  std::vector<WrittenRun> runs;
+  std::vector<Value> family;
+  for (std::vector<WrittenRun>* set : ordered) {
+    for (const WrittenRun& written : *set) {
+      runs.emplace_back(written).run.first_position += share * std::ssize(family);
+    }
+    family.push_back(set->front().group);
+  }
+  GatheredLog gathered = gather(outlet, std::move(runs));
+  gathered.position_bound = share * std::ssize(family);
+  gathered.family = std::move(family);
+  LogRoute& route = gathered.route;
+  route.format.key = route.outputs[0].arguments[*route.keys[0]];
+  route.empty = Value::of_items(Kind::kSet, {});
   return gathered;
 }
 

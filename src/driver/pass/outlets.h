@@ -35,6 +35,7 @@ struct GatheredLog {
   ScratchLink::Ptr table;  // Null if the log is still to be made, as a stream.
   int64_t position_bound = 0;
   Value group;                // With LogRoute::groups: the tuple of the keys that lead to this one.
+  std::vector<Value> family;  // With LogRoute::is_family: those of each share of the positions.
   bool in_key_order = false;  // Positions rise with the table's key.
 };
 
@@ -84,6 +85,7 @@ class Outlets {
   void learn(const Misfit& misfit);
   std::vector<std::vector<WrittenRun>> runs_by_table(const Outlet& outlet, const Link& link) const;
   GatheredLog gather(const Outlet& outlet, std::vector<WrittenRun> runs);
+  GatheredLog gather_family(const Outlet& outlet, std::vector<std::vector<WrittenRun>> sets);
   std::vector<WrittenRun> write_base(const LogRoute::Base& base, int64_t& bound);
   std::optional<ScratchId> neighbour_of(const LogRoute& route) const;
 

@@ -39,6 +39,27 @@ void add_to(RoundStatistics& total, const RoundStatistics& round, bool is_cover)
   }
 }
 
+// Skipped keys take several steps, which a Misfit at the end would have all run again.
+void check_sizes_before_hot_keys(const Program& program, std::span<const SinkOptions> options,
+                                 std::span<const Link> links) {
+  const auto is_read = [](const Link& link) { return link.end != LinkEnd::kUnread; };
+  if (!program.keys_grow || std::ranges::all_of(links, is_read) ||
+      std::ranges::any_of(links, &Link::rough)) {
+    return;
+  }
+  for (SinkIndex sink = 0; sink < options.size(); ++sink) {
+    uint64_t calls = 0;
+    for (const Link& link : links) {
+      calls += is_read(link) ? link.calls[sink].size() : 0;
+    }
+    if (calls <= options[sink].most_rows) continue;
+    std::vector<Link> copies;
+    std::ranges::copy_if(links, std::back_inserter(copies), is_read);
+    fuse(program, options, copies);
+    return;
+  }
+}
+
 bool rounds_to_floor() {
   return library_object("decimal.getcontext")().attr("rounding").cast<std::string>() ==
          "ROUND_FLOOR";
@@ -211,9 +232,9 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     add_seed(first, key, seed);
   }
   if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
-  Chain chain(program_, narrowing_.keys, entry_,
-              arguments_.is_relayed ? std::vector<Link>() : run_round(std::move(first)), !merge,
-              leg, arguments_.is_relayed);
+  std::vector<Link> links = arguments_.is_relayed ? std::vector<Link>() : run_round(std::move(first));
+  if (merge) check_sizes_before_hot_keys(program_, arguments_.inputs.sinks, links);
+  Chain chain(program_, narrowing_.keys, entry_, std::move(links), !merge, leg, arguments_.is_relayed);
 
   for (const HotKey& key : split_key ? chain.skipped_keys() : std::vector<HotKey>()) {
     chain.settle(key.rerun, split_key(key));
@@ -269,6 +290,17 @@ std::vector<Link> links_of_round(const Program& program, const RoundRequest& req
   }
   if (!misfit.sightings.empty()) throw std::move(misfit);
   return links;
+}
+
+Link run_without_replay(const Program& program, const std::vector<Value>& values,
+                        const Narrowing& narrowing, std::vector<Output> outputs, TableLink& table,
+                        Definitions& definitions, PassReceipt& receipt) {
+  std::vector<py::object> variables(program.variables.size());
+  Interpreter interpreter(program, definitions, variables);
+  Rounds rounds(program, values, Caution::kNone, narrowing, table, interpreter, definitions,
+                receipt);
+  rounds.arguments().outputs = std::move(outputs);
+  return rounds.run_fused({});
 }
 
 }  // namespace chunkwise

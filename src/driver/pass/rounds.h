@@ -77,4 +77,9 @@ class Rounds {
   uint64_t longest_key_lane_ = 0;
 };
 
+// One link for a program whose calls the caller reads itself. Throws as Rounds does.
+Link run_without_replay(const Program& program, const std::vector<Value>& values,
+                        const Narrowing& narrowing, std::vector<Output> outputs, TableLink& table,
+                        Definitions& definitions, PassReceipt& receipt);
+
 }  // namespace chunkwise

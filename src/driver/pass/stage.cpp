@@ -345,13 +345,22 @@ void PassStage::hold(const GatheredLog& gathered) {
     held->specimen = to_python(gathered.route.empty, context_.definitions);
   // The plan may have taken it for a plain dict. It is still empty.
   if (log.has_lengths) held->specimen = variables_[log.variables[0]].attr("copy")();
-  made_.push_back({&log, std::move(held), gathered.group});
+  for (const Value& group : gathered.family) {
+    held->in_order = false;
+    made_.push_back({&log, held, group, true});
+  }
+  if (gathered.family.empty()) made_.push_back({&log, std::move(held), gathered.group});
 }
 
 void PassStage::hand_over(const Made& made) {
   const Log& log = *made.log;
   const VariableIndex variable = log.variables[0];
   auto& held = context_.holding.variables;
+  if (made.is_in_family) {
+    hand_over_group(variable, made.group, py::set(), made.collection);
+    context_.holding.groups.back().is_in_family = true;
+    return;
+  }
   if (made.group.bound()) {
     py::list items;
     const bool is_long = made.collection->size() > Holding::threshold / kFewGroups;

@@ -55,6 +55,7 @@ class PassStage {
     const Log* log = nullptr;
     HeldCollection::Ptr collection;
     Value group;
+    bool is_in_family = false;
   };
 
   std::vector<GatheredLog> run_rounds(const KeySet& keys, Outlets& outlets);

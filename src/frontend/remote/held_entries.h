@@ -3,12 +3,16 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "analysis/plan.h"
 #include "cpython/convert.h"
 #include "frontend/remote/remote.h"
 
 namespace chunkwise {
+
+// Counts of members, by a bit for each of some sets that they are in.
+using Census = std::map<uint32_t, int64_t>;
 
 class HeldEntries : public Remote {
  public:
@@ -30,7 +34,16 @@ class HeldEntries : public Remote {
   // The same for a set, or for a dict whose values do not matter.
   virtual Ptr copy_keys(py::handle empty) = 0;
   // The keys as a set. `build` makes the real one, which alone knows its order, from `operands`.
-  virtual Ptr as_set(std::function<py::object()> build, std::vector<py::handle> operands) = 0;
+  // If it `only_adds`, that set never has a member that it will lose, unless an operand has had
+  // one.
+  virtual Ptr as_set(std::function<py::object()> build, std::vector<py::handle> operands,
+                     bool only_adds) = 0;
+
+  // These are for keys. Entries with the same table have the same keys.
+  virtual uint64_t table_number() const = 0;
+  virtual bool can_join(const HeldEntries& other) const = 0;
+  // Its keys, by those of the `others` that have them. It can join them all.
+  virtual Census count_among(std::span<const Ptr> others) = 0;
 
   // These are for lists. With `paired` the items are (sort key, item). Null unless the sort keys
   // are totally ordered.
@@ -41,6 +54,9 @@ class HeldEntries : public Remote {
   virtual Ptr zipped(std::span<const Ptr> others) = 0;
   // A list that lies beside this one. There is at least one, and each fits a word.
   virtual Ptr list_of_ints(py::handle ints) = 0;
+
+  // An operator has made this set for real, so the job probably needs what it makes of it, too.
+  bool is_needed_result = false;
 
  protected:
   // Whether the values that it gave the driver are as they were.

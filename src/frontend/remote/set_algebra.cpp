@@ -9,11 +9,14 @@
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
 #include "frontend/remote/operators.h"
+#include "frontend/remote/set_formula.h"
 #include "frontend/scoped.h"
 #include "program/sort_key.h"
 
 namespace chunkwise {
 namespace {
+
+constexpr const char* kMadeFrom = "a set made from ";
 
 bool is_spelled_one_way(py::handle member) {
   PyObject* const raw = member.ptr();
@@ -89,6 +92,10 @@ bool suits(std::string_view operation, py::handle left, py::handle right) {
          operation == "BitAnd" || (operation == "Sub" && is_stand_in(left));
 }
 
+bool only_adds(std::string_view operation) {
+  return operation == "BitOr" || operation == "BitAnd";
+}
+
 py::object combine_held(std::string_view operation, py::handle left, py::handle right) {
   // CPython has short cuts for one object on both sides.
   if (stand_in_behind(left) == stand_in_behind(right) || !suits(operation, left, right)) return {};
@@ -101,13 +108,15 @@ py::object combine_held(std::string_view operation, py::handle left, py::handle 
     };
     return checked(apply(operand(one->real()).ptr(), operand(other->real()).ptr()));
   };
-  const std::string name =
-      "a set made from " + stand_in_behind(one->is_held() ? left : right)->name();
+  const std::string name = kMadeFrom + stand_in_behind(one->is_held() ? left : right)->name();
   const py::object members = members_of(operation, *one, *other, name);
   CW_PROBE("frontend.held_set_algebra");
   if (const HeldEntries::Ptr entries = HeldEntries::of(members);
       entries && is_plain_type(entries->key_type())) {
-    return StandIn::make(py::set(), entries->as_set(build, {one->whole, other->whole}), name);
+    const HeldEntries::Ptr set =
+        entries->as_set(build, {one->whole, other->whole}, only_adds(operation));
+    set->is_needed_result = true;
+    return StandIn::make(py::set(), set, name);
   }
   const bool is_new = py::len(members) == 0 && operation != "BitXor" && is_any_set(left);
   return is_new ? py::set() : build();
@@ -140,7 +149,7 @@ py::object add_items(py::handle set, py::handle list) {
     return gather_held("with_members", StandIn::of(set)->name(),
                        py::make_tuple(set, list, py::none()));
   }
-  return gather_held("with_members", "a set made from " + StandIn::of(list)->name(),
+  return gather_held("with_members", kMadeFrom + StandIn::of(list)->name(),
                      py::make_tuple(set, list, py::cpp_function(clone_set)));
 }
 
@@ -169,24 +178,14 @@ std::optional<bool> are_equal(py::handle left, py::handle right) {
   return differences.cast<uint64_t>() == 0;
 }
 
-}  // namespace
-
-bool is_any_set(py::handle object) {
-  const StandIn* whole = StandIn::of(object);
-  return PySet_CheckExact(whole != nullptr ? whole->original().ptr() : object.ptr());
+py::object combine_now(std::string_view operation, py::handle left, py::handle right) {
+  const bool both_held = is_stand_in(left) && is_stand_in(right);
+  const py::object few = both_held ? py::object() : combine_with_smaller(operation, left, right);
+  return few ? few : combine_held(operation, left, right);
 }
 
-py::object set_of_keys(py::handle stand_in, const std::string& name) {
-  const auto members = Members::of(stand_in);
-  if (!members) return {};
-  const auto build = [members] { return checked(PySet_New(members->real().ptr())); };
-  return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build, {members->whole}), name);
-}
-
-py::object update_set(const Operator& operation, py::handle left, py::handle right) {
-  const std::string_view name = operation.name == kUpdate ? "BitOr" : operation.name;
-  if (operation.name == kUpdate && is_held_list(right)) return add_items(left, right);
-  if (!is_any_set(right) || !suits(name, left, right)) return {};
+py::object update_now(const Operator& operation, std::string_view name, py::handle left,
+                      py::handle right) {
   if (is_stand_in(left) && name == "BitOr" && py::len(right) == 0) {
     return py::reinterpret_borrow<py::object>(left);
   }
@@ -200,7 +199,7 @@ py::object update_set(const Operator& operation, py::handle left, py::handle rig
   const auto other = Members::of_any(right);
   if (!one || !other) return {};
   const std::string title =
-      one->is_held() ? StandIn::of(left)->name() : "a set made from " + StandIn::of(right)->name();
+      one->is_held() ? StandIn::of(left)->name() : kMadeFrom + StandIn::of(right)->name();
   const py::object members = members_of(name, *one, *other, title);
   const HeldEntries::Ptr entries = HeldEntries::of(members);
   if (!entries || !is_plain_type(entries->key_type())) return {};
@@ -209,9 +208,74 @@ py::object update_set(const Operator& operation, py::handle left, py::handle rig
       [one, other, apply = operation.apply] {
         return checked(apply(one->real().ptr(), other->real().ptr()));
       },
-      {one->whole, other->whole});
+      {one->whole, other->whole}, only_adds(name));
+  updated->is_needed_result = true;
   if (!one->is_held()) return StandIn::make(py::set(), updated, title);
   StandIn::of(left)->replace(updated);
+  return py::reinterpret_borrow<py::object>(left);
+}
+
+// The operand as it is now, for a formula. Null if it does not suit one.
+py::object snapshot_of(py::handle operand) {
+  if (is_set_formula(operand)) {
+    return StandIn::make(py::set(), StandIn::of(operand)->remote(), StandIn::of(operand)->name());
+  }
+  if (PySet_CheckExact(operand.ptr()))
+    return py::len(operand) == 0 ? clone_set(operand) : py::object();
+  const auto members = Members::of(operand);
+  return members && !HeldEntries::of(operand)->is_needed_result ? members->whole : py::object();
+}
+
+// A stand-in of the result, which `now` or else `apply` makes if more than its size is needed. Null
+// if that cannot wait.
+py::object put_off(std::string_view operation, py::handle left, py::handle right, binaryfunc apply,
+                   const std::function<py::object(py::handle, py::handle)>& now) {
+  // CPython has short cuts for one object on both sides.
+  if (stand_in_behind(left) == stand_in_behind(right)) return {};
+  const py::object one = snapshot_of(left);
+  const py::object other = one ? snapshot_of(right) : one;
+  if (!other) return {};
+  const auto given = [](const py::object& whole) {
+    return is_any_set(whole) ? whole : whole.attr("keys")();
+  };
+  const auto evaluate = [now, apply, first = given(one), second = given(other)] {
+    if (py::object result = now(first, second)) return result;
+    return checked(
+        apply(real_object(first, "an operator").ptr(), real_object(second, "an operator").ptr()));
+  };
+  const std::shared_ptr<Remote> formula = set_formula(operation, one, other, evaluate);
+  if (!formula) return {};
+  const std::string& name = StandIn::of(is_stand_in(one) ? one : other)->name();
+  return StandIn::make(py::set(), formula, name.starts_with(kMadeFrom) ? name : kMadeFrom + name);
+}
+
+}  // namespace
+
+bool is_any_set(py::handle object) {
+  const StandIn* whole = StandIn::of(object);
+  return PySet_CheckExact(whole != nullptr ? whole->original().ptr() : object.ptr());
+}
+
+py::object set_of_keys(py::handle stand_in, const std::string& name) {
+  const auto members = Members::of(stand_in);
+  if (!members) return {};
+  const auto build = [members] { return checked(PySet_New(members->real().ptr())); };
+  return StandIn::make(py::set(), HeldEntries::of(stand_in)->as_set(build, {members->whole}, true),
+                       name);
+}
+
+py::object update_set(const Operator& operation, py::handle left, py::handle right) {
+  const std::string_view name = operation.name == kUpdate ? "BitOr" : operation.name;
+  if (operation.name == kUpdate && is_held_list(right)) return add_items(left, right);
+  if (!is_any_set(right) || !suits(name, left, right)) return {};
+  if (!is_stand_in(right)) return update_now(operation, name, left, right);
+  const py::object later = put_off(name, left, right, operation.apply,
+                                   [&operation, name](py::handle one, py::handle other) {
+                                     return update_now(operation, name, one, other);
+                                   });
+  if (!later) return update_now(operation, name, left, right);
+  if (!is_stand_in(left)) return later;
+  StandIn::of(left)->replace(StandIn::of(later)->remote());
   return py::reinterpret_borrow<py::object>(left);
 }
 
@@ -223,9 +287,10 @@ py::object set_operation(std::string_view operation, py::handle left, py::handle
   if (stand_in_behind(left) != nullptr) right = unless_filled(right);
   const auto has_members = [](py::handle side) { return is_any_set(side) || is_keys_view(side); };
   if (!has_members(left) || !has_members(right)) return {};
-  const bool both_held = is_stand_in(left) && is_stand_in(right);
-  const py::object few = both_held ? py::object() : combine_with_smaller(operation, left, right);
-  return few ? few : combine_held(operation, left, right);
+  const Operator& own = operators()[*operator_named(operation)];
+  const py::object later =
+      put_off(operation, left, right, own.apply, std::bind_front(combine_now, own.name));
+  return later ? later : combine_now(operation, left, right);
 }
 
 }  // namespace chunkwise

@@ -1,0 +1,18 @@
+// The rounds that count the members of held sets, by the sets that they are in
+// (frontend/remote/set_formula.h). For the driver's thread only.
+#pragma once
+
+#include "driver/held/held_collection.h"
+#include "frontend/remote/set_formula.h"
+
+namespace chunkwise {
+
+// The keys of `held`, by those of the `others` that have them. All have one grouping.
+Census count_among(const HeldCollection& held, std::span<const HeldCollection::Ptr> others);
+
+// `rows` has each member once or more for each set that it is in, by member and then by position.
+// The `sets` have equal shares of its positions, in turn.
+std::shared_ptr<SetFamily> family_of(const StreamContext& context, HeldCollection::Ptr rows,
+                                     size_t sets);
+
+}  // namespace chunkwise
