@@ -45,6 +45,8 @@ The budget is 32,768 addends, or one for each 4,096 records if that is more. It 
 A hot key with small state stayed in a lane below four times the threshold, because splitting it shuffled its records. That is so only if its loop reads the state. The choice now plans the key's loop first, and splits
 if that needs only folds (`folded_hot_keys`). Steps fell from 12 to 3 in `atm_allowance_overruns`, to 4 in `basket_diversity` and to 5 in `interest_accrual`.
 
+A log that was too large only once all results were put together had the hot key's steps run twice. The sizes are now checked before those steps, which took `new_payee_sprees` from 28 to 19.
+
 ## Tests
 
 `tests/system/test_rounds.py` and `tests/differential/test_growing_keys.py` bound the bytes that reach the driver. The differential link now uses both the count and the rate, and cuts and merges by runs.

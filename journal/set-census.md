@@ -20,7 +20,14 @@ A walk takes `len` of a difference and then goes through it, so its census is wa
 
 ## Figures
 
-FIGURES
+40 processes of 100,000 records, seed 1. The load was 35 before and about 150 after, which about doubles times.
+
+| job | steps | serial ms | kB a node |
+|---|--:|--:|--:|
+| `growth_accounting` | 176 → 4 | 479 → 34 | 59 → 68 |
+| `app_and_web_overlap` | 22 → 9 | 135 → 87 | 130 → 120 |
+
+A set of a family that is needed whole costs a round over all the family's rows. With dozens of sets that are each gone through, that is more than a table for each cost.
 
 ## The other jobs that timed out
 

@@ -46,6 +46,16 @@ bool is_range(const Node& items) {
   return items.kind == Syntax::kCall && items.at("func").is_name("range");
 }
 
+// Such loops may number a few groups, but have no frontier to walk from.
+bool has_only_ranges(const Node& loop) {
+  bool has = true;
+  walk(loop, [&](const Node& node) {
+    const Node* const items = node.child("iter");
+    return has &= items != nullptr ? is_range(*items) : node.kind != Syntax::kWhile;
+  });
+  return has;
+}
+
 // A loop or a comprehension.
 const Node* outermost_loop_around(const Node& node) {
   const Node* loop = nullptr;
@@ -489,7 +499,8 @@ void CollectionFlow::note_grouper(const Node& node) {
     if (own == nullptr || loop == nullptr || loop == own) return false;
     const Node* items = loop->child("iter");
     if (items == nullptr || own->child("iter") == nullptr) return true;
-    return name_of(*items) == name_of(own->at("iter")) || is_range(*items);
+    return name_of(*items) == name_of(own->at("iter")) ||
+           (is_range(*items) && !(receiver_of(node, "add") != nullptr && has_only_ranges(*loop)));
   };
   if (name.empty()) return;
   if ((appends && outer == nullptr) || std::ranges::none_of(mentions_.at(name), is_in_other_pass)) {
