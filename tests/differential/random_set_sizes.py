@@ -19,7 +19,8 @@ GROUPS = ["t.small % 3", "t.small % 3", "t.small", "t.seq % 15", "t.seq // 100"]
 # Each leaves three sets in `a`, `b` and `c`, and perhaps more in `d`.
 BUILDERS = [
     "d = defaultdict(set)\nfor t in txns:\n    d[BUCKET].add(MEMBER)\nPICK",
-    "d = {}\nfor t in txns:\n    if t.x > 0:\n        d.setdefault(BUCKET, set()).add(MEMBER)\nPICK",
+    "d = {}\nfor t in txns:\n    if t.small:\n"
+    "        d.setdefault(BUCKET, set()).add(MEMBER)\nPICK",
     "d = {g: set() for g in range(4)}\nfor t in txns:\n    if BUCKET in d:\n"
     "        d[BUCKET].add(MEMBER)\nPICK",
     "d = {0: set(), 1: set(), 2: set()}\nfor t in txns:\n    d[BUCKET].add(MEMBER)\nPICK",
@@ -30,7 +31,8 @@ BUILDERS = [
     "d = {}\na = {MEMBER for t in txns if t.flag}\nb = {MEMBER for t in txns if t.small > 5}\n"
     "c = {OTHER for t in txns if t.small < -1}",
     "d = {}\nn = Counter(MEMBER for t in txns if t.flag)\n"
-    "m = Counter(MEMBER for t in txns if t.x > 50)\na = set(n)\nb = set(m)\nc = n.keys() OP m.keys()",
+    "m = Counter(MEMBER for t in txns if t.x > 50)\n"
+    "a = set(n)\nb = set(m)\nc = n.keys() OP m.keys()",
 ]
 MEASURES = [
     "out.append(len(X OP Y))",

@@ -20,7 +20,8 @@ TABLE = visits()
 GROUPS = "d = defaultdict(set)\nfor t in txns:\n    d[t.week % WEEKS].add(MEMBER)\n"
 READERS = [
     "ever, last = set(), set()\nfor week in sorted(d):\n    now = d[week]\n"
-    "    out.append((len(now - ever), len(now & last), len((now & ever) - last), len(last - now)))\n"
+    "    out.append((len(now - ever), len(now & last), "
+    "len((now & ever) - last), len(last - now)))\n"
     "    ever |= now\n    last = now",
     "out = [len(d[a] & d[a + 1]) / len(d[a].union(d[a + 1])) for a in range(WEEKS - 1)]",
     "def kept(a, b):\n    return len(a.intersection(b)) / len(a)\n"
