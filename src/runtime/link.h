@@ -55,7 +55,8 @@ struct RoundArguments {
   std::optional<PageLimit> page;
   bool is_relayed = false;
 
-  CW_FIELDS(inputs, min_summarised, min_summarised_per_record, decimal_context, client, outputs, portion, page, is_relayed)
+  CW_FIELDS(inputs, min_summarised, min_summarised_per_record, decimal_context, client, outputs,
+            portion, page, is_relayed)
 };
 
 struct Checkpoint {

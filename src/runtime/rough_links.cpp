@@ -78,7 +78,8 @@ std::vector<SinkIndex> sums_to_summarise(const RoundArguments& arguments, const 
   }
   const bool are_many =
       addends >= arguments.min_summarised ||
-      double(addends) >= arguments.min_summarised_per_record * double(link.records + 1);
+      (!arguments.is_relayed && !arguments.page &&
+       double(addends) >= arguments.min_summarised_per_record * double(link.records + 1));
   return is_second_round || are_many || link.rough() ? sinks : std::vector<SinkIndex>();
 }
 

@@ -232,9 +232,11 @@ std::vector<Link> Rounds::run_chain(const std::map<Key, Seed>& seeds, bool merge
     add_seed(first, key, seed);
   }
   if (seeds.empty() && !entry_.empty()) add_seed(first, {}, Seed{entry_});
-  std::vector<Link> links = arguments_.is_relayed ? std::vector<Link>() : run_round(std::move(first));
+  std::vector<Link> links =
+      arguments_.is_relayed ? std::vector<Link>() : run_round(std::move(first));
   if (merge) check_sizes_before_hot_keys(program_, arguments_.inputs.sinks, links);
-  Chain chain(program_, narrowing_.keys, entry_, std::move(links), !merge, leg, arguments_.is_relayed);
+  Chain chain(program_, narrowing_.keys, entry_, std::move(links), !merge, leg,
+              arguments_.is_relayed);
 
   for (const HotKey& key : split_key ? chain.skipped_keys() : std::vector<HotKey>()) {
     chain.settle(key.rerun, split_key(key));

@@ -46,12 +46,17 @@ bool is_range(const Node& items) {
   return items.kind == Syntax::kCall && items.at("func").is_name("range");
 }
 
-// Such loops may number a few groups, but have no frontier to walk from.
-bool has_only_ranges(const Node& loop) {
+// Loops over ranges or over the dict itself may take a few groups in turn, but follow no frontier.
+bool only_takes_turns(const Node& loop, const std::string& dict) {
+  const auto gives_keys = [&](const Node& items) {
+    const bool sorts = items.kind == Syntax::kCall && items.at("func").is_name("sorted") &&
+                       items.list("args").size() == 1;
+    return is_range(items) || name_of(sorts ? *items.list("args")[0] : items) == dict;
+  };
   bool has = true;
   walk(loop, [&](const Node& node) {
     const Node* const items = node.child("iter");
-    return has &= items != nullptr ? is_range(*items) : node.kind != Syntax::kWhile;
+    return has &= items != nullptr ? gives_keys(*items) : node.kind != Syntax::kWhile;
   });
   return has;
 }
@@ -497,10 +502,10 @@ void CollectionFlow::note_grouper(const Node& node) {
     const Node* own = outermost_loop_around(node);
     const Node* loop = outermost_loop_around(*mention);
     if (own == nullptr || loop == nullptr || loop == own) return false;
+    if (receiver_of(node, "add") != nullptr && only_takes_turns(*loop, name)) return false;
     const Node* items = loop->child("iter");
     if (items == nullptr || own->child("iter") == nullptr) return true;
-    return name_of(*items) == name_of(own->at("iter")) ||
-           (is_range(*items) && !(receiver_of(node, "add") != nullptr && has_only_ranges(*loop)));
+    return name_of(*items) == name_of(own->at("iter")) || is_range(*items);
   };
   if (name.empty()) return;
   if ((appends && outer == nullptr) || std::ranges::none_of(mentions_.at(name), is_in_other_pass)) {

@@ -216,7 +216,7 @@ std::optional<std::vector<uint32_t>> express(std::span<const uint64_t> wanted,
 
 }  // namespace
 
-// A job tends to go on to the next sets, and to ask the same of those.
+// A job tends to go on to the next sets, and to compare each with the one before.
 Census SetFamily::census_of(std::span<const uint64_t> unions) {
   for (const auto& [known, census] : counted_) {
     if (const auto choices = express(unions, known)) return project(census, *choices);
@@ -226,9 +226,10 @@ Census SetFamily::census_of(std::span<const uint64_t> unions) {
   for (uint64_t rest = needed; rest != 0; rest &= rest - 1) {
     asked.push_back(rest & -rest);
   }
-  if (asked.size() > kMostAtoms) asked.assign(unions.begin(), unions.end());
+  if (sets() > kMostAtoms && asked.size() > kMostAtoms / 2)
+    asked.assign(unions.begin(), unions.end());
   for (size_t i = 0; i < sets() && asked.size() < kMostAtoms; ++i) {
-    const uint64_t next = uint64_t{1} << (std::bit_width(needed) + i) % sets();
+    const uint64_t next = uint64_t{1} << (std::bit_width(needed) + 2 * (sets() - 1) + i) % sets();
     if (std::ranges::count(asked, next) == 0) asked.push_back(next);
   }
   counted_.emplace_back(asked, count(asked));
