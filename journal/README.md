@@ -134,6 +134,9 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Slices of the table, and rules as text](slices-and-texts.md)
 - [Large parameters, results and saves](in-and-out.md)
 - [Flat state in the machine, and objects as columns](flat-machine.md)
+- [Float addends that grew with the cluster](addends-at-scale.md)
+- [State at keys that the leading key determines](local-keys.md)
+- [Sets that are only measured](set-census.md)
 
 ## Bugs: lost data
 

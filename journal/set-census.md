@@ -27,6 +27,8 @@ A walk takes `len` of a difference and then goes through it, so its census is wa
 | `growth_accounting` | 176 → 4 | 479 → 34 | 59 → 68 |
 | `app_and_web_overlap` | 22 → 9 | 135 → 87 | 130 → 120 |
 
+A dict whose sets are combined inside a comprehension is not made a family, and gets the old plan. The cause was not found.
+
 A set of a family that is needed whole costs a round over all the family's rows. With dozens of sets that are each gone through, that is more than a table for each cost.
 
 ## The other jobs that timed out

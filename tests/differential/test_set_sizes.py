@@ -23,9 +23,9 @@ READERS = [
     "    out.append((len(now - ever), len(now & last), "
     "len((now & ever) - last), len(last - now)))\n"
     "    ever |= now\n    last = now",
-    "out = [len(d[a] & d[a + 1]) / len(d[a].union(d[a + 1])) for a in range(WEEKS - 1)]",
+    "for a in range(WEEKS - 1):\n    out.append(len(d[a] & d[a + 1]) / len(d[a].union(d[a + 1])))",
     "def kept(a, b):\n    return len(a.intersection(b)) / len(a)\n"
-    "out = [kept(d[0], d[week]) for week in range(1, WEEKS)]",
+    "for week in range(1, WEEKS):\n    out.append(kept(d[0], d[week]))",
 ]
 
 
