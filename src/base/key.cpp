@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/leading_hash.h"
 #include "base/text.h"
 
 namespace chunkwise {
@@ -94,6 +95,16 @@ std::optional<size_t> field_length(ColumnType type, std::string_view bytes) {
   return value_width(type);
 }
 
+size_t hash_length(const Column& column) {
+  return column.is_hashed ? kIntKeyBytes : 0;
+}
+
+std::optional<size_t> field_length(const Column& column, std::string_view bytes) {
+  const size_t hash = hash_length(column);
+  const auto length = field_length(column.type, bytes.substr(std::min(hash, bytes.size())));
+  return length ? std::optional(hash + *length) : std::nullopt;
+}
+
 std::string describe_text(std::string_view bytes) {
   const bool printable = is_utf8(bytes);
   std::string out = "'";
@@ -144,6 +155,10 @@ std::string describe_field(ColumnType type, std::string_view bytes) {
 }  // namespace
 
 void append_key_field(Bytes& out, const Column& column, const Field& field) {
+  if (column.is_hashed) {
+    append_int(out, is_text(column.type) ? leading_hash(expect<std::string_view>(column, field))
+                                         : leading_hash(expect<int64_t>(column, field)));
+  }
   switch (column.type) {
     case ColumnType::kInt:
     case ColumnType::kTimestamp:
@@ -187,13 +202,13 @@ Key make_key(const Schema& schema, std::span<const Field> fields) {
 }
 
 std::string_view leading_prefix(const Schema& schema, std::string_view key) {
-  return key.substr(0, field_length(schema.columns[schema.key[0]].type, key).value_or(key.size()));
+  return key.substr(0, field_length(schema.columns[schema.key[0]], key).value_or(key.size()));
 }
 
 std::string_view key_prefix(const Schema& schema, std::string_view key) {
   size_t length = 0;
   for (const ColumnIndex index : schema.key) {
-    const auto field = field_length(schema.columns[index].type, key.substr(length));
+    const auto field = field_length(schema.columns[index], key.substr(length));
     if (!field) return key;
     length += *field;
   }
@@ -208,10 +223,11 @@ std::string describe(const Schema& schema, const Key& key) {
   std::vector<std::string> fields;
   std::string_view rest = key.bytes;
   for (const ColumnIndex index : schema.key) {
-    const ColumnType type = schema.columns[index].type;
-    const auto length = field_length(type, rest);
+    const Column& column = schema.columns[index];
+    const auto length = field_length(column, rest);
     if (!length) break;
-    fields.push_back(describe_field(type, rest.substr(0, *length)));
+    fields.push_back(
+        describe_field(column.type, rest.substr(0, *length).substr(hash_length(column))));
     rest.remove_prefix(*length);
   }
   if (!rest.empty()) {

@@ -1,5 +1,6 @@
 // Keys, and sets of them. A Key is a primary key, or a prefix of one, encoded so that bytes compare
-// as Python compares the tuples. A prefix sorts before every key that it starts.
+// as Python compares the tuples. A prefix sorts before every key that it starts. A hashed column's
+// field has its hash in front, as an int.
 #pragma once
 
 #include <compare>

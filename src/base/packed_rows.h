@@ -1,33 +1,75 @@
-// A batch of a scratch table's rows in one buffer, where each number takes only the bytes that its
-// column's range needs. Rows are kept, sent and spilled so, and unpacked only where they are in the
-// processor's cache: moving them is bound by memory, not by arithmetic. Pure.
+// A batch of a scratch table's rows in one buffer, where each number takes only the bits that it
+// and its neighbours need. Rows are kept, sent, spilled and handed to workers so, and are unpacked
+// only where they are in the processor's cache. Pure.
 #pragma once
 
+#include <functional>
+
+#include "base/key.h"
 #include "base/record_batch.h"
 
 namespace chunkwise {
 
-// One that comes from elsewhere may be anything: reading it throws kInvalidInput if it is unsound.
-struct PackedRows {
+// A sorted batch has at most this many, since a lookup unpacks them all.
+inline constexpr uint32_t kSortedBatchRows = 4096;
+
+// What is needed to read a batch's bytes.
+struct PackedHead {
   uint64_t size = 0;
-  uint64_t plain_bytes = 0;  // As a RecordBatch.
+  uint64_t plain_bytes = 0;     // As a RecordBatch.
+  uint64_t row_text_bytes = 0;  // About what a row's texts take where it cannot share them.
+  uint64_t moved_column = 0;
+  uint64_t moved_by = 0;  // It is added to that column, which is an int's.
+};
+
+struct PackedView : PackedHead {
+  std::string_view bytes;
+};
+
+// One that comes from elsewhere may be anything: reading it throws kInvalidInput if it is unsound.
+struct PackedRows : PackedHead {
   Bytes bytes;
-  // The key columns of about one row in a thousand, or of more in a small batch.
-  uint64_t sampled = 0;
-  Bytes sample;
   int64_t start = 0;  // The first row's last key column, if that is an int.
+  // It has all the rows' keys. A batch that lies between two cuts is passed on without being read.
+  KeyInterval within;
+  bool is_sorted = false;  // Then `within` runs from the first key to the last one's successor.
 
   // `rows` have all of the schema's columns.
-  static PackedRows of(const Schema& schema, const RecordBatch& rows, bool with_sample = true);
+  static PackedRows of(const Schema& schema, const RecordBatch& rows);
 
+  PackedView view() const { return {*this, bytes}; }
   // Its buffers are sound, but its texts and times have not been validated.
   RecordBatch unpack(const Schema& schema) const;
-  RecordBatch unpack_sample(const Schema& schema) const;
 
-  // Adds `distance` to an int column, without unpacking it. `bytes` may have been taken out.
+  // Adds `distance` to an int column, once at most. `bytes` may have been taken out.
   void move_positions(const Schema& schema, ColumnIndex position, int64_t distance);
 
-  CW_FIELDS(size, plain_bytes, bytes, sampled, sample, start)
+  CW_FIELDS(size, plain_bytes, row_text_bytes, moved_column, moved_by, bytes, start, within,
+            is_sorted)
 };
+
+// Columns are asked for one at a time, and each once.
+using ColumnSource = std::function<const ColumnData&(ColumnIndex)>;
+
+// Batch i has the rows of `order` from ends[i - 1] up to ends[i]. One with no rows has no bytes.
+std::vector<PackedRows> pack_each(const Schema& schema, const ColumnSource& column_at,
+                                  std::span<const uint32_t> order, std::span<const uint32_t> ends);
+
+// The rows of `order` in `count` batches. If their keys rise, `sorted` may have the key's columns.
+std::vector<PackedRows> pack_evenly(const Schema& schema, const ColumnSource& column_at,
+                                    std::span<const uint32_t> order, size_t count,
+                                    const ColumnBatch* sorted);
+// `rows` have all of the schema's columns.
+std::vector<PackedRows> pack_evenly(const Schema& schema, const RecordBatch& rows, size_t count,
+                                    bool is_sorted);
+
+// These two throw kInvalidInput.
+uint32_t count_rows(const Schema& schema, std::span<const PackedView> batches);
+// Puts one column of the batches in `column`, in place of its own rows and in their memory.
+void unpack_column(ColumnData& column, const Schema& schema, ColumnIndex index,
+                   std::span<const PackedView> batches);
+
+// `key`, which ends in an int and then `spare` more bytes, with `distance` added to that int.
+Key with_moved_end(Key key, int64_t distance, size_t spare = 0);
 
 }  // namespace chunkwise

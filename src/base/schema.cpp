@@ -135,6 +135,7 @@ void Schema::validate() const {
   std::set<std::string_view> names;
   for (const Column& column : columns) {
     validate_column(column);
+    if (column.is_hashed) throw Error(ErrorCode::kInvalidInput, "a table's column is malformed");
     if (!names.insert(column.name).second) {
       throw Error(ErrorCode::kInvalidInput, "column '{}' appears twice", column.name);
     }

@@ -57,13 +57,28 @@ struct Column {
   std::string name;
   ColumnType type = ColumnType::kInt;
   bool nullable = false;
+  // In a key it sorts by its hash first (leading_hash.h), so equal values are neighbours but do not
+  // rise. Only a scratch table's leading key may be so.
+  bool is_hashed = false;
 
   // Reads a type such as "int" or "str?". Throws kInvalidInput.
   static Column parse(std::string name, std::string_view type);
   std::string type_name() const;  // The inverse of parse.
 
   bool operator==(const Column&) const = default;
-  CW_FIELDS(name, type, nullable)
+
+  // The flags share a byte, so a stored table's columns have the bytes that they always had.
+  template <class Archive>
+  void save(Archive& archive) const {
+    archive(name, type, static_cast<uint8_t>((nullable ? 1 : 0) | (is_hashed ? 2 : 0)));
+  }
+  template <class Archive>
+  void load(Archive& archive) {
+    uint8_t flags = 0;
+    archive(name, type, flags);
+    nullable = (flags & 1) != 0;
+    is_hashed = (flags & 2) != 0;
+  }
 };
 
 struct Schema {
@@ -77,6 +92,8 @@ struct Schema {
     }
     return std::nullopt;
   }
+
+  bool is_hashed() const { return columns[key.front()].is_hashed; }
 
   // Throws kInvalidInput, listing the columns that exist.
   ColumnIndex index_of(std::string_view name) const;

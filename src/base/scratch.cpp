@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/leading_hash.h"
 
 namespace chunkwise {
 
@@ -14,21 +15,29 @@ uint64_t bytes_of(std::span<const RowRun> runs) {
   return bytes;
 }
 
-RunRows RunRows::of(const Schema& schema, const RecordBatch& rows) {
+RunRows RunRows::of(const Schema& schema, const RecordBatch& rows, bool is_sorted) {
   RunRows run{schema};
-  run.add(rows);
+  run.add(rows, is_sorted);
   return run;
 }
 
-void RunRows::add(const RecordBatch& rows) {
+void RunRows::add(const RecordBatch& rows, bool is_sorted) {
   constexpr size_t kBatchBytes = 1 << 20;
-  const size_t count = std::min(rows.size, rows.byte_size() / kBatchBytes);
-  if (count <= 1) return batches.push_back(PackedRows::of(schema, rows));
-  const ColumnBatch view = rows.view(schema);
-  for (size_t i = 0; i < count; ++i) {
-    RecordBatch some = RecordBatch::with_all_columns(schema);
-    some.append(view, rows.size * i / count, rows.size * (i + 1) / count);
-    batches.push_back(PackedRows::of(schema, some));
+  constexpr size_t kRowsPerHash = 128;
+  size_t count = std::max<size_t>(1, std::min(rows.size, rows.byte_size() / kBatchBytes));
+  if (is_sorted) count = std::max(count, (rows.size + kSortedBatchRows - 1) / kSortedBatchRows);
+  std::ranges::move(pack_evenly(schema, rows, count, is_sorted), std::back_inserter(batches));
+  if (schema.key.empty() || !schema.is_hashed()) return;
+  const Column& column = schema.columns[schema.key.front()];
+  const ColumnView leading = rows.columns[schema.key.front()].view();
+  Bytes key;
+  for (size_t first = 0; first < rows.size; first += kRowsPerHash) {
+    // Even steps could keep time with a pattern in the rows.
+    const auto noise = static_cast<uint64_t>(leading_hash(int64_t(hashes.size() + rows.size)));
+    const size_t row = first + noise % std::min(kRowsPerHash, rows.size - first);
+    key.clear();
+    append_key_field(key, column, leading.field(column.type, row));
+    hashes.push_back((read_key_int(key) ^ INT64_MIN) >> 32);
   }
 }
 
@@ -38,6 +47,10 @@ RowRun RunRows::describe(RunId id) const {
     run.rows += batch.size;
     run.bytes += batch.plain_bytes;
   }
+  constexpr size_t kHashesOfRun = 24;
+  for (size_t i = 0, count = std::min(kHashesOfRun, hashes.size()); i < count; ++i) {
+    run.hashes.push_back(hashes[(2 * i + 1) * hashes.size() / (2 * count)]);
+  }
   return run;
 }
 
@@ -45,13 +58,25 @@ void GatherRequest::validate() const {
   const auto& columns = schema.columns;
   const auto is_known = [](const Column& column) { return column.type <= ColumnType::kTimedelta; };
   const auto can_be_key = [&](ColumnIndex index) {
-    return index < columns.size() && !columns[index].nullable;
+    if (index >= columns.size() || columns[index].nullable) return false;
+    const bool only_leads = index == schema.key[0] && std::ranges::count(schema.key, index) == 1;
+    return !columns[index].is_hashed || (only_leads && can_be_hashed(columns[index].type));
   };
-  const bool sound =
-      columns.size() <= kMaxColumns && std::ranges::all_of(columns, is_known) &&
-      !schema.key.empty() && schema.key.size() <= 2 * kMaxKeyColumns &&
-      std::ranges::all_of(schema.key, can_be_key) &&
-      (!position || (*position < columns.size() && columns[*position].type == ColumnType::kInt));
+  const auto is_int = [&](ColumnIndex index) {
+    return index < columns.size() && columns[index].type == ColumnType::kInt;
+  };
+  const auto can_fold = [&](const RowFold& fold) {
+    return fold.keep <= RowFold::Keep::kSum && position == schema.key.back() &&
+           (fold.keep != RowFold::Keep::kSum ||
+            (is_int(fold.sum) && std::ranges::count(schema.key, fold.sum) == 0)) &&
+           std::ranges::all_of(fold.keys, [&](ColumnIndex key) { return key < columns.size(); });
+  };
+  const bool sound = columns.size() <= kMaxColumns && std::ranges::all_of(columns, is_known) &&
+                     !schema.key.empty() && schema.key.size() <= 2 * kMaxKeyColumns &&
+                     std::ranges::all_of(schema.key, can_be_key) &&
+                     (!position || is_int(*position)) &&
+                     (!folds.tag_column || is_int(*folds.tag_column)) &&
+                     std::ranges::all_of(folds.by_tag, can_fold);
   if (!sound) throw Error(ErrorCode::kInvalidInput, "a scratch table's schema is malformed");
 }
 

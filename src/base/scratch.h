@@ -34,10 +34,12 @@ struct RowRun {
   uint64_t rows = 0;
   uint64_t bytes = 0;
   int64_t first_position = 0;  // Added to the run's position column when it is gathered.
-  // The keys of its first and last row, if it is sorted. Such runs may not have to move.
+  // Its least and greatest key, if its keys more or less rise. Such runs may not have to move.
   std::optional<std::pair<Key, Key>> ends;
+  // If its leading key is hashed: the first four bytes of a few rows' keys, which show a hot one.
+  std::vector<uint32_t> hashes;
 
-  CW_FIELDS(id, rows, bytes, first_position, ends)
+  CW_FIELDS(id, rows, bytes, first_position, ends, hashes)
 };
 
 uint64_t bytes_of(std::span<const RowRun> runs);
@@ -46,12 +48,13 @@ uint64_t bytes_of(std::span<const RowRun> runs);
 struct RunRows {
   Schema schema;
   std::vector<PackedRows> batches;
+  std::vector<uint32_t> hashes;  // As in a RowRun, but more.
 
-  static RunRows of(const Schema& schema, const RecordBatch& rows);
-  void add(const RecordBatch& rows);
+  static RunRows of(const Schema& schema, const RecordBatch& rows, bool is_sorted = false);
+  void add(const RecordBatch& rows, bool is_sorted = false);
   RowRun describe(RunId id) const;
 
-  CW_FIELDS(schema, batches)
+  CW_FIELDS(schema, batches, hashes)
 };
 
 // Where a piece's rows go.
@@ -66,6 +69,26 @@ class RunWriter {
   }
 };
 
+// What a table needs of each *group*: the rows with one tag that are the same in all of `keys`.
+struct RowFold {
+  // By position: every row; the first; the first and the last; the first, with the total in `sum`.
+  enum class Keep : uint8_t { kAll, kFirst, kEnds, kSum };
+
+  Keep keep = Keep::kAll;
+  std::vector<ColumnIndex> keys;
+  ColumnIndex sum = 0;  // An int column.
+
+  CW_FIELDS(keep, keys, sum)
+};
+
+// A node that sends rows on may fold any of them, or none. The table's key ends in its position.
+struct RowFolds {
+  std::optional<ColumnIndex> tag_column;  // An int column. Without one, every tag is 0.
+  std::vector<RowFold> by_tag;
+
+  CW_FIELDS(tag_column, by_tag)
+};
+
 struct GatherRequest {
   // That of every run. No two rows may have the same key; a position at its end sees to that. As in
   // any table, a cut falls inside one value of the leading key only if that value is hot.
@@ -77,11 +100,15 @@ struct GatherRequest {
   bool whole_keys = false;    // No piece begins inside a value of the leading key, however hot.
   bool one_part = false;      // It lies on one node, and a round reads it as one piece.
   uint64_t joined_bytes = 0;  // What a side will add to each row, which may dwarf the row itself.
+  // It will be read about once, so whoever reads a bucket sorts it. It is otherwise like any table.
+  bool is_for_one_pass = false;
+  RowFolds folds;
 
   // Throws kInvalidInput unless the schema can be a table's, apart from its names.
   void validate() const;
 
-  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part, joined_bytes)
+  CW_FIELDS(schema, runs, position, beside, whole_keys, one_part, joined_bytes, is_for_one_pass,
+            folds)
 };
 
 // Adds `distance` to the int column `position` of `rows`.
@@ -95,7 +122,7 @@ struct ScratchTable {
   CW_FIELDS(id, rows, bytes)
 };
 
-// A left join. The side's whole key has the types of the first columns of the source's key, so a
+// A left join. The side's whole key has the types and order of the source's first key columns, so a
 // record has at most one row there. The record gains `columns` of that row, None where there is no
 // row, and then a bool that says whether there is one. The source's key is unchanged.
 struct Side {

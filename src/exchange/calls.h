@@ -49,8 +49,9 @@ inline constexpr uint64_t kShuffleStep = 1;
 struct Input {
   std::vector<RowRun> runs;
   std::optional<ColumnIndex> position;
+  bool keeps_runs = false;  // Otherwise they are used up.
 
-  CW_FIELDS(runs, position)
+  CW_FIELDS(runs, position, keeps_runs)
 };
 
 // Up to `keys` keys that stand for the input's rows.
@@ -88,7 +89,7 @@ struct Route {
   CW_FIELDS(cuts, targets)
 };
 
-using RowCounts = std::map<NodeId, uint64_t>;  // By owner.
+using RowCounts = std::map<NodeId, uint64_t>;  // By owner. Those folded away have no node.
 
 // Sends each row of the input to the target for its key. Meanwhile it passes on what the
 // `upstream` senders give it.
@@ -102,9 +103,11 @@ struct Shuffle {
   Route route;
   std::vector<NodeId> upstream;
   Route onward;
-  uint32_t senders = 1;  // That a target may have at once.
+  uint32_t senders = 1;     // That a target may have at once.
+  uint32_t hash_parts = 0;  // As in the table's Blocking.
+  RowFolds folds;
 
-  CW_FIELDS(step, input, route, upstream, onward, senders)
+  CW_FIELDS(step, input, route, upstream, onward, senders, hash_parts, folds)
 };
 
 struct Deliver {
@@ -139,7 +142,7 @@ struct Sort {
   Step step;
   Unsorted unsorted;
   std::optional<ColumnIndex> position;
-  uint64_t joined_bytes = 0;
+  Blocking blocking;
 
   // None if `node` is known to have its parts.
   static std::optional<Sort> on(NodeId node, const Inventory& inventory, const Placement& table) {
@@ -148,10 +151,10 @@ struct Sort {
     return Sort{{inventory, table.table, table.schema, kSortStep},
                 found->second,
                 table.position,
-                table.joined_bytes};
+                table.blocking};
   }
 
-  CW_FIELDS(step, unsorted, position, joined_bytes)
+  CW_FIELDS(step, unsorted, position, blocking)
 };
 
 // A segment with the rows of the part that has `key`, or at least those in `within`.

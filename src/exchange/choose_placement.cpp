@@ -6,6 +6,7 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "exchange/even_hashes.h"
 #include "exchange/in_place.h"
 #include "exchange/routes.h"
 #include "rows/deal.h"
@@ -26,6 +27,8 @@ constexpr double kSlackBytes = 512 << 10;
 constexpr size_t kMostScatter = 2;  // Times the nodes that a table is worth.
 // Moving less from a node costs no more than the messages of one round and one shuffle there.
 constexpr uint64_t kLeastStayingBytes = 1 << 20;
+constexpr size_t kMostPrecedents = 8;
+constexpr uint64_t kRowsPerNewRow = 64;
 
 // The same list for every table of a job, so that tables with like keys lie on like nodes. It
 // starts here, since a small table is mostly read by the driver, and keeps each cell's nodes
@@ -52,7 +55,7 @@ Task<rows::Sample> sample_of(Router& router, const Step& step, const GatherReque
   std::map<NodeId, Input> inputs;
   for (const RowRun& run : request.runs) {
     inputs[run.id.node].position = request.position;
-    inputs[run.id.node].runs.emplace_back(run).ends.reset();
+    inputs[run.id.node].runs.push_back({run.id, run.rows, run.bytes, run.first_position});
   }
   const size_t each = std::clamp(kUsualKeysInAll / nodes, kLeastKeysPerNode, kMostKeysPerNode);
   const auto keys = static_cast<uint32_t>(1 + each * nodes / inputs.size());
@@ -60,6 +63,7 @@ Task<rows::Sample> sample_of(Router& router, const Step& step, const GatherReque
   for (auto& [node, input] : inputs) {
     calls.push_back({node, {step, std::move(input), keys}});
   }
+  CW_PROBE("exchange.runs_sampled");
   rows::Sample all;
   for (rows::Sample& some : co_await router.call_all(std::move(calls))) {
     std::ranges::move(some, std::back_inserter(all));
@@ -103,11 +107,43 @@ bool may_lie_beside(const GatherRequest& request, const Neighbour& neighbour,
          allowed * total + kSlackBytes * nodes;
 }
 
+uint64_t rows_of(const GatherRequest& request) {
+  uint64_t rows = 0;
+  for (const RowRun& run : request.runs) {
+    rows += run.rows;
+  }
+  return rows;
+}
+
+// A table with the same columns and nearly as many rows very likely has the same keys too. Its
+// positions may differ, so that holds for no table that was cut by them.
+const Precedent* find_precedent(const Router& router, const Step& step,
+                                const GatherRequest& request, std::span<const Precedent> all) {
+  const auto may_keep = [&](NodeId node) { return router.may_keep_rows(node, step.inventory); };
+  const uint64_t rows = rows_of(request);
+  for (const Precedent& precedent : all | std::views::reverse) {
+    const Placement& table = precedent.placement;
+    const auto [fewer, more] = std::minmax(rows, precedent.rows);
+    if (request.whole_keys && table.whole_keys && table.schema == request.schema &&
+        precedent.beside == request.beside && more - fewer <= fewer / kRowsPerNewRow &&
+        std::ranges::all_of(table.nodes, may_keep) && CW_OPTIMISE("placed_as_before")) {
+      return &precedent;
+    }
+  }
+  return nullptr;
+}
+
+void take_place_of(const Placement& other, Placement& table) {
+  table.nodes = other.nodes;
+  table.cuts = other.cuts;
+}
+
 }  // namespace
 
 Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
                                        const GatherRequest& request,
-                                       std::span<const Neighbour> others, NodeShare share) {
+                                       std::span<const Neighbour> others,
+                                       std::vector<Precedent>& precedents, NodeShare share) {
   const uint64_t bytes = request.one_part ? 0 : bytes_of(request.runs);
   ChosenPlacement chosen{
       {.table = step.table,
@@ -115,8 +151,7 @@ Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
        .nodes = choose_nodes(router, step.inventory, 1 + bytes / share.least_bytes),
        .whole_keys = request.whole_keys,
        .one_part = request.one_part,
-       .position = request.position,
-       .joined_bytes = request.joined_bytes},
+       .position = request.position},
       std::vector<bool>(request.runs.size())};
   Placement& table = chosen.placement;
   std::vector<const Placement*> placements;
@@ -148,18 +183,27 @@ Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
   if (each > share.least_bytes && 1 + bytes / each < worthy && CW_OPTIMISE("few_owners")) {
     table.nodes.resize(1 + bytes / each);
   }
-  if (table.nodes.size() > 1) {
-    rows::Sample sample = co_await sample_of(router, step, request, table.nodes.size());
+  const auto spread = [&](rows::Sample sample) {
     for (const Neighbour& other : others) {
       if (!may_lie_beside(request, other, sample, table.nodes.size(), senders)) continue;
       CW_PROBE("exchange.placed_beside");
-      table.nodes = other.placement->nodes;
-      table.cuts = other.placement->cuts;
-      co_return chosen;
+      return take_place_of(*other.placement, table);
     }
     table.cuts = rows::choose_cuts(request.schema, std::move(sample), table.nodes.size(),
                                    request.whole_keys);
     table.nodes.resize(table.cuts.size() + 1);
+  };
+  if (table.nodes.size() > 1) {
+    if (rows::Sample sample = foresee_hashes(request, table.nodes.size()); !sample.empty()) {
+      spread(std::move(sample));
+    } else if (const Precedent* like = find_precedent(router, step, request, precedents)) {
+      CW_PROBE("exchange.placed_as_before");
+      take_place_of(like->placement, table);
+    } else {
+      spread(co_await sample_of(router, step, request, table.nodes.size()));
+      if (precedents.size() == kMostPrecedents) precedents.erase(precedents.begin());
+      precedents.push_back({table, rows_of(request), request.beside});
+    }
   }
   for (size_t i = 0; table.cuts.empty() && i < request.runs.size(); ++i) {
     chosen.stays[i] = request.runs[i].id.node == table.nodes.front();

@@ -1,6 +1,6 @@
 // Chooses where a new table will lie: where its runs are, beside another table, or on as few nodes
-// as its bytes need. Only a table that is to be spread needs a sample of its keys. For the node's
-// thread only.
+// as its bytes need. Only a table that is spread in the order of its keys, or has a hot one, needs
+// a sample of them. For the node's thread only.
 #pragma once
 
 #include "exchange/router.h"
@@ -10,6 +10,14 @@ namespace chunkwise::exchange {
 struct Neighbour {
   const Placement* placement = nullptr;
   uint64_t bytes = 0;
+};
+
+// Where a sample put one of the job's tables, which may since have been dropped. An iteration makes
+// tables like it again and again.
+struct Precedent {
+  Placement placement;
+  uint64_t rows = 0;
+  std::optional<ScratchId> beside;
 };
 
 struct NodeShare {
@@ -26,6 +34,7 @@ struct ChosenPlacement {
 // Throws kScratchLost.
 Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
                                        const GatherRequest& request,
-                                       std::span<const Neighbour> others, NodeShare share);
+                                       std::span<const Neighbour> others,
+                                       std::vector<Precedent>& precedents, NodeShare share);
 
 }  // namespace chunkwise::exchange

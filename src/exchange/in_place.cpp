@@ -84,12 +84,8 @@ class Claims {
 }  // namespace
 
 Key moved(const GatherRequest& request, Key key, int64_t distance) {
-  if (request.position != request.schema.key.back() || key.bytes.size() < kIntKeyBytes) return key;
-  const size_t stem = key.bytes.size() - kIntKeyBytes;
-  const uint64_t position = read_key_int(std::string_view(key.bytes).substr(stem));
-  key.bytes.resize(stem);
-  append_key_field(key.bytes, {}, static_cast<int64_t>(position + distance));
-  return key;
+  if (request.position != request.schema.key.back()) return key;
+  return with_moved_end(std::move(key), distance);
 }
 
 std::optional<InPlace> find_in_place(const GatherRequest& request, size_t wanted,

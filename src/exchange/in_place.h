@@ -1,5 +1,5 @@
 // Finds a placement that leaves most of a table's runs where they were written. There is one if
-// they are sorted and hardly overlap, as when each comes from its own stretch of a table with the
+// their keys hardly overlap, as when each comes from its own stretch of a table with the
 // same leading key. Pure.
 #pragma once
 

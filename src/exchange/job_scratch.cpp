@@ -5,7 +5,7 @@ namespace {
 
 bool have_same_types(const Schema& left, const Schema& right) {
   const auto type_of = [](const Column& column) { return std::pair(column.type, column.nullable); };
-  return left.key == right.key &&
+  return left.key == right.key && left.is_hashed() == right.is_hashed() &&
          std::ranges::equal(left.columns, right.columns, {}, type_of, type_of);
 }
 
@@ -57,45 +57,40 @@ void JobScratch::begin_run(RunId id, uint64_t generation, Schema schema) {
   if (inventory_.keeps_runs_of(generation)) runs_[id] = {generation, std::move(schema)};
 }
 
-void JobScratch::add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles) {
+void JobScratch::add_to_run(RunId id, const Schema& schema, Batches batches) {
   const auto found = runs_.find(id);
   if (found == runs_.end()) return;
   if (!have_same_types(found->second.schema, schema)) {
     throw Error(ErrorCode::kInvalidInput, "the parts of a run do not have one schema");
   }
-  std::ranges::move(bundles, std::back_inserter(found->second.bundles));
+  std::ranges::move(batches, std::back_inserter(found->second.batches));
 }
 
-std::vector<Bundle>& JobScratch::bundles_of(const RowRun& run, const Step& step,
-                                            const Input& input) {
-  const auto found = runs_.find(run.id);
-  if (found == runs_.end()) throw lost_on(self_, "it does not have a run that it wrote");
-  if (!have_same_types(found->second.schema, step.schema)) {
-    throw Error(ErrorCode::kInvalidInput, "a run does not have the schema of its table");
-  }
-  for (Bundle& bundle : found->second.bundles) {
-    if (input.position) bundle.move = {*input.position, run.first_position};
-  }
-  return found->second.bundles;
-}
-
-std::vector<const Bundle*> JobScratch::look(const Step& step, const Input& input) {
-  std::vector<const Bundle*> bundles;
+Batches JobScratch::look(const Step& step, const Input& input) {
+  Batches batches;
+  std::set<RunId> seen;
   for (const RowRun& run : input.runs) {
-    for (const Bundle& bundle : bundles_of(run, step, input)) {
-      bundles.push_back(&bundle);
+    const auto found = runs_.find(run.id);
+    if (found == runs_.end() || !seen.insert(run.id).second) {
+      throw lost_on(self_, "it does not have a run that it wrote");
+    }
+    if (!have_same_types(found->second.schema, step.schema)) {
+      throw Error(ErrorCode::kInvalidInput, "a run does not have the schema of its table");
+    }
+    for (const StoredRows& batch : found->second.batches) {
+      StoredRows& copy = batches.emplace_back(batch);
+      if (input.position) copy.move_positions(step.schema, *input.position, run.first_position);
     }
   }
-  return bundles;
+  return batches;
 }
 
-std::vector<Bundle> JobScratch::take(const Step& step, const Input& input) {
-  std::vector<Bundle> bundles;
+Batches JobScratch::take(const Step& step, const Input& input) {
+  Batches batches = look(step, input);
   for (const RowRun& run : input.runs) {
-    std::ranges::move(bundles_of(run, step, input), std::back_inserter(bundles));
-    runs_.erase(run.id);
+    if (!input.keeps_runs) runs_.erase(run.id);
   }
-  return bundles;
+  return batches;
 }
 
 }  // namespace chunkwise::exchange

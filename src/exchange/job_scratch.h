@@ -23,7 +23,7 @@ class Parts {
 class JobScratch {
  public:
   struct Inbox {
-    std::vector<Bundle> stored;
+    Batches stored;
     // Deliveries are small, so those that must spill wait until they can share a file.
     std::vector<PackedRows> loose;
     uint64_t loose_bytes = 0;
@@ -63,20 +63,18 @@ class JobScratch {
 
   // These two do nothing for a run that the job has dropped.
   void begin_run(RunId id, uint64_t generation, Schema schema);
-  void add_to_run(RunId id, const Schema& schema, std::vector<Bundle> bundles);
+  void add_to_run(RunId id, const Schema& schema, Batches batches);
 
   // These two throw kScratchLost if a run is not here.
-  std::vector<const Bundle*> look(const Step& step, const Input& input);
-  std::vector<Bundle> take(const Step& step, const Input& input);
+  Batches look(const Step& step, const Input& input);
+  Batches take(const Step& step, const Input& input);
 
  private:
   struct Run {
     uint64_t generation = 0;
     Schema schema;
-    std::vector<Bundle> bundles;
+    Batches batches;
   };
-
-  std::vector<Bundle>& bundles_of(const RowRun& run, const Step& step, const Input& input);
 
   NodeId self_;
   Inventory inventory_;

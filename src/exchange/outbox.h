@@ -18,6 +18,7 @@ class Outbox {
 
   // One hand for each of the targets.
   Task<> add(std::vector<std::vector<PackedRows>> hands);
+  void count_folded(uint64_t rows) { counts_[NodeId()] += rows; }
   // Once every `add` has returned.
   Task<RowCounts> finish();
 

@@ -40,7 +40,7 @@ Placement Placement::narrow(std::span<const KeyInterval> runs,
                  .whole_keys = whole_keys,
                  .one_part = one_part,
                  .position = position,
-                 .joined_bytes = joined_bytes};
+                 .blocking = blocking};
   size_t next = 0;
   for (const KeyInterval& run : runs) {
     next = std::max(next, index_at({Bytes(key_prefix(schema, run.begin.bytes))}));

@@ -53,8 +53,18 @@ struct Unsorted {
   std::vector<RowRun> runs;
   std::vector<KeyInterval> keys;  // Rising.
   uint64_t rows = 0;              // In all.
+  bool keeps_runs = false;
 
-  CW_FIELDS(runs, keys, rows)
+  CW_FIELDS(runs, keys, rows, keeps_runs)
+};
+
+// How a node cuts its rows of a table into blocks.
+struct Blocking {
+  uint64_t joined_bytes = 0;  // As in the GatherRequest.
+  bool has_buckets = false;   // Rows that are not sorted are left so.
+  uint32_t hash_parts = 0;    // If not 0, all nodes cut the hashes into this many even parts.
+
+  CW_FIELDS(joined_bytes, has_buckets, hash_parts)
 };
 
 // A table's keys in intervals, each on one node. A node may have several.
@@ -68,7 +78,7 @@ struct Placement {
   // A node sorts when the table is first read, which saves asking it to. These may not have yet.
   std::map<NodeId, Unsorted> unsorted;
   std::optional<ColumnIndex> position;  // As in the GatherRequest.
-  uint64_t joined_bytes = 0;
+  Blocking blocking;
 
   size_t index_at(const Key& key) const;
   KeyInterval interval(size_t index) const;
@@ -79,7 +89,7 @@ struct Placement {
   // `readers` must sort.
   Placement narrow(std::span<const KeyInterval> runs, std::span<const NodeId> readers = {}) const;
 
-  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part, unsorted, position, joined_bytes)
+  CW_FIELDS(table, schema, nodes, cuts, whole_keys, one_part, unsorted, position, blocking)
 };
 
 struct PlacedSide {

@@ -8,6 +8,7 @@ namespace {
 
 // Each node can afford a connection to every node of this many cells.
 constexpr size_t kMostMeshedCells = 5;
+constexpr uint64_t kMostBytesToOnePeer = 768 << 10;
 
 }  // namespace
 
@@ -56,6 +57,21 @@ NodeId Router::hop_to(NodeId to, const Inventory* job) const {
   const NodeId hop = job != nullptr ? counterpart(view_.self(), info->cell, job->avoided)
                                     : counterpart(view_.self(), info->cell);
   return hop && hop != view_.self() ? hop : to;
+}
+
+Task<Semaphore::Permit> Router::wait_for_room(NodeId to, const Inventory& job, uint64_t bytes) {
+  const NodeId hop = hop_to(to, &job);
+  Semaphore& room = rooms_.try_emplace(hop, kMostBytesToOnePeer).first->second;
+  if (std::optional<Semaphore::Permit> permit = room.try_acquire(bytes))
+    co_return std::move(*permit);
+  CW_PROBE("exchange.waited_for_a_connection");
+  Completions<Semaphore::Permit> turn;
+  turn.add(room.acquire(bytes));
+  // Each job has its own patience with a node that is down, so none waits out another's.
+  while (!seems_down(hop)) {
+    if (auto done = co_await turn.next_within(check_interval())) co_return done->result.take();
+  }
+  co_return Semaphore::Permit();
 }
 
 const Address& Router::address_of(NodeId node) const {

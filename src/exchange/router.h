@@ -18,12 +18,21 @@ Error lost_on(NodeId node, std::string_view how);
 // Whether a node seems to be down. If nothing has come from it `since`, it is pinged.
 using IsDown = std::function<bool(NodeId node, Time since)>;
 
+struct Liveness {
+  IsDown is_down;
+  std::function<void(NodeId)> heard;  // It has answered, and so needs no ping for now.
+};
+
 class Router {
  public:
   // A node is given up on once it has been down for `patience`, or for as long as
   // the job had run: waiting any longer for it costs more than starting again without it.
-  Router(Env& env, const ClusterView& view, IsDown is_down, Duration patience)
-      : env_(env), view_(view), is_down_(std::move(is_down)), patience_(patience) {}
+  Router(Env& env, const ClusterView& view, Liveness peers, Duration patience)
+      : env_(env),
+        view_(view),
+        is_down_(std::move(peers.is_down)),
+        heard_(std::move(peers.heard)),
+        patience_(patience) {}
 
   // Throws the handler's error, or kScratchLost.
   template <class Body>
@@ -43,11 +52,18 @@ class Router {
       while (!done && (hop == to ? !is_lost(watch) : !is_down_(hop, watch.since))) {
         done = co_await reply.next_within(check_interval());
       }
-      if (done && done->result.ok()) co_return done->result.take();
+      if (done && done->result.ok()) {
+        heard_(hop);
+        co_return done->result.take();
+      }
       if (!done && hop == to) throw lost_on(to, "it is silent").blaming(culprit);
       co_await pause(to, hop, culprit, tries, patience, done ? done->result.error() : silent(hop));
     }
   }
+
+  // For a message with that many bytes of rows. Pings and orders wait behind such messages, so all
+  // jobs together have only a few under way on one connection.
+  Task<Semaphore::Permit> wait_for_room(NodeId to, const Inventory& job, uint64_t bytes);
 
   // Sends one message to each other cell. The replies are in no particular order.
   template <class Body>
@@ -157,7 +173,9 @@ class Router {
   Env& env_;
   const ClusterView& view_;
   IsDown is_down_;
+  std::function<void(NodeId)> heard_;
   Duration patience_;
+  std::map<NodeId, Semaphore> rooms_;  // By next hop.
   Service service_{env_.rpc()};
 };
 

@@ -102,9 +102,21 @@ std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step
   for (auto& [node, shuffle] : shuffles) {
     shuffle.step = step;
     shuffle.senders = senders;
+    shuffle.hash_parts = table.blocking.hash_parts;
     calls.push_back({node, std::move(shuffle)});
   }
   return calls;
+}
+
+Route cut_by_hash(const Route& route, uint64_t parts) {
+  Route finer{.targets = {route.targets.front()}};
+  std::ranges::set_union(route.cuts, rows::hash_cuts(parts, std::array{KeyInterval()}),
+                         std::back_inserter(finer.cuts));
+  for (const Key& cut : finer.cuts) {
+    finer.targets.push_back(
+        route.targets[std::ranges::upper_bound(route.cuts, cut) - route.cuts.begin()]);
+  }
+  return finer;
 }
 
 }  // namespace chunkwise::exchange

@@ -1,6 +1,10 @@
 #include "exchange/scratch_store.h"
 
+#include <ranges>
+
+#include "base/optimisation.h"
 #include "base/probe.h"
+#include "exchange/routes.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -21,8 +25,6 @@ constexpr uint64_t kMostLooseBytesWhenTight = 1 << 20;
 constexpr uint64_t kMostWaitingBytes = 32 << 20;
 // A row cannot be cut, and is copied about eight times as it is dealt, sorted and read.
 constexpr uint64_t kMemoryPerRowByte = 20;
-// A forwarder deals once it has this much.
-constexpr uint64_t kForwardedBytes = 1 << 20;
 constexpr Duration kStallTime = 1s;
 
 // A step uses up its rows and keeps its outcome, so a caller that tried again would get the same.
@@ -34,7 +36,7 @@ Task<RowCounts> without_retries(Task<RowCounts> step, NodeId self) {
 
 }  // namespace
 
-ScratchStore::ScratchStore(Env& env, const ClusterView& view, IsDown is_down,
+ScratchStore::ScratchStore(Env& env, const ClusterView& view, Liveness peers,
                            const ScratchOptions& options)
     : env_(env),
       view_(view),
@@ -44,7 +46,7 @@ ScratchStore::ScratchStore(Env& env, const ClusterView& view, IsDown is_down,
       shuffler_(env, spill_store_, options.threads, options.job_memory_bytes / kWorkingDivisor),
       // So that a run from before a restart is never taken for a new one.
       last_piece_(env.random().next() >> 1),
-      router_(env, view, std::move(is_down), options.patience) {
+      router_(env, view, std::move(peers), options.patience) {
   router_.serve<SampleRuns>([this](SampleRuns call) {
     return shuffler_.sample(
         call.step.schema, scratch_of(call.step.inventory)->look(call.step, call.input), call.keys);
@@ -135,11 +137,11 @@ Task<> ScratchStore::keep_rows(Inventory inventory, RunId run, RunRows rows, boo
                 "node {}; keep less under one key, or raise it",
                 batch.plain_bytes >> 20, most >> 20, env_.address());
   }
-  auto bundles =
-      co_await shuffler_.bundle(scratch_of(inventory)->account(), std::move(rows.batches));
+  Batches batches =
+      co_await spill_store_.keep(scratch_of(inventory)->account(), std::move(rows.batches));
   JobScratch& job = *scratch_of(inventory);
   if (is_first) job.begin_run(run, inventory.run_generation, rows.schema);
-  job.add_to_run(run, rows.schema, std::move(bundles));
+  job.add_to_run(run, rows.schema, std::move(batches));
 }
 
 Task<> ScratchStore::prepare(const PlacedSource& source) {
@@ -197,8 +199,14 @@ Task<RowCounts> ScratchStore::shuffle(Shuffle call) {
 }
 
 Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
-  Outbox outbox = outbox_for(call, call.route);
-  co_await deal(call.step, job.take(call.step, call.input), call.route, outbox);
+  Batches batches = job.take(call.step, call.input);
+  // No later node then has to read the rows.
+  const bool to_buckets = call.hash_parts > 1 &&
+                          shuffler_.fills_hands(bytes_of(batches), call.hash_parts) &&
+                          CW_OPTIMISE("writers_deal_to_buckets");
+  const Route route = to_buckets ? cut_by_hash(call.route, call.hash_parts) : call.route;
+  Outbox outbox = outbox_for(call, route);
+  co_await deal(call, std::move(batches), route, outbox);
   RowCounts counts = co_await outbox.finish();
   job.table(call.step.table)->has_sent = true;
   co_return counts;
@@ -207,14 +215,15 @@ Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
 Task<RowCounts> ScratchStore::forward(JobScratch& job, const Shuffle& call) {
   JobScratch::Inbox& inbox = job.table(call.step.table)->passing;
   Outbox outbox = outbox_for(call, call.onward);
+  const uint64_t wave_bytes = shuffler_.bytes_of_wave(call.onward.targets.size(), call.folds);
   for (bool is_last = false; !is_last;) {
     is_last = inbox.finished_senders == call.upstream.size();
-    if (!is_last && inbox.loose_bytes + bytes_of(inbox.stored) < kForwardedBytes) {
+    if (!is_last && inbox.loose_bytes + bytes_of(inbox.stored) < wave_bytes) {
       if (!co_await within(kStallTime, inbox.changed.wait())) co_await check_senders(call, inbox);
       continue;
     }
     co_await store_loose(job.account(), inbox);
-    co_await deal(call.step, std::exchange(inbox.stored, {}), call.onward, outbox);
+    co_await deal(call, std::exchange(inbox.stored, {}), call.onward, outbox);
   }
   co_return co_await outbox.finish();
 }
@@ -237,13 +246,31 @@ Outbox ScratchStore::outbox_for(const Shuffle& shuffle, const Route& route) {
 }
 
 Task<Empty> ScratchStore::send(NodeId node, Deliver call) {
-  return node == view_.self() ? deliver(std::move(call)) : router_.call(node, std::move(call));
+  if (node == view_.self()) co_return co_await deliver(std::move(call));
+  uint64_t bytes = 1;
+  for (const PackedRows& rows : call.rows) {
+    bytes += rows.bytes.size();
+  }
+  const Semaphore::Permit room = co_await router_.wait_for_room(node, call.step.inventory, bytes);
+  co_return co_await router_.call(node, std::move(call));
 }
 
-Task<> ScratchStore::deal(const Step& step, std::vector<Bundle> bundles, const Route& route,
+Task<> ScratchStore::deal(const Shuffle& call, Batches batches, const Route& route,
                           Outbox& outbox) {
-  return shuffler_.deal(step.schema, std::move(bundles), route.cuts, /*with_samples=*/true,
-                        [&outbox](size_t, auto hands) { return outbox.add(std::move(hands)); });
+  uint64_t undealt = 0;
+  for (const StoredRows& batch : batches) {
+    undealt += batch.rows().size;
+  }
+  const auto take = [&](std::vector<std::vector<PackedRows>> hands) {
+    for (const PackedRows& rows : std::views::join(hands)) {
+      undealt -= rows.size;
+    }
+    return outbox.add(std::move(hands));
+  };
+  co_await shuffler_.deal(call.step.schema, std::move(batches), route.cuts, call.folds, take);
+  if (undealt == 0 || call.folds.by_tag.empty()) co_return;
+  CW_PROBE("exchange.rows_folded");
+  outbox.count_folded(undealt);
 }
 
 Task<Empty> ScratchStore::deliver(Deliver call) {
@@ -269,9 +296,8 @@ Task<Empty> ScratchStore::deliver(Deliver call) {
 
 Task<> ScratchStore::store_loose(Account job, JobScratch::Inbox& inbox) {
   inbox.loose_bytes = 0;
-  std::vector<Bundle> bundles =
-      co_await shuffler_.bundle(std::move(job), std::exchange(inbox.loose, {}));
-  std::ranges::move(bundles, std::back_inserter(inbox.stored));
+  Batches batches = co_await spill_store_.keep(std::move(job), std::exchange(inbox.loose, {}));
+  std::ranges::move(batches, std::back_inserter(inbox.stored));
 }
 
 Task<RowCounts> ScratchStore::sort(Sort call) {
@@ -280,11 +306,12 @@ Task<RowCounts> ScratchStore::sort(Sort call) {
                                                    JobScratch::Table& table) -> Task<RowCounts> {
     JobScratch::Inbox& inbox = table.own;
     co_await store_loose(job.account(), inbox);
-    std::vector<Bundle> bundles = std::exchange(inbox.stored, {});
-    std::ranges::move(job.take(call.step, {call.unsorted.runs, call.position}),
-                      std::back_inserter(bundles));
-    const std::vector<SegmentPtr> parts = co_await shuffler_.sort(
-        job.account(), call.step.schema, std::move(bundles), call.unsorted.keys, call.joined_bytes);
+    Batches batches = std::exchange(inbox.stored, {});
+    std::ranges::move(
+        job.take(call.step, {call.unsorted.runs, call.position, call.unsorted.keeps_runs}),
+        std::back_inserter(batches));
+    const std::vector<SegmentPtr> parts = co_await shuffler_.make_parts(
+        job.account(), call.step.schema, std::move(batches), call.unsorted.keys, call.blocking);
     uint64_t rows = 0;
     for (const SegmentPtr& part : parts) {
       rows += part->records();

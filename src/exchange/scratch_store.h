@@ -18,7 +18,7 @@ struct ScratchOptions {
 
 class ScratchStore {
  public:
-  ScratchStore(Env& env, const ClusterView& view, IsDown is_down, const ScratchOptions& options);
+  ScratchStore(Env& env, const ClusterView& view, Liveness peers, const ScratchOptions& options);
 
   // The id of a piece's first run; the next ones count on in `index`.
   RunId name_piece();
@@ -62,7 +62,7 @@ class ScratchStore {
   Task<RowCounts> forward(JobScratch& job, const Shuffle& call);
   Task<> check_senders(const Shuffle& call, const JobScratch::Inbox& inbox);
   Outbox outbox_for(const Shuffle& shuffle, const Route& route);
-  Task<> deal(const Step& step, std::vector<Bundle> bundles, const Route& route, Outbox& outbox);
+  Task<> deal(const Shuffle& call, Batches batches, const Route& route, Outbox& outbox);
   Task<Empty> send(NodeId node, Deliver call);
   Task<Empty> deliver(Deliver call);
   Task<> store_loose(Account job, JobScratch::Inbox& inbox);

@@ -1,11 +1,8 @@
 // How a ScratchStore's tables are read: its own parts, and copies of the rows that it joins.
-#include <numeric>
-
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "exchange/part.h"
 #include "exchange/scratch_store.h"
-#include "storage/scanner.h"
-#include "storage/segment_writer.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -13,30 +10,18 @@ namespace {
 // Less than this is sent sooner than it is cut.
 constexpr size_t kLeastCutBytes = 32 << 10;
 
-View view_of(const SegmentPtr& part) {
-  const SegmentLabel& label = part->label();
-  constexpr Epoch kOnlyEpoch{1};
-  return {.schema = label.schema,
-          .keys = label.keys,
-          .snapshot = kOnlyEpoch,
-          .layers = {{.segment = part, .keys = label.keys, .through = kOnlyEpoch, .bulk = true}}};
-}
-
-// A segment with only those keys of the part.
+// A part with only those of its keys.
 Bytes cut_out(const SegmentPtr& part, const KeyInterval& keys) {
   const Schema& schema = part->label().schema;
-  Scanner scanner(view_of(part));
-  const std::vector<ColumnIndex> columns = schema.all_columns();
-  const auto cursor = scanner.scan(KeySet(keys), columns);
-  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  const auto source = read_parts({view_of(part)});
+  const auto cursor = source->scan(KeySet(keys), schema.all_columns());
+  PartWriter writer(schema, keys);
   while (const ColumnBatch* batch = cursor->next()) {
+    RecordBatch rows = RecordBatch::with_all_columns(schema);
     rows.append(*batch, 0, batch->size);
+    writer.add_sorted(cursor->key_at(0), std::array{PackedRows::of(schema, rows).view()});
   }
-  std::vector<uint32_t> order(rows.size);
-  std::iota(order.begin(), order.end(), 0);
-  SegmentWriter writer({.schema = schema, .keys = keys}, {.compress = false, .is_scratch = true});
-  writer.add_distinct(rows.view(schema), order);
-  return writer.finish();
+  return std::move(writer).finish();
 }
 
 // The keys of `side` that records in `keys` may join.

@@ -1,115 +1,78 @@
 #include "exchange/shuffle.h"
 
-#include <map>
+#include <cmath>
+#include <ranges>
 
-#include "base/scratch.h"
-#include "rows/sort.h"
-#include "storage/segment_writer.h"
+#include "base/probe.h"
+#include "exchange/part.h"
 
 namespace chunkwise::exchange {
 namespace {
 
 // Less than this is done sooner than it is handed to another thread.
 constexpr uint64_t kInPlaceBytes = 48 << 10;
-// A wave or a part. The usual size stays in a processor's cache while it is sorted.
+// A wave or a pile. The usual size stays in a processor's cache while it is sorted.
 constexpr uint64_t kLeastStepBytes = 128 << 10;
 constexpr uint64_t kUsualStepBytes = 1 << 20;
-constexpr uint64_t kMostStepBytes = 32 << 20;
-// Steps grow beyond the usual size rather than have more parts, or smaller hands, than these.
-constexpr uint64_t kManyParts = 512;
-constexpr uint64_t kSmallHandBytes = 16 << 10;
+constexpr uint64_t kMostStepBytes = 16 << 20;
+// Waves grow beyond the usual size rather than have smaller hands than this.
+constexpr uint64_t kHandBytes = 32 << 10;
+// Rows are dealt twice rather than to smaller ones.
+constexpr uint64_t kLeastHandBytes = 8 << 10;
+// Only rows of one wave are folded together.
+constexpr uint64_t kFoldedWaveBytes = 8 << 20;
+constexpr uint64_t kPartBytes = 8 << 20;
 // A step has its input, its output and its working arrays at once.
 constexpr uint64_t kMemoryPerStepByte = 4;
+// A pile with this many times the bytes that it should have is divided again.
+constexpr uint64_t kMostPileGrowth = 3;
+constexpr size_t kKeysPerPile = 16;
 
-std::vector<PackedRows> open(const Schema& schema, std::span<Bundle> bundles) {
-  std::vector<PackedRows> batches;
-  batches.reserve(bundles.size());
-  for (Bundle& bundle : bundles) {
-    PackedRows& rows = batches.emplace_back(std::move(bundle.stored).take());
-    if (bundle.move) rows.move_positions(schema, bundle.move->first, bundle.move->second);
+std::vector<Pile> cut_up(std::span<const KeyInterval> keys, std::span<const Key> cuts) {
+  std::vector<Pile> piles;
+  for (KeyInterval rest : keys) {
+    for (auto cut = std::ranges::upper_bound(cuts, rest.begin);
+         cut != cuts.end() && rest.contains(*cut); ++cut) {
+      piles.push_back({{std::exchange(rest.begin, *cut), *cut}});
+    }
+    piles.push_back({std::move(rest)});
   }
-  return batches;
+  return piles;
 }
 
-std::vector<std::vector<PackedRows>> deal_wave(const Schema& schema, std::span<Bundle> wave,
-                                               std::span<const Key> cuts, bool with_samples) {
-  std::vector<std::vector<PackedRows>> hands(cuts.size() + 1);
-  if (cuts.empty()) return hands[0] = open(schema, wave), std::move(hands);
-  for (size_t i = 0;
-       PackedRows & hand : rows::deal(schema, open(schema, wave), cuts, with_samples)) {
-    if (hand.size > 0) hands[i].push_back(std::move(hand));
-    ++i;
-  }
-  return hands;
-}
-
-// Most keys end in a position. If rows come in its order, those that tie before it need no sorting.
-void order_by_last_key(const Schema& schema, std::vector<Bundle>& bundles) {
-  const ColumnIndex last = schema.key.back();
-  // A longer key is that of the job's table, whose runs come in order.
-  if (schema.columns[last].type != ColumnType::kInt || schema.key.size() > 2) return;
-  const auto start_of = [&](const Bundle& bundle) -> __int128 {
-    const bool moves = bundle.move && bundle.move->first == last;
-    return __int128{bundle.stored.rows().start} + (moves ? bundle.move->second : 0);
-  };
-  std::ranges::sort(bundles, {}, start_of);
-}
-
-std::vector<std::vector<Bundle>> waves_of(std::vector<Bundle> bundles, uint64_t wave_bytes) {
-  std::vector<std::vector<Bundle>> waves;
+std::vector<Batches> waves_of(Batches batches, uint64_t wave_bytes) {
+  const uint64_t total = bytes_of(batches);
+  // A last wave that is small would make small hands.
+  wave_bytes = 1 + total / std::max<uint64_t>(1, (total + wave_bytes / 2) / wave_bytes);
+  std::vector<Batches> waves;
   uint64_t room = 0;
-  for (Bundle& bundle : bundles) {
+  for (StoredRows& batch : batches) {
     if (room == 0) {
       waves.emplace_back();
       room = wave_bytes;
     }
-    room -= std::min(room, bundle.stored.bytes());
-    waves.back().push_back(std::move(bundle));
+    room -= std::min(room, batch.bytes());
+    waves.back().push_back(std::move(batch));
   }
   return waves;
 }
 
-Bytes sort_into_segment(const Schema& schema, std::span<Bundle> bundles, KeyInterval keys,
-                        uint64_t joined_bytes) {
-  const auto [rows, order] = rows::sort(schema, open(schema, bundles));
-  const ColumnBatch view = rows.view(schema);
-  const auto belongs = [&](uint32_t row) {
-    Key key;
-    append_key(key.bytes, schema, view, row);
-    return keys.contains(key);
-  };
-  if (!order.empty() && !(belongs(order.front()) && belongs(order.back()))) {
-    throw Error(ErrorCode::kInvalidInput, "a run has rows outside its ends");
-  }
-  SegmentOptions options{.compress = false, .joined_bytes = joined_bytes, .is_scratch = true};
-  options.block_records =
-      std::min<uint64_t>(options.block_records, kUsualStepBytes / (joined_bytes + 1) + 1);
-  SegmentWriter writer({.schema = schema, .keys = std::move(keys)}, options);
-  writer.add_distinct(view, order);
-  return writer.finish();
-}
-
-std::vector<KeyInterval> cut_up(std::span<const KeyInterval> keys, std::span<const Key> cuts) {
-  std::vector<KeyInterval> parts;
-  for (KeyInterval rest : keys) {
-    for (auto cut = std::ranges::upper_bound(cuts, rest.begin);
-         cut != cuts.end() && rest.contains(*cut); ++cut) {
-      parts.push_back({std::exchange(rest.begin, *cut), *cut});
+// Neighbours, of about `bytes` in all.
+std::vector<std::vector<Pile>> piles_by_part(std::vector<Pile> piles, uint64_t bytes) {
+  std::vector<std::vector<Pile>> parts;
+  for (uint64_t taken = 0; Pile & pile : piles) {
+    const uint64_t own = bytes_of(pile.batches);
+    taken += own;
+    if (parts.empty() || taken > bytes || parts.back().back().keys.end != pile.keys.begin) {
+      parts.emplace_back();
+      taken = own;
     }
-    parts.push_back(std::move(rest));
+    parts.back().push_back(std::move(pile));
   }
   return parts;
 }
 
 }  // namespace
-
-uint64_t bytes_of(std::span<const Bundle> bundles) {
-  uint64_t bytes = 0;
-  for (const Bundle& bundle : bundles) {
-    bytes += bundle.stored.bytes();
-  }
-  return bytes;
-}
 
 template <class Function>
 Task<std::invoke_result_t<Function&>> Shuffler::compute(uint64_t bytes, Function function) {
@@ -134,120 +97,145 @@ Task<> Shuffler::for_each(size_t count, uint64_t bytes_each,
   }
 }
 
-uint64_t Shuffler::step_bytes(uint64_t total, uint64_t wanted) const {
-  // Dividing costs another copy of the rows, and waking other threads.
-  if (total < 2 * kUsualStepBytes) wanted = total;
+uint64_t Shuffler::step_bytes(uint64_t wanted) const {
   const uint64_t most = std::min(kMostStepBytes, working_bytes_ / kMemoryPerStepByte);
-  return std::max(kLeastStepBytes, std::min(std::max(wanted, kUsualStepBytes), most));
+  return std::max(kLeastStepBytes, std::min(wanted, most));
 }
 
-Task<std::vector<Bundle>> Shuffler::bundle(Account job, std::vector<PackedRows> batches) {
-  std::vector<Bundle> bundles;
-  for (StoredRows& stored : co_await spill_store_.keep(std::move(job), std::move(batches))) {
-    bundles.push_back({std::move(stored)});
-  }
-  co_return bundles;
+uint64_t Shuffler::bytes_of_pile(uint64_t total, bool is_bucket) const {
+  // A piece has whole buckets, and each worker should get a few.
+  if (is_bucket && threads_ > 1) return step_bytes(std::min(kUsualStepBytes, total / threads_ / 4));
+  // Dividing costs another copy of the rows, and waking other threads.
+  return step_bytes(total < kMostPileGrowth * kUsualStepBytes ? total : kUsualStepBytes);
 }
 
-Task<rows::Sample> Shuffler::sample(Schema schema, std::span<const Bundle* const> bundles,
-                                    size_t most) {
-  std::vector<PackedRows> sampled;
-  uint64_t keys = 0;
-  for (const Bundle* bundle : bundles) {
-    const PackedRows& all = bundle->stored.rows();
-    PackedRows& rows =
-        sampled.emplace_back(PackedRows{all.size, all.plain_bytes, {}, all.sampled, all.sample});
-    if (bundle->move) rows.move_positions(schema, bundle->move->first, bundle->move->second);
-    keys += rows.sampled;
-  }
-  return compute(keys * sizeof(rows::SampledKey),
-                 [most, phase = env_.random().fraction(), schema = std::move(schema),
-                  sampled = std::move(sampled)] {
-                   rows::Sample sample;
-                   for (const PackedRows& rows : sampled) {
-                     rows::add_keys(sample, schema, rows.unpack_sample(schema), rows.plain_bytes);
-                   }
-                   return rows::thin(std::move(sample), most, phase);
-                 });
+uint64_t Shuffler::count_buckets(uint64_t bytes) const {
+  const uint64_t each = bytes_of_pile(bytes, /*is_bucket=*/true);
+  return std::max<uint64_t>(1, (bytes + each - 1) / each);
 }
 
-Task<> Shuffler::deal(Schema schema, std::vector<Bundle> bundles, std::vector<Key> cuts,
-                      bool with_samples, TakeHands take) {
-  const uint64_t wave_bytes = step_bytes(bytes_of(bundles), cuts.size() * kSmallHandBytes);
-  order_by_last_key(schema, bundles);
-  auto waves = waves_of(std::move(bundles), wave_bytes);
-  const auto plan = std::make_shared<std::pair<const Schema, const std::vector<Key>>>(
-      std::move(schema), std::move(cuts));
+uint64_t Shuffler::bytes_of_wave(uint64_t hands, const RowFolds& folds) const {
+  const uint64_t least = folds.by_tag.empty() ? kUsualStepBytes : kFoldedWaveBytes;
+  return step_bytes(std::max(least, hands * kHandBytes));
+}
+
+uint64_t Shuffler::most_hands() const {
+  return step_bytes(kMostStepBytes) / kLeastHandBytes;
+}
+
+bool Shuffler::fills_hands(uint64_t bytes, uint64_t hands) const {
+  return hands * (kHandBytes / 2) <= std::min(bytes, step_bytes(bytes));
+}
+
+Task<rows::Sample> Shuffler::sample(Schema schema, Batches batches, size_t count) {
+  const uint64_t bytes = std::min(bytes_of(batches), kUsualStepBytes);
+  return compute(
+      bytes, [count, seed = env_.random().next(), schema = std::move(schema),
+              batches = std::move(batches)] { return sample_of(schema, batches, count, seed); });
+}
+
+Task<> Shuffler::deal(Schema schema, Batches batches, std::vector<Key> cuts, RowFolds folds,
+                      TakeHands take) {
+  const uint64_t wave_bytes = bytes_of_wave(cuts.size() + 1, folds);
+  order_by_last_key(schema, batches);
+  std::vector<Batches> waves = waves_of(std::move(batches), wave_bytes);
+  const auto plan = std::make_shared<const std::tuple<Schema, std::vector<Key>, RowFolds>>(
+      std::move(schema), std::move(cuts), std::move(folds));
   co_await for_each(waves.size(), wave_bytes, [&](size_t index) -> Task<> {
     const uint64_t bytes = bytes_of(waves[index]);
-    co_await take(index, co_await compute(
-                             bytes, [plan, with_samples, wave = std::move(waves[index])]() mutable {
-                               return deal_wave(plan->first, wave, plan->second, with_samples);
-                             }));
+    co_await take(co_await compute(bytes, [plan, wave = std::move(waves[index])]() mutable {
+      const auto& [own_schema, own_cuts, own_folds] = *plan;
+      return deal_wave(own_schema, std::exchange(wave, {}), own_cuts, own_folds);
+    }));
   });
 }
 
-Task<std::vector<SegmentPtr>> Shuffler::sort(Account job, Schema schema,
-                                             std::vector<Bundle> bundles,
-                                             std::vector<KeyInterval> keys, uint64_t joined_bytes) {
-  const uint64_t bytes = bytes_of(bundles);
-  const uint64_t part_bytes = step_bytes(bytes, bytes / kManyParts);
+Task<> Shuffler::fill(const Account& job, const Schema& schema, Batches batches,
+                      std::span<Pile> piles) {
   std::vector<Key> cuts;
-  if (bytes > part_bytes) {
-    std::vector<const Bundle*> all;
-    for (const Bundle& bundle : bundles) {
-      all.push_back(&bundle);
+  for (const Pile& pile : piles.subspan(1)) {
+    cuts.push_back(pile.keys.begin);
+  }
+  Batches divided;
+  for (StoredRows& batch : std::exchange(batches, {})) {
+    const std::optional<size_t> hand = rows::hand_of_all(batch.rows(), cuts);
+    (hand ? piles[*hand].batches : divided).push_back(std::move(batch));
+  }
+  if (divided.empty()) co_return;
+  CW_PROBE("exchange.dealt_by_owner");
+  const auto take = [&](std::vector<std::vector<PackedRows>> hands) -> Task<> {
+    std::vector<PackedRows> all;
+    std::vector<Pile*> places;
+    for (size_t i = 0; i < hands.size(); ++i) {
+      std::ranges::move(hands[i], std::back_inserter(all));
+      places.resize(all.size(), &piles[i]);
     }
-    constexpr size_t kKeysPerPart = 16;
-    const size_t count = (bytes + part_bytes - 1) / part_bytes;
-    cuts = rows::choose_cuts(schema, co_await sample(schema, all, count * kKeysPerPart), count,
-                             /*whole_keys=*/false);
-  }
-  const std::vector<KeyInterval> parts = cut_up(keys, cuts);
-  cuts.clear();
-  for (const KeyInterval& part : std::span(parts).subspan(1)) {
-    cuts.push_back(part.begin);
-  }
-  std::vector<std::vector<Bundle>> piles(cuts.size() + 1);
-  if (cuts.empty()) {
-    order_by_last_key(schema, bundles);
-    piles.front() = std::move(bundles);
-  } else {
-    std::map<size_t, std::vector<StoredRows>> by_wave;
-    co_await deal(schema, std::move(bundles), cuts, /*with_samples=*/false,
-                  [&](size_t wave, std::vector<std::vector<PackedRows>> hands) -> Task<> {
-                    std::vector<PackedRows> all(hands.size());
-                    for (size_t i = 0; i < hands.size(); ++i) {
-                      if (!hands[i].empty()) all[i] = std::move(hands[i].front());
-                    }
-                    std::vector<StoredRows> kept = co_await spill_store_.keep(job, std::move(all));
-                    by_wave[wave] = std::move(kept);
-                  });
-    for (; !by_wave.empty(); by_wave.erase(by_wave.begin())) {
-      std::vector<StoredRows>& kept = by_wave.begin()->second;
-      for (size_t i = 0; i < kept.size(); ++i) {
-        if (kept[i].bytes() > 0) piles[i].push_back({std::move(kept[i])});
-      }
+    for (size_t i = 0; StoredRows & kept : co_await spill_store_.keep(job, std::move(all))) {
+      places[i++]->batches.push_back(std::move(kept));
+    }
+  };
+  co_await deal(schema, std::move(divided), std::move(cuts), {}, take);
+}
+
+Task<std::vector<Pile>> Shuffler::divide(const Account& job, const Schema& schema, Batches batches,
+                                         std::vector<KeyInterval> keys, uint64_t pile_bytes,
+                                         std::optional<std::vector<Key>> cuts) {
+  const uint64_t total = bytes_of(batches);
+  const uint64_t most = most_hands();
+  const bool is_sampled = !cuts;
+  if (is_sampled) {
+    uint64_t count = (total + pile_bytes - 1) / pile_bytes;
+    if (count > most) count = std::min(most, 1 + static_cast<uint64_t>(std::sqrt(count)));
+    cuts.emplace();
+    if (count > 1) {
+      cuts = rows::choose_cuts(schema, co_await sample(schema, batches, count * kKeysPerPile),
+                               count, /*whole_keys=*/false);
     }
   }
-  std::vector<SegmentPtr> segments(piles.size());
-  co_await for_each(piles.size(), part_bytes, [&](size_t i) -> Task<> {
-    const uint64_t pile_bytes = bytes_of(piles[i]);
-    Bytes segment = co_await compute(
-        pile_bytes, [schema, joined_bytes, part = parts[i], pile = std::move(piles[i])]() mutable {
-          return sort_into_segment(schema, pile, part, joined_bytes);
-        });
-    segments[i] = open_part(co_await spill_store_.keep(job, std::move(segment)));
+  std::vector<Pile> piles = cut_up(keys, *cuts);
+  co_await fill(job, schema, std::move(batches), piles);
+  std::vector<Pile> small;
+  for (Pile& pile : piles) {
+    const uint64_t bytes = bytes_of(pile.batches);
+    // If a sample could not halve it, it is a few huge rows.
+    if (bytes <= kMostPileGrowth * pile_bytes || (is_sampled && bytes > total / 2)) {
+      small.push_back(std::move(pile));
+      continue;
+    }
+    CW_PROBE("exchange.pile_divided_again");
+    std::ranges::move(
+        co_await divide(job, schema, std::move(pile.batches), {pile.keys}, pile_bytes, {}),
+        std::back_inserter(small));
+  }
+  co_return small;
+}
+
+Task<std::vector<SegmentPtr>> Shuffler::make_parts(Account job, Schema schema, Batches batches,
+                                                   std::vector<KeyInterval> keys,
+                                                   Blocking blocking) {
+  const uint64_t total = bytes_of(batches);
+  const uint64_t pile_bytes = bytes_of_pile(total, blocking.has_buckets);
+  std::optional<std::vector<Key>> cuts = cuts_between_sorted(batches, pile_bytes);
+  const bool must_sort = !cuts && !blocking.has_buckets;
+  if (!cuts && blocking.hash_parts > 0 && total / pile_bytes <= most_hands()) {
+    cuts = rows::hash_cuts(blocking.hash_parts, keys);
+  }
+  const uint64_t part_bytes = step_bytes(must_sort ? pile_bytes : kPartBytes);
+  std::vector<std::vector<Pile>> parts = piles_by_part(
+      co_await divide(job, schema, std::move(batches), keys, pile_bytes, std::move(cuts)),
+      part_bytes);
+  std::vector<SegmentPtr> segments(parts.size());
+  co_await for_each(parts.size(), part_bytes, [&](size_t i) -> Task<> {
+    uint64_t bytes = 0;
+    for (const Pile& pile : parts[i]) {
+      bytes += bytes_of(pile.batches);
+    }
+    Bytes part = co_await compute(bytes, [schema, blocking, piles = std::move(parts[i])]() mutable {
+      return write_part(schema, piles, blocking.joined_bytes, blocking.has_buckets);
+    });
+    segments[i] = open_part(co_await spill_store_.keep(job, std::move(part)));
   });
   co_return segments;
-}
-
-SegmentPtr open_part(ImagePtr image) {
-  try {
-    return open_segment(std::move(image));
-  } catch (const Error& error) {
-    throw Error(ErrorCode::kScratchLost, "the job's state has gone bad on disk: {}", error.what());
-  }
 }
 
 }  // namespace chunkwise::exchange

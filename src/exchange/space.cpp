@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "exchange/in_place.h"
 #include "exchange/routes.h"
@@ -120,6 +121,10 @@ Schema Space::schema_of(const PlacedSource& source, const Schema& stored) {
   Schema schema = source.table ? source.table->schema : stored;
   if (!source.places.empty()) schema = rows::rename(schema, source.places);
   for (const PlacedSide& side : source.sides) {
+    if (side.placement.schema.is_hashed() != schema.is_hashed()) {
+      throw Error(ErrorCode::kInvalidInput,
+                  "a side is not in the order of the table that it joins");
+    }
     schema = joined_schema(std::move(schema), side.placement.schema, side.columns);
   }
   return schema;
@@ -130,7 +135,7 @@ Task<> Space::watch(const PlacedSource& source) {
                        source.inventory);
 }
 
-Task<ScratchTable> Space::gather(GatherRequest request) {
+Task<ScratchTable> Space::gather(GatherRequest request, bool keeps_runs) {
   request.validate();
   if (tables_.size() >= kMostTables) {
     throw Error(ErrorCode::kLimitExceeded, "the job keeps over {} large collections at once",
@@ -143,18 +148,20 @@ Task<ScratchTable> Space::gather(GatherRequest request) {
   for (const RowRun& run : request.runs) {
     made.rows += run.rows;
   }
-  Placement placement = co_await make_table(made.id, request);
+  Placement placement = co_await make_table(made, request, keeps_runs);
   const bool is_local = placement.nodes == std::vector{view_.self()};
   tables_[made.id] = {std::move(placement), made.bytes, inventory_.run_generation};
   if (is_local) co_await prepare({made.id}, /*for_round=*/false);
   co_return made;
 }
 
-Task<Placement> Space::make_table(ScratchId id, const GatherRequest& request) {
-  const Step step{dated_inventory(), id, request.schema, kShuffleStep};
+Task<Placement> Space::make_table(ScratchTable& table, const GatherRequest& request,
+                                  bool keeps_runs) {
+  const Step step{dated_inventory(), table.id, request.schema, kShuffleStep};
   const std::vector<Neighbour> others = neighbours_of(request);
-  auto [placement, stays] =
-      co_await choose_placement(router_, step, request, others, share_for(store_.options_));
+  auto [placement, stays] = co_await choose_placement(router_, step, request, others, precedents_,
+                                                      share_for(store_.options_));
+  placement.blocking = blocking_for(request, placement.nodes.size());
   for (size_t i = 0; i < placement.nodes.size(); ++i) {
     placement.unsorted[placement.nodes[i]].keys.push_back(placement.interval(i));
     involved_.insert(placement.nodes[i]);
@@ -162,9 +169,11 @@ Task<Placement> Space::make_table(ScratchId id, const GatherRequest& request) {
   std::map<NodeId, Input> inputs;
   for (size_t i = 0; i < request.runs.size(); ++i) {
     RowRun run = request.runs[i];
+    run.hashes = {};
     const auto ends = std::exchange(run.ends, std::nullopt);
     if (stays[i]) {
       Unsorted& own = placement.unsorted[run.id.node];
+      own.keeps_runs = keeps_runs;
       own.rows += own.runs.emplace_back(run).rows;
       continue;
     }
@@ -172,14 +181,35 @@ Task<Placement> Space::make_table(ScratchId id, const GatherRequest& request) {
       run.ends = {moved(request, ends->first, run.first_position),
                   moved(request, ends->second, run.first_position)};
     }
+    inputs[run.id.node].keeps_runs = keeps_runs;
     inputs[run.id.node].runs.push_back(std::move(run));
   }
-  co_await shuffle(step, placement, std::move(inputs));
+  if (const uint64_t folded = co_await shuffle(step, placement, std::move(inputs), request.folds)) {
+    table.bytes -= table.bytes / std::max(table.rows, folded) * folded;
+    table.rows -= folded;
+  }
   co_return std::move(placement);
 }
 
-Task<> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs) {
-  if (inputs.empty()) co_return;
+Blocking Space::blocking_for(const GatherRequest& request, uint64_t owners) const {
+  // Rows that join this much each need blocks of fewer rows than a bucket has.
+  constexpr uint64_t kMostJoinedInBuckets = 128;
+  constexpr uint64_t kMostHashParts = 1 << 28;
+  constexpr uint64_t kMostPartsOfOwner = 4096;
+  Blocking blocking{request.joined_bytes};
+  blocking.has_buckets = request.is_for_one_pass && request.joined_bytes <= kMostJoinedInBuckets &&
+                         CW_OPTIMISE("unsorted_buckets");
+  const uint64_t each = store_.shuffler_.count_buckets(bytes_of(request.runs) / owners);
+  if (request.schema.is_hashed() && each <= kMostPartsOfOwner) {
+    blocking.hash_parts = std::min(kMostHashParts, owners * each);
+  }
+  return blocking;
+}
+
+Task<uint64_t> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs,
+                              const RowFolds& folds) {
+  if (inputs.empty()) co_return 0;
+  uint64_t folded = 0;
   uint64_t missing = 0;
   for (Input& input : std::views::values(inputs)) {
     input.position = table.position;
@@ -188,12 +218,13 @@ Task<> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input
     }
   }
   std::vector<Routed<Shuffle>> calls = plan_shuffle(router_, step, table, std::move(inputs));
-  for (const Routed<Shuffle>& call : calls) {
+  for (Routed<Shuffle>& call : calls) {
+    call.body.folds = folds;
     involved_.insert(call.to);
   }
   for (const RowCounts& counts : co_await router_.call_all(std::move(calls))) {
     for (const auto& [owner, rows] : counts) {
-      table.unsorted[owner].rows += rows;
+      (owner ? table.unsorted[owner].rows : folded) += rows;
       missing -= rows;
     }
   }
@@ -201,11 +232,14 @@ Task<> Space::shuffle(const Step& step, Placement& table, std::map<NodeId, Input
     CW_PROBE("exchange.rows_missing");
     throw Error(ErrorCode::kScratchLost, "{} rows of the job's state did not arrive", missing);
   }
+  co_return folded;
 }
 
 // An iteration makes tables with the same keys again and again, and joins them.
 std::vector<Neighbour> Space::neighbours_of(const GatherRequest& request) const {
-  const auto leading_type = [](const Schema& schema) { return schema.columns[schema.key[0]].type; };
+  const auto leading_type = [](const Schema& schema) {
+    return std::pair(schema.columns[schema.key[0]].type, schema.is_hashed());
+  };
   std::vector<Neighbour> others;
   const auto add = [&](const Table& table) { others.push_back({&table.placement, table.bytes}); };
   if (request.beside && *request.beside) add(table_of(*request.beside));

@@ -21,8 +21,9 @@ class Space {
   Task<RowRun> write(RunRows rows);
   // For the next round.
   Task<Broadcast> broadcast(Bytes arguments);
-  // Throws kScratchLost if a node that it needs is lost.
-  Task<ScratchTable> gather(GatherRequest request);
+  // With `keeps_runs`, their writers keep them until they are dropped, so that the same rows can be
+  // dealt again. Throws kScratchLost if a node that it needs is lost.
+  Task<ScratchTable> gather(GatherRequest request, bool keeps_runs = false);
   void drop(ScratchId table);
   void drop_runs();
 
@@ -46,8 +47,12 @@ class Space {
     uint64_t run_generation = 0;
   };
 
-  Task<Placement> make_table(ScratchId id, const GatherRequest& request);
-  Task<> shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs);
+  // It corrects the table's size for the rows that were folded away.
+  Task<Placement> make_table(ScratchTable& table, const GatherRequest& request, bool keeps_runs);
+  Blocking blocking_for(const GatherRequest& request, uint64_t owners) const;
+  // Returns how many rows those were.
+  Task<uint64_t> shuffle(const Step& step, Placement& table, std::map<NodeId, Input> inputs,
+                         const RowFolds& folds);
   const Table& table_of(ScratchId id) const;
   std::vector<Neighbour> neighbours_of(const GatherRequest& request) const;
   void announce();
@@ -60,6 +65,7 @@ class Space {
   Time started_ = store_.env_.now();
   ScratchId last_table_;
   std::map<ScratchId, Table> tables_;
+  std::vector<Precedent> precedents_;
   std::set<NodeId> involved_;
 };
 

@@ -39,16 +39,22 @@ ImagePtr tie(const ImagePtr& image, T companion) {
 
 }  // namespace
 
-PackedRows StoredRows::take() && {
-  charge_.reset();
-  if (!file_) return std::move(rows_);
-  const ImagePtr file = std::move(file_);
-  auto packed = capture([&] { return file->read(offset_, packed_bytes_); });
+struct StoredRows::Resident {
+  Resident(Bytes own, const Account& job, const Account& node)
+      : bytes(std::move(own)), of_job(job, bytes.size()), of_node(node, bytes.size()) {}
+
+  Bytes bytes;
+  Charge of_job;
+  Charge of_node;
+};
+
+PackedView StoredRows::view() const {
+  if (resident_) return {rows_, resident_->bytes};
+  auto packed = capture([&] { return file_->read(offset_, packed_bytes_); });
   if (!packed.ok() || checksum(*packed) != checksum_) {
     throw Error(ErrorCode::kScratchLost, "rows that the job spilled to disk have gone bad");
   }
-  rows_.bytes = packed.take();
-  return std::move(rows_);
+  return {rows_, *packed};
 }
 
 SpillStore::SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance)
@@ -88,7 +94,8 @@ Task<std::vector<StoredRows>> SpillStore::keep(Account job, std::vector<PackedRo
   }
   if (has_room(job, total)) {
     for (StoredRows& rows : stored) {
-      rows.charge_ = charge(job, rows.packed_bytes_);
+      rows.resident_ = std::make_shared<StoredRows::Resident>(std::exchange(rows.rows_.bytes, {}),
+                                                              job, resident_);
     }
     co_return stored;
   }

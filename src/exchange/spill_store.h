@@ -14,23 +14,30 @@ namespace chunkwise::exchange {
 // Bytes in memory.
 using Account = std::shared_ptr<std::atomic<uint64_t>>;
 
+// Copies share the bytes, which are freed with the last.
 class StoredRows {
  public:
-  // Without its bytes, if they were spilled.
+  // Without its bytes.
   const PackedRows& rows() const { return rows_; }
   uint64_t bytes() const { return rows_.plain_bytes; }
+  size_t packed_bytes() const { return packed_bytes_; }
   // Throws kScratchLost if its file has gone bad.
-  PackedRows take() &&;
+  PackedView view() const;
+
+  void move_positions(const Schema& schema, ColumnIndex position, int64_t distance) {
+    rows_.move_positions(schema, position, distance);
+  }
 
  private:
   friend class SpillStore;
+  struct Resident;
 
   PackedRows rows_;
-  std::shared_ptr<void> charge_;
+  size_t packed_bytes_ = 0;
+  std::shared_ptr<const Resident> resident_;
   // If it was spilled:
   ImagePtr file_;
   size_t offset_ = 0;
-  size_t packed_bytes_ = 0;
   uint64_t checksum_ = 0;
 };
 

@@ -31,10 +31,11 @@ struct Context {
   exchange::ScratchStore scratch{
       env,
       view,
-      [this](NodeId node, Time since) {
-        peers.check(node, since);
-        return node != view.self() && peers.is_down(node);
-      },
+      {[this](NodeId node, Time since) {
+         peers.check(node, since);
+         return node != view.self() && peers.is_down(node);
+       },
+       [this](NodeId node) { peers.heard(node); }},
       {settings.job_memory_bytes, executor.slots(), 3 * settings.silence_limit}};
   ResultMemory results{env, settings.job_memory_bytes};
   JobOrder job_order{env, crowding, executor.slots(),

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "exchange/part.h"
+
 namespace chunkwise::jobs {
 namespace {
 
@@ -35,10 +37,6 @@ std::span<const Block> blocks_in(const Layer& layer, const KeyInterval& keys) {
   return blocks.subspan(first, std::max(first, last) - first + 1);
 }
 
-bool is_scratch(const View& view) {
-  return !view.layers.empty() && !view.layers.front().segment->label().table;
-}
-
 // Every block, or evenly spaced ones if there are more than `most`. Unsorted.
 std::vector<Sample> sample(const View& view, std::span<const ColumnBounds> bounds, size_t most) {
   std::vector<std::span<const Block>> layers;
@@ -51,8 +49,9 @@ std::vector<Sample> sample(const View& view, std::span<const ColumnBounds> bound
   for (const std::span<const Block> blocks : layers) {
     for (size_t i = 0; i < blocks.size(); i += stride) {
       const Block& block = blocks[i];
-      const double whole = is_scratch(view) ? scratch_cost_of(block) : block.records;
-      const double each = block.may_match(bounds) ? whole : kSkipCost;
+      const double each = exchange::is_of_part(view) ? scratch_cost_of(block)
+                          : block.may_match(bounds)  ? block.records
+                                                     : kSkipCost;
       const auto count = static_cast<double>(std::min(stride, blocks.size() - i));
       samples.push_back({&std::max(block.first_key, view.keys.begin), each * count});
     }
@@ -101,7 +100,7 @@ Outline outline_of(const View& view, std::span<const ColumnBounds> bounds, size_
 }
 
 double cost_of(const View& view, std::span<const ColumnBounds> bounds) {
-  if (is_scratch(view)) return kRangeCost + cost_of(sample(view, bounds, kBlocksForCost));
+  if (exchange::is_of_part(view)) return kRangeCost + cost_of(sample(view, bounds, kBlocksForCost));
   double cost = kRangeCost;
   for (const Layer& layer : view.layers) {
     const std::span<const Block> blocks = blocks_in(layer, view.keys);

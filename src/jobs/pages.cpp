@@ -13,7 +13,7 @@ Page read_part(const Round& round, PagePart part, uint64_t max_records, size_t m
     return read_changed_keys(part.view, keys, *round.changed_after, max_records, max_bytes);
   }
   const PageRequest request{std::move(part.keys), round.code.columns, max_records};
-  if (part.sides.empty()) {
+  if (part.sides.empty() && !round.source.table) {
     Scanner scanner(part.view, round.bounds);
     return read_page(scanner, part.view.schema, request, max_bytes);
   }
@@ -50,7 +50,8 @@ uint64_t memory_to_read(const Round& round, std::span<const PagePart> parts) {
       if (blocks.empty() || keys.empty()) continue;
       for (const Block& block : blocks.subspan(layer.segment->find_block(keys.begin.bytes))) {
         if (keys.end && block.first_key >= *keys.end) break;
-        const uint64_t bytes = decoded_bytes(block, round.code.columns);
+        const uint64_t bytes =
+            round.source.table ? block.plain_bytes : decoded_bytes(block, round.code.columns);
         largest = std::max(largest, bytes);
         all += bytes;
       }

@@ -1,6 +1,7 @@
 #include "jobs/view_source.h"
 
 #include "base/error.h"
+#include "exchange/part.h"
 #include "rows/join.h"
 #include "rows/rename.h"
 #include "storage/scanner.h"
@@ -10,8 +11,8 @@ namespace {
 
 class JoinedViews final : public RecordSource {
  public:
-  JoinedViews(std::vector<View> views, std::vector<ColumnBounds> bounds, bool is_side)
-      : views_(std::move(views)), bounds_(std::move(bounds)), is_side_(is_side) {
+  JoinedViews(std::vector<View> views, std::vector<ColumnBounds> bounds)
+      : views_(std::move(views)), bounds_(std::move(bounds)) {
     std::vector<KeyInterval> intervals;
     for (const View& view : views_) {
       intervals.push_back(view.keys);
@@ -21,7 +22,7 @@ class JoinedViews final : public RecordSource {
 
   std::unique_ptr<BatchCursor> scan(const KeySet& keys,
                                     std::span<const ColumnIndex> columns) override {
-    if (!is_side_ && held_.intersect(keys) != keys) {
+    if (held_.intersect(keys) != keys) {
       throw Error(ErrorCode::kStale, "a piece asked for keys outside its replicas");
     }
     return std::make_unique<Cursor>(*this, keys, columns);
@@ -102,7 +103,6 @@ class JoinedViews final : public RecordSource {
 
   std::vector<View> views_;
   std::vector<ColumnBounds> bounds_;
-  bool is_side_;  // It has only the rows that its records can join.
   KeySet held_;
 };
 
@@ -111,7 +111,11 @@ class ViewsWithSides final : public RecordSource {
   ViewsWithSides(std::vector<View> views, std::vector<ColumnBounds> bounds,
                  std::vector<SideViews> sides, const ColumnPlaces& places) {
     Schema schema = sides.empty() ? Schema() : views.front().schema;
-    sources_.push_back(std::make_unique<JoinedViews>(std::move(views), std::move(bounds), false));
+    if (!views.empty() && exchange::is_of_part(views.front())) {
+      sources_.push_back(exchange::read_parts(std::move(views)));
+    } else {
+      sources_.push_back(std::make_unique<JoinedViews>(std::move(views), std::move(bounds)));
+    }
     if (!places.empty()) {
       sources_.push_back(rows::rename(*sources_.back(), places));
       if (!sides.empty()) schema = rows::rename(schema, places);
@@ -119,8 +123,7 @@ class ViewsWithSides final : public RecordSource {
     for (SideViews& side : sides) {
       const Schema side_schema = side.views.front().schema;
       RecordSource& records = *sources_.back();
-      sources_.push_back(
-          std::make_unique<JoinedViews>(std::move(side.views), std::vector<ColumnBounds>(), true));
+      sources_.push_back(exchange::read_parts(std::move(side.views)));
       sources_.push_back(rows::join(records, schema, *sources_.back(), side_schema, side.columns));
       schema = joined_schema(std::move(schema), side_schema, side.columns);
     }

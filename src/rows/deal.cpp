@@ -3,20 +3,24 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <bitset>
 #include <cmath>
 #include <numeric>
 #include <ranges>
 #include <utility>
 
 #include "base/packed_columns.h"
+#include "rows/fold.h"
+#include "rows/hashed_keys.h"
 #include "rows/head_search.h"
-#include "rows/scatter.h"
 #include "rows/text_head.h"
+#include "rows/text_index.h"
 
 namespace chunkwise::rows {
 namespace {
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
+constexpr size_t kHashFilterBits = 1 << 14;
 
 double weight_of(std::span<const SampledKey> sample) {
   return std::transform_reduce(sample.begin(), sample.end(), 0.0, std::plus(),
@@ -51,10 +55,11 @@ class Router {
   void route_all(ColumnBatch rows, std::span<uint32_t> hands) {
     rows_ = std::move(rows);
     if (stem_) return route_texts(hands);
-    settle_hot_keys();
-    route(
-        hands, [&](size_t first, std::span<uint64_t> heads) { load_heads(first, heads); },
-        [&](size_t row, size_t below) { return route_tie(row, below); });
+    const auto load = [&](size_t first, std::span<uint64_t> heads) {
+      settle_hot_keys(first, heads.size());
+      load_heads(first, heads);
+    };
+    route(hands, load, [&](size_t row, size_t below) { return route_tie(row, below); });
   }
 
  private:
@@ -95,10 +100,10 @@ class Router {
     search_.emplace(std::move(distinct));
   }
 
-  // A batch's positions lie close together, so all of its rows at a hot key mostly have one hand.
-  void settle_hot_keys() {
-    if (hot_places_.empty() || rows_.size == 0) return;
-    const auto [least, greatest] = std::ranges::minmax(std::span(last_keys(), rows_.size));
+  // Neighbours' positions lie close together, so all of them at a hot key mostly have one hand.
+  void settle_hot_keys(size_t first, size_t count) {
+    if (hot_places_.empty()) return;
+    const auto [least, greatest] = std::ranges::minmax(std::span(last_keys() + first, count));
     for (const size_t place : hot_places_) {
       const uint32_t below = by_place_[place - 1];
       const uint32_t hand = hand_at(below, least);
@@ -259,14 +264,143 @@ class Router {
   Bytes key_;
 };
 
+// Whether each cut that goes on after its hash does so with the value of the rows with that hash.
+bool cuts_agree(const Column& column, const ColumnView& leading, std::span<const int64_t> hashes,
+                std::span<const Key> cuts) {
+  std::vector<std::pair<int64_t, std::string_view>> inner;
+  std::bitset<kHashFilterBits> may_be_inner;
+  for (const Key& cut : cuts) {
+    if (cut.bytes.size() <= kIntKeyBytes) continue;
+    inner.emplace_back(read_key_int(cut.bytes), cut.bytes);
+    may_be_inner.set(static_cast<uint64_t>(inner.back().first) % kHashFilterBits);
+  }
+  Bytes key;
+  const auto starts_with = [&](std::string_view cut, const Field& field) {
+    key.clear();
+    append_key_field(key, column, field);
+    return cut.starts_with(key);
+  };
+  if (!is_text(column.type) || inner.empty()) {
+    return std::ranges::all_of(std::views::values(inner), [&](std::string_view cut) {
+      return cut.size() >= 2 * kIntKeyBytes &&
+             starts_with(cut, read_key_int(cut.substr(kIntKeyBytes)));
+    });
+  }
+  std::vector<std::optional<int64_t>> by_code(leading.dictionary_size);
+  for (size_t row = 0; row < hashes.size(); ++row) {
+    by_code[static_cast<const uint32_t*>(leading.values)[row]] = hashes[row];
+  }
+  for (uint32_t code = 0; code < by_code.size(); ++code) {
+    const std::optional<int64_t> hash = by_code[code];
+    if (!hash || !may_be_inner[static_cast<uint64_t>(*hash) % kHashFilterBits]) continue;
+    const auto hash_of = [](const auto& cut) { return cut.first; };
+    for (const auto& [same, cut] : std::ranges::equal_range(inner, *hash, {}, hash_of)) {
+      if (!starts_with(cut, leading.entry(code))) return false;
+    }
+  }
+  return true;
+}
+
+// For cuts that are only hashes. Those fall evenly, so a table of the high bits nearly routes them.
+void route_between_hashes(ColumnType type, const ColumnView& leading, std::span<const Key> cuts,
+                          std::span<uint32_t> hands) {
+  constexpr int kMoreBits = 5;
+  std::vector<uint64_t> lasts;  // By hand: the greatest that it may have.
+  for (const Key& cut : cuts) {
+    lasts.push_back(head_of(cut.bytes) - 1);
+  }
+  const uint64_t least = lasts.front();
+  const uint64_t greatest = lasts.back() + 1;
+  lasts.push_back(UINT64_MAX);
+  const int shift = std::max(
+      0, int(std::bit_width(greatest - least)) - int(std::bit_width(cuts.size())) - kMoreBits);
+  std::vector<uint32_t> firsts(((greatest - least) >> shift) + 1);
+  for (uint64_t i = 0, hand = 0; i < firsts.size(); firsts[i++] = hand) {
+    while (lasts[hand] < least + (i << shift)) {
+      ++hand;
+    }
+  }
+  const auto hand_of = [=, lasts = lasts.data(), firsts = firsts.data()](int64_t hash) {
+    const uint64_t head = static_cast<uint64_t>(hash) ^ kSignBit;
+    uint32_t hand = firsts[(std::clamp(head, least, greatest) - least) >> shift];
+    while (lasts[hand] < head) {
+      ++hand;
+    }
+    return hand;
+  };
+  if (!is_text(type)) {
+    const std::span words(static_cast<const int64_t*>(leading.values), hands.size());
+    std::ranges::transform(words, hands.begin(),
+                           [&](int64_t word) { return hand_of(leading_hash(word)); });
+    return;
+  }
+  std::vector<uint32_t> by_code(leading.dictionary_size);
+  for (uint32_t code = 0; code < by_code.size(); ++code) {
+    by_code[code] = hand_of(leading_hash(leading.entry(code)));
+  }
+  const std::span codes(static_cast<const uint32_t*>(leading.values), hands.size());
+  std::ranges::transform(codes, hands.begin(), [&](uint32_t code) { return by_code[code]; });
+}
+
+void route_by_hash(const Schema& schema, const ColumnBatch& rows, std::span<const Key> cuts,
+                   std::span<uint32_t> hands) {
+  const ColumnIndex leading = schema.key.front();
+  const auto is_hash = [](const Key& cut) { return cut.bytes.size() == kIntKeyBytes; };
+  if (std::ranges::all_of(cuts, is_hash) && head_of(cuts.front().bytes) > 0) {
+    return route_between_hashes(schema.columns[leading].type, rows.columns[leading], cuts, hands);
+  }
+  const HashedKeys hashed(schema, rows);
+  if (!cuts_agree(schema.columns[leading], rows.columns[leading], hashed.hashes, cuts)) {
+    for (size_t row = 0; row < rows.size; ++row) {
+      Key key;
+      append_key(key.bytes, schema, rows, row);
+      hands[row] = std::ranges::upper_bound(cuts, key) - cuts.begin();
+    }
+    return;
+  }
+  std::vector<Key> shortened;
+  for (const auto& [cut] : cuts) {
+    shortened.push_back(
+        {cut.substr(0, kIntKeyBytes) + cut.substr(leading_prefix(schema, cut).size())});
+  }
+  Router(hashed.schema, shortened).route_all(hashed.rows, hands);
+}
+
 }  // namespace
 
-void add_keys(Sample& sample, const Schema& schema, const RecordBatch& sampled, uint64_t bytes) {
-  const ColumnBatch view = sampled.view(schema);
-  for (size_t row = 0; row < sampled.size; ++row) {
-    sample.push_back({.weight = static_cast<double>(bytes) / static_cast<double>(sampled.size)});
-    append_key(sample.back().key.bytes, schema, view, row);
+void add_keys(Sample& sample, const Schema& schema, const PackedView& batch, size_t count,
+              double weight, uint64_t seed) {
+  RecordBatch keys = RecordBatch::with_columns(schema, schema.key);
+  for (ColumnData& column : keys.columns) {
+    unpack_column(column, schema, column.index, {&batch, 1});
   }
+  const ColumnBatch view = keys.view(schema);
+  for (uint64_t i = 0; i < count && batch.size > 0; ++i) {
+    // Even steps could keep time with a pattern in the rows.
+    const uint64_t noise = leading_hash(static_cast<int64_t>(seed + i));
+    sample.push_back({.weight = weight});
+    append_key(sample.back().key.bytes, schema, view,
+               (i * batch.size + noise % batch.size) / count);
+  }
+}
+
+Key hash_cut(uint64_t part, uint64_t parts) {
+  Key cut;
+  append_key_field(cut.bytes, {}, static_cast<int64_t>((part << 32) / parts << 32 ^ kSignBit));
+  return cut;
+}
+
+std::vector<Key> hash_cuts(uint64_t parts, std::span<const KeyInterval> keys) {
+  const auto all = std::views::iota(uint32_t{1}, static_cast<uint32_t>(parts)) |
+                   std::views::transform([&](uint64_t part) { return hash_cut(part, parts); });
+  std::vector<Key> cuts;
+  for (const KeyInterval& interval : keys) {
+    for (auto cut = std::ranges::upper_bound(all, interval.begin);
+         cut != all.end() && interval.contains(*cut); ++cut) {
+      cuts.push_back(*cut);
+    }
+  }
+  return cuts;
 }
 
 Sample thin(Sample sample, size_t most, double phase) {
@@ -313,20 +447,58 @@ std::vector<Key> choose_cuts(const Schema& schema, Sample sample, size_t parts, 
   return cuts;
 }
 
-std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedRows> batches,
-                             std::span<const Key> cuts, bool with_samples) {
-  std::optional<Router> router;
-  if (!cuts.empty()) router.emplace(schema, cuts);
-  RecordBatch keys = RecordBatch::with_columns(schema, schema.key);
-  std::vector<uint32_t> routes;
-  routes.reserve(std::transform_reduce(batches.begin(), batches.end(), size_t{0}, std::plus(),
-                                       [](const PackedRows& rows) { return uint32_t(rows.size); }));
-  for (const PackedRows& batch : batches) {
-    packed::unpack_into(keys, schema, {&batch, 1});
-    routes.resize(routes.size() + keys.size);
-    if (router) router->route_all(keys.view(schema), std::span(routes).last(keys.size));
+std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedView> batches,
+                             std::span<const Key> cuts, const RowFolds& folds) {
+  const auto unpack = [&](ColumnData& column, ColumnIndex index) -> const ColumnData& {
+    unpack_column(column, schema, index, batches);
+    if (is_text(column.type)) merge_repeats(column);
+    return column;
+  };
+  std::vector<ColumnIndex> needed = columns_to_fold(folds);
+  needed.insert(needed.end(), schema.key.begin(), schema.key.end());
+  std::ranges::sort(needed);
+  needed.erase(std::ranges::unique(needed).begin(), needed.end());
+  RecordBatch keys = RecordBatch::with_columns(schema, needed);
+  keys.size = count_rows(schema, batches);
+  for (ColumnData& column : keys.columns) {
+    unpack(column, column.index);
   }
-  return scatter(schema, batches, routes, cuts.size() + 1, with_samples);
+  std::vector<uint32_t> routes(keys.size);
+  if (!cuts.empty()) {
+    schema.is_hashed() ? route_by_hash(schema, keys.view(schema), cuts, routes)
+                       : Router(schema, cuts).route_all(keys.view(schema), routes);
+  }
+  std::vector<uint32_t> ends(cuts.size() + 1);
+  packed::Unset<uint32_t> places(routes.size());
+  for (size_t row = 0; row < routes.size(); ++row) {
+    places[row] = ends[routes[row]]++;
+  }
+  std::vector<uint32_t> begins(ends.size());
+  std::exclusive_scan(ends.begin(), ends.end(), begins.begin(), uint32_t{0});
+  std::inclusive_scan(ends.begin(), ends.end(), ends.begin());
+  std::vector<uint32_t> order(routes.size());
+  for (uint32_t row = 0; row < routes.size(); ++row) {
+    order[begins[routes[row]] + places[row]] = row;
+  }
+  if (!folds.by_tag.empty()) fold_hands(schema, folds, keys, order, ends);
+  // One column is unpacked at a time, so that it stays in the cache while all hands take from it.
+  ColumnData other;
+  const auto column_at = [&](ColumnIndex index) -> const ColumnData& {
+    const auto key = std::ranges::find(keys.columns, index, &ColumnData::index);
+    return key != keys.columns.end() ? *key : unpack(other, index);
+  };
+  std::vector<PackedRows> hands = pack_each(schema, column_at, order, ends);
+  for (size_t i = 0; i < hands.size(); ++i) {
+    if (hands[i].size > 0 && i > 0) hands[i].within.begin = cuts[i - 1];
+    if (hands[i].size > 0 && i < cuts.size()) hands[i].within.end = cuts[i];
+  }
+  return hands;
+}
+
+std::optional<size_t> hand_of_all(const PackedRows& batch, std::span<const Key> cuts) {
+  const auto next = std::ranges::upper_bound(cuts, batch.within.begin);
+  if (next != cuts.end() && batch.within.contains(*next)) return std::nullopt;
+  return next - cuts.begin();
 }
 
 }  // namespace chunkwise::rows

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+#include "base/leading_hash.h"
 #include "base/scratch.h"
 #include "base/vector_clones.h"
 #include "rows/sort.h"
@@ -40,6 +42,13 @@ std::partial_ordering compare_fields(const Column& column, const ColumnView& lef
   append_key_field(left_key, column, left_field);
   append_key_field(right_key, column, right_field);
   return left_key <=> right_key;
+}
+
+void find_hashes(const Schema& schema, const ColumnBatch* rows, std::vector<int64_t>& hashes) {
+  if (rows == nullptr || !schema.is_hashed()) return;
+  const ColumnIndex leading = schema.key.front();
+  hashes.resize(rows->size);
+  find_leading_hashes(schema.columns[leading].type, rows->columns[leading], hashes);
 }
 
 void make_distinct(std::vector<ColumnIndex>& columns) {
@@ -114,6 +123,7 @@ class JoinCursor final : public BatchCursor {
   const ColumnBatch* next() override {
     const ColumnBatch* records = records_->next();
     if (records == nullptr) return nullptr;
+    find_hashes(join_.schema, records, hashes_);
     for (Added& column : added_) {
       column.by_stretch.clear();
     }
@@ -157,12 +167,20 @@ class JoinCursor final : public BatchCursor {
 
   std::partial_ordering compare(size_t side_row, const ColumnBatch& records, size_t row) const {
     const Schema& side = join_.side_schema;
+    if (side.is_hashed() && side_hashes_[side_row] != hashes_[row]) {
+      return side_hashes_[side_row] <=> hashes_[row];
+    }
     for (size_t i = 0; i < side.key.size(); ++i) {
       const auto order = compare_fields(side.columns[side.key[i]], side_->columns[side.key[i]],
                                         side_row, records.columns[join_.schema.key[i]], row);
       if (order != 0) return order;
     }
     return std::partial_ordering::equivalent;
+  }
+
+  void read_side() {
+    side_ = side_cursor_->next();
+    find_hashes(join_.side_schema, side_, side_hashes_);
   }
 
   // Moves to a batch of the side that does not end before this record, or to the side's end.
@@ -173,7 +191,7 @@ class JoinCursor final : public BatchCursor {
     if (side_cursor_) {
       if (!is_behind()) return;
       side_row_ = 0;
-      side_ = side_cursor_->next();
+      read_side();
       if (!is_behind()) return;
     }
     Key from;
@@ -183,7 +201,7 @@ class JoinCursor final : public BatchCursor {
       append_key_field(from.bytes, column, records.columns[index].field(column.type, row));
     }
     side_cursor_ = join_.side.scan(KeySet(KeyInterval{std::move(from)}), side_columns_);
-    side_ = side_cursor_->next();
+    read_side();
   }
 
   // Adds the stretches from `row` on, for as long as the side's batch lasts.
@@ -196,6 +214,9 @@ class JoinCursor final : public BatchCursor {
       const ColumnView& side_texts = side_->columns[side.key[0]];
       const ColumnView& texts = records.columns[join_.schema.key[0]];
       return match_by(row, records.size, [&](size_t side_row, size_t record) {
+        if (!hashes_.empty() && side_hashes_[side_row] != hashes_[record]) {
+          return side_hashes_[side_row] <=> hashes_[record];
+        }
         return text_at(side_texts, side_row) <=> text_at(texts, record);
       });
     }
@@ -204,8 +225,10 @@ class JoinCursor final : public BatchCursor {
         return compare(side_row, records, record);
       });
     }
-    const int64_t* const side_keys = words_of(side_->columns[side.key[0]]);
-    const int64_t* const keys = words_of(records.columns[join_.schema.key[0]]);
+    const int64_t* const side_keys =
+        side.is_hashed() ? side_hashes_.data() : words_of(side_->columns[side.key[0]]);
+    const int64_t* const keys =
+        side.is_hashed() ? hashes_.data() : words_of(records.columns[join_.schema.key[0]]);
     match_by(row, records.size,
              [=](size_t side_row, size_t record) { return side_keys[side_row] <=> keys[record]; });
   }
@@ -252,6 +275,8 @@ class JoinCursor final : public BatchCursor {
   std::unique_ptr<BatchCursor> side_cursor_;
   const ColumnBatch* side_ = nullptr;
   uint32_t side_row_ = 0;
+  std::vector<int64_t> hashes_;  // Of the current batches' leading keys, if those are hashed.
+  std::vector<int64_t> side_hashes_;
   // By stretch:
   std::vector<uint32_t> ends_;
   std::vector<uint8_t> found_;
@@ -278,6 +303,7 @@ class JoinedSource final : public RecordSource {
 
 std::unique_ptr<RecordSource> join(RecordSource& source, const Schema& schema, RecordSource& side,
                                    const Schema& side_schema, std::vector<ColumnIndex> columns) {
+  CW_CHECK(schema.is_hashed() == side_schema.is_hashed());
   return std::make_unique<JoinedSource>(
       Join{source, schema, side, side_schema, std::move(columns)});
 }

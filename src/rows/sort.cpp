@@ -12,11 +12,9 @@
 
 #include "base/error.h"
 #include "base/key.h"
-#include "base/optimisation.h"
-#include "base/packed_columns.h"
 #include "base/vector_clones.h"
+#include "rows/hashed_keys.h"
 #include "rows/text_head.h"
-#include "rows/text_index.h"
 
 namespace chunkwise::rows {
 namespace {
@@ -411,32 +409,51 @@ class Sorter {
   std::vector<Ties> pending_;
 };
 
+std::pair<Key, Key> keys_of(const Schema& schema, const ColumnBatch& rows, size_t first,
+                            size_t second) {
+  std::pair<Key, Key> keys;
+  append_key(keys.first.bytes, schema, rows, first);
+  append_key(keys.second.bytes, schema, rows, second);
+  return keys;
+}
+
+bool is_sorted(const Schema& schema, const ColumnBatch& rows) {
+  if (schema.key.empty() || !schema.is_hashed()) return !find_rises(schema, rows, 1).empty();
+  HashedKeys hashed(schema, rows);
+  hashed.break_ties();
+  return is_sorted(hashed.schema, hashed.rows);
+}
+
 }  // namespace
 
 std::vector<uint32_t> key_order(const Schema& schema, const ColumnBatch& rows) {
-  std::optional<std::vector<uint32_t>> order = merge_rises(schema, rows);
-  return order ? std::move(*order) : Sorter(schema, rows).sort();
-}
-
-SortedRows sort(const Schema& schema, std::span<const PackedRows> batches) {
-  RecordBatch rows = RecordBatch::with_all_columns(schema);
-  packed::unpack_into(rows, schema, batches);
-  // Its few distinct texts can then be sorted in the rows' place.
-  ColumnData& leading = rows.columns[schema.key.front()];
-  if (schema.key.size() > 1 && is_text(leading.type) && CW_OPTIMISE("merged_key_texts")) {
-    merge_repeats(leading);
+  if (!schema.is_hashed()) {
+    std::optional<std::vector<uint32_t>> order = merge_rises(schema, rows);
+    return order ? std::move(*order) : Sorter(schema, rows).sort();
   }
-  rows.validate(schema);
-  std::vector<uint32_t> order = key_order(schema, rows.view(schema));
-  return {std::move(rows), std::move(order)};
+  HashedKeys hashed(schema, rows);
+  hashed.break_ties();
+  return key_order(hashed.schema, hashed.rows);
 }
 
 std::optional<std::pair<Key, Key>> ends_if_sorted(const Schema& schema, const ColumnBatch& rows) {
-  if (rows.size == 0 || find_rises(schema, rows, 1).empty()) return std::nullopt;
-  std::pair<Key, Key> ends;
-  append_key(ends.first.bytes, schema, rows, 0);
-  append_key(ends.second.bytes, schema, rows, rows.size - 1);
-  return ends;
+  if (rows.size == 0 || !is_sorted(schema, rows)) return std::nullopt;
+  return keys_of(schema, rows, 0, rows.size - 1);
+}
+
+std::optional<std::pair<Key, Key>> extreme_keys(const Schema& schema, const ColumnBatch& rows) {
+  const auto is_plain = [&](ColumnIndex index) {
+    return can_be_hashed(schema.columns[index].type) && !schema.columns[index].is_hashed;
+  };
+  if (rows.size == 0 || !std::ranges::all_of(schema.key, is_plain)) return std::nullopt;
+  const KeyLess less(schema, rows);
+  size_t least = 0;
+  size_t greatest = rows.size - 1;
+  for (size_t row = 0; row < rows.size; ++row) {
+    if (less(row, least)) least = row;
+    if (less(greatest, row)) greatest = row;
+  }
+  return keys_of(schema, rows, least, greatest);
 }
 
 }  // namespace chunkwise::rows

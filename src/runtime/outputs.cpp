@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/optimisation.h"
 #include "program/compare.h"
 #include "rows/sort.h"
 #include "runtime/group_index.h"
@@ -119,6 +120,15 @@ uint64_t weight_of(const CallTable& table) {
 
 uint64_t rows_of(const CallTable& table) {
   return table.size() + table.addend_rows.size() / kAddendsPerRow + weight_of(table);
+}
+
+using Ends = std::optional<std::pair<Key, Key>>;
+
+// None unless the keys drift upwards, since the run would then overlap all others.
+Ends extend_ends(Ends earlier, Ends next) {
+  if (!earlier || !next) return next;
+  if (next->first < earlier->first || next->second < earlier->second) return std::nullopt;
+  return std::pair(std::move(earlier->first), std::move(next->second));
 }
 
 // Returns the first call of each group.
@@ -235,13 +245,16 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
 void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {
   std::optional<RecordBatch> made = make_rows(program_, output, calls, run.written.boxes);
   if (!made) throw Misfit{{sighting_of(output.sink, calls)}};
-  if (run.is_sorted) {
-    auto ends = rows::ends_if_sorted(output.schema, made->view(output.schema));
+  if (run.ends || run.rows.batches.empty()) {
+    const ColumnBatch view = made->view(output.schema);
+    auto ends = run.is_sorted ? rows::ends_if_sorted(output.schema, view) : std::nullopt;
     run.is_sorted = ends && (!run.ends || run.ends->second < ends->first);
-    if (run.is_sorted && run.ends) ends->first = std::move(run.ends->first);
-    run.ends = std::move(ends);
+    if (!ends && output.schema.key.size() == 2 && CW_OPTIMISE("clustered_runs_stay")) {
+      ends = rows::extreme_keys(output.schema, view);
+    }
+    run.ends = extend_ends(std::move(run.ends), std::move(ends));
   }
-  run.rows.add(*made);
+  run.rows.add(*made, run.is_sorted);
 }
 
 std::vector<WrittenRun> write_outputs(const Program& program, std::span<const Output> outputs,

@@ -26,7 +26,6 @@ constexpr size_t kWideTrialRecords = 128;
 constexpr size_t kWideEntryBytes = 48;
 constexpr size_t kLeastCompressedBytes = 4096;
 constexpr int kCompressionLevel = 1;
-constexpr size_t kMostEntriesInHaste = 128;
 
 bool is_none(const ColumnView& view, size_t row) {
   return view.nulls != nullptr && view.nulls[row] != 0;
@@ -123,29 +122,6 @@ Dictionary build_dictionary(const ColumnView& view, size_t records) {
   return dictionary;
 }
 
-Dictionary build_dictionary_in_haste(const ColumnView& view, size_t records, bool in_key) {
-  Dictionary dictionary;
-  std::vector<std::string_view>& entries = dictionary.entries;
-  entries.reserve(view.dictionary_size);
-  std::vector<uint32_t> recoded(view.dictionary_size);
-  absl::flat_hash_map<std::string_view, uint32_t, TextHash> known;
-  for (uint32_t code = 0; code < recoded.size(); ++code) {
-    const std::string_view entry = view.entry(code);
-    recoded[code] = entries.size();
-    if (!in_key && known.size() < kMostEntriesInHaste) {
-      recoded[code] = known.try_emplace(entry, entries.size()).first->second;
-    } else if (in_key && !entries.empty() && entries.back() == entry) {
-      --recoded[code];
-    }
-    if (recoded[code] == entries.size()) entries.push_back(entry);
-  }
-  const std::span codes(static_cast<const uint32_t*>(view.values), records);
-  dictionary.codes.resize(records);
-  std::ranges::transform(codes, dictionary.codes.begin(),
-                         [&](uint32_t code) { return recoded[code]; });
-  return dictionary;
-}
-
 void set_text_bounds(ColumnBlock& block, const Column& column, const Dictionary& dictionary) {
   if (column.type == ColumnType::kDecimal) return;  // Its text is not in the order of its values.
   const auto [least, greatest] = std::ranges::minmax(dictionary.entries);
@@ -228,7 +204,6 @@ bool encode_decimal_words(Bytes& out, ColumnBlock& block, const ColumnView& view
 struct Liberties {
   bool compress = false;
   bool decimal_words = false;
-  bool haste = false;
 };
 
 ColumnBlock encode(Bytes& out, const Column& column, const ColumnView& view, size_t records,
@@ -240,12 +215,9 @@ ColumnBlock encode(Bytes& out, const Column& column, const ColumnView& view, siz
       encode_decimal_words(out, block, view, records)) {
     CW_PROBE("storage.decimal_words");
   } else if (is_text(column.type)) {
-    dictionary = may.haste ? build_dictionary_in_haste(view, records, !may.decimal_words)
-                           : build_dictionary(view, records);
+    dictionary = build_dictionary(view, records);
     block.values = pack<uint32_t>(out, dictionary.codes);
-    if (!may.haste || dictionary.entries.size() < kMostEntriesInHaste) {
-      set_text_bounds(block, column, dictionary);
-    }
+    set_text_bounds(block, column, dictionary);
   } else if (column.type == ColumnType::kBool) {
     encode_numbers<uint8_t, uint8_t, bool>(out, block, column, view, records);
   } else if (column.type == ColumnType::kFloat) {
@@ -273,11 +245,6 @@ ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& vi
 ColumnBlock encode_key_column(Bytes& out, const Column& column, const ColumnView& view,
                               size_t records) {
   return encode(out, column, view, records, {});
-}
-
-ColumnBlock encode_in_haste(Bytes& out, const Column& column, const ColumnView& view,
-                            size_t records, bool in_key) {
-  return encode(out, column, view, records, {.decimal_words = !in_key, .haste = true});
 }
 
 }  // namespace chunkwise

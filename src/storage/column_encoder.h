@@ -13,9 +13,4 @@ ColumnBlock encode_column(Bytes& out, const Column& column, const ColumnView& vi
 ColumnBlock encode_key_column(Bytes& out, const Column& column, const ColumnView& view,
                               size_t records);
 
-// As either of them, but text is not compressed, its dictionary is not sorted, and repeats are only
-// looked for among few entries.
-ColumnBlock encode_in_haste(Bytes& out, const Column& column, const ColumnView& view,
-                            size_t records, bool in_key);
-
 }  // namespace chunkwise

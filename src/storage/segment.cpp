@@ -33,7 +33,8 @@ SegmentTrailer trailer_of(const Image& image) {
   size -= sizeof trailer;
   will_read(image.bytes().substr(size));
   std::memcpy(&trailer, image.read(size, sizeof trailer).data(), sizeof trailer);
-  const bool is_known = trailer.magic == kSegmentMagic || trailer.magic == kDeltaMagic;
+  const bool is_known =
+      trailer.magic == kSegmentMagic || trailer.magic == kDeltaMagic || trailer.magic == kPartMagic;
   require(is_known && trailer.footer_size <= size, "no trailer");
   return trailer;
 }
@@ -128,9 +129,11 @@ Segment::Segment(ImagePtr image) : image_(std::move(image)) {
   } else {
     footer_ = decode<SegmentFooter>(footer);
   }
+  is_part_ = trailer.magic == kPartMagic;
+  require(!is_part_ || !label().table, "no trailer");
   splices_ = std::make_unique<SpliceCache>(blocks().size());
   for (const Block& block : blocks()) {
-    if (!is_delta()) check_layout(block, label().schema, image_->size());
+    if (!is_delta() && !is_part_) check_layout(block, label().schema, image_->size());
     records_ += block.records;
     most_block_bytes_ = std::max(most_block_bytes_, block.plain_bytes);
     most_block_records_ = std::max(most_block_records_, block.records);

@@ -26,6 +26,8 @@ class Segment {
   // Then its blocks are only an estimate for planning, and cannot be read (delta_format.h).
   bool is_delta() const { return delta_shape_ != nullptr; }
   const DeltaShape& delta_shape() const { return *delta_shape_; }
+  // Likewise for a part of a scratch table, which has a reader of its own (exchange/part.h).
+  bool is_part() const { return is_part_; }
 
   // The most that any one block has, before encoding. All versions of a key are within that.
   uint64_t most_block_bytes() const { return most_block_bytes_; }
@@ -54,6 +56,7 @@ class Segment {
   ImagePtr image_;
   SegmentFooter footer_;
   std::unique_ptr<const DeltaShape> delta_shape_;
+  bool is_part_ = false;
   uint64_t records_ = 0;
   uint64_t most_block_bytes_ = 0;
   uint32_t most_block_records_ = 0;

@@ -20,6 +20,7 @@ namespace chunkwise {
 inline constexpr uint32_t kSegmentFormat = 1;
 inline constexpr uint32_t kSegmentMagic = 0x47535743;  // "CWSG"
 inline constexpr uint32_t kDeltaMagic = 0x4c445743;    // "CWDL"; see delta_format.h.
+inline constexpr uint32_t kPartMagic = 0x54505743;     // "CWPT"; see exchange/part.h.
 inline constexpr size_t kMostBlockRecords = 1 << 20;
 inline constexpr size_t kHiddenColumns = 2;  // Epochs and marks.
 

@@ -78,28 +78,6 @@ void SegmentWriter::add(const ColumnBatch& batch, size_t row, std::string_view k
   block_.newest = std::max(block_.newest, epoch);
 }
 
-void SegmentWriter::add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows) {
-  finish_block();
-  while (!rows.empty()) {
-    append_key(block_.first_key.bytes, footer_.label.schema, batch, rows.front());
-    size_t count = 0;
-    while (count < options_.block_records && !rows.empty() &&
-           records_.byte_size() < kMaxBlockBytes) {
-      // Steps start small, as the records may be huge.
-      const auto step = rows.first(std::min<size_t>(
-          {rows.size(), options_.block_records - count, count + kRecordsBetweenSizeChecks}));
-      for (ColumnData& column : records_.columns) {
-        column.append(batch.columns[column.index], step);
-      }
-      count += step.size();
-      rows = rows.subspan(step.size());
-    }
-    epochs_.resize(count);
-    marks_.resize(count);
-    finish_block();
-  }
-}
-
 void SegmentWriter::release() {
   if (runs_.empty()) return;
   for (ColumnData& column : records_.columns) {
@@ -113,14 +91,11 @@ void SegmentWriter::finish_block() {
   if (epochs_.empty()) return;
   const Schema& schema = footer_.label.schema;
   block_.records = static_cast<uint32_t>(epochs_.size());
-  block_.plain_bytes = block_.records * options_.joined_bytes;
   const auto encode = [&](const Column& column, const ColumnView& view, size_t records,
                           bool in_key) {
     Bytes& out = columns_[block_.columns.size()];
-    block_.columns.push_back(
-        options_.is_scratch ? encode_in_haste(out, column, view, records, in_key)
-        : in_key            ? encode_key_column(out, column, view, records)
-                            : encode_column(out, column, view, records, options_.compress));
+    block_.columns.push_back(in_key ? encode_key_column(out, column, view, records)
+                                    : encode_column(out, column, view, records, options_.compress));
     finished_bytes_ += block_.columns.back().size;
   };
   block_.columns.reserve(columns_.size());

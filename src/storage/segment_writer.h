@@ -11,9 +11,7 @@ struct SegmentOptions {
   uint32_t block_records = 4096;
   bool compress = true;  // Wide text. Off for segments that stay in memory and are soon replaced.
   ColumnSet columns =
-      ColumnSet().set();      // Any other but the key's is left blank, and takes no space.
-  uint64_t joined_bytes = 0;  // Counted in Block::plain_bytes for each record, but not stored.
-  bool is_scratch = false;    // It will be read once or twice, so it is encoded in haste.
+      ColumnSet().set();  // Any other but the key's is left blank, and takes no space.
 
   ColumnSet stored_columns(const Schema& schema) const;
 };
@@ -28,8 +26,6 @@ class SegmentWriter {
   void add(const ColumnBatch& batch, size_t row, std::string_view key, Epoch epoch, bool is_delete,
            bool is_large);
   void release();
-  // Adds these rows of a batch with all columns, as a bulk load's. Their keys ascend.
-  void add_distinct(const ColumnBatch& batch, std::span<const uint32_t> rows);
 
   // A large segment can be taken in pieces, so that it is never all in memory. Each has the blocks
   // that have been finished since the last, and `finish` gives the rest.

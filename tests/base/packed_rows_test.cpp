@@ -42,36 +42,84 @@ Schema schema_of(const RecordBatch& rows, std::vector<ColumnIndex> key) {
 
 TEST(PackedRows, ComeBackAsTheyWereOrWithTheirPositionsMoved) {
   std::mt19937_64 random(1);
-  for (const size_t size : {1, 2, 7, 2048, 70'001}) {
+  for (const size_t size : {1, 2, 7, 135, 2048}) {
     for (const int64_t least : {INT64_MIN, int64_t{-3}, INT64_MAX - 200}) {
-      for (const int bits : {0, 8, 9, 16, 17, 32, 33, 56, 57, 64}) {
+      for (int bits = 0; bits <= 64; ++bits) {
         SCOPED_TRACE(fmt::format("{} rows from {} in {} bits", size, least, bits));
         RecordBatch rows =
             random_rows(random, size, least, bits == 0 ? 0 : UINT64_MAX >> (64 - bits));
         const Schema schema = schema_of(rows, {3, 1});
         PackedRows packed = PackedRows::of(schema, rows);
         ASSERT_TRUE(encode(packed.unpack(schema)) == encode(rows));
-        for (const ColumnIndex position : {1, 4}) {
-          packed.move_positions(schema, position, 1000);
-          move_positions(rows, position, 1000);
-        }
+        const ColumnIndex position = bits % 2 == 0 ? 1 : 4;
+        packed.move_positions(schema, position, 1000);
+        move_positions(rows, position, 1000);
         ASSERT_TRUE(encode(packed.unpack(schema)) == encode(rows));
-        const PackedRows moved_first = PackedRows::of(schema, rows);
-        ASSERT_TRUE(encode(packed.unpack_sample(schema)) ==
-                    encode(moved_first.unpack_sample(schema)));
-        ASSERT_EQ(packed.start, moved_first.start);
+        ASSERT_EQ(packed.start, PackedRows::of(schema, rows).start);
       }
     }
   }
 }
 
-TEST(PackedRows, IntsTakeOnlyTheBytesThatTheirRangeNeeds) {
-  RecordBatch rows{.size = 10'000, .columns = {{0}, {1}}};
-  for (int64_t row = 0; row < 10'000; ++row) {
-    rows.columns[0].append(Field((int64_t{1} << 50) + 1000 * row));
-    rows.columns[1].append(Field(row));
+// Checks that the fields come back, too.
+double bits_a_row(ColumnType type, const std::function<Field(int64_t)>& field_at) {
+  RecordBatch rows{.size = 4000, .columns = {{.type = type}}};
+  for (int64_t row = 0; row < 4000; ++row) {
+    rows.columns[0].append(field_at(row));
   }
-  EXPECT_LT(PackedRows::of(schema_of(rows, {0}), rows).bytes.size(), 3 * rows.size + 100);
+  const Schema schema = schema_of(rows, {0});
+  const PackedRows packed = PackedRows::of(schema, rows);
+  EXPECT_TRUE(encode(packed.unpack(schema)) == encode(rows));
+  return 8 * static_cast<double>(packed.bytes.size()) / 4000;
+}
+
+TEST(PackedRows, NumbersTakeOnlyTheBitsThatTheyNeed) {
+  const auto scattered = [](int64_t row) { return row * 7919 % 1024; };
+  EXPECT_LT(bits_a_row(ColumnType::kInt, [](int64_t row) { return 1000 * row; }), 1);
+  EXPECT_LT(bits_a_row(ColumnType::kInt, [](int64_t row) { return -9 * row - row * row % 7; }), 5);
+  EXPECT_LT(bits_a_row(ColumnType::kInt, [&](auto row) { return INT64_MAX - scattered(row); }), 11);
+  EXPECT_LT(bits_a_row(ColumnType::kFloat, [&](auto row) { return scattered(row) / 100.0; }), 11);
+  for (const int64_t unit : {1, -1000, 1'000'000}) {
+    const auto time_at = [&](int64_t row) { return scattered(row) * unit + (row == 77 ? 1 : 0); };
+    EXPECT_LT(bits_a_row(ColumnType::kTimestamp, time_at), 11);
+  }
+}
+
+TEST(PackedRows, ShortTextsTakeOnlyTheBitsInWhichTheyDiffer) {
+  std::mt19937_64 random(3);
+  std::string text;
+  const auto id_at = [&](int64_t) {
+    return std::string_view(text = fmt::format("merchant-{:08}", random() % 100'000'000));
+  };
+  EXPECT_LT(bits_a_row(ColumnType::kStr, id_at), 35);
+  for (size_t longest = 1; longest < 50; ++longest) {
+    const auto bytes_at = [&](int64_t) {
+      text.resize(longest - random() % (longest % 3 == 0 ? longest + 1 : 2));
+      for (size_t i = 0; i < text.size(); ++i) {
+        text[i] = static_cast<char>(0xa5 ^ random() % (1 << (i + longest) % 9 / (1 + longest % 2)));
+      }
+      return std::string_view(text);
+    };
+    EXPECT_LT(bits_a_row(ColumnType::kBytes, bytes_at), 8 * longest + 3);
+  }
+}
+
+TEST(PackedRows, SortedOnesKnowTheirKeysAfterAMove) {
+  const Schema schema{.columns = {{"", ColumnType::kStr}, {}}, .key = {0, 1}};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  for (; rows.size < 10'000; ++rows.size) {
+    rows.columns[0].append(std::string_view(rows.size < 5000 ? "a" : "b"));
+    rows.columns[1].append(static_cast<int64_t>(rows.size));
+  }
+  for (PackedRows& batch : RunRows::of(schema, rows, /*is_sorted=*/true).batches) {
+    batch.move_positions(schema, 1, -7000);
+    const RecordBatch moved = batch.unpack(schema);
+    std::array<Key, 2> ends;
+    append_key(ends[0].bytes, schema, moved.view(schema), 0);
+    append_key(ends[1].bytes, schema, moved.view(schema), moved.size - 1);
+    EXPECT_LE(batch.size, kSortedBatchRows);
+    EXPECT_TRUE(batch.is_sorted && batch.within == KeyInterval(ends[0], ends[1].successor()));
+  }
 }
 
 TEST(PackedRows, DamagedOnesAreRefusedOrHaveSoundBuffers) {

@@ -1,7 +1,11 @@
 #include "memory_scratch.h"
 
+#include <algorithm>
+#include <numeric>
+
 #include "base/error.h"
 #include "base/probe.h"
+#include "rows/fold.h"
 #include "rows/join.h"
 #include "rows/rename.h"
 #include "rows/sort.h"
@@ -32,6 +36,17 @@ ScratchTable MemoryScratch::gather(const GatherRequest& request) {
     rows.validate(schema);
     if (request.position) move_positions(rows, *request.position, run.first_position);
     all.append(rows.view(schema), 0, rows.size);
+  }
+  if (!request.folds.by_tag.empty()) {
+    // Any rows may meet in a node, in any order.
+    std::vector<uint32_t> order(all.size);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, job_table_.random);
+    std::array<uint32_t, 2> ends = {uint32_t(job_table_.random() % (all.size + 1)),
+                                    uint32_t(all.size)};
+    rows::fold_hands(schema, request.folds, all, order, ends);
+    if (order.size() < all.size) CW_PROBE("rows were folded on their way");
+    all = all.select(order);
   }
   const ScratchTable made{{++last_id_}, all.size, all.byte_size()};
   RecordBatch sorted = all.select(rows::key_order(schema, all.view(schema)));

@@ -36,9 +36,10 @@ class SpilledRows : public testing::Test {
   }
 
   void expect_only_the_second_lost() {
-    EXPECT_TRUE(std::move(parcels[0]).take().unpack(schema).columns[0].values ==
-                rows.columns[0].values);
-    EXPECT_EQ(error_code_of([&] { std::move(parcels[1]).take(); }), ErrorCode::kScratchLost);
+    ColumnData column;
+    unpack_column(column, schema, 0, std::array{parcels[0].view()});
+    EXPECT_TRUE(column.values == rows.columns[0].values);
+    EXPECT_EQ(error_code_of([&] { parcels[1].view(); }), ErrorCode::kScratchLost);
   }
 
   fs::path root = fs::temp_directory_path() / fmt::format("chunkwise-{}", secure_random_number());

@@ -1,3 +1,6 @@
+#include <numeric>
+
+#include "base/leading_hash.h"
 #include "jobs/regrouping.h"
 
 namespace chunkwise {
@@ -37,6 +40,42 @@ TEST(Exchange, CutsAHotKeyUnlessToldNotTo) {
     const auto straddles = [&](const Key& cut) { return may_straddle(job.placement.schema, cut); };
     EXPECT_EQ(std::ranges::any_of(job.placement.cuts, straddles), !whole_keys);
     EXPECT_EQ(std::ranges::any_of(job.piece_starts, straddles), !whole_keys);
+  }
+}
+
+TEST(Exchange, PlacesHashedKeysWithoutASampleAndLeavesThemUnsorted) {
+  for (const bool has_hot_group : {false, true}) {
+    Regrouping job({.nodes = 3});
+    job.in_buckets = true;
+    job.has_hot_group = job.whole_keys = has_hot_group;
+    const ProbeCount samples("exchange.runs_sampled");
+    const ProbeCount buckets("exchange.bucket_left_unsorted");
+    const ProbeCount sorts("exchange.pile_sorted");
+    const ProbeCount second_deals("exchange.dealt_by_owner");
+    job.at = [&](std::string_view stage) -> Task<> {
+      if (stage != "read") co_return;
+      EXPECT_EQ(samples(), 0);
+      EXPECT_EQ(sorts(), 0);
+      EXPECT_GT(buckets(), 2 * job.cluster.size);
+      EXPECT_EQ(second_deals() > 0, has_hot_group);
+    };
+    run_and_check(job);
+    EXPECT_EQ(job.placement.nodes.size(), job.cluster.size);
+    const auto straddles = [&](const Key& cut) { return may_straddle(job.placement.schema, cut); };
+    EXPECT_TRUE(std::ranges::none_of(job.piece_starts, straddles));
+  }
+}
+
+TEST(Exchange, SpreadsAHotKeyThatIsHashed) {
+  for (const bool copies : {false, true}) {
+    Regrouping job({.nodes = 8});
+    job.in_buckets = true;
+    job.copies = copies;
+    const ProbeCount left("exchange.left_in_place");
+    run_and_check(job);
+    const auto straddles = [&](const Key& cut) { return may_straddle(job.placement.schema, cut); };
+    EXPECT_GE(std::ranges::count_if(job.placement.cuts, straddles), 2);
+    EXPECT_EQ(left(), copies ? 1 : 0);
   }
 }
 
@@ -135,13 +174,19 @@ TEST(Exchange, GoesThroughCellsInTwoHops) {
   expect_all_freed(job);
 }
 
-TEST(Exchange, SpillsAndKeepsToItsCounterpartsInThirtyTwoCells) {
+// Whether the rows are in hash buckets.
+class EitherOrder : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(Exchange, EitherOrder, testing::Bool());
+
+TEST_P(EitherOrder, SpillsAndKeepsToItsCounterpartsInThirtyTwoCells) {
   Regrouping job({.nodes = 96,
                   .cell_size = 3,
                   .ranges = 192,
                   .jobs = {.least_piece_time = 40us, .job_memory_bytes = kLittleMemory}});
   ASSERT_EQ(job.cluster.layout().cells().size(), 32);
-  job.note = std::string(400, 'n');
+  job.note_bytes = 400;
+  job.in_buckets = GetParam();
+  job.has_hot_group = !job.in_buckets;
   const ProbeCount spills("exchange.spilled");
   job.at = [&](std::string_view stage) -> Task<> {
     job.cluster.simulator.heal();
@@ -161,14 +206,13 @@ TEST(Exchange, SpillsAndKeepsToItsCounterpartsInThirtyTwoCells) {
 TEST(Exchange, SendsLargeMessagesThroughThirtyTwoCells) {
   JobCluster cluster({.nodes = 96, .cell_size = 3, .jobs = {.job_memory_bytes = 512 << 20}});
   const Schema schema{.columns = {{"key"}, {"text", ColumnType::kBytes}}, .key = {0}};
-  const Bytes text(1000, 't');
   cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
     GatherRequest request{schema};
     for (int64_t row = 0; row < 200'000;) {
       RecordBatch rows = RecordBatch::with_all_columns(schema);
       for (; rows.size < 1000; ++rows.size, ++row) {
         rows.columns[0].append(row * 7919 % 200'003);
-        rows.columns[1].append(std::string_view(text));
+        rows.columns[1].append(std::string_view(fmt::format("{:1000}", row)));
       }
       request.runs.push_back(co_await link.space().write(RunRows::of(schema, rows)));
     }
@@ -187,6 +231,103 @@ TEST(Exchange, SendsLargeMessagesThroughThirtyTwoCells) {
   const uint64_t mean = all.bytes_sent / (all.messages_sent / 2);
   EXPECT_GT(mean, 200'000);
   EXPECT_LT(mean, 400'000);
+}
+
+Schema counts_schema(bool is_hashed) {
+  return {.columns = {{.name = "key", .is_hashed = is_hashed}, {"position"}, {"count"}},
+          .key = {0, 1}};
+}
+
+// Each of `keys` has a count of 1 in four runs.
+Task<GatherRequest> upload_counts(JobLink& link, int64_t keys, bool is_hashed) {
+  GatherRequest request{.schema = counts_schema(is_hashed), .position = 1, .whole_keys = true};
+  RecordBatch rows = RecordBatch::with_all_columns(request.schema);
+  for (int64_t row = 0; row < keys; ++row, ++rows.size) {
+    rows.columns[0].append(leading_hash(row));
+    rows.columns[1].append(row);
+    rows.columns[2].append(int64_t{1});
+  }
+  for (int64_t run = 0; run < 4; ++run) {
+    request.runs.push_back(co_await link.space().write(RunRows::of(request.schema, rows)));
+    request.runs.back().first_position = run * keys;
+  }
+  co_return request;
+}
+
+Task<RecordBatch> read_counts(JobLink& link, const Schema& schema, ScratchId table) {
+  RecordBatch all = RecordBatch::with_all_columns(schema);
+  for (std::optional<Key> next = Key{}; next;) {
+    const Page page = co_await link.read_page(
+        {KeySet(KeyInterval{*next}), schema.all_columns(), 50'000, false, {table}});
+    all.append(page.records.view(schema), 0, page.records.size);
+    next = page.resume;
+  }
+  co_return all;
+}
+
+void run_in_driver(JobCluster& cluster, std::function<Task<>(JobLink&)> job) {
+  cluster.node(0).executor.before_rounds = std::move(job);
+  const auto failure = cluster.wait(cluster.start(0, {}, {.timeout = 5min})).report.outcome.failure;
+  EXPECT_FALSE(failure) << failure->message;
+}
+
+TEST(Exchange, FoldsRowsOnTheirWay) {
+  for (const uint32_t cell_size : {32U, 3U}) {
+    JobCluster cluster(
+        {.nodes = 21, .cell_size = cell_size, .jobs = {.job_memory_bytes = 64 << 20}});
+    run_in_driver(cluster, [&](JobLink& link) -> Task<> {
+      GatherRequest request = co_await upload_counts(link, 40'000, /*is_hashed=*/true);
+      request.folds.by_tag = {{RowFold::Keep::kSum, {0}, 2}};
+      const ScratchTable table = co_await link.space().gather(request);
+      const RecordBatch rows = co_await read_counts(link, request.schema, table.id);
+      EXPECT_EQ(rows.size, table.rows);
+      // A wave has two of the runs. A forwarder gets all four.
+      EXPECT_EQ(rows.size, cell_size == 3 ? 40'000 : 80'000);
+      const auto* const counts = static_cast<const int64_t*>(rows.columns[2].view().values);
+      EXPECT_EQ(std::reduce(counts, counts + rows.size), 160'000);
+    });
+  }
+}
+
+TEST(Exchange, DealsKeptRunsAgainAndPlacesThemAsBefore) {
+  JobCluster cluster({.jobs = {.job_memory_bytes = 64 << 20}});
+  for (const int64_t keys : {100, 20'000}) {
+    const ProbeCount samples("exchange.runs_sampled");
+    run_in_driver(cluster, [&](JobLink& link) -> Task<> {
+      const GatherRequest request = co_await upload_counts(link, keys, /*is_hashed=*/false);
+      const ScratchTable first = co_await link.space().gather(request, /*keeps_runs=*/true);
+      const Bytes rows = encode(co_await read_counts(link, request.schema, first.id));
+      link.space().drop(first.id);
+      const ScratchTable second = co_await link.space().gather(request);
+      EXPECT_TRUE(encode(co_await read_counts(link, request.schema, second.id)) == rows);
+      EXPECT_FALSE(co_await attempt(link.space().gather(request)));
+    });
+    EXPECT_EQ(samples(), keys == 100 ? 0 : 1);
+  }
+}
+
+// Without a bound for all jobs together, a ping would wait behind seconds of their rows.
+TEST(Exchange, JobsShareTheRoomOnAConnection) {
+  JobCluster cluster({.nodes = 3, .jobs = {.job_memory_bytes = 256 << 20}});
+  const ProbeCount waits("exchange.waited_for_a_connection");
+  uint64_t most_under_way = 0;
+  cluster.node(0).executor.before_rounds = [&](JobLink& link) -> Task<> {
+    co_await link.space().gather(co_await upload_counts(link, 30'000, /*is_hashed=*/true));
+  };
+  std::vector<decltype(cluster.start(0, {}))> jobs;
+  while (jobs.size() < 8) {
+    jobs.push_back(cluster.start(0, {}, {.timeout = 5min}));
+  }
+  const auto note = [&] {
+    most_under_way = std::max(most_under_way, deliveries_of(cluster, 0).calling);
+    return false;
+  };
+  cluster.simulator.run_until(note, 2s);
+  for (const auto& job : jobs) {
+    EXPECT_FALSE(cluster.wait(job).report.outcome.failure);
+  }
+  EXPECT_GT(waits(), 0);
+  EXPECT_LT(most_under_way, 2 * jobs.size());
 }
 
 TEST(Exchange, AFewNodesForwardSmallRuns) {
@@ -263,7 +404,7 @@ TEST(Exchange, SurvivesABrokenLinkOfADriverThatIsAloneInItsCell) {
   EXPECT_GT(started_again, 0);
 }
 
-TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
+TEST_P(EitherOrder, SurvivesANodeLostAtAnyMoment) {
   uint64_t started_again = 0;
   for (uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
@@ -272,6 +413,7 @@ TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
                     .nodes = cells ? 9U : 5U,
                     .cell_size = cells ? 4U : 32U,
                     .jobs = {.job_memory_bytes = kLittleMemory << seed % 3 * 2}});
+    job.in_buckets = GetParam();
     Simulator& simulator = job.cluster.simulator;
     simulator.network_faults().duplicate = 0.05;
     const std::string_view fatal = std::array{"written", "gathered", "counted"}[seed / 2 % 3];
@@ -297,7 +439,7 @@ TEST(Exchange, SurvivesANodeLostAtAnyMoment) {
 }
 
 // With more than five cells, every row and side passes through a counterpart.
-TEST(Exchange, SurvivesALostCounterpartOrItsLink) {
+TEST_P(EitherOrder, SurvivesALostCounterpartOrItsLink) {
   uint64_t started_again = 0;
   for (uint64_t seed = 0; seed < 16; ++seed) {
     SCOPED_TRACE(seed);
@@ -306,6 +448,7 @@ TEST(Exchange, SurvivesALostCounterpartOrItsLink) {
                     .cell_size = 3,
                     .ranges = 36,
                     .jobs = {.job_memory_bytes = kLittleMemory << seed % 3 * 2}});
+    job.in_buckets = GetParam();
     Simulator& simulator = job.cluster.simulator;
     simulator.network_faults().duplicate = 0.05;
     bool reached = false;
@@ -519,7 +662,7 @@ TEST(Exchange, LateCallsForEarlierArgumentsLeaveThePresentOnes) {
   Env& env = cluster.machine(0).env();
   const auto ask = [&]() -> Task<> {
     exchange::SpillStore spill_store(env, kLittleMemory, kLittleMemory);
-    exchange::Router router(env, cluster.node(0).store.view(), nullptr, 1s);
+    exchange::Router router(env, cluster.node(0).store.view(), {}, 1s);
     exchange::Broadcasts broadcasts(env, spill_store, router,
                                     std::make_shared<std::atomic<uint64_t>>());
     const exchange::Inventory job{{router.view().self()}};

@@ -2,6 +2,7 @@
 // pieces fold, so which rows they write depends on where they were cut.
 #pragma once
 
+#include <random>
 #include <ranges>
 
 #include "exchange/space.h"
@@ -16,9 +17,8 @@ class Regrouping {
   static constexpr int64_t kRecordsPerAccount = 50;
   static constexpr int64_t kHotGroup = 600;
 
-  // A third of the records are in one group.
-  static int64_t group_of(int64_t account, int64_t n) {
-    return n % 3 == 0 ? kHotGroup : (account * 7919 + n * 104'729) % 1000;
+  int64_t group_of(int64_t account, int64_t n) const {
+    return has_hot_group && n % 3 == 0 ? kHotGroup : (account * 7919 + n * 104'729) % 1000;
   }
 
   explicit Regrouping(JobCluster::Options options) : cluster(sized(options)) {
@@ -38,15 +38,18 @@ class Regrouping {
 
   void check(const JobCluster::Finished& job) const {
     ASSERT_FALSE(job.report.outcome.failure) << job.report.outcome.failure->message;
-    std::multimap<int64_t, int64_t> by_group;
+    const auto key_of = [schema = records_schema()](int64_t group) {
+      return make_key(schema, std::array{Field(group)});
+    };
+    std::multimap<Key, int64_t> by_group;
     for (int64_t i = 0; i < kAccounts * kRecordsPerAccount; ++i) {
-      by_group.emplace(group_of(i / kRecordsPerAccount, i % kRecordsPerAccount), i);
+      by_group.emplace(key_of(group_of(i / kRecordsPerAccount, i % kRecordsPerAccount)), i);
     }
     EXPECT_TRUE(std::ranges::equal(regrouped, std::views::values(by_group)));
     int64_t expected = 0;
     for (int64_t account = 0; account < kAccounts; ++account) {
-      expected +=
-          kRecordsPerAccount * (account + 1) * static_cast<int64_t>(by_group.count(account));
+      expected += kRecordsPerAccount * (account + 1) *
+                  static_cast<int64_t>(by_group.count(key_of(account)));
     }
     EXPECT_EQ(joined, expected);
   }
@@ -67,8 +70,10 @@ class Regrouping {
   JobCluster cluster;
   bool whole_keys = false;
   bool one_part = false;
-  std::string note = "a note of some length";  // In each row.
-  bool copies = false;  // The regrouped records are written and gathered once more.
+  bool in_buckets = false;    // As for a keyed stage: the groups are hashed, and are left unsorted.
+  bool has_hot_group = true;  // It has a third of the records.
+  size_t note_bytes = 21;     // In each row.
+  bool copies = false;        // The regrouped records are written and gathered once more.
   std::function<Task<>(std::string_view stage)> at;  // Called as the job goes.
   uint64_t attempts = 0;
   exchange::Placement placement;  // Of the regrouped records.
@@ -93,8 +98,11 @@ class Regrouping {
     return options;
   }
 
-  static Schema records_schema() {
-    return {.columns = {{"group"}, {"position"}, {"record"}, {"note", ColumnType::kStr}},
+  Schema records_schema() const {
+    return {.columns = {{.name = "group", .is_hashed = in_buckets},
+                        {"position"},
+                        {"record"},
+                        {"note", ColumnType::kStr}},
             .key = {0, 1}};
   }
   static Schema counts_schema() {
@@ -121,6 +129,12 @@ class Regrouping {
     std::map<int64_t, int64_t> counts;
     Said said;
     PieceResult result;
+    // Short notes that were all alike would be packed into nothing.
+    auto next_note = [note = std::string(note_bytes, 'n'),
+                      random = std::minstd_rand()]() mutable -> std::string_view {
+      std::ranges::generate(note | std::views::take(40), [&] { return random() % 128; });
+      return note;
+    };
     const auto source = jobs::open_views(task.views, {}, task.sides);
     const auto cursor = source->scan(task.piece.keys, code.columns);
     while (const ColumnBatch* batch = cursor->next()) {
@@ -129,10 +143,9 @@ class Regrouping {
         if (code.program == "regroup") {
           const int64_t n = number(*batch, 1, row);
           add(rows, {group_of(first, n), static_cast<int64_t>(rows.size),
-                     first * kRecordsPerAccount + n, std::string_view(note)});
+                     first * kRecordsPerAccount + n, next_note()});
         } else if (code.program == "copy") {
-          add(rows, {first, static_cast<int64_t>(rows.size), number(*batch, 2, row),
-                     std::string_view(note)});
+          add(rows, {first, static_cast<int64_t>(rows.size), number(*batch, 2, row), next_note()});
         } else if (code.program == "count") {
           ++counts[first];
         } else {
@@ -144,8 +157,10 @@ class Regrouping {
       add(rows, {group, static_cast<int64_t>(rows.size), count});
     }
     if (rows.size > 0) {
-      said.run = result.runs.emplace_back(RunRows::of(schema, rows)).describe(task.first_run);
-      said.run->ends = rows::ends_if_sorted(schema, rows.view(schema));
+      const auto ends = rows::ends_if_sorted(schema, rows.view(schema));
+      result.runs.push_back(RunRows::of(schema, rows, ends.has_value()));
+      said.run = result.runs.back().describe(task.first_run);
+      said.run->ends = ends;
     }
     if (code.program == "count") piece_starts.push_back(task.piece.interval.begin);
     result.partial.body = encode(said);
@@ -168,6 +183,7 @@ class Regrouping {
   Task<ScratchId> gather(JobLink& link, Schema schema, std::vector<Said> all) const {
     GatherRequest request{.schema = std::move(schema), .position = 1, .whole_keys = whole_keys};
     request.one_part = one_part;
+    request.is_for_one_pass = in_buckets;
     int64_t position = 0;
     for (Said& said : all) {
       if (!said.run) continue;
@@ -208,6 +224,7 @@ class Regrouping {
     const RecordBatch read = co_await read_all(link, records_schema(), records, attempts % 2 == 0);
     const auto* numbers = static_cast<const int64_t*>(read.columns[1].view().values);
     regrouped.assign(numbers, numbers + read.size);
+    co_await reach("read");
 
     const ScratchId counts =
         co_await gather(link, counts_schema(), co_await run(link, {"count", "", {0}}, {records}));

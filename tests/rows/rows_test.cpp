@@ -9,7 +9,9 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/leading_hash.h"
 #include "rows/deal.h"
+#include "rows/ordered_rows.h"
 #include "rows/sort.h"
 
 namespace chunkwise::rows {
@@ -23,6 +25,7 @@ struct RandomRows {
       schema.key.push_back(i);
       spreads.push_back(uint64_t{1} << random() % 64);
     }
+    schema.columns[0].is_hashed = can_be_hashed(schema.columns[0].type) && seed % 5 < 2;
     rows = RecordBatch::with_all_columns(schema);
     for (size_t tries = random() % (uint64_t{2} << random() % 13); tries > 0; --tries) {
       add_row();
@@ -74,6 +77,12 @@ struct RandomRows {
   std::map<std::pair<ColumnIndex, std::string>, uint32_t> codes;
 };
 
+std::vector<PackedView> views_of(std::span<const PackedRows> batches) {
+  std::vector<PackedView> views;
+  std::ranges::transform(batches, std::back_inserter(views), &PackedRows::view);
+  return views;
+}
+
 std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch> batches,
                               std::span<const Key> cuts) {
   std::vector<PackedRows> packed;
@@ -81,15 +90,24 @@ std::vector<RecordBatch> deal(const Schema& schema, std::span<const RecordBatch>
     packed.push_back(PackedRows::of(schema, batch));
   }
   std::vector<RecordBatch> hands;
-  for (const PackedRows& hand : rows::deal(schema, packed, cuts, true)) {
-    hands.push_back(hand.size > 0 ? hand.unpack(schema) : RecordBatch::with_all_columns(schema));
-    EXPECT_EQ(hand.unpack_sample(schema).size > 0, hand.size > 0);
+  for (const PackedRows& hand : rows::deal(schema, views_of(packed), cuts)) {
+    EXPECT_TRUE(hand.size == 0 || hand_of_all(hand, cuts) == hands.size());
+    hands.push_back(hand.unpack(schema));
   }
   return hands;
 }
 
+Sample all_keys(const Schema& schema, const RecordBatch& rows) {
+  Sample sample(rows.size, {.weight = 1});
+  const ColumnBatch view = rows.view(schema);
+  for (size_t row = 0; row < rows.size; ++row) {
+    append_key(sample[row].key.bytes, schema, view, row);
+  }
+  return sample;
+}
+
 TEST(Rows, SortAsTheirEncodedKeysDo) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
     const RandomRows made(seed);
     std::vector<uint32_t> expected;
     for (const auto& [key, row] : made.by_key) {
@@ -100,7 +118,7 @@ TEST(Rows, SortAsTheirEncodedKeysDo) {
 }
 
 TEST(Rows, ThatAreNearlyInOrderAreSortedToo) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
     RandomRows made(seed);
     const ColumnBatch all = made.rows.view(made.schema);
     std::vector<uint32_t> order = key_order(made.schema, all);
@@ -117,6 +135,33 @@ TEST(Rows, ThatAreNearlyInOrderAreSortedToo) {
   }
 }
 
+TEST(Rows, OfABucketAreGroupedInKeyOrder) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const ColumnType type = seed % 2 == 0 ? ColumnType::kInt : ColumnType::kStr;
+    const Schema schema{.columns = {{.type = type, .is_hashed = true}, {}}, .key = {0, 1}};
+    std::vector<PackedRows> batches(1 + seed % 7);
+    RecordBatch all = RecordBatch::with_all_columns(schema);
+    for (int64_t run = 0; PackedRows & packed : batches) {
+      RecordBatch batch = RecordBatch::with_all_columns(schema);
+      for (const size_t size = 1 + random() % (1 << seed % 11); batch.size < size; ++batch.size) {
+        const auto key = static_cast<int64_t>(random() % (1 << random() % (1 + seed % 13)));
+        const std::string text = std::to_string(key);
+        batch.columns[0].append(is_text(type) ? Field(text) : Field(key));
+        const auto turn = static_cast<int64_t>(batch.size);
+        batch.columns[1].append(seed % 3 == 0 ? run * 2000 + turn
+                                              : turn * (seed % 3 == 1 ? 7 : -7) + run);
+      }
+      all.append(batch.view(schema), 0, batch.size);
+      packed = PackedRows::of(schema, batch);
+      ++run;
+    }
+    OrderedRows rows(schema);
+    rows.open(views_of(batches), /*sorted=*/false);
+    ASSERT_TRUE(std::ranges::equal(rows.order(), key_order(schema, all.view(schema)))) << seed;
+  }
+}
+
 TEST(Rows, WithOneKeyAreRefused) {
   const Schema schema{.columns = {{"", ColumnType::kFloat}}, .key = {0}};
   RecordBatch rows = RecordBatch::with_all_columns(schema);
@@ -127,8 +172,8 @@ TEST(Rows, WithOneKeyAreRefused) {
 }
 
 TEST(Rows, OfHotKeysAreDealtByTheirPositions) {
-  const Schema schema{.columns = {{"key"}, {"position"}}, .key = {0, 1}};
-  for (uint64_t seed = 0; seed < 300; ++seed) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
+    const Schema schema{.columns = {{.is_hashed = seed >= 300}, {"position"}}, .key = {0, 1}};
     std::mt19937_64 random(seed);
     const std::array<int64_t, 5> hot = {INT64_MIN, -1, 0, 1, INT64_MAX};
     const auto draw = [&] {
@@ -161,10 +206,9 @@ TEST(Rows, OfHotKeysAreDealtByTheirPositions) {
 }
 
 TEST(Rows, AreDealtBetweenTheirCuts) {
-  for (uint64_t seed = 0; seed < 600; ++seed) {
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
     RandomRows made(seed);
-    Sample sample;
-    add_keys(sample, made.schema, made.rows, made.rows.byte_size());
+    const Sample sample = all_keys(made.schema, made.rows);
     const bool whole_keys = seed % 2 == 0;
     const auto cuts = choose_cuts(made.schema, thin(sample, 200), 1 + seed % 20, whole_keys);
     std::vector halves(2, RecordBatch::with_all_columns(made.schema));
@@ -173,8 +217,7 @@ TEST(Rows, AreDealtBetweenTheirCuts) {
     const std::vector<RecordBatch> hands = deal(made.schema, halves, cuts);
     for (size_t i = 0; i < hands.size(); ++i) {
       ASSERT_FALSE(whole_keys && i > 0 && may_straddle(made.schema, cuts[i - 1]));
-      Sample dealt;
-      add_keys(dealt, made.schema, hands[i], 1);
+      const Sample dealt = all_keys(made.schema, hands[i]);
       for (const auto& [key, weight] : dealt) {
         ASSERT_EQ(std::ranges::upper_bound(cuts, key) - cuts.begin(), i) << seed;
         ASSERT_EQ(made.by_key.erase(key), 1);
@@ -192,19 +235,81 @@ TEST(Rows, OfAHotTextAreDealtByPosition) {
     rows.columns[0].append(std::string_view(text));
     rows.columns[1].append(position);
   }
-  Sample sample;
-  add_keys(sample, schema, rows, rows.byte_size());
+  const Sample sample = all_keys(schema, rows);
   const auto cuts = choose_cuts(schema, sample, 30, false);
   ASSERT_GT(std::ranges::count_if(cuts, [&](const Key& cut) { return may_straddle(schema, cut); }),
             10);
   for (ptrdiff_t i = 0; const RecordBatch& hand : deal(schema, {&rows, 1}, cuts)) {
-    Sample dealt;
-    add_keys(dealt, schema, hand, 1);
+    const Sample dealt = all_keys(schema, hand);
     for (const auto& [key, weight] : dealt) {
       ASSERT_EQ(std::ranges::upper_bound(cuts, key) - cuts.begin(), i);
     }
     ++i;
   }
+}
+
+// XXH3 multiplies the words of a text of 17 to 32 bytes in pairs, each mixed with its secret. One
+// that equals the secret's word makes the next count for nothing.
+std::string text_with_the_usual_hash(uint64_t number) {
+  return fmt::format("\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe{:08}{:16}", number, 0);
+}
+
+TEST(Rows, WhoseTextsShareAHashAreSortedAndDealtApart) {
+  ASSERT_EQ(leading_hash(text_with_the_usual_hash(1)), leading_hash(text_with_the_usual_hash(2)));
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    std::mt19937_64 random(seed);
+    Schema schema{.columns = {{.type = ColumnType::kBytes, .is_hashed = true}, {}}, .key = {0, 1}};
+    schema.key.resize(1 + seed % 2);
+    RecordBatch rows = RecordBatch::with_all_columns(schema);
+    for (; rows.size < 500; ++rows.size) {
+      const uint64_t number = seed % 2 == 0 ? rows.size * 7 % 500 : random() % (2 + seed);
+      const std::string text =
+          number % 3 == 2 ? std::to_string(number) : text_with_the_usual_hash(number);
+      rows.columns[0].append(std::string_view(text));
+      rows.columns[1].append(static_cast<int64_t>(rows.size));
+    }
+    const PackedRows packed = PackedRows::of(schema, rows);
+    OrderedRows ordered(schema);
+    ordered.open({packed.view()}, /*sorted=*/false);
+    const Sample sorted = thin(all_keys(schema, rows), rows.size);
+    for (uint32_t rank = 0; rank < rows.size; ++rank) {
+      ASSERT_TRUE(ordered.key_at(rank) == sorted[rank].key) << seed;
+    }
+    const auto cuts = choose_cuts(schema, sorted, 2 + seed % 7, seed % 4 < 2);
+    for (ptrdiff_t i = 0; const RecordBatch& hand : deal(schema, {&rows, 1}, cuts)) {
+      for (const auto& [key, weight] : all_keys(schema, hand)) {
+        ASSERT_EQ(std::ranges::upper_bound(cuts, key) - cuts.begin(), i) << seed;
+      }
+      ++i;
+    }
+  }
+}
+
+TEST(Rows, AreFoldedByTheirTags) {
+  const Schema schema{
+      .columns = {{"key"}, {"position"}, {"tag"}, {"member", ColumnType::kStr, true}, {"sum"}},
+      .key = {0, 1}};
+  RecordBatch rows = RecordBatch::with_all_columns(schema);
+  for (int64_t tag = 0; tag < 5; ++tag) {
+    for (const int64_t turn : {3, 1, 5, 2, 6, 4}) {
+      rows.columns[0].append(int64_t{7});
+      rows.columns[1].append(10 * tag + turn);
+      rows.columns[2].append(tag);
+      rows.columns[3].append(turn == 6 ? Field() : Field(std::string_view()));
+      rows.columns[4].append(turn == 2 ? INT64_MAX : turn);
+      ++rows.size;
+    }
+  }
+  using enum RowFold::Keep;
+  const RowFolds folds{2, {{kFirst, {0, 3}}, {kEnds, {0, 3}}, {kSum, {0}, 4}, {}}};
+  const PackedRows packed = PackedRows::of(schema, rows);
+  const RecordBatch left = rows::deal(schema, views_of({&packed, 1}), {}, folds)[0].unpack(schema);
+  const auto numbers = [&](ColumnIndex index) {
+    const auto* const values = static_cast<const int64_t*>(left.columns[index].view().values);
+    return fmt::format("{}", fmt::join(values, values + left.size, " "));
+  };
+  EXPECT_EQ(numbers(1), "1 6 11 15 16 21 22 33 31 35 32 36 34 43 41 45 42 46 44");
+  EXPECT_TRUE(numbers(4).starts_with(fmt::format("1 6 1 5 6 19 {} 3", INT64_MAX)));
 }
 
 TEST(Rows, KeepTheirFieldsWhenTheyAreDealt) {
@@ -280,10 +385,12 @@ TEST(Rows, WithRepeatedTextsAreSortedFromTheirBatches) {
       batches.push_back(PackedRows::of(schema, batch));
     }
     std::ranges::sort(expected);
-    const auto [rows, order] = sort(schema, batches);
+    OrderedRows rows(schema);
+    rows.open(views_of(batches), /*sorted=*/false);
+    const auto order = rows.order();
     for (size_t i = 0; const auto& [text, position] : expected) {
-      ASSERT_EQ(rows.columns[0].view().field(ColumnType::kStr, order[i]), Field(text));
-      ASSERT_EQ(rows.columns[1].view().field(ColumnType::kInt, order[i++]), Field(position));
+      ASSERT_EQ(rows.column(0).view().field(ColumnType::kStr, order[i]), Field(text));
+      ASSERT_EQ(rows.column(1).view().field(ColumnType::kInt, order[i++]), Field(position));
     }
   }
 }
@@ -301,7 +408,7 @@ TEST(Rows, DamagedOnesAreRefusedOrDealtWithinTheirBuffers) {
     packed.bytes[made.random() % packed.bytes.size()] = static_cast<char>(made.random());
     const std::vector cuts = {std::next(made.by_key.begin(), made.rows.size / 2)->first};
     try {
-      const auto hands = rows::deal(made.schema, {&packed, 1}, cuts, true);
+      const auto hands = rows::deal(made.schema, views_of({&packed, 1}), cuts);
       ASSERT_EQ(hands[0].size + hands[1].size, made.rows.size);
     } catch (const Error& error) {
       ASSERT_EQ(error.code(), ErrorCode::kInvalidInput);

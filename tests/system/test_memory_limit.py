@@ -65,6 +65,7 @@ def test_sets_of_five_times_the_limit_stay_parallel(start_cluster):
     for job, parameters in [
         (large_jobs.distinct_counts, dict(since=1_780_000_000)),
         (large_jobs.shared_devices, dict(least=2, k=20)),
+        (large_jobs.reciprocal_pairs, dict(floor=0.0, k=20)),
     ]:
         run = table.submit(job, parameters)
         assert identical(run.result(), job(records, **parameters))

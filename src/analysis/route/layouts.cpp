@@ -5,6 +5,7 @@
 
 #include "analysis/classify/cell_writer.h"
 #include "analysis/route/likely_types.h"
+#include "base/leading_hash.h"
 #include "base/optimisation.h"
 #include "program/sort_key.h"
 
@@ -22,10 +23,11 @@ void add_position(RowFormat& format) {
   format.schema.key.push_back(format.position);
 }
 
-void add_group(RowFormat& format, Grouping grouping, std::string name) {
+void add_group(RowFormat& format, Grouping grouping, std::string name, bool is_hashed) {
   format.grouping = grouping;
   format.schema.key = {add_column(format.schema, grouping.type)};
   format.schema.columns.back().name = name == "..." ? "key" : std::move(name);
+  format.schema.columns.back().is_hashed = is_hashed;
 }
 
 // The outputs share one schema, which grew as they were made.
@@ -280,10 +282,34 @@ LogRoute Layouts::by_key(LogRoute route, std::optional<Grouping> joined) const {
                               return argument && call.arguments[*argument].is_leading_key;
                             });
   route.has_strays = joined && !joined->by_identity && Grouping::for_keys(key.type) != *joined;
-  add_group(route.format, grouping, key.name);
+  // Such tuples come nearly in order, so their rows can stay where they are.
+  const auto starts_with_leading_key = [&](const Call& call) {
+    const auto argument = route.keys[&call - calls_.data()];
+    const std::vector<Origin> origins = origins_of(call.sink);
+    return argument && *argument < origins.size() && !origins[*argument].items.empty() &&
+           origins[*argument].items[0].field == source.key[0];
+  };
+  const bool is_clustered = basis_.in_order && !source.is_hashed() &&
+                            std::ranges::all_of(calls_, starts_with_leading_key);
+  // Such entries are likely to be joined to the job's table, which is in the order of its keys.
+  const Schema& records = loop_.program.record_schema();
+  const bool may_join_records =
+      grouping == Grouping{records.columns[records.key[0]].type, false} &&
+      std::ranges::any_of(route.cells, [&](auto cell) { return loop_.facts[cell].used_after; });
+  add_group(route.format, grouping, key.name,
+            route.is_at_leading_key ? source.is_hashed()
+                                    : can_be_hashed(grouping.type) && !is_clustered &&
+                                          !may_join_records && CW_OPTIMISE("hashed_keys"));
   add_position(route.format);
   add_calls(route, calls);
   return route;
+}
+
+void take_order_of_side(LogRoute& route, const Basis& basis) {
+  if (route.is_at_leading_key || !route.beside) return;
+  route.format.schema.columns[0].is_hashed =
+      basis.split->facts[*route.beside].held->format.schema.is_hashed();
+  share_schema(route);
 }
 
 std::optional<LogRoute> Layouts::as_own_entries() const {
@@ -299,7 +325,7 @@ std::optional<LogRoute> Layouts::as_own_entries() const {
                  .is_at_leading_key = true,
                  .empty = emptied(loop_.facts[log_.variables[0]].container())};
   RowFormat& format = route.format;
-  add_group(format, grouping, call.arguments[0].name);
+  add_group(format, grouping, call.arguments[0].name, source.is_hashed());
   add_position(format);
   format.schema.key.pop_back();
   std::vector<ColumnIndex> spare;
@@ -316,7 +342,8 @@ LogRoute Layouts::as_entries() const {
   LogRoute route{.way = LogRoute::Way::kHeld,
                  .empty = emptied(loop_.facts[log_.variables[0]].container())};
   RowFormat& format = route.format;
-  add_group(format, basis_.grouping, loop_.program.schema.columns[0].name);
+  add_group(format, basis_.grouping, loop_.program.schema.columns[0].name,
+            loop_.program.schema.is_hashed());
   add_position(format);
   format.schema.key.pop_back();
   format.orders_sets = shows_sets_;

@@ -65,4 +65,7 @@ class Layouts {
   bool shows_sets_ = false;  // The job may see the order of a set in the log.
 };
 
+// Orders the rows of a route by key as those of its first side are: by hash, or by value.
+void take_order_of_side(LogRoute& route, const Basis& basis);
+
 }  // namespace chunkwise::analysis

@@ -88,6 +88,7 @@ HeldShape side_shape(const Loop& loop, const Value& empty, const Type& value) {
   RowFormat& format = shape.format;
   format.grouping = Grouping::for_keys(shape.key);
   format.schema.key = {add_column(format.schema, format.grouping.type)};
+  format.schema.columns[0].is_hashed = source.is_hashed();
   format.position = add_column(format.schema, ColumnType::kInt);
   format.key = Packing{0};
   std::vector<ColumnIndex> spare;

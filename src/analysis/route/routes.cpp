@@ -301,6 +301,7 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
   // Folds have shrunk a hot key's calls already, and adding floats is quicker than guessing a sum.
   route.whole_keys = choice->stage->whole_keys || log.is_folded;
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
+  analysis::take_order_of_side(route, *plan.basis);
   return std::move(route);
 }
 

@@ -61,7 +61,9 @@ std::optional<std::vector<Operand>> operands_of(const Condition& condition, cons
     return std::nullopt;
   }
   const ColumnType type = schema.columns[condition.column].type;
-  const Schema alone{.columns = {{"", type}}, .key = {0}};
+  const bool is_hashed = condition.column == schema.key.front() && schema.is_hashed();
+  if (is_hashed && condition.relation != "in" && condition.relation != "==") return std::nullopt;
+  const Schema alone{.columns = {{.type = type, .is_hashed = is_hashed}}, .key = {0}};
   std::vector<Operand> keys;
   for (const py::handle operand : operands) {
     const auto value = as_column_value(type, operand);

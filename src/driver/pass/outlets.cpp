@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "analysis/route/row_folds.h"
 #include "base/codec.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
@@ -379,7 +380,9 @@ GatheredLog Outlets::gather(const Outlet& outlet, std::vector<WrittenRun> runs) 
   GatherRequest request{.schema = route.format.schema,
                         .position = route.format.position,
                         .beside = outlet.log->has_entries ? id_of(source_) : neighbour_of(route),
-                        .whole_keys = route.whole_keys};
+                        .whole_keys = route.whole_keys,
+                        .is_for_one_pass = route.way != LogRoute::Way::kHeld,
+                        .folds = find_row_folds(plan_, *outlet.log, route)};
   std::ranges::transform(all, std::back_inserter(request.runs), &WrittenRun::run);
   if (route.beside) {
     const ScratchTable& side = context_.holding.variables.at(*route.beside)->table->table();

@@ -35,6 +35,9 @@ class ScratchLink final : public TableLink {
   uint64_t rough_size() const override { return table_.id ? table_.rows : job_.rough_size(); }
   ScratchSpace* scratch() override { return job_.scratch(); }
 
+  // The same rows, with a key that is hashed if this one's is not, once a join has needed them.
+  Ptr reordered;
+
  private:
   class Lease;
 

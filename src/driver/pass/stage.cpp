@@ -17,6 +17,19 @@ namespace {
 // Below this many records, work in one place is too little to call a pass partly parallel.
 constexpr uint64_t kNoticeableRecords = 100'000;
 
+// The collection's table, in the order of `source`.
+const ScratchLink& side_for(const HeldCollection& held, const Schema& source) {
+  ScratchLink& table = *held.table;
+  if (table.schema().is_hashed() == source.is_hashed()) return table;
+  if (!table.reordered) {
+    CW_PROBE("a side was put in its source's order");
+    Schema schema = table.schema();
+    schema.columns[schema.key.front()].is_hashed = source.is_hashed();
+    table.reordered = ScratchLink::gather(*held.job, copy_of_rows(held, schema, KeySet::all()));
+  }
+  return *table.reordered;
+}
+
 // Null if the plan has no sides.
 ScratchLink::Ptr join_sides(const Plan& plan, TableLink& table, const Holding& holding) {
   if (plan.sides.empty()) return nullptr;
@@ -25,7 +38,7 @@ ScratchLink::Ptr join_sides(const Plan& plan, TableLink& table, const Holding& h
       scratch != nullptr ? std::make_shared<ScratchLink>(*scratch) : ScratchLink::of(table);
   for (const auto& [variable, columns] : plan.sides) {
     CW_PROBE("a held collection was joined");
-    joined = joined->join(*holding.variables.at(variable)->table, columns);
+    joined = joined->join(side_for(*holding.variables.at(variable), joined->schema()), columns);
   }
   return joined;
 }

@@ -1,0 +1,15 @@
+// The key order of a bucket: rows with a hashed key and then a position. It numbers the groups,
+// sorts only those, and puts each row in its group's place. Pure.
+#pragma once
+
+#include "base/column_batch.h"
+
+namespace chunkwise::rows {
+
+bool has_hashed_groups(const Schema& schema);
+
+// The rows' numbers in key order. `codes` may be those of the leading key, if it is text. Equal
+// texts are then given one code.
+std::vector<uint32_t> group_order(const Schema& schema, const ColumnBatch& rows, uint32_t* codes);
+
+}  // namespace chunkwise::rows

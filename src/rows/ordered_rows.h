@@ -1,0 +1,71 @@
+// The rows of a few packed batches, in key order. A column is unpacked when it is first asked for,
+// into memory that the next batches use again. Not thread-safe.
+#pragma once
+
+#include "base/packed_columns.h"
+#include "base/packed_rows.h"
+
+namespace chunkwise::rows {
+
+// All of it throws kInvalidInput if a batch is unsound, or two rows have the same key.
+class OrderedRows {
+ public:
+  explicit OrderedRows(Schema schema);
+
+  // Their bytes must stay until the next call. If they are `sorted`, each follows the one before.
+  void open(std::vector<PackedView> batches, bool sorted);
+
+  const Schema& schema() const { return schema_; }
+  // It differs from that of any other rows that this thread has opened.
+  uint64_t id() const { return id_; }
+  uint32_t size() const { return size_; }
+  // In the batches' order.
+  const ColumnData& column(ColumnIndex index);
+  // The row at each rank. It is empty if the batches were sorted.
+  std::span<const uint32_t> order() const { return order_; }
+
+  Key key_at(uint32_t rank);
+  // How many rows have a lesser key.
+  uint32_t rank_of(const Key& key);
+
+  // Sorted batches of up to `most` rows each.
+  std::vector<PackedRows> pack(uint32_t most);
+
+ private:
+  const ColumnBatch& keys();
+
+  const Schema schema_;
+  std::vector<PackedView> batches_;
+  uint64_t id_ = 0;
+  uint32_t size_ = 0;
+  std::vector<ColumnData> columns_;
+  std::vector<bool> is_unpacked_;
+  ColumnBatch keys_;
+  std::vector<uint32_t> order_;
+};
+
+// Shows some columns of such rows, a batch at a time.
+class RowWindow {
+ public:
+  explicit RowWindow(std::span<const ColumnIndex> columns);
+
+  // It is valid until the next call, or until `rows` are opened again.
+  const ColumnBatch& show(OrderedRows& rows, uint32_t rank, uint32_t count);
+
+ private:
+  struct Shown {
+    ColumnIndex index = 0;
+    packed::Unset<uint64_t> values;
+    packed::Unset<uint64_t> nulls;
+    packed::EntryPicker picker;
+    packed::Unset<uint32_t> offsets;
+    packed::Unset<char> text;
+
+    ColumnView copy(const ColumnData& column, std::span<const uint32_t> rows);
+  };
+
+  std::vector<Shown> shown_;
+  ColumnBatch batch_;
+};
+
+}  // namespace chunkwise::rows
