@@ -199,6 +199,7 @@ Task<RowCounts> ScratchStore::shuffle(Shuffle call) {
 }
 
 Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
+  // Each run's stay together, since a block with the rows of two outputs packs badly.
   Batches batches = job.take(call.step, call.input);
   // No later node then has to read the rows.
   const bool to_buckets = call.hash_parts > 1 &&
@@ -223,6 +224,7 @@ Task<RowCounts> ScratchStore::forward(JobScratch& job, const Shuffle& call) {
       continue;
     }
     co_await store_loose(job.account(), inbox);
+    order_by_last_key(call.step.schema, inbox.stored);
     co_await deal(call, std::exchange(inbox.stored, {}), call.onward, outbox);
   }
   co_return co_await outbox.finish();

@@ -137,7 +137,6 @@ Task<rows::Sample> Shuffler::sample(Schema schema, Batches batches, size_t count
 Task<> Shuffler::deal(Schema schema, Batches batches, std::vector<Key> cuts, RowFolds folds,
                       TakeHands take) {
   const uint64_t wave_bytes = bytes_of_wave(cuts.size() + 1, folds);
-  order_by_last_key(schema, batches);
   std::vector<Batches> waves = waves_of(std::move(batches), wave_bytes);
   const auto plan = std::make_shared<const std::tuple<Schema, std::vector<Key>, RowFolds>>(
       std::move(schema), std::move(cuts), std::move(folds));
@@ -174,6 +173,7 @@ Task<> Shuffler::fill(const Account& job, const Schema& schema, Batches batches,
       places[i++]->batches.push_back(std::move(kept));
     }
   };
+  order_by_last_key(schema, divided);
   co_await deal(schema, std::move(divided), std::move(cuts), {}, take);
 }
 

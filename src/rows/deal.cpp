@@ -463,8 +463,10 @@ std::vector<PackedRows> deal(const Schema& schema, std::span<const PackedView> b
   for (ColumnData& column : keys.columns) {
     unpack(column, column.index);
   }
-  std::vector<uint32_t> routes(keys.size);
-  if (!cuts.empty()) {
+  packed::Unset<uint32_t> routes(keys.size);
+  if (cuts.empty()) {
+    std::ranges::fill(routes, 0);
+  } else {
     schema.is_hashed() ? route_by_hash(schema, keys.view(schema), cuts, routes)
                        : Router(schema, cuts).route_all(keys.view(schema), routes);
   }

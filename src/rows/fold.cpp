@@ -20,22 +20,29 @@ class HandFolder {
         rows_(rows),
         view_(rows.view(schema)),
         positions_(static_cast<const int64_t*>(view_.columns[schema.key.back()].values)),
-        is_gone_(rows.size) {}
+        is_gone_(rows.size),
+        all_hashes_(rows.size) {
+    for (size_t tag = 0; tag < folds.by_tag.size(); ++tag) {
+      if (folds.by_tag[tag].keep != RowFold::Keep::kAll) hash_rows(tag);
+    }
+  }
 
   bool is_gone(uint32_t row) const { return is_gone_[row] != 0; }
 
-  // A hand's rows lie far apart, so it is quicker to read them all in turn.
-  void hash_all() {
-    for (auto row = static_cast<uint32_t>(all_hashes_.size()); row < rows_.size; ++row) {
-      all_hashes_.push_back(hash_of(row));
-    }
+  // It judges by all the rows of a few groups.
+  bool is_worthwhile() const {
+    const uint32_t most = UINT32_MAX / (1 + rows_.size / kTrialRows);
+    std::vector<uint32_t> some;
+    std::ranges::copy_if(all_hashes_, std::back_inserter(some),
+                         [&](uint32_t hash) { return hash - 1 < most; });
+    std::ranges::sort(some);
+    const size_t repeats = std::ranges::unique(some).size();
+    return repeats * (1 + rows_.size / kTrialRows) * kLookupsPerRow > rows_.size;
   }
 
   void fold(std::span<const uint32_t> hand) {
     hashes_.resize(hand.size());
-    std::ranges::transform(hand, hashes_.begin(), [&](uint32_t row) {
-      return all_hashes_.empty() ? hash_of(row) : all_hashes_[row];
-    });
+    std::ranges::transform(hand, hashes_.begin(), [&](uint32_t row) { return all_hashes_[row]; });
     groups_.assign(std::bit_ceil(2 * hand.size() + 1), {});
     const size_t mask = groups_.size() - 1;
     for (size_t i = 0; i < hand.size(); ++i) {
@@ -50,7 +57,7 @@ class HandFolder {
       if (groups_[slot].hash == 0) {
         groups_[slot] = {hash, row, row};
       } else {
-        add(*fold_of(row), groups_[slot], row);
+        add(folds_.by_tag[tag_of(row)], groups_[slot], row);
       }
     }
   }
@@ -78,32 +85,41 @@ class HandFolder {
     return column.entry(static_cast<const uint32_t*>(column.values)[row]);
   }
 
-  // Null if all such rows are kept.
-  const RowFold* fold_of(uint32_t row) const {
-    const uint64_t tag = folds_.tag_column ? word_at(*folds_.tag_column, row) : 0;
-    const bool folds = tag < folds_.by_tag.size() && folds_.by_tag[tag].keep != RowFold::Keep::kAll;
-    return folds ? &folds_.by_tag[tag] : nullptr;
+  uint64_t tag_of(uint32_t row) const {
+    return folds_.tag_column ? word_at(*folds_.tag_column, row) : 0;
   }
 
-  // It is 0 only for a row without a fold.
-  uint32_t hash_of(uint32_t row) const {
-    const RowFold* const fold = fold_of(row);
-    if (fold == nullptr) return 0;
-    uint64_t hash = fold - folds_.by_tag.data();
-    for (const ColumnIndex index : fold->keys) {
-      if (!is_none(index, row)) {
-        hash += is_text(schema_.columns[index].type) ? leading_hash(text_at(index, row))
-                                                     : word_at(index, row);
+  // It goes a column at a time. A None's value may be anything, which only leaves rows unfolded.
+  void hash_rows(uint64_t tag) {
+    constexpr size_t kRowsAtOnce = 512;
+    std::array<uint32_t, kRowsAtOnce> own{};
+    std::array<uint64_t, kRowsAtOnce> hashes{};
+    for (uint32_t row = 0; row < rows_.size;) {
+      size_t count = 0;
+      for (const size_t end = std::min(rows_.size, row + kRowsAtOnce); row < end; ++row) {
+        if (tag_of(row) == tag) own[count++] = row;
       }
-      // It must differ from the hash that chose the hand.
-      hash = leading_hash(static_cast<int64_t>(~hash));
+      std::fill_n(hashes.begin(), count, tag);
+      const auto mix = [&](const auto& word_of) {
+        for (size_t i = 0; i < count; ++i) {
+          // It must differ from the hash that chose the hand.
+          hashes[i] = leading_hash(static_cast<int64_t>(~(hashes[i] + word_of(own[i]))));
+        }
+      };
+      for (const ColumnIndex index : folds_.by_tag[tag].keys) {
+        is_text(schema_.columns[index].type)
+            ? mix([&](uint32_t each) { return leading_hash(text_at(index, each)); })
+            : mix([&](uint32_t each) { return word_at(index, each); });
+      }
+      for (size_t i = 0; i < count; ++i) {
+        all_hashes_[own[i]] = hashes[i] >> 32 | 1;
+      }
     }
-    return hash >> 32 | 1;
   }
 
   bool are_alike(uint32_t left, uint32_t right) const {
-    if (fold_of(left) != fold_of(right)) return false;
-    return std::ranges::all_of(fold_of(left)->keys, [&](ColumnIndex index) {
+    if (tag_of(left) != tag_of(right)) return false;
+    return std::ranges::all_of(folds_.by_tag[tag_of(left)].keys, [&](ColumnIndex index) {
       if (is_none(index, left) || is_none(index, right)) {
         return is_none(index, left) && is_none(index, right);
       }
@@ -134,7 +150,7 @@ class HandFolder {
   const ColumnBatch view_;
   const int64_t* positions_;
   std::vector<uint8_t> is_gone_;
-  std::vector<uint32_t> all_hashes_;  // By row, or empty.
+  std::vector<uint32_t> all_hashes_;  // By row. It is 0 only for one that has no fold.
   std::vector<uint32_t> hashes_;      // Of the current hand's rows.
   std::vector<Group> groups_;         // Open addressing.
 };
@@ -154,13 +170,11 @@ std::vector<ColumnIndex> columns_to_fold(const RowFolds& folds) {
 void fold_hands(const Schema& schema, const RowFolds& folds, RecordBatch& rows,
                 std::vector<uint32_t>& order, std::span<uint32_t> ends) {
   HandFolder folder(schema, folds, rows);
+  if (rows.size >= kTrialRows && !folder.is_worthwhile()) return;
   uint32_t seen = 0;
   uint32_t kept = 0;
   for (uint32_t& end : ends) {
-    if (seen < kTrialRows || seen - kept >= seen / kLookupsPerRow) {
-      if (seen >= kTrialRows) folder.hash_all();
-      folder.fold(std::span(order).subspan(seen, end - seen));
-    }
+    folder.fold(std::span(order).subspan(seen, end - seen));
     for (; seen < end; ++seen) {
       order[kept] = order[seen];
       kept += folder.is_gone(order[seen]) ? 0 : 1;

@@ -9,7 +9,7 @@ namespace chunkwise::rows {
 std::vector<ColumnIndex> columns_to_fold(const RowFolds& folds);
 
 // Takes rows out of `order` and `ends`, which are as for pack_each(), and adds them to the sums in
-// `rows`. It soon gives up if few go.
+// `rows`. It does nothing if few of many would go.
 void fold_hands(const Schema& schema, const RowFolds& folds, RecordBatch& rows,
                 std::vector<uint32_t>& order, std::span<uint32_t> ends);
 

@@ -16,6 +16,9 @@ using packed::Unset;
 
 constexpr size_t kMostKeptRows = 1 << 17;
 constexpr size_t kMostForInsertion = 24;
+constexpr size_t kSlotsPerGroup = 4;
+constexpr uint32_t kItemsBetweenGrowths = 2048;
+constexpr uint32_t kNoItem = UINT32_MAX;
 
 // A thread keeps one, so that its arrays are in the cache.
 class Grouper {
@@ -55,21 +58,28 @@ class Grouper {
   void number(uint32_t items, const Hash& hash_of, const Same& are_same) {
     groups_.resize(items);
     hashes_.resize(items);
-    counts_.assign(std::bit_ceil(3 * size_t{items}), UINT32_MAX);
-    const size_t mask = counts_.size() - 1;
-    uint32_t* __restrict const slots = counts_.data();  // Each is some group's first item.
     uint32_t* __restrict const groups = groups_.data();
     int64_t* __restrict const hashes = hashes_.data();
     for (uint32_t item = 0; item < items; ++item) {
       hashes[item] = hash_of(item);
     }
-    for (uint32_t item = 0; item < items; ++item) {
-      for (size_t slot = hashes[item] & mask; true; slot = (slot + 1) & mask) {
-        // An empty slot gives the item itself, so a new key takes no other branch than an old one.
-        const uint32_t first = std::min(slots[slot], item);
-        if (hashes[first] != hashes[item] || !(first == item || are_same(first, item))) continue;
-        groups[item] = slots[slot] = first;
-        break;
+    // The table grows with the groups, which are often far fewer than the items.
+    counts_.assign(std::bit_ceil(std::min(last_groups_, items) * kSlotsPerGroup), kNoItem);
+    for (uint32_t item = 0, found = 0; item < items;) {
+      const uint32_t end = item + std::min(items - item, kItemsBetweenGrowths);
+      make_room(found + (end - item));
+      const size_t mask = counts_.size() - 1;
+      uint32_t* const slots = counts_.data();  // Each is some group's first item.
+      for (; item < end; ++item) {
+        for (size_t slot = hashes[item] & mask; true; slot = (slot + 1) & mask) {
+          // An empty slot gives the item itself, so a new key takes the branch that an old one
+          // does.
+          const uint32_t first = std::min(slots[slot], item);
+          if (hashes[first] != hashes[item] || !(first == item || are_same(first, item))) continue;
+          groups[item] = slots[slot] = first;
+          found += first == item ? 1 : 0;
+          break;
+        }
       }
     }
     firsts_.resize(items);
@@ -81,7 +91,22 @@ class Grouper {
       hashes[count] = hashes[item];
       count += first == item ? 1 : 0;
     }
-    hashes_.resize(count);
+    hashes_.resize(last_groups_ = count);
+  }
+
+  void make_room(size_t groups) {
+    if (2 * groups <= counts_.size()) return;
+    std::swap(counts_, spare_);
+    counts_.assign(std::bit_ceil(kSlotsPerGroup * groups), kNoItem);
+    const size_t mask = counts_.size() - 1;
+    for (const uint32_t item : spare_) {
+      if (item == kNoItem) continue;
+      size_t slot = hashes_[item] & mask;
+      while (counts_[slot] != kNoItem) {
+        slot = (slot + 1) & mask;
+      }
+      counts_[slot] = item;
+    }
   }
 
   // Fills `sorted_`. The hashes fall evenly, so their high bits nearly do that.
@@ -175,6 +200,7 @@ class Grouper {
   Unset<uint32_t> sorted_;  // The groups in key order.
   Unset<uint32_t> counts_;
   Unset<uint32_t> spare_;
+  uint32_t last_groups_ = 0;
 };
 
 }  // namespace

@@ -312,6 +312,21 @@ TEST(Rows, AreFoldedByTheirTags) {
   EXPECT_TRUE(numbers(4).starts_with(fmt::format("1 6 1 5 6 19 {} 3", INT64_MAX)));
 }
 
+TEST(Rows, AreFoldedOnlyIfManyGo) {
+  const Schema schema{.columns = {{"key"}, {"position"}}, .key = {0, 1}};
+  for (const int64_t keys : {30'000, 55'000}) {
+    RecordBatch rows = RecordBatch::with_all_columns(schema);
+    for (int64_t row = 0; row < 60'000; ++row, ++rows.size) {
+      rows.columns[0].append(row % keys);
+      rows.columns[1].append(row);
+    }
+    const PackedRows packed = PackedRows::of(schema, rows);
+    const RowFolds folds{.by_tag = {{RowFold::Keep::kFirst, {0}}}};
+    EXPECT_EQ(rows::deal(schema, views_of({&packed, 1}), {}, folds)[0].size,
+              keys == 30'000 ? keys : 60'000);
+  }
+}
+
 TEST(Rows, KeepTheirFieldsWhenTheyAreDealt) {
   const Schema schema{.columns = {{"key"}, {"text", ColumnType::kStr, true}}, .key = {0}};
   for (const int64_t texts : {3, 5000}) {
