@@ -141,6 +141,7 @@ class LazySet final : public LazyEntries {
 
   const Formula& formula() const { return formula_; }
 
+  uint64_t least_work_for_pass() const override { return 0; }
   std::optional<uint64_t> size() override {
     CW_PROBE("a set was measured by a census");
     if (!size_) size_ = formula_.size();
