@@ -56,3 +56,30 @@ A few jobs make most of the bytes, by regrouping every row. `fit_standard_scaler
 Between the two runs the mix's bytes agreed to 1%, but a job's ratio of serial work differed by 13% at the median, and 11 of 76 jobs crossed the line of 1.5.
 A plain scan already shows 1.1 to 1.3, because one node talks to more others. Many jobs have under 15 ms of serial work here, most of it fixed. So use this size to
 find what grows, and score the 95% on a quiet machine with `--records 1.25e6` and more `--runs`. That size has not been run.
+
+## After recipes, relays, local keys and the census
+
+`batch3` and `batch4`, 100,000 records a node, seed 1, the cheaper of two runs. One run of each build: eef81bd3 at a load near 35, and 2585de18 less its last two rebased changes, on a far busier machine. The second had the first's tables,
+whose much-read ranges may have been cut meanwhile. Each checked 160 answers, and all were CPython's.
+
+| | before | after | target |
+|---|--:|--:|--:|
+| interactive jobs, of 76, whose serial work grows at most 1.5 times | 7 | 9 | 95% |
+| those that grow faster than the table | 6 | 10 | 0 |
+| kB a node for each job of the everyday mix, at 40 nodes | 224 | 89 | 50 |
+
+**The goal for serial work is missed, and the second row is worse.** How much of that is the load was not found out. The causes below are read from receipts; none was profiled.
+
+| cause | example | does it go on growing? |
+|---|---|---|
+| the driver's node talks to 31 holders in place of 9, at about 0.1 ms each | `error_budget_burn`, a plain count, grows 1.7 times for this alone | up to its cell and 31 heads |
+| a collection passes `hold_above` between the two sizes | `likely_landlords`, 1 step and then 13 | no |
+| the hot account spans nodes only at 40 | `new_payee_sprees`, `basket_diversity` | no, once it is split |
+| float state that never forgets | `decayed_velocity_lift`, `fit_standard_scaler` | yes |
+| a hot key of a later stage is one piece | `merchant_underwriting_features`, `merchants_with_many_faces` | yes |
+| the driver works out a set's order | `dense_core` | yes |
+
+`league_table` went from 10 steps to 69 once its Counters were held. Most seem to be lookups for its last 98 names, which are not fetched together.
+
+For a later stage's hot keys, [splitting them in turn](hot-keys.md) would not do. With merchants as uneven as these it would take only the first five, and leave the next hundred to lanes. Regrouping by (key, member) and then
+counting by key would serve all at once, for a second shuffle. Neither was built.
