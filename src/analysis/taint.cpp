@@ -129,4 +129,15 @@ void Taint::mark(const Instruction& instruction) {
   }
 }
 
+Taint taint_with_aliases(const Loop& loop, const Inference& inference, const IndexSet& variables) {
+  Taint taint(loop, inference, variables);
+  IndexSet changed;
+  do {
+    for_each_instruction(loop.body().body, [&](const Instruction& step) {
+      if (taint.has(step)) changed.merge(inference.of(step).mutated | inference.of(step).filled);
+    });
+  } while (taint.pin(changed));
+  return taint;
+}
+
 }  // namespace chunkwise::analysis

@@ -51,4 +51,8 @@ class Taint {
   bool grew_ = false;
 };
 
+// For whoever runs the rest of the body without the tainted code. That code may change an object
+// that other code made and still has, so this taints the other code too.
+Taint taint_with_aliases(const Loop& loop, const Inference& inference, const IndexSet& variables);
+
 }  // namespace chunkwise::analysis

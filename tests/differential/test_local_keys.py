@@ -63,6 +63,21 @@ def test_a_key_with_a_second_account_is_found(spelling, key):
     assert REGROUPED in found and IN_PLACE not in found
 
 
+def test_a_key_that_changes_through_an_alias_is_not_taken_for_local():
+    source = """def job(txns):
+    seen, latest, out = {}, {}, []
+    for t in txns:
+        row = {"card": t.card}
+        latest[0] = row
+        if t.seq > 280:
+            latest[0]["card"] = "unknown"
+        out.append(seen.get(row["card"]))
+        seen[row["card"]] = t.x
+    return out
+"""
+    assert IN_PLACE not in {random_local_keys.check(source, seed) for seed in range(6)}
+
+
 def test_random_local_keys_give_cpythons_answer():
     found = outcomes_of(random_local_keys, 100)
     assert found.count(IN_PLACE) >= 10 and found.count(REGROUPED) >= 5

@@ -16,18 +16,6 @@ using namespace analysis;  // NOLINT(google-build-using-namespace)
 
 using Statements = std::span<const Instruction>;
 
-// Tainted code may change an object that other code made, and still has. That code is tainted too.
-Taint taint_with_aliases(const Loop& loop, const Inference& inference, const IndexSet& variables) {
-  Taint taint(loop, inference, variables);
-  IndexSet changed;
-  do {
-    for_each_instruction(loop.body().body, [&](const Instruction& step) {
-      if (taint.has(step)) changed.merge(inference.of(step).mutated | inference.of(step).filled);
-    });
-  } while (taint.pin(changed));
-  return taint;
-}
-
 // Whether the code that depends on the variables does nothing but change them.
 bool can_be_left_out(const Loop& loop, const Inference& inference, const Taint& taint,
                      const IndexSet& lazy) {

@@ -35,7 +35,7 @@ void add_probes(Block& block, const std::vector<Use>& uses, const IndexSet& stab
 // Drops all that depends on the loop's state. False if a probe does.
 bool keep_probes(Loop& loop) {
   const Inference inference(loop);
-  const Taint taint(loop, inference, inference.written);
+  const Taint taint = taint_with_aliases(loop, inference, inference.written);
   std::set<const Instruction*> dropped;
   bool holds = true;
   for_each_instruction(loop.body().body, [&](const Instruction& instruction) {
