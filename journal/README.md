@@ -137,6 +137,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Float addends that grew with the cluster](addends-at-scale.md)
 - [State at keys that the leading key determines](local-keys.md)
 - [Sets that are only measured](set-census.md)
+- [The exchange in hash buckets](hashed-exchange.md)
 
 ## Bugs: lost data
 

@@ -3,7 +3,7 @@
 **Problem.** By hand, through an encrypted socket, distinct members, sorted lists and a join take 22, 27 and 41 ns a row. The aim is twice that. The lead was to partition by hash into buckets that
 fit the cache, and to keep each key's order by joining a bucket's runs in piece order, with no sort.
 
-**Outcome.** Buckets cut the nodes' steps to a third for int keys, and to under half for texts. They are **not built**, as no stage can read them yet. The aim is missed, and buckets alone would
+**Outcome.** Buckets cut the nodes' steps to a third for int keys, and to under half for texts. They have [since been built](hashed-exchange.md); this entry is the trial. The aim is missed, and buckets alone would
 not reach it: half or more of most of these jobs is in the workers. Two smaller changes were kept.
 
 All figures are processor time on 4 million records, on four threads of an AMD EPYC VM with a load of 100 to 180 on 32. That about doubles them, so read ratios. The jobs are in
@@ -64,7 +64,7 @@ So two hops cost these rows 110 to 200 ns there, more than all the steps above. 
 The commit "Try packing sent rows in blocks of bits" has such a codec, with tests, and the next removes it. On made-up rows like those of `last_by_key`, in the cache, it took 8.1 bytes to 5.4
 for 8.1 to 8.3 ns both ways (three runs). That would leave a gain of about 10 ns of a hop's 57. It has not been connected, or run on separate machines.
 
-## What to build
+## The design that followed
 
 1. **Blocks on the wire**, for clusters of several machines. Call that codec in `ScratchStore::send` and `deliver`, off the node's thread, with a flag in `Deliver`. Only the sender needs the schema.
 2. **A key of (hash, group, position).** Give `GatherRequest` a flag for tables that only a keyed stage reads, or that are joined to such a table. Their order of keys is never seen. The hash must be of

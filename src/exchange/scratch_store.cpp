@@ -4,6 +4,7 @@
 
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "cluster/host.h"
 #include "exchange/routes.h"
 
 namespace chunkwise::exchange {
@@ -32,6 +33,13 @@ Task<RowCounts> without_retries(Task<RowCounts> step, NodeId self) {
   Result<RowCounts> counts = co_await step.outcome();
   if (counts.ok() || counts.error().code() < ErrorCode::kTimeout) co_return counts.take();
   throw lost_on(self, counts.error().what());
+}
+
+bool is_within_machine(const Address& own, const ClusterView& view, const Route& route) {
+  return std::ranges::all_of(route.targets, [&](Target target) {
+    const NodeInfo* const info = view.layout().node(target.node);
+    return info != nullptr && host_of(info->address) == host_of(own);
+  });
 }
 
 }  // namespace
@@ -201,8 +209,10 @@ Task<RowCounts> ScratchStore::shuffle(Shuffle call) {
 Task<RowCounts> ScratchStore::send_input(JobScratch& job, const Shuffle& call) {
   // Each run's stay together, since a block with the rows of two outputs packs badly.
   Batches batches = job.take(call.step, call.input);
-  // No later node then has to read the rows.
+  // No later node then has to read the rows. But small hands pack worse, and between machines those
+  // bytes cost more than that saves.
   const bool to_buckets = call.hash_parts > 1 &&
+                          is_within_machine(env_.address(), view_, call.route) &&
                           shuffler_.fills_hands(bytes_of(batches), call.hash_parts) &&
                           CW_OPTIMISE("writers_deal_to_buckets");
   const Route route = to_buckets ? cut_by_hash(call.route, call.hash_parts) : call.route;

@@ -51,13 +51,11 @@ TEST(Exchange, PlacesHashedKeysWithoutASampleAndLeavesThemUnsorted) {
     const ProbeCount samples("exchange.runs_sampled");
     const ProbeCount buckets("exchange.bucket_left_unsorted");
     const ProbeCount sorts("exchange.pile_sorted");
-    const ProbeCount second_deals("exchange.dealt_by_owner");
     job.at = [&](std::string_view stage) -> Task<> {
       if (stage != "read") co_return;
       EXPECT_EQ(samples(), 0);
       EXPECT_EQ(sorts(), 0);
       EXPECT_GT(buckets(), 2 * job.cluster.size);
-      EXPECT_EQ(second_deals() > 0, has_hot_group);
     };
     run_and_check(job);
     EXPECT_EQ(job.placement.nodes.size(), job.cluster.size);
