@@ -138,6 +138,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [State at keys that the leading key determines](local-keys.md)
 - [Sets that are only measured](set-census.md)
 - [The exchange in hash buckets](hashed-exchange.md)
+- [Environments, tried by a second reader](environments-tested-as-a-user.md)
 
 ## Bugs: lost data
 

@@ -1,14 +1,26 @@
 """A cluster on this machine, for as long as a `with` block."""
 
 import atexit
+import importlib.util
 import os
 import shutil
+import site
 import sys
 import tempfile
 from pathlib import Path
 
 from .command import run_program
 from .database import Database, connect
+
+
+def _own_environment() -> str:
+    """Empty if NumPy or pandas lies outside it, as after `pip install --user`. Their values then
+    travel as plain ones."""
+    folders = [Path(folder).resolve() for folder in site.getsitepackages()]
+    for spec in map(importlib.util.find_spec, ("numpy", "pandas")):
+        if spec and spec.origin and Path(spec.origin).parents[1].resolve() not in folders:
+            return ""
+    return sys.prefix
 
 
 def local(
@@ -19,7 +31,7 @@ def local(
     Its data is removed then, unless `dir` is given. `settings` are those of `chunkwise up --set`.
     Jobs may use the caller's own Python and packages, unless `python_environments` names others.
     """
-    settings.setdefault("python_environments", sys.prefix)
+    settings.setdefault("python_environments", _own_environment())
     folder = Path(dir or tempfile.mkdtemp(prefix="chunkwise-")).absolute()
     owner = os.getpid()
 

@@ -5,11 +5,13 @@ callback, and leave a record to the driver if a call raises.
 """
 
 import functools
+import inspect
 import io
 import pickle
 import sys
 import types
 import warnings
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 FUNCTIONS = {
@@ -38,6 +40,10 @@ FUNCTIONS = {
 DISTRIBUTIONS = "beta binom chi2 expon f gamma geom lognorm nbinom norm pareto poisson t uniform"
 OF_DISTRIBUTIONS = "cdf interval isf logcdf logpdf logpmf logsf mean median pdf pmf ppf sf std"
 NUMBERS = "bool_ float16 float32 float64 int16 int32 int64 int8 str_ uint16 uint32 uint64 uint8"
+WRITING_PARAMETERS = "copy", "inplace", "out", "overwrite_input"
+# pandas' `agg` and `transform` call any method that a string names.
+BY_NAME = """all any count cummax cummin cumprod cumsum diff first idxmax idxmin last max mean
+    median min nunique prod rank sem size skew std sum var""".split()
 # Their fitted models draw no random numbers and keep no notes as they score.
 OF_SKLEARN = """_loss calibration cluster compose covariance decomposition._pca
     decomposition._truncated_svd discriminant_analysis dummy ensemble feature_selection impute._base
@@ -72,10 +78,13 @@ def settings() -> list[Any]:
     found.append([entry for entry in warnings.filters if entry[0] == "error"])
     if numpy := sys.modules.get("numpy"):
         found += numpy.get_printoptions(), {*numpy.geterr().values()} - {"warn", "ignore"}
+        found.append(numpy.getbufsize())
+    if special := sys.modules.get("scipy.special"):
+        found.append(special.geterr())
     if sklearn := sys.modules.get("sklearn"):
         found.append(sklearn.get_config())
     if config := sys.modules.get("pandas._config.config"):
-        found.append(repr({**config._global_config, "display": None}))
+        found.append(repr(config._global_config))
     return found
 
 
@@ -88,6 +97,58 @@ def has_first_settings() -> bool:
     return settings() == FIRST_SETTINGS
 
 
+@functools.cache
+def count_inputs(function: Any) -> int:
+    """How many arguments it takes before one that could make it write."""
+    if type(function).__name__ == "ufunc":
+        return int(function.nin)
+    try:
+        parameters = inspect.signature(function).parameters.values()
+    except (TypeError, ValueError):  # It is NumPy's C code, which respects a read-only array.
+        return sys.maxsize
+    names = [each.name for each in parameters if each.kind < each.VAR_POSITIONAL]
+    return next((n for n, name in enumerate(names) if name in WRITING_PARAMETERS), sys.maxsize)
+
+
+def names_pure_methods(how: Any) -> bool:
+    if isinstance(how, dict | list | tuple):
+        return all(map(names_pure_methods, how.values() if isinstance(how, dict) else how))
+    return type(how) is str and how in BY_NAME
+
+
+def only_reads(callee: Any, keyword_count: int, *arguments: Any) -> bool:
+    """`callee` is a function, or the name of a method of the first argument."""
+    count = len(arguments) - keyword_count
+    if type(callee) is str:
+        kind = type(arguments[0])
+        if callee in ("agg", "aggregate", "transform") and kind.__module__.startswith("pandas"):
+            named = [each[1:] if type(each) is tuple else each for each in arguments[count:]]
+            return names_pure_methods([arguments[1:count], named])
+        callee = getattr(kind, callee, None)
+    return count <= count_inputs(callee)
+
+
+def any_changeable(values: Iterable[Any]) -> bool:
+    """Whether one is, or has as an item, a list or the like. The analysis expects none there."""
+    for value in values:
+        kind = type(value)
+        if isinstance(value, tuple):
+            items: Any = value
+        elif kind.__name__ in ("DataFrame", "Index", "Series"):
+            items = [value.to_numpy()]
+        elif isinstance(value, sys.modules["numpy"].ndarray):
+            items = value.ravel().tolist() if value.dtype.hasobject else ()
+        elif kind.__module__.startswith(("pandas", "scipy")):
+            continue
+        elif kind.__hash__ is None or isinstance(value, Iterator):
+            return True
+        else:
+            continue
+        if any_changeable(items):
+            return True
+    return False
+
+
 class Pickler(pickle.Pickler):
     def reducer_override(self, part: Any) -> Any:
         is_named = isinstance(part, type | types.FunctionType | types.BuiltinFunctionType)
@@ -97,17 +158,18 @@ class Pickler(pickle.Pickler):
         if draws or options.get("copy") is False or not f"{home}.".startswith(HOMES):
             raise pickle.PicklingError(getattr(part, "__name__", type(part).__name__))
         # Its copy would lie otherwise in memory, on which the bits of a product depend.
-        if type(part).__name__ == "ndarray" and not part.flags.forc and part is self.root:
+        if type(part).__name__ == "ndarray" and not part.flags.forc:
             raise pickle.PicklingError("strided array")
+        if type(part).__name__ in ("MaskedArray", "ndarray", "recarray") and any_changeable([part]):
+            raise pickle.PicklingError("array of changeable objects")
+        # Reading it would sort its entries and add up its duplicates, in place.
+        if home.startswith("scipy.sparse") and not getattr(part, "has_canonical_format", True):
+            raise pickle.PicklingError("sparse matrix before sum_duplicates")
         return NotImplemented
-
-    def pickled(self, value: Any) -> None:
-        self.root = value
-        self.dump(value)
 
 
 def pickled(value: Any) -> bytes:
-    Pickler(file := io.BytesIO(), 5).pickled(value)
+    Pickler(file := io.BytesIO(), 5).dump(value)
     return file.getvalue()
 
 

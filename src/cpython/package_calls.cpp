@@ -4,7 +4,6 @@
 #include <pybind11/eval.h>
 
 #include "base/optimisation.h"
-#include "base/text.h"
 #include "cpython/objects.h"
 #include "cpython/packages.h"
 #include "cpython/scalars.h"
@@ -100,12 +99,6 @@ bool holds_container(PyObject* sequence) {
 }
 
 bool is_allowed(const Step& step, std::span<PyObject* const> arguments) {
-  // A frame's text depends on options that pieces lack.
-  const auto is_frame = [](PyObject* each) {
-    return among(Py_TYPE(each)->tp_name, {"DataFrame", "Series"});
-  };
-  const bool shows = step.op == Op::kFormat || step.object.is(py::type::handle_of(py::str()));
-  if (shows && std::ranges::any_of(arguments, is_frame)) return false;
   if (arguments.empty() || !is_of_package(arguments[0]) || is_numpy_number(arguments[0]))
     return true;
   if (step.op == Op::kCallMethod) return is_package_method(PyUnicode_AsUTF8(step.object.ptr()));
@@ -113,7 +106,28 @@ bool is_allowed(const Step& step, std::span<PyObject* const> arguments) {
          step.op != Op::kSetAttribute;
 }
 
+// A series has no read-only flag, and scikit-learn quietly copies an array that has one.
+bool only_reads(const Step& step, std::span<PyObject* const> arguments) {
+  if (arguments.size() < 2) return true;
+  py::list all;
+  for (PyObject* argument : arguments) {
+    all.append(py::handle(argument));
+  }
+  const size_t keywords = step.keywords ? py::len(step.keywords) : 0;
+  return state.module.attr("only_reads")(step.object, keywords, *all).cast<bool>();
+}
+
+// As `np.array([a_dict])` does.
+bool hides_container(std::span<PyObject* const> arguments, py::handle result) {
+  const auto may_bring_one = [](PyObject* each) {
+    return is_container(each) || PyTuple_Check(each);
+  };
+  return std::ranges::any_of(arguments, may_bring_one) && is_of_package(result.ptr()) &&
+         state.module.attr("any_changeable")(py::make_tuple(result)).cast<bool>();
+}
+
 bool is_as_inferred(const Step& step, std::span<PyObject* const> arguments, PyObject* result) {
+  if (hides_container(arguments, result)) return false;
   const bool looks_inside = step.op == Op::kGetItem || step.op == Op::kGetAttribute;
   if (!(looks_inside ? is_of_package(arguments[0]) : calls_package(step, arguments))) return true;
   if (step.op == Op::kCallMethod && gives_list(PyUnicode_AsUTF8(step.object.ptr()))) {
@@ -177,6 +191,7 @@ PyObject* apply_to_package(const Step& step, std::span<PyObject* const> argument
                            const Definitions& definitions, bool is_in_piece) {
   if (!is_allowed(step, arguments)) return nullptr;
   const bool calls = calls_package(step, arguments);
+  if (calls && !only_reads(step, arguments)) return nullptr;
   const ReadOnlyArrays locked(calls && is_in_piece ? arguments : arguments.first(0));
   const bool was_in_step = std::exchange(state.is_in_step, is_in_piece);
   auto result = py::reinterpret_steal<py::object>(apply(step, arguments.data(), definitions));

@@ -34,17 +34,34 @@ std::vector<std::string> differences(const Environment& environment, const JobNe
   return found;
 }
 
+Environment apart_from(const std::filesystem::path& data, Environment environment) {
+  Environment::Folders readable = environment.package_folders;
+  readable.insert(readable.end(), environment.zone_folders.begin(), environment.zone_folders.end());
+  readable.insert(readable.end(), {environment.standard_library, environment.shared_libraries});
+  std::error_code ignored;
+  for (auto above = canonical(data, ignored); above.has_relative_path();
+       above = above.parent_path()) {
+    for (const std::string& folder : readable) {
+      if (!equivalent(above, folder, ignored)) continue;
+      throw Error(ErrorCode::kInvalidInput, "its jobs could read the node's data in {}", folder);
+    }
+  }
+  return environment;
+}
+
 }  // namespace
 
 // Reads the disk, so it is used away from the node's thread, once that serves.
 class Environments::Watch {
  public:
-  explicit Watch(std::string prefix) : prefix_(std::move(prefix)) {}
+  Watch(std::string prefix, std::filesystem::path data)
+      : prefix_(std::move(prefix)), data_(std::move(data)) {}
 
   Offer look() {
     if (files_ ? files_->look() == edition_ : looks_++ % kLooksBetweenProbes != 0) return offer_;
     files_.reset();
-    Result<Environment> probed = capture([&] { return probe_environment(prefix_); });
+    Result<Environment> probed =
+        capture([&] { return apart_from(data_, probe_environment(prefix_)); });
     if (!probed.ok()) {
       const std::string trouble =
           fmt::format("{} cannot be used, as {}", prefix_, probed.error().what());
@@ -64,15 +81,17 @@ class Environments::Watch {
 
  private:
   std::string prefix_;
+  std::filesystem::path data_;
   std::optional<LibraryFiles> files_;
   LibraryFiles::Edition edition_;
   Offer offer_;
   int looks_ = 0;
 };
 
-Environments::Environments(const std::string& prefixes) {
+Environments::Environments(const std::string& prefixes, const std::filesystem::path& data) {
   for (const auto prefix : absl::StrSplit(prefixes, ',', absl::SkipEmpty())) {
-    offers_.push_back(watches_.emplace_back(std::make_shared<Watch>(std::string(prefix)))->look());
+    offers_.push_back(
+        watches_.emplace_back(std::make_shared<Watch>(std::string(prefix), data))->look());
   }
 }
 

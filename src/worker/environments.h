@@ -11,7 +11,8 @@ namespace chunkwise::worker {
 class Environments {
  public:
   // `prefixes` is the setting. One that cannot be used is logged, and named in refusals.
-  explicit Environments(const std::string& prefixes);
+  // `data` is the node's folder.
+  Environments(const std::string& prefixes, const std::filesystem::path& data);
 
   // Their versions of Python, between commas.
   std::string versions() const;

@@ -314,7 +314,7 @@ class ProcessExecutor final : public Executor {
   std::shared_ptr<LibraryFiles> files_ = std::make_shared<LibraryFiles>();
   LibraryFiles::Edition first_edition_ = files_->look();
   LibraryFiles::Edition edition_ = first_edition_;
-  Environments environments_{settings_.python_environments};
+  Environments environments_{settings_.python_environments, settings_.folder};
   WaitList files_changed_;
   Nursery nursery_;
   DriverPool drivers_;

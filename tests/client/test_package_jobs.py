@@ -6,6 +6,7 @@ import os
 import pickle
 import random
 import re
+import subprocess
 import sys
 from pathlib import Path
 
@@ -179,6 +180,37 @@ def test_another_version_of_a_package_is_named(txns, monkeypatch):
     wanted = f"with numpy 0.1, odd 2, .* has numpy {np.__version__}, no odd.* python_environments"
     with pytest.raises(chunkwise.Refused, match=wanted):
         txns.run(lambda rows: np.nan)
+
+
+def test_a_hard_mask_is_not_lost(txns):
+    with pytest.raises(chunkwise.Refused, match="hard mask"):
+        txns.run(lambda rows, a: a.hardmask, a=np.ma.array([1], mask=[1], hard_mask=True))
+
+
+@pytest.mark.known_issue("promise-package-guards", raises=pytest.fail.Exception)
+def test_an_unseeded_draw_in_c_is_refused(txns):
+    compute = pytest.importorskip("pyarrow.compute")
+    with pytest.raises(chunkwise.Refused, match="unseeded"):
+        txns.run(lambda rows: compute.random(2).to_pylist())
+
+
+@pytest.mark.known_issue("promise-frame-text", raises=chunkwise.Refused)
+def test_an_index_can_be_shown(txns):
+    pd = pytest.importorskip("pandas")
+    assert txns.run(lambda rows: str(pd.Index([1, 2]))) == str(pd.Index([1, 2]))
+
+
+def test_numbers_of_a_numpy_outside_the_environment_are_sent_as_plain_ones(tmp_path):
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path], check=True)
+    (tmp_path / "script.py").write_text(
+        "import chunkwise, numpy\n"
+        "with chunkwise.local(nodes=1, workers=1) as db:\n"
+        "    table = db.create_table('t', {'id': 'int'}, 'id')\n"
+        "    print(table.run(lambda rows, x: x + 1, x=numpy.float64(2)))\n"
+    )
+    path = os.pathsep.join(str(Path(each.__file__).parents[1]) for each in (chunkwise, np))
+    command = [tmp_path / "bin/python", tmp_path / "script.py"]
+    assert subprocess.check_output(command, env=os.environ | {"PYTHONPATH": path}) == b"3.0\n"
 
 
 def made(*parts):

@@ -71,6 +71,27 @@ def test_a_job_gets_the_environment_that_matches(start_cluster, tmp_path):
     wait_until(lambda: answer(table) == (TOTAL, 7))
 
 
+def test_a_link_does_not_show_what_lies_beside_its_target(start_cluster, tmp_path):
+    folder = install(tmp_path / "own", "2.0", 7)
+    (folder / "rates.py").write_text(
+        "import ctypes\ndef exists(path):\n    return ctypes.CDLL(None).access(path, 0) == 0\n"
+    )
+    (tmp_path / "target").mkdir()
+    (tmp_path / "marker").touch()
+    (folder / "link").symlink_to(tmp_path / "target")
+    table = filled(start_cluster(1, python_environments=tmp_path / "own"))
+    job = chunkwise.Source("import rates\ndef job(rows, path): return rates.exists(path)", "job")
+    assert table.run(job, path=bytes(folder / "rates-2.0.dist-info/../rates.py"))
+    assert not table.run(job, path=bytes(folder / "link/../marker"))
+
+
+def test_an_environment_that_would_show_the_data_is_not_offered(tmp_path):
+    data = install(tmp_path / "own", "2.0", 7) / "data"
+    with chunkwise.local(1, data, workers=1, python_environments=tmp_path / "own") as db:
+        assert "python_environments" in answer(db.create_table("t", {"id": "int"}, "id"))
+    assert any("could read the node's data" in log.read_text() for log in data.rglob("*.log"))
+
+
 def test_nodes_whose_environments_differ_do_not_mix(start_cluster, tmp_path):
     if subprocess.run(["unshare", "-m", "true"]).returncode:
         pytest.skip("this user cannot make a mount namespace")

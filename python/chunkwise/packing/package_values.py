@@ -30,6 +30,8 @@ def closure() -> None:
 
 def _has_identity(value: Any) -> bool:
     kind: Any = type(value)
+    if kind.__module__ == "numpy" and kind.__name__.startswith("float"):
+        return bool(value != value)  # A container finds a NaN only as the same object.
     return kind.__hash__ in (None, object.__hash__) and not callable(value)
 
 
@@ -41,7 +43,8 @@ def _view_recipe(numpy: Any, array: Any) -> Any:
     if array.size == 0 or base.nbytes > max(4 * array.nbytes, _SMALL_BASE_BYTES):
         return NotImplemented
     offset = array.ctypes.data - base.ctypes.data
-    return numpy.ndarray, (array.shape, array.dtype, base, offset, array.strides)
+    recipe = numpy.ndarray, (array.shape, array.dtype, base, offset, array.strides)
+    return recipe if array.flags.writeable else (*recipe, False, None, None, numpy.ndarray.setflags)
 
 
 class Pickler(pickle.Pickler):
@@ -85,6 +88,8 @@ class Pickler(pickle.Pickler):
     def reducer_override(self, part: Any) -> Any:
         if (numpy := sys.modules.get("numpy")) and type(part) is numpy.ndarray:
             return _view_recipe(numpy, part)
+        if type(part).__name__ == "MaskedArray" and part.hardmask:
+            raise pickle.PicklingError("its hard mask would be lost; harden it inside the job")
         if isinstance(part, FunctionType) and ".<locals>." in part.__code__.co_qualname:
             # As scikit-learn puts around the `transform` of the analyst's class.
             if "<locals>" in part.__qualname__ or not package_of(part.__module__, self._home):
@@ -101,7 +106,13 @@ def settings(packages: list[str]) -> dict[str, Any]:
     found = {}
     if "numpy" in names and (numpy := sys.modules.get("numpy")):
         options = {name: v for name, v in numpy.get_printoptions().items() if v is not None}
-        found["numpy"] = {"errors": numpy.geterr(), "printing": options}
+        found["numpy"] = {
+            "errors": numpy.geterr(),
+            "printing": options,
+            "buffer": numpy.getbufsize(),
+        }
+    if "scipy" in names and (special := sys.modules.get("scipy.special")):
+        found["scipy.special"] = special.geterr()
     if "scikit_learn" in names and (sklearn := sys.modules.get("sklearn")):
         found["sklearn"] = sklearn.get_config()
     if "pandas" in names and (config := sys.modules.get("pandas._config.config")):

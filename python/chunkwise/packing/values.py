@@ -275,7 +275,7 @@ class ValueWriter:
         if package_values.is_global_generator(value):
             self._linker.packages.add("numpy")
             return expression_for(Global(*package_values.GLOBAL_GENERATOR), module)
-        if kind_of(value) in (Kind.FLOAT, Kind.INT):  # There may be very many.
+        if kind_of(value) in (Kind.FLOAT, Kind.INT) and value == value:  # There may be very many.
             self._linker.packages.add("numpy")
             maker = expression_for(Global("numpy", type(value).__name__), module)
             return f"{maker}({self.write(value.item(), module)})"

@@ -271,7 +271,7 @@ void refuse_for_job(const std::string& what) {
   const bool imports =
       caller.errand == Errand::kImport && !among(what, {kClock, kRandom, kMachineCode});
   const bool is_for_package = !caller.package.empty() && among(what, {kMachineCode, kEnvironment});
-  if (among(what, {kClock, kRandom})) spoil_package_step();
+  if (among(what, {kClock, kRandom, kMachine})) spoil_package_step();
   if (caller.line.empty() || imports || is_for_package || (loads && what == kFiles)) return;
   refuse_at(caller.line, what);
 }

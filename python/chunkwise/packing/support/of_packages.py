@@ -54,6 +54,9 @@ def set_up_packages(settings: dict[str, Any]) -> None:
         if name == "numpy":
             package.seterr(**given["errors"])
             package.set_printoptions(**given["printing"])
+            package.setbufsize(given["buffer"])
+        elif name == "scipy.special":
+            package.seterr(**given)
         elif name == "sklearn":
             package.set_config(**given)
         else:
@@ -132,6 +135,8 @@ def _of_pandas(pandas: Any, value: Any) -> Any:
     if getattr(value.dtype, "tz", None):
         return "zoned", value.tz_convert(None).to_numpy(), value.tz
     name = str(value.dtype)
+    if name == "string[pyarrow]":  # An ArrowDtype, whose name pandas reads as a StringDtype.
+        name = "utf8[pyarrow]"
     return "extension", list(value), f"string[{value.dtype.storage}]" if name == "string" else name
 
 
