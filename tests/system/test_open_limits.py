@@ -1,10 +1,13 @@
 """Open bugs of the cluster's limits."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from ledgers import FIXED_RANGES
+
+import chunkwise
 
 
 def total(rows):
@@ -40,6 +43,28 @@ def test_a_job_on_the_most_ranges_and_their_drop_hold_no_event_loop(start_cluste
         cluster.check_stalls()
     finally:
         cluster.kill_all()
+
+
+def churn(rows, before):
+    count = 0
+    for r in rows:
+        if r.n < before:
+            x = r.n
+            for _ in range(2000):
+                x = (x * x + 1) % 1000003
+            count += x >= 0
+    return count
+
+
+@pytest.mark.known_issue("promise-72", race=True, raises=chunkwise.LimitExceeded)
+def test_a_lookup_is_answered_while_scans_by_its_function_are_refused(start_cluster):
+    table = numbers_in(start_cluster(1, workers=1), 20_000)
+    with ThreadPoolExecutor(100) as pool:
+        for sent in range(140):
+            pool.submit(lambda: table.submit(churn, {"before": 20_000}, timeout=4).result())
+            time.sleep(0.05)
+            if sent > 100:
+                assert table.submit(churn, {"before": 1}, timeout=4).result() == 1
 
 
 @pytest.mark.known_issue("promise-7")
