@@ -139,6 +139,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [Sets that are only measured](set-census.md)
 - [The exchange in hash buckets](hashed-exchange.md)
 - [Environments, tried by a second reader](environments-tested-as-a-user.md)
+- [Histories with cut links, lazy collections and large shuffles](histories-with-cut-links.md)
 
 ## Bugs: lost data
 

@@ -34,3 +34,4 @@ So the kernel hands back the same list when a soft interrupt frees other process
 
 A turn of over 25 ms is now excused what `/proc/stat` shows for its core in soft interrupts, since a count that is at most 50 ms older than the turn. The limit is unchanged. The measure is looser by whatever soft interrupts
 took on that core in those 50 ms, or while the node waited for it, rounded to 10 ms. No test forces such an interrupt, so that this ends the failure is reasoned and not shown.
+That [hid real stalls](histories-with-cut-links.md#the-stall-measure), so the excuse is also at most the thread's own time in the kernel.
