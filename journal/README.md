@@ -474,6 +474,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [`can-stop` let a machine go while the log was gaining members](bug-can-stop-while-the-log-grows.md)
 - [An abandoned load was tried again until its timeout](hang-72-an-abandoned-load-tried-again.md)
 - [A change to a record's own container was lost](wrong-answer-change-through-a-choice.md)
+- [A second reading of the lazy planner: wrong answers through aliases](wrong-answers-through-aliases.md)
 
 ## Bugs: methods and decisions
 

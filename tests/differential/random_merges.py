@@ -6,6 +6,7 @@ python3 random_merges.py FIRST_SEED COUNT
 
 import sys
 
+import harness
 import random_structures
 import soak
 from random_structures import check, indent
@@ -152,6 +153,15 @@ class Writer(random_structures.Writer):
 
 def write(seed):
     return Writer(seed).source()
+
+
+def reached_by(seed):
+    """Checks its job, and gives its modes and the rewrites that applied."""
+    before = harness.split("def job(txns): pass").probes
+    outcome = check(write(seed), seed)
+    after = harness.split("def job(txns): pass").probes
+    risen = [name for name, count in after.items() if count > before.get(name, 0)]
+    return [outcome, *(name.removeprefix("optimisation.") for name in risen)]
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import pytest
 import random_merges
 import tables
 from harness import check
-from seeds import outcomes_of
+from seeds import side_by_side
 
 TABLE = tables.awkward(200)
 PRELUDE = """\
@@ -103,4 +103,8 @@ def test_a_change_that_may_be_to_the_loops_container_or_the_records_is_seen(choi
 
 
 def test_random_merges():
-    assert outcomes_of(random_merges, 80).count("parallel") >= 25
+    reached = [word for words in side_by_side(random_merges.reached_by, 80) for word in words]
+    assert reached.count("parallel") >= 25
+    rewrites = """chosen_containers followed_texts merged_containers merged_items
+        picked_entries spread_keywords table_stretches whole_records"""
+    assert [name for name in rewrites.split() if reached.count(name) < 3] == []
