@@ -13,7 +13,7 @@ They ran on one node with conda-forge's Python 3.11, NumPy 2.4 and pandas 3.0.
 | only a whole value is strided | a product with a series over `a[::3]` differed in its last bits | no strided array is sent, however deep |
 | reading changes nothing | `coo_matrix.max()` adds up duplicates in place | only canonical matrices are sent |
 | the list of settings is whole | `special.seterr`, `np.setbufsize`, and display options through `repr` or an index | all are compared and come along |
-| only `str` and formats show a frame | `repr(frame)` ran in pieces, with a terminal of 80 columns | a step that looks at the machine goes to the driver |
+| only `str` of a frame or series asks for the terminal | `str(index)` and `repr(series)` ran in pieces, though a driver refuses them | a step that looks at the machine goes to the driver |
 | a pickle keeps all that matters | one NumPy NaN became two, a read-only view writable, a hard mask soft; Arrow's strings came back with another dtype | kept; the mask is refused |
 | `..` undoes the part before it | `site-packages/link/../marker` showed the existence and size of a file outside. Its contents stayed closed | `..` passes only after a real folder. Forbidding it would break `$ORIGIN/../numpy.libs` |
 | nobody keeps a cluster under `lib` | jobs could then see the node's files | that environment is not offered |
