@@ -47,6 +47,7 @@ The second row was meant to have backlogs in processor time, but that switch had
   A move may now lose on the sum of squares if it relieves nodes that are over 1.15 times the mean, and no other move may burden those.
 - **The last holder was often not recalled.** In the simulator, a node that becomes three times slower made a burst take up to 2.2 times as long, in 24 seeds. It was spared by news from just after the order, or because the round had under six holders.
   The last to answer now needs news from the last quarter of the wait. The worst seed takes 1.50 times. This came after the runs above.
+- **A group whose holders are all busy goes to one of them.** At first each group chose by itself, so a long round went to 12 of 30 holders, past the limit for few. A planner's test that I had not run caught it. The runs above had that fault.
 
 `tests/jobs/cell_load_test.cpp` has the drift and the backlog, and `Sets.NoneHasTwoOfTheRelaysAndTheLogsMembers` the sets.
 

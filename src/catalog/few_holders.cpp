@@ -75,14 +75,20 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
 
 void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
                                  std::span<const Quotas::Load> loads, double most) {
+  std::vector<double> given(loads.size());
   for (Quotas::Demand& group : groups) {
-    if (group.holders.size() < 2 || group.cost <= 0 || group.cost > most) continue;
-    const auto run_time = [&](size_t holder) { return group.cost / loads[holder].speed; };
+    if (group.holders.size() < 2 || group.cost <= 0) continue;
+    const auto run_time = [&](size_t holder) {
+      return (given[holder] + group.cost) / loads[holder].speed;
+    };
     const size_t best = std::ranges::min(
         group.holders, {}, [&](size_t holder) { return loads[holder].backlog + run_time(holder); });
-    if (run_time(best) <= kRunPerWait * loads[best].backlog && CW_OPTIMISE("few_holders")) {
-      group.holders = {best};
+    if (given[best] + group.cost > most || run_time(best) > kRunPerWait * loads[best].backlog ||
+        !CW_OPTIMISE("few_holders")) {
+      continue;
     }
+    given[best] += group.cost;
+    group.holders = {best};
   }
 }
 

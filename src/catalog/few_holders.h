@@ -15,6 +15,7 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
                  std::optional<size_t> nearest, double most);
 
 // Leaves a group one holder if all of its own are busy, as they may be while most others are idle.
+// None gets over `most` in that way.
 void give_each_busy_group_to_one(std::span<Quotas::Demand> groups,
                                  std::span<const Quotas::Load> loads, double most);
 
