@@ -140,6 +140,7 @@ Each bug has one too: who found it, how it showed, its cause, its fix and its te
 - [The exchange in hash buckets](hashed-exchange.md)
 - [Environments, tried by a second reader](environments-tested-as-a-user.md)
 - [Histories with cut links, lazy collections and large shuffles](histories-with-cut-links.md)
+- [Ends and ranks of sorted lists](sorted-lists.md)
 
 ## Bugs: lost data
 

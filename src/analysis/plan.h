@@ -14,11 +14,12 @@
 namespace chunkwise {
 
 // Of the pairs appended to a list, only the `limit` with the best first parts matter, in their
-// order. The earlier of two equal ones is better.
+// order.
 struct BestOnly {
   VariableIndex limit = 0;
   bool greatest = true;
-  bool sorts_all = false;  // So it raises if any two of them cannot be compared.
+  bool sorts_all = false;   // So it raises if any two of them cannot be compared.
+  bool later_wins = false;  // Of two equal ones.
 
   bool operator==(const BestOnly&) const = default;
 };

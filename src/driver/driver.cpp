@@ -82,8 +82,10 @@ void add_named_columns(py::handle value, const Schema& schema, std::set<ColumnIn
 // Such a loop might have raised, and the job would then have come to another end.
 void require_no_skipped_loop() {
   // A later one may do an earlier one's work too.
-  for (auto& checks = current_run().owed_checks; !checks.empty(); checks.pop_back()) {
-    checks.back()();
+  for (auto& checks = current_run().owed_checks; !checks.empty();) {
+    const std::function<void()> check = std::move(checks.back());
+    checks.pop_back();
+    check();
   }
   if (const auto& skipped = current_run().put_off_loops; !skipped.empty()) {
     give_up_model(*skipped.begin());

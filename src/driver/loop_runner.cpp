@@ -257,10 +257,8 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
     receipt().statistics = updated.statistics;
   };
   Strategy own = strategy;
-  // A plan that is only partly parallel would cost the loop its shortlists.
   own.may_replan = source_ == nullptr && sweep_ == nullptr && loop.stand_ins.empty() &&
-                   loop.shortlists.empty() && !loop.lowered.grouper && !plan.program.closing &&
-                   !plan.with_uploads;
+                   !loop.lowered.grouper && !plan.program.closing && !plan.with_uploads;
   PassOutcome outcome =
       run_pass(plan, own, keys, source_ != nullptr ? *source_->rows.held->table : context_.table,
                loop.definitions, variables, holding, updated);
@@ -275,16 +273,10 @@ PassOutcome LoopRunner::run_plan(const Plan& plan, const Strategy& strategy, con
   }
   held.commit(holding, outcome.stop.has_value());
   loop.writes.make();
-  for (const auto& [list, pairs] : loop.shortlists) {
-    // Items that come later might not be ordered with those that were dropped.
-    if (outcome.stop) throw ModelUnfaithful{kShortlists};
-    for (py::handle pair : pairs) {
-      list.get().attr("append")(pair[py::int_(1)]);
-    }
-  }
-  for (const auto& [list, length] : loop.shortlist_lengths) {
-    current_run().true_lengths.emplace_back(list.get(), length.get());
-  }
+  // Items that come later might not be ordered with those that were dropped.
+  const auto is_sorted = [](auto& facts) { return facts.best_only && facts.best_only->sorts_all; };
+  if (outcome.stop && std::ranges::any_of(loop.lowered.facts, is_sorted))
+    give_up_model(kSortedHead);
   return outcome;
 }
 

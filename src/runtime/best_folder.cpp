@@ -7,8 +7,10 @@
 // breaks the tie as CPython would.
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "program/compare.h"
+#include "runtime/best_rows.h"
 #include "runtime/folder.h"
 
 namespace chunkwise {
@@ -24,6 +26,7 @@ class BestFolder : public SinkFolder {
   using SinkFolder::SinkFolder;
 
   void emit(uint64_t tick, std::span<const Value> arguments) override {
+    emit_pending();
     const Value& key = arguments[sink_.keys];
     // A NaN at the head of a stretch would hide the calls behind it.
     if (starts_with_nan(key)) throw CannotFold("it is compared with a NaN");
@@ -46,7 +49,22 @@ class BestFolder : public SinkFolder {
     std::ranges::push_heap(group.best, better);
   }
 
+  void absorb(const CallTable& table, uint64_t tick_offset) override {
+    if (sink_.keys > 0 || sink_.keep_displaced || !states_.empty())
+      return SinkFolder::absorb(table, tick_offset);
+    pending_.operands.resize(sink_.operands);
+    append_calls(pending_, table, row_range(0, table.size()), tick_offset);
+  }
+
   CallTable take() override {
+    if (const auto rows = pending_.size() > 0
+                              ? best_rows(pending_.operands[0], sink_, options_.limit)
+                              : std::nullopt) {
+      CallTable best = pick(pending_, *rows);
+      best.ticks[0] = std::exchange(pending_, {}).ticks[0];
+      return best;
+    }
+    emit_pending();
     std::vector<Call> calls;
     for (uint32_t id = 0; id < states_.size(); ++id) {
       Group& group = states_[id];
@@ -60,8 +78,14 @@ class BestFolder : public SinkFolder {
     }
     states_.clear();
     std::ranges::sort(calls, {}, &Call::tick);
-    for (const Call& call : calls) {
-      add_call(call.tick, call.arguments);
+    std::ranges::transform(calls, std::back_inserter(table_.ticks), &Call::tick);
+    for (size_t i = 0; i < sink_.keys + sink_.operands; ++i) {
+      std::vector<Value> values;
+      for (Call& call : calls) {
+        values.push_back(std::move(call.arguments[i]));
+      }
+      (i < sink_.keys ? table_.keys[i] : table_.operands[i - sink_.keys]) =
+          in_columns(std::move(values));
     }
     return take_table();
   }
@@ -80,6 +104,10 @@ class BestFolder : public SinkFolder {
     std::vector<Call> displaced;
   };
 
+  void emit_pending() {
+    if (pending_.size() > 0) SinkFolder::absorb(std::exchange(pending_, {}), 0);
+  }
+
   const Value& key_of(const Call& call) const { return call.arguments[sink_.keys]; }
 
   bool beats(const Value& key, uint64_t tick, const Call& other) const {
@@ -92,6 +120,7 @@ class BestFolder : public SinkFolder {
   }
 
   std::vector<Group> states_;
+  CallTable pending_;  // Absorbed, while there are no states.
 };
 
 }  // namespace

@@ -216,7 +216,11 @@ bool Collector::is_over() const {
 }
 
 CallTable Collector::take() {
-  return folder_->take();
+  try {
+    return folder_->take();
+  } catch (const CannotFold& why) {
+    throw FoldFailed(index_, why.what());
+  }
 }
 
 }  // namespace chunkwise

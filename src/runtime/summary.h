@@ -17,7 +17,9 @@ namespace chunkwise {
 
 // What a round is to find out about its lists.
 struct SummaryRequest {
-  uint32_t buckets = 0;  // In each histogram. With under 2 there are none.
+  // For each window, or else for all of a sink's lists together. With under 2 there are no
+  // histograms.
+  uint32_t buckets = 0;
   // By Summary::name, or under no name for all lists; in rising order. If there are any, each gets
   // a histogram, and nothing is summed.
   std::map<Bytes, std::vector<KeyWindow>> windows;

@@ -6,6 +6,8 @@
 namespace chunkwise {
 namespace {
 
+constexpr uint32_t kFewestBuckets = 128;
+
 class SummaryFolder : public SinkFolder {
  public:
   using SinkFolder::SinkFolder;
@@ -54,8 +56,12 @@ class SummaryFolder : public SinkFolder {
       }
       builders_.emplace_back(std::move(name), options_.summary);
     }
+    if (options_.summary.windows.empty() && all_buckets_ > kFewestBuckets) {
+      options_.summary.buckets = std::max<size_t>(all_buckets_ / builders_.size(), kFewestBuckets);
+    }
   }
 
+  const uint32_t all_buckets_ = options_.summary.buckets;
   std::vector<SummaryBuilder> builders_;
 };
 

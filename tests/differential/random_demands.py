@@ -19,8 +19,10 @@ from random_collections import table
 
 PROBES = {
     "driver.held": "held",
+    "frontend.end_of_sorted": "end",
+    "frontend.ranks_selected": "ranks",
+    "driver.group_lists": "groups",
     "frontend.holding_given_up": "given up",
-    "frontend.stand_in_filled": "filled",
 }
 
 

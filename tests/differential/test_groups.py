@@ -5,7 +5,7 @@ import decimal
 import pytest
 import random_groups
 import tables
-from harness import check
+from harness import check, split
 from seeds import outcomes_of
 
 HEAD = """
@@ -63,7 +63,8 @@ def test_the_best_few_groups_are_chosen_in_the_pieces():
                 best.append((label, sum(t.small for t in group)))
             return sorted(best, key=lambda pair: (-pair[1], pair[0]))[:3]
     """
-    assert "sink s0 best: best" in check(job, tables.awkward()).programs[0]
+    check(job, tables.awkward())
+    assert "least_pairs: best" in split(job, tables.awkward(), threshold=0).programs[-1]
 
 
 def test_the_source_and_the_groups_may_read_one_dict():

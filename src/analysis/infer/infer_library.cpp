@@ -85,7 +85,8 @@ Abstract Inferrer::library_result(Yield yields, const Call& call) {
     case Yield::kGroups: {
       // For a group that took no part, findall gives empty text.
       Abstract group{(yields == Yield::kGroup ? kNone : 0) | kStr | (call.all().kinds & kBytes)};
-      group.merge(holding(Kind::kTuple, group));
+      const bool names_several = call.positional.size() > 2;
+      if (yields == Yield::kGroups || names_several) group.merge(holding(Kind::kTuple, group));
       return yields == Yield::kGroup ? group : holding(Kind::kList, group);
     }
     case Yield::kJson: {

@@ -94,13 +94,22 @@ void emit_ranked(SinkIndex index, const Sink& sink, Register rank, std::vector<R
   out.emit(index, std::move(all));
 }
 
-Register rank_of(const Sink& sink, const std::vector<Register>& arguments, Builder& out) {
+// A tuple is spread out, since native code screens calls by the first scalar of their scores.
+Register rank_of(const Sink& sink, const Type& score, const std::vector<Register>& arguments,
+                 Builder& out) {
   Register position = arguments.back();
   if (sink.fold == Fold::kLast) return position;
   if (sink.greatest != sink.later_wins) {
     position = out.value({.op = Op::kUnary, .arguments = {position}, .name = "-"});
   }
-  return out.value({.op = Op::kMakeTuple, .arguments = {arguments[sink.keys], position}});
+  const bool is_tuple = score.shapes.size() == 1 && score.shapes[0].kind == Kind::kTuple;
+  std::vector<Register> parts;
+  for (int64_t i = 0; is_tuple && i < score.shapes[0].number; ++i) {
+    parts.push_back(out.get_item(arguments[sink.keys], out.constant(Value::integer(i))));
+  }
+  if (parts.empty()) parts.push_back(arguments[sink.keys]);
+  parts.push_back(position);
+  return out.value({.op = Op::kMakeTuple, .arguments = std::move(parts)});
 }
 
 }  // namespace
@@ -129,6 +138,9 @@ Split split_unordered(const Loop& loop, const Inference& inference, const IndexS
 std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
   std::vector<Sink>& sinks = loop.program.sinks;
   const std::vector<Sink> old = sinks;
+  const Arguments types = std::ranges::count(old, Fold::kBest, &Sink::fold) > 0
+                              ? describe_arguments(loop, Inference(loop))
+                              : Arguments();
   std::vector<SinkIndex> made;
   std::map<SinkIndex, SinkIndex> outcomes;
   for (SinkIndex index = first; index < old.size(); ++index) {
@@ -154,7 +166,8 @@ std::vector<SinkIndex> reorder(Loop& loop, SinkIndex first) {
       arguments.back() = out.constant(Value::integer(INT64_MAX));
       out.emit(outcomes[emit.index], std::move(arguments));
     } else if (sink.fold != Fold::kFirst) {
-      emit_ranked(outcomes[emit.index], sink, rank_of(sink, arguments, out), arguments, out);
+      const Type score = sink.fold == Fold::kBest ? types[emit.index][sink.keys].type : Type();
+      emit_ranked(outcomes[emit.index], sink, rank_of(sink, score, arguments, out), arguments, out);
     }
     return true;
   });

@@ -1,6 +1,7 @@
 #include "analysis/write/handlers.h"
 
 #include <algorithm>
+#include <set>
 
 #include "analysis/prove/folds.h"
 #include "analysis/write/writer.h"
@@ -201,7 +202,9 @@ bool are_ordered_alike(const Program& program, const Object& left, const Object&
 
 // Whether comparing two such values cannot raise, whichever of their parts tie. A Decimal NaN
 // raises, and the fold sees every value only of the part that `leads`.
-bool always_compares(const Terms& terms, const Abstract& value, int depth = 0, bool leads = true) {
+// The parts at the places in `nullable` must also not be None.
+bool always_compares(const Terms& terms, const Abstract& value, std::set<int64_t>& nullable,
+                     int depth = 0, bool leads = true) {
   constexpr int kMaxDepth = 4;
   const Heap& heap = terms.heap();
   if (value.objects.empty()) {
@@ -217,7 +220,12 @@ bool always_compares(const Terms& terms, const Abstract& value, int depth = 0, b
     for (const uint32_t id : value.objects) {
       items.merge(heap.item(heap[id], key));
     }
-    return always_compares(terms, items, depth + 1,
+    if (depth == 0 && key != nullptr && key->kind() == Kind::kInt && (items.kinds & kNone) != 0 &&
+        !items.only(kNone)) {
+      nullable.insert(key->number());
+      items.kinds &= ~kNone;
+    }
+    return always_compares(terms, items, nullable, depth + 1,
                            leads && key != nullptr && *key == Value::integer(0));
   };
   return depth < kMaxDepth && value.kinds == 0 &&
@@ -253,10 +261,18 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
   if (facts.best_only) {
     const Value first = Value::integer(0);
     const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
-    if (facts.best_only->sorts_all && !always_compares(terms, keys)) return;
+    std::set<int64_t> nullable;
+    if (facts.best_only->sorts_all && !always_compares(terms, keys, nullable)) return;
+    const Term* key = terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)});
+    for (const int64_t place : nullable) {
+      handler.never_none.push_back(
+          terms.operation({.op = Op::kGetItem}, {key, terms.integer(place)}));
+    }
+    handler.sink.later_wins = facts.best_only->later_wins;
     handler.sink.fold = Fold::kBest;
     handler.sink.greatest = facts.best_only->greatest;
-    draft.writer.parameter(terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)}));
+    const Register score = draft.writer.parameter(key);
+    if (terms.heap().mutable_reach(keys).empty()) draft.writer.bind(key, score);
     const Update bounded{
         .limit =
             Limit{.bound = terms.root(facts.best_only->limit), .at_least = 0, .by_equality = true}};

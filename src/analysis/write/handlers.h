@@ -12,8 +12,9 @@ struct Handler {
   std::optional<Function> limit;
   std::optional<Function> peek;
 
-  TermList key_slots;  // The slots on the way whose keys come first among the arguments.
-  TermList arguments;  // The keys, then the operands. A sum's first operand is its first addend.
+  TermList key_slots;   // The slots on the way whose keys come first among the arguments.
+  TermList arguments;   // The keys, then the operands. A sum's first operand is its first addend.
+  TermList never_none;  // A piece stops unless that is so.
 
   bool is_like(const Handler& other) const;
 };

@@ -202,6 +202,10 @@ class SinkWriter {
       const Register left = writer.value(key);
       out.branch(out.compare(left, "==", writer.value(other)), [&] { out.stop(); });
     }
+    for (const Term* part : handler.never_none) {
+      const Register value = writer.value(part);
+      out.branch(out.compare(value, "is", out.constant(Value::none())), [&] { out.stop(); });
+    }
     std::vector<Register> arguments;
     for (const Term* argument : handler.arguments) {
       arguments.push_back(writer.value(argument));

@@ -6,6 +6,7 @@
 #include "driver/held/row_pass.h"
 #include "driver/pass/outlets.h"
 #include "frontend/remote/look_ahead.h"
+#include "frontend/remote/sorting.h"
 #include "program/set_order.h"
 #include "program/sort_key.h"
 #include "runtime/outputs.h"
@@ -107,12 +108,7 @@ class Copier {
 
 // With plain tuples for the named tuples that compare as those do.
 Packing as_compared(Packing packing, const HeldCollection& held) {
-  const auto is_inherited = [&](const char* method) {
-    return held.classes.at(packing.whole.number)
-        .attr(method)
-        .is(py::type::of(py::tuple()).attr(method));
-  };
-  if (packing.whole.has_fixed_fields && is_inherited("__lt__") && is_inherited("__eq__")) {
+  if (packing.whole.has_fixed_fields && compares_as_tuple(held.classes.at(packing.whole.number))) {
     packing.whole = {};
   }
   for (Packing& item : packing.items) {

@@ -326,6 +326,10 @@ HeldShape HeldRemote::shape(Definitions& definitions) {
   return shape_of(*whole(), definitions);
 }
 
+std::optional<ItemType> HeldRemote::item_type() {
+  return ItemType{value_type(), rows_.held->classes, holds_mutables(value_type())};
+}
+
 Type HeldRemote::key_type() const {
   return type_in(*rows_.held, rows_.held->format.key);
 }

@@ -64,6 +64,8 @@ class HeldRemote final : public HeldEntries {
   std::unique_ptr<RecordStream> open(const StandInView& view) override;
 
   HeldShape shape(Definitions& definitions) override;
+  const RecordClass& records() const override { return context_.records; }
+  std::optional<ItemType> item_type() override;
   Type key_type() const override;
   Type value_type() const override;
   HeldEntries::Ptr copy(py::handle empty) override;

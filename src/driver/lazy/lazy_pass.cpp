@@ -6,6 +6,7 @@
 #include "analysis/lazy/restrict.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "driver/lazy/group_lists.h"
 #include "driver/lazy/sweep.h"
 #include "driver/pass/outlets.h"
 #include "driver/plan_cache.h"
@@ -85,6 +86,7 @@ class LazyPass {
   PassOutcome run() {
     if (!may_be_lazy()) return planned_.run(planned_.plan, planned_.holding);
     choose_at_once();
+    if (!choice_) choose_ranked_list();
     while (true) {
       try {
         return run_as_chosen();
@@ -101,6 +103,7 @@ class LazyPass {
     LoopResults results;
     Estimate estimate;
     bool is_one_stage = false;
+    bool has_group_lists = false;
     std::shared_ptr<const Plan> rest;  // Null if the loop does nothing else.
   };
 
@@ -123,8 +126,7 @@ class LazyPass {
 
   bool may_be_lazy() const {
     return planned_.plan.mode == Mode::kParallel && loop_.stand_ins.empty() &&
-           !may_end_early(planned_.nest) && loop_.shortlists.empty() &&
-           !current_run().holds_any_size &&
+           !may_end_early(planned_.nest) && !current_run().holds_any_size &&
            std::ranges::any_of(loop_.spots, [&](auto& spot) { return is_candidate(spot.first); }) &&
            !current_run().banned.contains(Recipe::ban_of(loop_.lowered));
   }
@@ -150,7 +152,52 @@ class LazyPass {
     }
   }
 
+  // A pass that keeps only its best items costs less than bringing even a short one to the driver.
+  void choose_ranked_list() {
+    const auto narrows = [&](const Condition& condition) {
+      return condition.column == loop_.lowered.program.schema.key[0];
+    };
+    if (planned_.context.table.rough_size() <= Holding::threshold ||
+        std::ranges::any_of(planned_.plan.conditions, narrows)) {
+      return;
+    }
+    for (const auto& [variable, spot] : loop_.spots) {
+      if (!is_candidate(variable) || !spot.seems_ranked_or_selected() ||
+          loop_.lowered.facts[variable].value.kind() != Kind::kList) {
+        continue;
+      }
+      auto results = find_results(loop_.lowered, {variable});
+      if (results && !results->has_others && CW_OPTIMISE("ranked_recipes")) {
+        choice_ = {std::move(*results), planned_.sweep != nullptr
+                                            ? planned_.sweep->recipe()->estimate()
+                                            : estimate_for(planned_)};
+      }
+    }
+  }
+
+  bool choose_group_lists(std::span<const LargeLog> logs) {
+    if (choice_ || std::exchange(has_tried_groups_, true)) return false;
+    IndexSet variables;
+    for (const auto& [variable, spot] : loop_.spots) {
+      if (!is_candidate(variable) || spot.depth() == 0 || !spot.seems_ranked()) continue;
+      const auto alone = find_results(loop_.lowered, {variable});
+      if (alone && suits_group_lists(loop_, alone->lazy[0])) variables.insert(variable);
+    }
+    const auto is_among = [&](auto& large) { return variables.contains(large.log->variables[0]); };
+    auto results =
+        std::ranges::any_of(logs, is_among) ? find_results(loop_.lowered, variables) : std::nullopt;
+    if (!results) return false;
+    Choice choice{.results = std::move(*results),
+                  .estimate = estimate_for(planned_),
+                  .has_group_lists = true};
+    if (choice.results.has_others && (loop_.lowered.fusion || !plan_rest(choice))) return false;
+    choice_ = std::move(choice);
+    return true;
+  }
+
   bool choose_for(std::span<const LargeLog> logs) {
+    if (choice_ && choice_->has_group_lists) return false;
+    if (choose_group_lists(logs)) return true;
     IndexSet variables = choice_ ? choice_->results.variables() : IndexSet();
     for (const LargeLog& large : logs) {
       const auto can_be = [&](VariableIndex variable) { return is_candidate(variable); };
@@ -182,7 +229,8 @@ class LazyPass {
     const bool gains = is_one_list(choice) ? is_worth_another_scan(choice.estimate)
                                            : std::ranges::all_of(lazy, is_looked_up) &&
                                                  at_keys(loop_.lowered, lazy);
-    const auto rest = gains ? without_results(loop_.lowered, lazy) : std::nullopt;
+    const auto rest =
+        gains || choice.has_group_lists ? without_results(loop_.lowered, lazy) : std::nullopt;
     if (rest) choice.rest = cached_plan(*rest);
     return rest && choice.rest->mode == Mode::kParallel && carries_no_more(*choice.rest);
   }
@@ -201,20 +249,21 @@ class LazyPass {
     Holding holding = planned_.holding;
     holding.review = [&](auto logs) { return !(has_chosen_more_ = choose_for(logs)); };
     if (!choice_) return planned_.run(planned_.plan, std::move(holding));
+    const auto lists = choice_->has_group_lists ? summarise_groups(make_recipe()) : nullptr;
+    if (choice_->has_group_lists && !lists) return choice_.reset(), run_as_chosen();
     holding.must_finish = true;
     if (const auto rest = choice_->rest) planned_.run(*rest, std::move(holding));
-    install();
+    lists ? install_groups(*lists, loop_) : install();
     return {};
   }
 
-  void install() const {
-    CW_PROBE("driver.recipe");
+  Recipe::Ptr make_recipe() const {
     const bool has_run = choice_->rest != nullptr;
     const IndexSet lazy = choice_->results.variables();
     LoweredLoop loop = has_run ? only_results(loop_.lowered, lazy) : loop_.lowered;
     const LoopResults results =
         (has_run ? find_results(loop, lazy) : std::nullopt).value_or(choice_->results);
-    const auto recipe = std::make_shared<Recipe>(
+    return std::make_shared<Recipe>(
         planned_.context, loop_,
         Recipe::Parts{.loop = std::move(loop),
                       .results = results,
@@ -224,10 +273,15 @@ class LazyPass {
                                    results.end_with_leading_keys(),
                       .receipt = planned_.receipt,
                       .source = planned_.sweep != nullptr ? planned_.sweep->recipe() : nullptr});
+  }
+
+  void install() const {
+    CW_PROBE("driver.recipe");
+    const Recipe::Ptr recipe = make_recipe();
     for (const LazyRemote::Ptr& remote : LazyRemote::make_all(recipe)) {
       loop_.spots.at(remote->result().variable).install(remote);
     }
-    if (has_run) {
+    if (choice_->rest) {
       CW_PROBE("driver.recipe_beside_pass");
       return recipe->note_checked();
     }
@@ -243,6 +297,7 @@ class LazyPass {
   LiveLoop& loop_ = planned_.loop;
   std::optional<Choice> choice_;
   bool has_chosen_more_ = false;
+  bool has_tried_groups_ = false;
 };
 
 }  // namespace

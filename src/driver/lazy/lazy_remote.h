@@ -30,6 +30,9 @@ class LazyRemote final : public LazyEntries, public std::enable_shared_from_this
   bool should_sweep(int later_uses);
 
   HeldShape shape(Definitions& definitions) override;
+  std::optional<ItemType> item_type() override {
+    return ItemType{result().shape.value, recipe_->definitions().classes, result().is_mutable};
+  }
   void build(StandIn& owner) override;
   std::optional<std::vector<py::object>> fetch(std::span<const py::object> keys) override;
   std::optional<uint64_t> size() override;

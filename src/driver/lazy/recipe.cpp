@@ -18,31 +18,6 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// A collection that proved small when it was built.
-class DriversEntries final : public Remote {
- public:
-  explicit DriversEntries(py::object entries) : entries_(std::move(entries)) {}
-
-  bool is_in_driver() const override { return true; }
-  std::optional<std::vector<py::object>> fetch(std::span<const py::object> /*keys*/) override {
-    return std::nullopt;
-  }
-  uint64_t fill_cost() const override { return 0; }
-  std::optional<uint64_t> size() override { return py::len(entries_); }
-
-  py::object fill(py::handle collection) override {
-    // Only this set has the right layout.
-    if (PySet_Check(collection.ptr())) return entries_;
-    checked(PyDict_Check(collection.ptr())
-                ? PyDict_Update(collection.ptr(), entries_.ptr())
-                : PyList_SetSlice(collection.ptr(), 0, 0, entries_.ptr()));
-    return py::reinterpret_borrow<py::object>(collection);
-  }
-
- private:
-  py::object entries_;
-};
-
 bool may_try_again(const PassFailed& failure) {
   return failure.remedy == PassFailed::Remedy::kMoreCaution ||
          failure.remedy == PassFailed::Remedy::kNoRegrouping;
@@ -182,7 +157,7 @@ std::shared_ptr<Remote> Recipe::entries_in(Outcome& outcome, size_t index) const
   const VariableIndex variable = results().lazy[index].variable;
   const auto held = outcome.holding.variables.find(variable);
   if (held == outcome.holding.variables.end()) {
-    return std::make_shared<DriversEntries>(std::move(outcome.variables[variable]));
+    return entries_of(outcome.variables[variable]);
   }
   // A list's newest item, which was still changing when the pass ended.
   if (py::len(outcome.variables[variable]) > 0) give_up();

@@ -17,13 +17,6 @@ py::object next_of(py::handle iterator) {
   return item;
 }
 
-// Such a nest loses its models unless it is lowered, which it is not if the driver has its items.
-bool needs_a_pass(const Nest& nest) {
-  return takes_sort_keys_early(nest) || std::ranges::any_of(nest, [](const NestedLoop& level) {
-           return level.out_of_step != nullptr;
-         });
-}
-
 class SweepStream final : public RecordStream, Sweep {
  public:
   SweepStream(LazyRemote::Ptr remote, StandInView view)

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "driver/pass/asked_summaries.h"
 #include "driver/pass/consumer.h"
 #include "program/compare.h"
 #include "runtime/group_index.h"
@@ -103,7 +104,7 @@ Outlets::Outlets(const Plan& plan, TableLink& source, const GatheredLog* gathere
   if (has_serial_carry(plan)) ask_for_relay(Carrying::kAllIfSerial);
   for (const Log& log : plan.logs) {
     if (!context.may_regroup && log.must_stay) throw CannotRegroup{"its state must be regrouped"};
-    if (!context.may_regroup) continue;
+    if (!context.may_regroup || (!log.must_stay && is_summarised(plan.program, log))) continue;
     Outlet& outlet = outlets_.emplace_back(Outlet{.log = &log, .is_forced = log.must_stay});
     outlet.leaders = log.leaders;
     outlet.leaders.guess_from = std::min(kGroupsWorthAGuess, Holding::threshold / kExpectedPieces);
@@ -199,6 +200,7 @@ void Outlets::configure(RoundArguments& arguments, uint64_t records, bool is_sif
   for (const SinkIndex sink : plan_.limited) {
     if (context_.may_regroup) options[sink].most_rows = most_rows_of({.is_folded = true});
   }
+  ask_for_summaries(plan_.program, options);
   for (const Outlet& outlet : outlets_) {
     for (const SinkIndex sink : outlet.log->sinks) {
       if (!outlet.is_limited) break;
@@ -245,6 +247,10 @@ std::vector<LargeLog> Outlets::large_logs() const {
 
 void Outlets::adapt(const Misfit& misfit) {
   CW_PROBE("a log did not fit");
+  for (const CallSighting& seen : misfit.sightings) {
+    if (plan_.program.sinks.at(seen.sink).fold == Fold::kSummary)
+      throw PassFailed{PassFailed::Remedy::kWithdrawn};
+  }
   if (++adaptations_ > kMaxAdaptations) throw CannotRegroup{"its values keep changing their types"};
   learn(misfit);
   context_.holding.job->scratch()->drop_runs();

@@ -220,11 +220,9 @@ bool is_already_sorted(py::handle source, const py::dict& keywords) {
 }
 
 bool review_nest(const Nest& nest, const LiveLoop* loop, const Plan* plan) {
-  if (loop != nullptr && !loop->shortlists.empty() && plan->mode == Mode::kPartly)
-    give_up_model(kShortlists);
   if (takes_sort_keys_early(nest) &&
       (loop == nullptr || !may_take_keys_early(nest, *loop, *plan))) {
-    give_up_model("<sorted head>");
+    give_up_model(kSortedHead);
   }
   if (!nest.empty() && nest.back().loop->enclosing_scope().word("name").ends_with("_with_keys")) {
     ++current_run().early_keys_approved;

@@ -20,6 +20,7 @@
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/by_position.h"
 #include "frontend/remote/hooks.h"
+#include "frontend/remote/ranks.h"
 #include "frontend/remote/spread.h"
 #include "frontend/scoped.h"
 #include "frontend/text_of.h"
@@ -221,8 +222,8 @@ class HookedCall {
   // use of its result does not help more.
   py::object run_in_cluster(py::handle use) {
     const py::object source = arguments_[0];
-    const bool is_head =
-        PyLong_CheckExact(use.ptr()) && !current_run().banned.contains("<sorted head>");
+    const bool is_head = PyLong_CheckExact(use.ptr()) &&
+                         !current_run().banned.contains(kSortedHead) && !has_summary(source);
     if (is_head || (use.ptr() == Py_Ellipsis && run_for_use(use)) || !draws_on_table(source) ||
         current_run().banned.contains(kStandIns)) {
       return {};
@@ -263,10 +264,9 @@ class HookedCall {
       return same ? defer_copy(source) : py::object();
     }
     const bool cut_short = PyLong_CheckExact(use.ptr()) && use > py::int_(0);
-    const Model* model =
-        cut_short && name_ == Operation::kSorted ? find("<sorted head>", 1) : nullptr;
+    const Model* model = cut_short && name_ == Operation::kSorted ? find(kSortedHead, 1) : nullptr;
     if (model == nullptr) return {};
-    name_ = "<sorted head>";
+    name_ = kSortedHead;
     arguments_.insert(0, use);
     const uint64_t approved = current_run().early_keys_approved;
     py::object head = consume(*model);

@@ -13,15 +13,17 @@ namespace chunkwise {
 
 class Spreader;
 class StandIn;
+struct SummaryRequest;
 
 // The call of a model whose result may be left in the cluster.
 struct HoldingCall {
   // For a call from the running frame. With None for a name, nothing may be left there.
   static HoldingCall of(py::handle model, py::handle name);
 
-  py::object code;    // The model's.
-  py::object caller;  // The job's frame.
-  std::string name;   // Of the result, for messages.
+  py::object code;         // The model's.
+  py::object caller;       // The job's frame.
+  std::string name;        // Of the result, for messages.
+  bool is_ranked = false;  // A guess: only an end or a few ranks of it will be wanted.
 };
 
 // The turns of a while loop so far. Its pointers are only compared.
@@ -58,8 +60,8 @@ struct TableRun {
   uint64_t early_keys_approved = 0;  // How often a sort's keys proved safe to take early.
 
   std::unordered_set<StandIn*> stand_ins;  // The living ones.
-  // Lists that have only their best items (shortlist.h), with what len() is to say.
-  std::vector<std::pair<py::object, py::object>> true_lengths;
+  // What passes are to find out about lists that get summaries. If null, only their sums.
+  const SummaryRequest* summary_request = nullptr;
   std::shared_ptr<Spreader> spreader;
   std::unordered_set<const Node*> unspread;    // The loops that it could not split.
   std::unordered_set<const Node*> never_solo;  // Those that it could not run natively either.

@@ -58,6 +58,12 @@ Inputs::Inputs(const LiveLoop& loop, Extent extent)
   outline_ = outline();
 }
 
+void Inputs::add(py::handle function) {
+  const auto object = py::reinterpret_borrow<py::object>(function);
+  objects_.emplace_back(Place::fixed(object), object);
+  outline_ = outline();
+}
+
 bool Inputs::unchanged() {
   try {
     return decimal_context_ == current_decimal_context() &&

@@ -11,6 +11,9 @@ class Inputs {
 
   explicit Inputs(const LiveLoop& loop, Extent extent = kCodeAndValues);
 
+  // A function that the loop was given in a local.
+  void add(py::handle function);
+
   bool unchanged();
 
  private:

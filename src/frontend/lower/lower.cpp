@@ -390,6 +390,12 @@ bool takes_sort_keys_early(const Nest& nest) {
          !Place::in_frame(nest.back().frame, "key")->get().is_none();
 }
 
+bool needs_a_pass(const Nest& nest) {
+  return takes_sort_keys_early(nest) || std::ranges::any_of(nest, [](const NestedLoop& level) {
+           return level.out_of_step != nullptr;
+         });
+}
+
 SourcePosition position_of(const Nest& nest, const JobSource& source) {
   for (auto level = nest.rbegin(); level != nest.rend(); ++level) {
     const Node& loop = *level->loop;

@@ -18,8 +18,8 @@
 
 namespace chunkwise {
 
-// The name under which LiveLoop::shortlists are banned, like a model.
-inline constexpr const char* kShortlists = "<shortlists>";
+// The name under which passes that keep only one end of a sort are banned, with their model.
+inline constexpr const char* kSortedHead = "<sorted head>";
 
 // A lowered loop, with the live things behind it.
 struct LiveLoop {
@@ -32,9 +32,6 @@ struct LiveLoop {
   // names of the functions that those are given to, and so may miss some.
   std::set<Place> closed_over;
   Writes writes;
-  // For a list of which only the best items matter, the list that gets (key, item) pairs instead.
-  std::map<Place, py::object> shortlists;
-  std::map<Place, Place> shortlist_lengths;  // Where the length of such a list is counted.
   // A level of the nest that is out of step, where the loops around it could tell.
   std::optional<size_t> must_keep_step;
 
@@ -71,6 +68,9 @@ struct SourcePosition {
 
 // Whether the nest feeds sorted(...)[:k], whose model takes each key before the next item is made.
 bool takes_sort_keys_early(const Nest& nest);
+
+// Whether it loses its models unless it is lowered, which it is not if the driver has its items.
+bool needs_a_pass(const Nest& nest);
 
 // The analyst's line for a nest, which may be empty: its outermost loop, or else the running call.
 SourcePosition position_of(const Nest& nest, const JobSource& source);

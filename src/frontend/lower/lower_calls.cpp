@@ -110,7 +110,6 @@ Operand Lowerer::call_expression(const Node& node) {
   }
   const std::string& name = function.word("attr");
   if (is_bare_super(function.at("value"))) return call_here(super_member(name));
-  if (auto result = append_to_shortlist(node)) return *result;
   const Operand receiver = expression(function.at("value"));
   if (auto view = known_view(receiver, node)) return *view;
   if (receiver.form == Form::kLive || receiver.form == Form::kInstance) {

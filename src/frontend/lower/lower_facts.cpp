@@ -84,9 +84,6 @@ void Lowerer::describe_variables() {
   }
   facts.resize(origins_.size());
   find_sharing(result_, mutables_);
-  for (const auto& [index, best] : best_only_) {
-    facts[index].best_only = best;
-  }
 
   for (const Function& function : program_.functions) {
     for_each_instruction(function.body, [&](const Instruction& instruction) {
@@ -230,10 +227,13 @@ void Lowerer::describe_model_lists() {
     if (frame == nullptr || !Models::get().holds(*frame->function)) continue;
     const std::string name = program_.variables[index].name;
     std::optional<BestOnly> best;
-    if (name == "greatest_pairs" || name == "least_pairs") {
-      best = {variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr),
-              name == "greatest_pairs",
-              Place::in_frame(frame->frame, "sorts_all")->get().cast<bool>()};
+    const auto is_set = [&](const char* flag) {
+      return Place::in_frame(frame->frame, flag)->get().cast<bool>();
+    };
+    if (name.ends_with("_pairs")) {
+      const VariableIndex limit = variable(*Place::in_frame(frame->frame, "limit"), "n", nullptr);
+      best = name == "best_pairs" ? BestOnly{limit, is_set("greatest"), true, is_set("later_wins")}
+                                  : BestOnly{limit, name == "greatest_pairs", is_set("sorts_all")};
     }
     result_.lowered.facts.resize(origins_.size());
     result_.lowered.facts[index].best_only = best;

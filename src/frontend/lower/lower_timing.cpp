@@ -245,15 +245,10 @@ void Lowerer::require_method(const Operand& receiver, const Node& method) {
 }
 
 void Lowerer::check_timing() {
-  if (late_lookups_.empty() && read_aheads_.empty() && dropped_iterators_.empty() &&
-      shortlist_appends_.empty())
-    return;
+  if (late_lookups_.empty() && read_aheads_.empty() && dropped_iterators_.empty()) return;
   const analysis::Survey survey(result_.lowered);
   const Inference& inference = survey.inference;
   const std::vector<Function>& functions = survey.loop.program.functions;
-  for (const ShortlistAppend& append : shortlist_appends_) {
-    if (!has_steady_keys(append, inference)) outdated_ = assumptions_.keeps_all_items = true;
-  }
   for (const auto& [function, iterator] : dropped_iterators_) {
     if (changes_under(iterator, functions[function], inference))
       outdated_ = assumptions_.keeps_iterators = true;

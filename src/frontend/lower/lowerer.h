@@ -35,7 +35,6 @@ struct Assumptions {
   std::set<Place> closed_over;  // As in LiveLoop.
   // For a method that is looked up late, the kinds of receivers that may lack it.
   std::map<const Node*, analysis::Kinds> lacking;
-  bool keeps_all_items = false;  // Some list's sort keys may not be taken at its appends.
   bool keeps_step = false;       // Some generator may not be run ahead of what takes its items.
   bool keeps_iterators = false;  // Some container changes while an iterator over it waits.
   bool groups_are_iterators = false;  // Some group of groupby is not just looped over once.
@@ -81,13 +80,6 @@ class Lowerer {
     Label ahead = 0;
     std::vector<Label> overtaken;
     bool may_be_skipped = false;  // CPython might never run some of it.
-  };
-
-  // An append to a list of (key, item) pairs.
-  struct ShortlistAppend {
-    VariableIndex pairs = 0;
-    const Node* key = nullptr;
-    bool ends_turn = false;
   };
 
   // lower.cpp: the nest.
@@ -173,10 +165,6 @@ class Lowerer {
   std::optional<std::vector<Operand>> unrolled(const Operand& iterable);
   std::optional<Operand> known_item(const Operand& container, const Operand& index);
   std::optional<Operand> known_view(const Operand& container, const Node& call);
-
-  // lower_shortlist.cpp
-  std::optional<Operand> append_to_shortlist(const Node& call);
-  bool has_steady_keys(const ShortlistAppend& append, const analysis::Inference& inference) const;
 
   // lower_timing.cpp: code that runs earlier or later than CPython would run it.
   Operand update_from(const Operand& container, const Operand& generator);
@@ -366,7 +354,6 @@ class Lowerer {
   std::multiset<std::string> set_attributes_;  // One for each assignment so far.
   Names called_late_;  // Those that are called, and looked up after arguments that may run code.
   Names draining_methods_;  // Those that were given a generator, and taken for a container's.
-  std::vector<ShortlistAppend> shortlist_appends_;
   std::vector<ReadAhead> read_aheads_;
   std::vector<std::tuple<FunctionIndex, Register, const Node*>> late_lookups_;
   std::set<std::pair<FunctionIndex, Register>> dropped_iterators_;
@@ -375,7 +362,6 @@ class Lowerer {
   Register entry_now_ = kNoRegister;  // The entry's value, as the turn has set it.
   std::optional<VariableIndex> unused_dict_;
 
-  std::map<VariableIndex, BestOnly> best_only_;
   bool stop_reads_state_ = false;  // In a way that the program does not show.
   bool lets_errors_out_ = false;   // Of a function, taking it that none of its callers catches.
 

@@ -3,8 +3,8 @@
 Each model does what the real function does, in the same order. Where a call could fail without a
 single item, the model calls the real function so that the message is CPython's own.
 
-The lowering goes by some of the names here: only the `limit` best of `greatest_pairs` and
-`least_pairs` matter (see BestOnly for `sorts_all`), and a list called `summaries` may get
+The lowering goes by some of the names here: only the `limit` best of a list whose name ends in
+`_pairs` matter (see BestOnly for `sorts_all`), and a list called `summaries` may get
 summaries in place of its items. A parameter called `real_function` is given the function that the
 model stands for.
 

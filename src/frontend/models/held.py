@@ -124,21 +124,6 @@ def count_changed(iterable: Items, other: Any, absent: Any) -> int:
     return count
 
 
-class IndexNoter:
-    """A list of zeros, to find out which items a function is going to ask for."""
-
-    def __init__(self, size: int) -> None:
-        self.size = size
-        self.indexes: list[int] = []
-
-    def __len__(self) -> int:
-        return self.size
-
-    def __getitem__(self, index: int) -> int:
-        self.indexes.append(index % self.size)
-        return 0
-
-
 class Indexed:
     """A held list, for C code that only measures and indexes it."""
 

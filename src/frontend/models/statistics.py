@@ -42,12 +42,18 @@ MOMENTS = ["statistics." + name for name in "mean variance pvariance stdev pstde
 
 @model(*MOMENTS, errors_differ=True, only="driver")
 def from_moments(real_function: Function, data: Items) -> Any:
-    name = real_function.__name__
-    count, total, squares, any_float, others = moments(data, name != "mean")
+    count, total, squares, any_float, others = moments(data, real_function.__name__ != "mean")
     if count == 0:
         return real_function(others)
     if others:
         unfaithful()
+    return of_moments(real_function, count, total, squares, any_float)
+
+
+def of_moments(
+    real_function: Function, count: int, total: Fraction, squares: Fraction, any_float: bool
+) -> Any:
+    name = real_function.__name__
     if name == "mean":
         value = total / count
     else:

@@ -5,7 +5,9 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"
+#include "frontend/remote/lazy_sort.h"
 #include "frontend/remote/operators.h"
+#include "frontend/remote/ranks.h"
 #include "frontend/remote/set_algebra.h"
 #include "frontend/remote/sorting.h"
 #include "frontend/scoped.h"
@@ -177,13 +179,17 @@ HeldEntries::Ptr HeldEntries::of(py::handle object) {
   return entries;
 }
 
-py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments) {
+py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments,
+                       bool is_ranked) {
   const py::object function = Models::get().helper(model);
   const Scoped held(current_run().holding, HoldingCall::of(function, py::str(name)));
+  current_run().holding.is_ranked = is_ranked;
   return function(*arguments);
 }
 
 py::object item_in_cluster(py::handle stand_in, py::handle index) {
+  if (!is_held_list(stand_in)) return {};
+  if (py::object found = StandIn::of(stand_in)->subscript_lazily(index)) return found;
   if (!is_held_list(stand_in)) return {};
   if (PySlice_Check(index.ptr())) return slice_of(stand_in, index);
   // The original is empty.
@@ -226,6 +232,9 @@ py::object call_in_cluster(const std::string& name, py::handle function, const p
   if (takes_ranks(name)) return statistic_by_rank(function, source, keywords);
   const StandIn* whole = StandIn::of(source);
   if (whole == nullptr || !keywords.empty()) return {};
+  if (takes_summary(name))
+    return reduce_by_summary(name, function,
+                             in_any_order(source, Models::get().helper("SUMS").contains(name)));
   PyObject* const original = whole->original().ptr();
   const bool copies =
       PyList_Check(original)

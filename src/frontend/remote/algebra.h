@@ -32,6 +32,8 @@ py::object operation_in_cluster(std::string_view operation, py::handle left, py:
 py::object update_in_cluster(const Operator& operation, py::handle left, py::handle right);
 
 // Calls a model that gathers and returns a collection, which may be left in the cluster as `name`.
-py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments);
+// `is_ranked` is as in a HoldingCall.
+py::object gather_held(const char* model, const std::string& name, const py::tuple& arguments,
+                       bool is_ranked = false);
 
 }  // namespace chunkwise

@@ -8,6 +8,7 @@
 #include "frontend/hooks/models.h"
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/held_entries.h"
+#include "frontend/remote/lazy_sort.h"
 #include "frontend/remote/stand_in.h"
 #include "program/sort_key.h"
 
@@ -20,7 +21,7 @@ constexpr const char* kRearranged = "<rearranged lists>";
 // Goes through a rearranged copy of some lists. CPython's iterator would see a change to them.
 class CopyStream : public RecordStream {
  public:
-  CopyStream(HeldEntries::Ptr copy, std::span<PyObject* const> lists) {
+  CopyStream(HeldEntries::Ptr copy, std::span<PyObject* const> lists, const char* ban) : ban_(ban) {
     for (const py::handle list : lists) {
       if (!is_held_list(list)) continue;
       originals_.emplace_back(py::reinterpret_borrow<py::object>(list),
@@ -43,11 +44,12 @@ class CopyStream : public RecordStream {
     for (const auto& [list, entries] : originals_) {
       const StandIn* now = StandIn::of(list);
       if (now == nullptr || now->is_written() || now->remote() != entries) {
-        give_up_model(kRearranged);
+        give_up_model(ban_);
       }
     }
   }
 
+  const char* ban_;
   std::vector<std::pair<py::object, std::shared_ptr<Remote>>> originals_;
   std::unique_ptr<RecordStream> items_;
 };
@@ -84,7 +86,7 @@ py::object rearranged(bool zips, std::span<PyObject* const> lists) {
       zips ? entries[0]->zipped(std::span(entries).subspan(1)) : entries[0]->reversed();
   if (!copy) return {};
   CW_PROBE("frontend.held_rearranged");
-  return iterator_over(std::make_unique<CopyStream>(std::move(copy), lists));
+  return iterator_over(std::make_unique<CopyStream>(std::move(copy), lists, kRearranged));
 }
 
 // The library's own zip, which reads the lists that are too large for the driver in order.
@@ -119,6 +121,11 @@ py::object search(py::handle function, std::span<PyObject* const> arguments, PyO
 
 }  // namespace
 
+std::unique_ptr<RecordStream> stream_of_copy(HeldEntries::Ptr copy, py::handle list,
+                                             const char* ban) {
+  return std::make_unique<CopyStream>(std::move(copy), std::array{list.ptr()}, ban);
+}
+
 bool goes_by_position(std::string_view name) {
   return name == "reversed" || name == "zip" || name == "bisect" || name == "bisect_left" ||
          name == "bisect_right";
@@ -129,8 +136,13 @@ py::object call_by_position(py::handle function, std::span<PyObject* const> argu
   static const py::handle left = for_ever(library_object("bisect.bisect_left"));
   static const py::handle right = for_ever(library_object("bisect.bisect_right"));
   if (std::ranges::none_of(arguments, is_stand_in)) return {};
-  if (function.is(left) || function.is(right))
+  if (function.is(left) || function.is(right)) {
+    if (arguments.size() == 2 && names == nullptr) {
+      if (py::object place = place_by_counting(arguments[0], arguments[1], function.is(right)))
+        return place;
+    }
     return is_stand_in(arguments[0]) ? search(function, arguments, names) : py::object();
+  }
   const bool zips = function.ptr() == reinterpret_cast<PyObject*>(&PyZip_Type);
   const bool reverses = function.ptr() == reinterpret_cast<PyObject*>(&PyReversed_Type);
   if ((zips || reverses) && is_started && names == nullptr) {

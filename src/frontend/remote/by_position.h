@@ -5,11 +5,16 @@
 #include <string_view>
 
 #include "cpython/convert.h"
+#include "frontend/remote/held_entries.h"
 
 namespace chunkwise {
 
 // Whether a function of this last name may be one of those.
 bool goes_by_position(std::string_view name);
+
+// Goes through `copy` in place of a held list. The job starts again if that changes meanwhile.
+std::unique_ptr<RecordStream> stream_of_copy(HeldEntries::Ptr copy, py::handle list,
+                                             const char* ban);
 
 // The result of a call with a stand-in among its `arguments`, which are as for a vectorcall. Null
 // unless it is served here. With `is_started`, a loop takes the result at once.

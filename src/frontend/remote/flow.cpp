@@ -4,6 +4,7 @@
 
 #include "frontend/remote/by_position.h"
 #include "frontend/remote/operators.h"
+#include "frontend/scoped.h"
 #include "frontend/source/scopes.h"
 #include "frontend/uses/sequence_uses.h"
 #include "program/operations.h"
@@ -146,8 +147,11 @@ class CollectionFlow::Tracer {
   std::map<const Node*, FlowHook> hooks;
   std::set<const Node*> takers;
   CollectionUses uses;
+  bool ranks_only_values = false;  // Of a dict of groups, which may itself be sorted for its keys.
 
  private:
+  bool notes_ranks() const { return !ranks_only_values || is_in_value_; }
+
   void reach(const Node& value, Marks marks) {
     if ((reached[&value] & marks) == marks) return;
     if (follow(value, reached[&value] |= marks)) return;
@@ -222,6 +226,7 @@ class CollectionFlow::Tracer {
 
   void follow_item(const Node& subscript, Marks marks) {
     const bool sliced = subscript.at("slice").kind == Syntax::kSlice;
+    uses.indexed |= notes_ranks() && (marks & kNests) == 0;
     uses.whole |= sliced || subscript.word("ctx") == "Del";
     if (subscript.word("ctx") == "Load" && (sliced || (marks & kNests) != 0)) {
       if (sliced) takers.insert(&subscript);
@@ -262,8 +267,10 @@ class CollectionFlow::Tracer {
   // What is done with an element says nothing of its container.
   void reach_element(const Node& element, Marks marks) {
     const CollectionUses outer = uses;
+    const Scoped inside(is_in_value_, true);
     reach(element, marks_inside(marks));
-    uses = outer;
+    uses.searched = outer.searched;
+    uses.whole = outer.whole;
   }
 
   bool follow_comparison(const Node& value) {
@@ -293,6 +300,7 @@ class CollectionFlow::Tracer {
     }
     static const Names by_key = {"get", "setdefault", "add", "discard"};
     (by_key.contains(name) ? uses.searched : uses.whole) = true;
+    uses.sorted |= notes_ranks() && name == Operation::kSort;
     if (derived.contains(name)) reach(call, kStandIn);
     if ((marks & kNests) == 0) return true;
     if (name == Operation::kGet || name == Operation::kSetDefault || name == Operation::kPop ||
@@ -321,6 +329,7 @@ class CollectionFlow::Tracer {
       return;
     }
     hooks[&view] = FlowHook::kGroups;
+    const Scoped inside(is_in_value_, true);
     mark(target->word("id"), marks_inside(marks));
   }
 
@@ -332,6 +341,10 @@ class CollectionFlow::Tracer {
       hooks.try_emplace(&call.at("func"), FlowHook::kCallee);
     } else if (unit_.modelled_->contains(name) || set_operator_of(name) || goes_by_position(name)) {
       takers.insert(&call);
+      const bool takes_ranks = name.starts_with("median") || name == "quantiles";
+      uses.sorted |= notes_ranks() && (takes_ranks || name == "sorted");
+      uses.indexed |= takes_ranks;
+      uses.selected |= name == "nlargest" || name == "nsmallest";
       if (collects(name) || set_operator_of(name)) reach(call, kStandIn);
     } else {
       return false;
@@ -443,6 +456,7 @@ class CollectionFlow::Tracer {
   }
 
   const CollectionFlow& unit_;
+  bool is_in_value_ = false;
 };
 
 CollectionFlow::CollectionFlow(const SyntaxTree& tree, const Names& modelled)
@@ -531,6 +545,7 @@ bool CollectionFlow::may_read(const std::string& name) const {
 
 CollectionUses CollectionFlow::uses_of(const std::string& name) const {
   Tracer tracer(*this);
+  tracer.ranks_only_values = depth_of(marks_of(name)) > 0;
   tracer.mark(name, marks_of(name));
   return tracer.uses;
 }

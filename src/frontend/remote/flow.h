@@ -18,6 +18,11 @@ namespace chunkwise {
 struct CollectionUses {
   bool searched = false;  // With `in` or get().
   bool whole = false;     // Anything else: a loop, its length, a use that needs the real thing.
+
+  // These are of it or of what is made from it, and only serve guesses.
+  bool sorted = false;
+  bool indexed = false;
+  bool selected = false;  // By heapq.
 };
 
 // What rewrite() puts around an expression; see remote/hooks.h.

@@ -25,6 +25,8 @@ class HeldEntries : public Remote {
   // As a pass that looks into it sees it.
   virtual HeldShape shape(Definitions& definitions) = 0;
 
+  virtual const RecordClass& records() const = 0;
+
   // Of a dict's or a set's keys, and of a dict's values or a list's items.
   virtual Type key_type() const = 0;
   virtual Type value_type() const = 0;

@@ -44,13 +44,6 @@ bool is_len(py::handle callee) {
   return callee.is(length);
 }
 
-PyObject* true_length(PyObject* len, PyObject* const* all, Py_ssize_t count, PyObject* names) {
-  for (const auto& [list, length] : running()->true_lengths) {
-    if (count == 1 && names == nullptr && list.ptr() == all[0]) return Py_NewRef(length.ptr());
-  }
-  return PyObject_Vectorcall(len, all, count, names);
-}
-
 bool was_followed(py::handle callee, py::handle name) {
   if (is_len(callee) || callee.ptr() == reinterpret_cast<PyObject*>(&PyBool_Type)) return true;
   const bool bound = PyMethod_Check(callee.ptr());
@@ -82,12 +75,8 @@ PyObject* call_on_real(PyObject* callee, PyObject* const* all, Py_ssize_t count,
 
 PyObject* hook_callee(PyObject* /*module*/, PyObject* const* arguments, Py_ssize_t count) {
   static PyMethodDef wrapper = method("<real call>", call_on_real, METH_FASTCALL | METH_KEYWORDS);
-  static PyMethodDef length = method("len", true_length, METH_FASTCALL | METH_KEYWORDS);
   return for_python([&] {
     CW_CHECK(count == 2);
-    if (running() != nullptr && !running()->true_lengths.empty() && is_len(arguments[0])) {
-      return checked(PyCFunction_New(&length, arguments[0]));
-    }
     // The arguments that follow may be the first stand-ins, so it is checked even without any.
     if (running() == nullptr || was_followed(arguments[0], arguments[1])) {
       return py::reinterpret_borrow<py::object>(arguments[0]);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "frontend/hooks/hooks.h"
+#include "program/type.h"
 
 namespace chunkwise {
 
@@ -52,6 +53,14 @@ struct Overlay {
 void replay_arrivals(const Overlay& overlay, py::handle set);
 
 class StandIn;
+struct RankedList;
+
+// Of a list's items, or of a dict's values.
+struct ItemType {
+  Type type;
+  std::vector<py::object> classes;  // As it numbers them.
+  bool may_change = false;
+};
 
 class Remote {
  public:
@@ -90,9 +99,20 @@ class Remote {
   // A guess, which runs no pass.
   virtual uint64_t rough_size() { return size().value_or(0); }
 
+  // A lazy list's item or slice, by a way of its own. Null if it has none.
+  virtual py::object subscript(py::handle /*index*/) { return {}; }
+
+  // None if it is not known.
+  virtual std::optional<ItemType> item_type() { return std::nullopt; }
+
   // Whether loops over it can be passes, and the stream for one.
   virtual bool can_stream() const { return false; }
   virtual std::unique_ptr<RecordStream> open(const StandInView& /*view*/) { return nullptr; }
+
+  std::shared_ptr<RankedList> ranks;  // A list's summary, once there is one (ranks.h).
 };
+
+// Those of a stand-in that the job has not changed, or of a real collection that it does not have.
+std::shared_ptr<Remote> entries_of(py::handle collection);
 
 }  // namespace chunkwise

@@ -1,5 +1,9 @@
 #include "frontend/remote/sorting.h"
 
+#include <pybind11/stl.h>
+
+#include <algorithm>
+
 #include "base/probe.h"
 #include "cpython/objects.h"
 #include "frontend/hooks/deferred.h"
@@ -7,6 +11,8 @@
 #include "frontend/hooks/table_object.h"
 #include "frontend/remote/algebra.h"
 #include "frontend/remote/held_entries.h"
+#include "frontend/remote/lazy_sort.h"
+#include "frontend/remote/ranks.h"
 #include "program/operations.h"
 #include "program/sort_key.h"
 
@@ -32,6 +38,22 @@ py::object sort_gathered(py::handle items, bool paired, bool reverse, const std:
     sorted[i] = py::object(sorted[i][py::int_(1)]);
   }
   return sorted;
+}
+
+// A list of the items, which no later change to `iterable` reaches.
+py::object own_list(py::handle iterable, const std::string& name) {
+  const StandIn* const list = is_held_list(iterable) ? StandIn::of(iterable) : nullptr;
+  if (list != nullptr && list->remote()->is_lazy()) {
+    if (const py::object numbers = in_any_order(iterable); has_summary(numbers)) {
+      return StandIn::make(py::list(), entries_of(numbers), name);
+    }
+  } else if (const HeldEntries::Ptr entries =
+                 list != nullptr ? HeldEntries::of(iterable) : nullptr) {
+    const HeldEntries::Ptr copy =
+        entries->item_type()->may_change ? entries->copy(py::list()) : entries;
+    return StandIn::make(py::list(), copy, name);
+  }
+  return gather_held("to_list", name, py::make_tuple(iterable), true);
 }
 
 bool is_items_view(py::handle object) {
@@ -74,21 +96,42 @@ py::object sort_anywhere(py::handle iterable, py::object key, bool reverse,
   if (key.is_none() && is_items_view(items)) key = library_object("operator.itemgetter")(0);
   // No key is taken until every item has been made, as the table's have.
   const bool is_table = NativeType<Table>::is(items.ptr()) && !is_deferred(items);
-  if (key.is_none() ? !is_held_list(items) : !is_table && !streams_entries(items)) {
-    items = gather_held("to_list", name, py::make_tuple(items));
+  const SortOptions options{key, reverse};
+  const bool paired = !key.is_none();
+  if (!paired) {
+    items = own_list(items, name);
+  } else {
+    if (!is_table && !streams_entries(items)) items = own_list(items, name);
+    if (!is_table && !streams_entries(items)) return sort_eagerly(items, options, false, name);
+    if (py::object lazy = sort_lazily(items, options, name)) return lazy;
+    items = gather_held("with_sort_keys", name, py::make_tuple(items, key), true);
   }
-  if (key.is_none()) return sort_gathered(items, false, reverse, name);
-  if (!is_table && !streams_entries(items)) {
-    return library_object("builtins.sorted")(real_object(items, "a sort"), "key"_a = key,
-                                             "reverse"_a = reverse);
+  const py::object lazy = sort_lazily(items, paired, reverse, name);
+  return lazy ? lazy : sort_gathered(items, paired, reverse, name);
+}
+
+py::object sort_eagerly(py::handle iterable, const SortOptions& options, bool paired,
+                        const std::string& name) {
+  if (options.key.is_none()) return sort_gathered(iterable, paired, options.reverse, name);
+  if (!streams_entries(iterable)) {
+    return library_object("builtins.sorted")(real_object(iterable, "a sort"), "key"_a = options.key,
+                                             "reverse"_a = options.reverse);
   }
-  const py::object pairs = gather_held("with_sort_keys", name, py::make_tuple(items, key));
-  return sort_gathered(pairs, true, reverse, name);
+  const py::object pairs =
+      gather_held("with_sort_keys", name, py::make_tuple(iterable, options.key));
+  return sort_gathered(pairs, true, options.reverse, name);
+}
+
+bool compares_as_tuple(py::handle type) {
+  return std::ranges::all_of(std::array{"__lt__", "__eq__"}, [&](const char* method) {
+    return type.attr(method).is(py::type::of(py::tuple()).attr(method));
+  });
 }
 
 bool sort_in_place(py::handle list, const SortOptions& options) {
   StandIn& self = *StandIn::of(list);
-  HeldEntries::Ptr entries = HeldEntries::of(list);
+  const bool stays_lazy = self.remote()->is_lazy() && py::len(self.known()) == 0;
+  std::shared_ptr<Remote> entries = stays_lazy ? self.remote() : HeldEntries::of(list);
   if (!entries) return false;
   // To the key function the list is empty, as in CPython.
   const py::object items = StandIn::make(py::list(), std::move(entries), self.name());
@@ -133,17 +176,28 @@ bool takes_ranks(const std::string& name) {
 
 py::object statistic_by_rank(py::handle function, py::handle data, const py::dict& keywords) {
   const std::string name = "the data of " + function.attr("__name__").cast<std::string>() + "()";
-  const py::object items = is_held_list(data) ? py::reinterpret_borrow<py::object>(data)
-                                              : gather_held("to_list", name, py::make_tuple(data));
+  const py::object items = is_held_list(data)
+                               ? in_any_order(data)
+                               : gather_held("to_list", name, py::make_tuple(data), true);
+  const std::shared_ptr<RankedList> ranked = ranked_list(items);
+  if (!is_held_list(items)) return function(real_object(items, kUnordered), **keywords);
+  const py::object statistic = without_its_sort(function);
+  const uint64_t size = ranked ? ranked->summary().count : py::len(items);
+  const py::object noter = Models::get().helper("IndexNoter")(size);
+  statistic(noter, **keywords);
+  const py::list indexes = noter.attr("items");
+  if (const py::object found =
+          ranked ? items_at_ranks(items, indexes.cast<std::vector<uint64_t>>(), false)
+                 : py::object()) {
+    noter.attr("items") = py::dict(library_object("builtins.zip")(indexes, found));
+    return statistic(noter, **keywords);
+  }
   const HeldEntries::Ptr entries = HeldEntries::of(items);
   HeldEntries::Ptr ranks = entries ? entries->sorted(false, false) : nullptr;
   if (!ranks) return function(real_object(items, kUnordered), **keywords);
   CW_PROBE("frontend.held_ranks");
-  const py::object statistic = without_its_sort(function);
-  const py::object noter = Models::get().helper("IndexNoter")(*ranks->size());
-  statistic(noter, **keywords);
   const py::object sorted = StandIn::make(py::list(), std::move(ranks), name);
-  StandIn::of(sorted)->prefetch(noter.attr("indexes"));
+  StandIn::of(sorted)->prefetch(indexes);
   return statistic(sorted, **keywords);
 }
 

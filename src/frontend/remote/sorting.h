@@ -20,6 +20,13 @@ std::optional<SortOptions> sort_options(const py::dict& keywords);
 py::object sort_anywhere(py::handle iterable, py::object key, bool reverse,
                          const std::string& name);
 
+// The same, but never lazy. If `paired`, `iterable` is a list of (sort key, item).
+py::object sort_eagerly(py::handle iterable, const SortOptions& options, bool paired,
+                        const std::string& name);
+
+// Whether the class is a named tuple's with no comparisons of its own.
+bool compares_as_tuple(py::handle type);
+
 // list.sort() on a stand-in. False if it has done nothing.
 bool sort_in_place(py::handle list, const SortOptions& options);
 

@@ -87,6 +87,10 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
       spot.seems_whole_ |= std::ranges::none_of(run.source.units(), [&](const auto& unit) {
         return unit->flow.marks_of(spot.name_) != 0 && !unit->flow.uses_of(spot.name_).whole;
       });
+      spot.seems_ranked_ |= run.holding.is_ranked;
+      for (const auto& unit : run.source.units()) {
+        if (unit->flow.marks_of(spot.name_) != 0) spot.guess_from(unit->flow.uses_of(spot.name_));
+      }
       spot.depth_ = 0;
       continue;
     }
@@ -99,12 +103,18 @@ std::optional<StandInSpot> StandInSpot::find(const Place& place, const std::stri
       spot.uses_.searched |= uses.searched;
       spot.uses_.whole |= uses.whole || run.source.is_spread();
       spot.seems_whole_ |= uses.whole;
+      spot.guess_from(uses);
       spot.depth_ = std::min(spot.depth_, CollectionFlow::depth_of(marks));
       known = true;
     }
     if (!known) return std::nullopt;
   }
   return spot;
+}
+
+void StandInSpot::guess_from(const CollectionUses& uses) {
+  seems_ranked_ |= uses.sorted && uses.indexed;
+  seems_selected_ |= uses.selected;
 }
 
 py::object StandInSpot::install(std::shared_ptr<Remote> remote) const {

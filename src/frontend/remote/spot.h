@@ -24,6 +24,10 @@ class StandInSpot {
   const CollectionUses& uses() const { return uses_; }
   // A guess, which only chooses how it is kept.
   bool seems_only_looked_up() const { return !seems_whole_; }
+  // Likewise: it, or each of its values, is sorted and then indexed or sliced;
+  bool seems_ranked() const { return seems_ranked_; }
+  // or else heapq takes its best.
+  bool seems_ranked_or_selected() const { return seems_ranked_ || seems_selected_; }
   // How many levels of its values may be stand-ins too.
   size_t depth() const { return depth_; }
 
@@ -33,12 +37,15 @@ class StandInSpot {
   py::object install_groups() const;
 
  private:
+  void guess_from(const CollectionUses& uses);
   py::object put(py::object stand_in) const;
 
   std::vector<Place> holders_;
   std::string name_;
   CollectionUses uses_;
   bool seems_whole_ = false;
+  bool seems_ranked_ = false;
+  bool seems_selected_ = false;
   size_t depth_ = SIZE_MAX;
 };
 

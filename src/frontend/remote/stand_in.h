@@ -69,6 +69,10 @@ class StandIn {
   // The value at a key or index, or null. None, here and below, if it has had to be filled.
   std::optional<py::object> find(py::handle key);
   std::optional<uint64_t> size();
+  // As Remote::subscript.
+  py::object subscript_lazily(py::handle index) {
+    return remote_ && !is_written() ? std::shared_ptr(remote_)->subscript(index) : py::object();
+  }
   // Fetches the keys or indexes that are about to be looked up.
   void prefetch(py::handle keys);
   // The same, for lazy entries and plain keys. False if they must be built instead.

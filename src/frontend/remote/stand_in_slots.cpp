@@ -60,6 +60,7 @@ py::object missing(PyObject* self, py::handle key) {
 
 PyObject* get_item(PyObject* self, PyObject* index) {
   return for_python([&]() -> py::object {
+    if (py::object found = state(self).subscript_lazily(index)) return found;
     if (const py::object key = key_of_item(state(self), index)) {
       if (auto value = state(self).find(key)) return *value ? *value : missing(self, key);
     }

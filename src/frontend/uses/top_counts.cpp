@@ -4,7 +4,6 @@
 
 #include "frontend/source/scopes.h"
 #include "frontend/uses/liveness.h"
-#include "frontend/uses/shortlist.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -24,6 +23,14 @@ const Node* method_call(const Node& receiver, std::string_view method, size_t ar
   }
   const Node& call = *attribute.parent;
   return call.list("args").size() == arguments && call.list("keywords").empty() ? &call : nullptr;
+}
+
+// `k`, if the value is used as value[:k].
+const Node* end_of_slice(const Node& value) {
+  const Node& user = *value.parent;
+  if (user.kind != Syntax::kSubscript || value.role != "value" || user.word("ctx") != "Load")
+    return nullptr;
+  return user.at("slice").fields.size() == 1 ? user.at("slice").child("upper") : nullptr;
 }
 
 // How a sort key orders the entries of a dict.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/decimal_word.h"
+#include "codegen/machine/order.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -68,6 +69,7 @@ Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
     flush(collector);
     direct_ = true;
   }
+  if (bar_ && !beats(operand, score_of(*bar_))) return threshold(group);
   // A group's first call gives it its position and its keys.
   const bool first = group >= leads_.size();
   if (first) leads_.resize(group + 1);
@@ -80,13 +82,37 @@ Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
   return threshold(group);
 }
 
+bool Contenders::beats(Cell score, Cell earlier) const {
+  const std::partial_ordering ordering = order(machine_, score, earlier);
+  return ordering == 0 ? sink_.later_wins : (ordering > 0) == sink_.greatest;
+}
+
+std::optional<size_t> Contenders::find_last_of_best() const {
+  if (sink_.keys > 0 || direct_ || waiting_.size() <= limit_) return std::nullopt;
+  std::vector<uint32_t> calls = row_range(0, waiting_.size());
+  const auto last = calls.begin() + static_cast<ptrdiff_t>(limit_ - 1);
+  std::ranges::nth_element(calls, last, [&](uint32_t a, uint32_t b) {
+    return a > b ? beats(score_of(a), score_of(b)) : a < b && !beats(score_of(b), score_of(a));
+  });
+  return *last;
+}
+
 void Contenders::drop_displaced() {
+  const std::optional<size_t> last = find_last_of_best();
+  const Cell least = last ? score_of(*last) : Cell();
+  bar_.reset();
   const size_t width = sink_.keys + sink_.operands;
   size_t kept = 0;
   for (size_t i = 0; i < waiting_.size(); ++i) {
     const Waiting& call = waiting_[i];
     const Cell bar = threshold(call.group);
     if (is_better_lead(sink_, bar, call.lead)) continue;
+    if (i == last) {
+      bar_ = kept;
+    } else if (last && i > 0 &&
+               (i > *last ? !beats(score_of(i), least) : beats(least, score_of(i)))) {
+      continue;
+    }
     for (size_t j = 0; j < width; ++j)
       arguments_[kept * width + j] = arguments_[i * width + j];
     waiting_[kept++] = call;
@@ -105,11 +131,13 @@ void Contenders::flush(Collector& collector) {
       values_.push_back(machine_.to_value(*argument++));
     collector.emit(call.tick, values_);
   }
+  bar_.reset();
   waiting_.clear();
   arguments_.clear();
 }
 
 void Contenders::clear() {
+  bar_.reset();
   direct_ = false;
   leads_.clear();
   waiting_.clear();

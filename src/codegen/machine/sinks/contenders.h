@@ -5,6 +5,7 @@
 // whose operand is not plain.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -43,12 +44,19 @@ class Contenders {
   Cell threshold(uint32_t group) const;
   void note_lead(uint32_t group, Cell lead);
   void drop_displaced();
+  Cell score_of(size_t call) const {
+    return arguments_[call * (sink_.keys + sink_.operands) + sink_.keys];
+  }
+  bool beats(Cell score, Cell earlier) const;
+  std::optional<size_t> find_last_of_best() const;
 
   Machine& machine_;
   const Sink& sink_;
   const uint64_t limit_;
   bool direct_ = false;
   size_t next_drop_ = 0;
+  // With one group: a waiting call that is no better than `limit` of them. Many leads may tie.
+  std::optional<size_t> bar_;
   std::vector<std::vector<Cell>> leads_;  // Each group's best, as a heap with the worst on top.
   std::vector<Waiting> waiting_;
   std::vector<Cell> arguments_;  // Theirs, one after another.

@@ -1,0 +1,29 @@
+#include "driver/pass/asked_summaries.h"
+
+#include <algorithm>
+
+#include "frontend/hooks/table_object.h"
+
+namespace chunkwise {
+namespace {
+
+// A summary counts as up to four rows.
+constexpr uint64_t kMostRowsOfSummaries = 2048;
+
+}  // namespace
+
+bool is_summarised(const Program& program, const Log& log) {
+  return std::ranges::any_of(
+      log.sinks, [&](SinkIndex sink) { return program.sinks[sink].fold == Fold::kSummary; });
+}
+
+void ask_for_summaries(const Program& program, std::span<SinkOptions> options) {
+  const SummaryRequest* const request = running() != nullptr ? running()->summary_request : nullptr;
+  for (SinkIndex sink = 0; request != nullptr && sink < options.size(); ++sink) {
+    if (program.sinks[sink].fold != Fold::kSummary) continue;
+    options[sink].summary = *request;
+    options[sink].most_rows = request->windows.empty() ? kMostRowsOfSummaries : UINT64_MAX;
+  }
+}
+
+}  // namespace chunkwise
