@@ -28,6 +28,9 @@ Each took 2 to 4 minutes on four shared cores, with 30 or 100 users. *Large* is 
 The last three columns are lower bounds, as a node counts from its start. Without faults no ping went unanswered and no job lost its state, so a busy node was not taken for silent at this size.
 On 14 nodes, with a load of about 150 on the machine's 32 cores, 48 jobs of many kinds passed their timeout of 9 s.
 
+A later run with saves on the large table reported 13 wrong answers. The fault was the checker's. I first blamed its abridging of long answers, which was only half of it:
+it also read just one page of a saved table. Those pages were CPython's first entries in all 13, and it now reads on.
+
 ## Faults found by other means
 
 **A range that was down was not named.** `test_two_replicas_cut_off_give_the_named_error_until_they_return` failed 7 of 40 runs at a load of 200, with "give it a longer one". In five, the client had spent 2.3 s or more of its 3 s on the paused nodes.

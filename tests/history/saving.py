@@ -51,7 +51,12 @@ class SavedTable:
 
     def _scan(self, query=""):
         reply = self._call("scan", {"limit": 5000}, query)
-        return reply["snapshot"], {row["key"]: row["value"] for row in reply["rows"]}
+        snapshot, rows = reply["snapshot"], reply["rows"]
+        while reply["resume"] is not None:
+            rest = {"limit": 5000, "resume": reply["resume"]}
+            reply = self._call("scan", rest, f"&snapshot={snapshot}")
+            rows += reply["rows"]
+        return snapshot, {row["key"]: row["value"] for row in rows}
 
     def _call(self, verb, body, query=""):
         if time.monotonic() > self._deadline:

@@ -193,7 +193,7 @@ class Http:
         if raised := reply.get("exception"):
             answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
         else:
-            answer = saved.take() if save else abridged(reply["value"])
+            answer = abridged(saved.take() if save else reply["value"])
         return {"answer": answer, **_from_receipt(reply["receipt"])}
 
     def fetch(self, node, path, body=None, patience=2, hang_up_after=None, method=None):
