@@ -70,3 +70,8 @@ All 66 checked answers of the fixed mix were exact; the everyday mix's were not 
 
 Walks from a few accounts got a quarter slower, at 2.5 times the load, and the everyday median a tenth. My guess is the [one order across users](order-across-users.md), which favours old jobs over short ones; it was not isolated.
 The everyday rate did not move although shuffles got cheaper alone. I did not find out why; a few jobs of 20 s or more take most of the cores in a run of 30 s.
+
+## The second question
+
+Relays, recipes, ranks, flat rows and the hashed exchange were each measured by processor time on one busy machine, where a byte costs nothing and no round waits for a far queue. Nodes' [speeds no longer drift](backlogs-by-the-clock.md).
+What do the fixed and everyday mixes now do on two cells, what does `batch5` score at first sight, and which jobs set its p99?

@@ -131,7 +131,8 @@ class GroupLists : public std::enable_shared_from_this<GroupLists> {
     });
     if (!outcome || !outcome->holding.variables.empty()) give_up_model(kGroupLists);
     std::map<PyObject*, HeldCollection::Ptr> held;
-    for (const auto& [variable, keys, collection] : outcome->holding.groups) {
+    for (const auto& [variable, keys, collection, is_in_family] : outcome->holding.groups) {
+      if (is_in_family) give_up_model(kGroupLists);
       py::object value = outcome->variables[variable];
       for (const py::handle key : keys) {
         value = value[key];
