@@ -38,7 +38,7 @@ SPELLINGS = {
         amounts = defaultdict(list)
         for t in txns:
             amounts[KEY].append(t.x)
-        out = [(key, sorted(xs)[len(xs) // 2]) for key, xs in amounts.items()]""",
+        out = [(key, xs[len(xs) // 2]) for key, xs in amounts.items()]""",
 }
 
 
