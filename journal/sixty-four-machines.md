@@ -75,3 +75,25 @@ The everyday rate did not move although shuffles got cheaper alone. I did not fi
 
 Relays, recipes, ranks, flat rows and the hashed exchange were each measured by processor time on one busy machine, where a byte costs nothing and no round waits for a far queue. Nodes' [speeds no longer drift](backlogs-by-the-clock.md).
 What do the fixed and everyday mixes now do on two cells, what does `batch5` score at first sight, and which jobs set its p99?
+
+The build was 575893ca, with the same settings on other machines. The older builds were not run beside it, and machines differ by a third from one borrowing to the next.
+
+| | dad97ad3 | p99 | 575893ca | p99 |
+|---|--:|--:|--:|--:|
+| fixed mix, all 11, 300 users | 62.0, 59.5 | 1.90, 1.92 | 79.8, 85.2 | 1.01, 0.87 |
+| the same, one user | 84.2 | 1.35 | 105.5 | 0.77 |
+| without `account_rank` | 73.0 | 1.15 | 96.0 | 0.82 |
+| everyday mix of `batch3` and `batch4` | 4.5 | over 30 | 14.7 | 17.4 |
+| **everyday mix of `batch5`, at first sight** | | | **34.1** | **9.2** |
+
+Writes beside the fixed mix got **worse**: a p99 of 151 and 97 ms, from 82 and 76. Nodes are now 96% busy, from 80 to 88.
+
+| what sets the p99 | median, s | rounds | lead |
+|---|--:|--:|---|
+| `batch4.fit_standard_scaler` | 17.5 | 6 | its relay is cheap in processor time, but presumably waits in each holder's queue in turn. That would grow with the cluster |
+| `merchants_with_many_faces`, `merchant_underwriting_features`, `reissue_candidates`, `probe_then_cash_out` | 9 to 13 | 3 to 6 | state by merchant or card |
+| `batch5.merchant_reserve_candidates`, `point_of_compromise`, `revenue_concentration` | 5 to 8 | 5 to 9 | not looked into |
+| `batch5.sample_for_labelling` | 7.9 | 36 | not looked into |
+
+Under `batch5`, one node's core went 53% to workers and 25% to the node. A node sent 217 deliveries and their answers a second, of 10 kB on average, which is far from large messages and over half of all that it sent.
+1,250 workers were replaced in 40 s, against 258 in 20 s under the fixed mix of the first run.
