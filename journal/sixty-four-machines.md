@@ -97,3 +97,24 @@ Writes beside the fixed mix got **worse**: a p99 of 151 and 97 ms, from 82 and 7
 
 Under `batch5`, one node's core went 53% to workers and 25% to the node. A node sent 217 deliveries and their answers a second, of 10 kB on average, which is far from large messages and over half of all that it sent.
 1,250 workers were replaced in 40 s, against 258 in 20 s under the fixed mix of the first run.
+
+### `batch5` on one quiet machine
+
+16 cores, 3 nodes, 20 million records, 300 users, 40 in flight, no writes, 25 s. The builds took turns, and answers were not checked. Jobs a second, and the interactive p99 in seconds:
+
+| mix | b98f5f5f | 575893ca | DuckDB |
+|---|---|---|---|
+| everyday | 44.4, 35.4, 38.5; 8.9, 6.9, 7.6 | 71.8, 61.9, 61.4; 1.8, 2.6, 2.9 | 60.9, 64.3, 63.5; 3.9, 4.3, 3.9 |
+| incident | | 70.5; 2.3 | 65.8; 5.7 |
+| month end | | 44.7; 2.5 | 60.1; 4.2 |
+
+Alone, its jobs run at 0.45 times DuckDB's speed, and 23 of 59 are over 3 times slower. Yet the three mixes take 14.9, 13.1 and 24.6 ns a record against its 15.5, 15.5 and 16.2. So a job alone leaves most cores idle.
+
+### What the merged work broke
+
+Each part had passed the tests near it. The whole set of cluster tests then showed:
+
+- **A returned `a - b` of two large sets ran out of memory** where it used to get a page file, once the operator waited as a formula. The cause was not found. Formulas are now only for the sets of one dict (promise-73), which gives up the gain of `app_and_web_overlap`.
+  The generator's test no longer asks for the other kind. The figures above are from before that.
+- The guard on NumPy's clock replaced `time` for the node too, and so hid the tests' wrong clocks. It now calls the next definition.
+- A test's sorted rows packed so small that they needed no descriptor, so its fault never came. It now sorts scattered numbers.

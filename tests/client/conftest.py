@@ -8,20 +8,11 @@ import sys
 import types
 
 import pytest
+from sample_rows import ROWS
 
 import chunkwise
 
 _numbers = itertools.count()
-ROWS = [
-    {
-        "id": i,
-        "n": i * 7 % 11,
-        "x": 0.1 * (i % 13) + 1e-3 * i,
-        "amount": decimal.Decimal(i * 20 + 1),
-        "name": f"n{i % 5}",
-    }
-    for i in range(200)
-]
 
 
 @pytest.fixture(scope="session")

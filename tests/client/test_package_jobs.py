@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from conftest import ROWS
+from sample_rows import ROWS
 
 import chunkwise
 from chunkwise.command import find_program

@@ -25,7 +25,9 @@ extern "C" int memfd_create(const char* name, unsigned flags) {
 
 
 def weighted(records):
-    return sum(place * id for place, id in enumerate(sorted(-r.id for r in records)))
+    """The numbers are scattered, or their rows would pack too small to need a descriptor."""
+    numbers = sorted(r.id * r.id * 7919 % 1_000_003 for r in records)
+    return sum(place * number for place, number in enumerate(numbers))
 
 
 @pytest.mark.parametrize("size", [1, 3])
@@ -37,7 +39,7 @@ def test_a_sort_that_lacked_a_descriptor_starts_again(start_cluster, tmp_path, m
     cluster = start_cluster(size)
     table = cluster.connect().create_table("t", COLUMNS, ["id"])
     table.load(rows(0, RECORDS))
-    expected = sum(place * (place + 1 - RECORDS) for place in range(RECORDS))
+    expected = weighted(table.scan(["id"]))
     assert table.run(weighted) == expected
     flag.touch()
     assert table.submit(weighted, timeout=30).result() == expected

@@ -156,7 +156,6 @@ bool is_discreet_package(std::string_view package) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" time_t time(time_t* seconds) noexcept {
   if (chunkwise::has_packages()) chunkwise::refuse_clock_of_numpy(__builtin_return_address(0));
-  timespec now{};
-  clock_gettime(CLOCK_REALTIME, &now);
-  return seconds != nullptr ? *seconds = now.tv_sec : now.tv_sec;
+  static auto* const real = reinterpret_cast<decltype(time)*>(dlsym(RTLD_NEXT, "time"));
+  return real(seconds);
 }

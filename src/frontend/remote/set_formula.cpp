@@ -252,7 +252,8 @@ std::shared_ptr<Remote> set_formula(std::string_view operation, py::handle left,
   const std::optional<Formula> one = formula_of(left);
   const std::optional<Formula> other = formula_of(right);
   std::optional<Formula> both = one && other ? combine(operation, *one, *other) : std::nullopt;
-  if (!both || !CW_OPTIMISE("set_formulas")) return nullptr;
+  // Other sets would lose their page file if the job returned the result (README.md, promise-73).
+  if (!both || !both->family || !CW_OPTIMISE("set_formulas")) return nullptr;
   return std::make_shared<LazySet>(std::move(*both), std::move(evaluate));
 }
 
