@@ -16,4 +16,4 @@ So other columns can raise a doubt, but never settle one. What remains is a comm
 file whose only sign of dotted thousands is the ambiguous column itself.
 
 Left as they are: a later record with the same key replaces the earlier, which is what a key means, and is counted; and `NA` or `-` among
-numbers is None, as no number is spelled so. [What other files of a load may settle](file-8-assumed-meanings.md) came later.
+numbers is None, as no number is spelled so. [What other files of a load may settle](bugs/file-8-assumed-meanings.md) came later.

@@ -35,7 +35,7 @@ their contents' hash, so a name that was garbage once stays garbage.
 
 ## Dropped tables
 
-Leaving one out [can lose records](bug-backups-failed-on-drops-and-many-pages.md). Keeping it hidden until the backup ends needs a third state of tables in every write path. Instead the backup takes a newer snapshot, and the log says which saved tables have not changed.
+Leaving one out [can lose records](bugs/bug-backups-failed-on-drops-and-many-pages.md). Keeping it hidden until the backup ends needs a third state of tables in every write path. Instead the backup takes a newer snapshot, and the log says which saved tables have not changed.
 Each round is then shorter than the last. It still fails if the tables that are written to all the time take longer to read than the gap between drops of unsaved ones.
 
 ## Going on with a restore

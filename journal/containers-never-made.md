@@ -35,4 +35,4 @@ Of the 246 tuning jobs, three splittable ones were not. `shoppers_also_visit` we
 Its receipt blamed `next()`, because the refusal cost `groupby` its model, and the reason was not kept for the next run. `suspicious_rings` is still partly parallel: its union-find shortens paths as it goes,
 so each change depends on the earlier ones. One pass of `reissue_candidates` fell to CPython. Why was not found, and other changes have since made the job native.
 
-**Tests.** `test_own_containers.py`, `test_whole_records.py` and `random_merges.py`, which also found [an older wrong answer](wrong-answer-change-through-a-choice.md).
+**Tests.** `test_own_containers.py`, `test_whole_records.py` and `random_merges.py`, which also found [an older wrong answer](bugs/wrong-answer-change-through-a-choice.md).

@@ -38,7 +38,7 @@ price: two disks emptied and the third rolled back to the founding, all at once,
 that of a new cluster whose founder was rebooted before the others first ran, which must not need `trust-disks`. So the guarantees name
 that limit, and the runs that damage any number of disks do not also use founding disks.
 
-[Later work](loss-10-a-founder-that-nobody-vouches-for.md) closed both cases.
+[Later work](bugs/loss-10-a-founder-that-nobody-vouches-for.md) closed both cases.
 
 ## What Spin found
 

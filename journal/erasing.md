@@ -4,7 +4,7 @@
 
 A tombstone for an interval would be one command in the log, but a new case for every scan, delta and merge. A customer has hundreds of
 records, so the delete reads the keys and stages an ordinary delete for each. It commits under a hold on the interval, as a
-[save](loss-71-a-backfill-undid-changes.md) does, after staging the keys that have changed meanwhile.
+[save](bugs/loss-71-a-backfill-undid-changes.md) does, after staging the keys that have changed meanwhile.
 
 The simulator found its count wrong in 15 of 100 seeds: an expiry removes records and changes no key. It now counts again if one has come between.
 

@@ -15,8 +15,8 @@ written or copied, and scans go on trusting the checksum. After that, 274,000 in
 
 ## Longer runs
 
-Five seconds in CI found [a limit of zero](bug-a-limit-of-zero-crashed-a-merge.md), after many runs that had not. Runs of 25 minutes, on one to six cores each, then found an overflow in the same merge and
-[a bad first mark](bug-a-block-began-with-an-older-version.md). With those fixed, 25 more minutes from the same corpora found nothing:
+Five seconds in CI found [a limit of zero](bugs/bug-a-limit-of-zero-crashed-a-merge.md), after many runs that had not. Runs of 25 minutes, on one to six cores each, then found an overflow in the same merge and
+[a bad first mark](bugs/bug-a-block-began-with-an-older-version.md). With those fixed, 25 more minutes from the same corpora found nothing:
 
 | fuzzer | replies | segments | frames and messages | values | clients' records |
 |---|--:|--:|--:|--:|--:|

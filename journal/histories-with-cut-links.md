@@ -49,6 +49,6 @@ Writes to another table waited at most 0.6 s.
 
 ## The stall measure
 
-[Excusing soft interrupts](test-7-a-stall-that-was-the-kernel-s.md) also excused those that other threads paid for while the node waited for its core. Beside a flood of loopback packets, ten spins of 70 ms in user code
+[Excusing soft interrupts](bugs/test-7-a-stall-that-was-the-kernel-s.md) also excused those that other threads paid for while the node waited for its core. Beside a flood of loopback packets, ten spins of 70 ms in user code
 read as 25 to 70 ms, and eight met the limit of 50. The excuse is now at most the thread's own time in the kernel, and they read as 60 to 70.
 Even before that, 2 of the 40 runs at a load of 200 showed a stall of 60 ms, which was not traced.

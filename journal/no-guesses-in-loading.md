@@ -31,7 +31,7 @@ file-25 and file-26 change and drop nothing, so they are limits in [the manual](
 
 ## Cost and tests
 
-Surveying a million rows of six columns (`--dry-run`, processor seconds, old and new in turn, with the changes for [dates](file-71-one-type-for-a-date.md) and [escapes](file-72-backslashes.md)):
+Surveying a million rows of six columns (`--dry-run`, processor seconds, old and new in turn, with the changes for [dates](bugs/file-71-one-type-for-a-date.md) and [escapes](bugs/file-72-backslashes.md)):
 CSV 1.07, 0.93, 1.05 before and 1.10, 1.00, 0.91 after; JSON Lines 0.96, 0.91, 0.87 before and 0.95, 0.93, 1.13 after. The loader did not get shorter: each question needs its evidence gathered.
 
 `test_what_may_be_no_number_becomes_one_only_when_told` and its neighbours in `tests/system/test_load_columns.py`, `test_a_first_record_with_a_word_for_a_number_is_not_lost` and

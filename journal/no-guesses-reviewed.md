@@ -1,6 +1,6 @@
 # The loader's and the models' last guesses, reviewed
 
-An independent tester (a model) read the changes for [text](no-guesses-in-loading.md), [Parquet](file-70-what-parquet-says-of-itself.md) and [models](wrong-22-a-sample-in-place-of-guesses.md), and tried to break them.
+An independent tester (a model) read the changes for [text](no-guesses-in-loading.md), [Parquet](bugs/file-70-what-parquet-says-of-itself.md) and [models](bugs/wrong-22-a-sample-in-place-of-guesses.md), and tried to break them.
 
 ## Ended
 
@@ -11,7 +11,7 @@ An independent tester (a model) read the changes for [text](no-guesses-in-loadin
 | `Pending,Ann,Withheld` was the header though `Ann` came again below it, and so was a row with `NULL` or `Unknown` | a header has nothing that its columns have | a column named `None` or `Unknown` needs `--header-line` |
 | in a file of one column, `Pending` above 5 was the header | it stops, as `Ann,Retired` does | a new keyless table of one column needs `--header-line 1` |
 | a LightGBM `Booster` with a sample of objects, as `frame.values` gives for floats and bools, missed by up to 0.65; with large numbers it was refused | the sample's features are rounded to 32 bits, as a `Booster` does. Rounding for estimators too was tried, and missed as much: they make `float64` of objects first | |
-| [a saved date](file-71-one-type-for-a-date.md) was a timestamp | it is text | |
+| [a saved date](bugs/file-71-one-type-for-a-date.md) was a timestamp | it is text | |
 
 ## Kept, as one reading
 

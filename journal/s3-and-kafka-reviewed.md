@@ -2,7 +2,7 @@
 
 No test runs against Amazon's S3 or Apache Kafka, and a stand-in shares its author's beliefs. So a model that had written none of the code listed its assumptions, and checked each
 against the makers' documents. The code is `server/backup/s3_store.cpp`, `cli/backup/` and `server/streams/`, on Debian 12's libcurl 7.88.1 and librdkafka 2.0.2. No code was changed then; the fixes are in
-[offsets of another log](loss-offsets-of-another-log.md) and [archived pages](loss-backups-on-archived-pages.md).
+[offsets of another log](bugs/loss-offsets-of-another-log.md) and [archived pages](bugs/loss-backups-on-archived-pages.md).
 
 ## What fails
 

@@ -24,7 +24,7 @@ Only the last was built.
 - **Missing values.** Each feature gives two inputs, one with NaN left alone and one with NaN as minus infinity. A split picks the one that sends a missing value
   its way, so every node is one `<=`. LightGBM's "zero is missing" becomes three such nodes.
 - **Options that no reader knows.** A list of them would go stale with each release. So `model` scores 200 rows made of the thresholds and their
-  neighbours, and refuses if the library disagrees. That is what refuses `SGDClassifier("modified_huber")`, which nothing names. [Those rows missed some cases](wrong-10-models-score-otherwise.md).
+  neighbours, and refuses if the library disagrees. That is what refuses `SGDClassifier("modified_huber")`, which nothing names. [Those rows missed some cases](bugs/wrong-10-models-score-otherwise.md).
 
 ## Arrays as parameters
 

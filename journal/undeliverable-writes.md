@@ -24,4 +24,4 @@ as a lost copy, and the chunk is parked unread.
 killed under writes, no table with a majority failed in 8 rounds.
 
 **Left.** A chunk names only the hull of its keys in each table, so a missing chunk also stopped ranges between its keys, until
-[it listed its ranges](hang-11-missing-chunk-stopped-other-ranges.md).
+[it listed its ranges](bugs/hang-11-missing-chunk-stopped-other-ranges.md).

@@ -74,4 +74,4 @@ busiest node's share, which holds for 22 of those seeds.
 
 15 against 8 could have been a loss, so both builds then ran seeds 1 to 150. Seven or more nodes had a range for 73 seeds before and 72 after, and never fewer than six.
 No node had over half for 143 and 137. So the old test was a coin toss, and the new one still fails for about one seed in eleven, where the balancer leaves three ranges on one node.
-That was [the balancer's fault](test-3-much-read-ranges-stayed-together.md).
+That was [the balancer's fault](bugs/test-3-much-read-ranges-stayed-together.md).

@@ -39,7 +39,7 @@ def pytest_itemcollected(item):
 
 
 def pytest_collection_modifyitems(items):
-    """`known_issue(name)` marks a test that shows an open bug of the README's "Known issues".
+    """`known_issue(name)` marks a test that shows an open bug of docs/known-issues.md.
 
     It must fail, so that a fix shows, unless `race=True` says that it cannot force its race.
     With `raises`, any other exception fails the test."""

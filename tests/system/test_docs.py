@@ -140,9 +140,16 @@ def test_links_and_named_source_files_exist(page):
         assert any(ROOT.glob(name)) or any(ROOT.glob(f"src/**/{name}")), name
 
 
-def test_the_journals_index_is_whole():
-    linked = re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text())
-    assert {*linked, "README.md"} == {entry.name for entry in ROOT.glob("journal/*.md")}
+@pytest.mark.parametrize("part", ["journal", "journal/bugs"])
+def test_the_journals_index_is_whole(part):
+    linked = re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / part / "README.md").read_text())
+    assert {*linked, "README.md"} == {entry.name for entry in ROOT.glob(f"{part}/*.md")}
+
+
+def test_the_journals_links_lead_to_pages():
+    for entry in ROOT.glob("journal/**/*.md"):
+        for path in re.findall(r"\]\(([\w./-]+\.md)[#)]", entry.read_text()):
+            assert (entry.parent / path).exists(), (entry, path)
 
 
 def commands_in(page):
@@ -177,8 +184,12 @@ def test_other_commands_name_tools_and_options_that_exist(page):
                 assert option in usage, words
 
 
+def issues_in(page):
+    return set(re.findall(r"^- \*\*([\w-]+)\.\*\*", PAGES[page].read_text(), re.MULTILINE))
+
+
 def test_each_known_issue_has_its_entry_and_its_test():
-    section = PAGES["README"].read_text().split("## Known issues")[1].split("\n## ")[0]
     tests = "".join(path.read_text() for path in ROOT.glob("tests/**/*.py"))
     marked = re.findall(r'known_issue\("([\w-]+)"', tests)
-    assert set(re.findall(r"^- \*\*([\w-]+)\.\*\*", section, re.MULTILINE)) == set(marked)
+    assert issues_in("known-issues") == set(marked)
+    assert issues_in("README") <= set(marked)
