@@ -213,6 +213,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [What a fault adds to a wait, on real processes](fault-waits.md)
 - [What the fixes since release 0.2 cost the job mix](cost-of-the-fixes.md)
 - [Counting what grows with the cluster](growth-benchmark.md)
+- [Rounds, writes and loads on earlier builds](earlier-figures.md)
 
 ## At scale
 

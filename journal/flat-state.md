@@ -1,6 +1,6 @@
 # A trial and a design for flat state
 
-The stream is built, beside a relay: see [relays and streams](relays-and-streams.md). So are [containers that are never made](containers-never-made.md). The aim is 12 ns of processor time a record in each mix. The lead was to give dicts, sets, lists and attributes flat, typed forms in the
+The stream is built, beside a relay: see [relays and streams](relays-and-streams.md). So are [containers that are never made](containers-never-made.md). The aim is 12 ns of processor time a record in each mix. The idea was to give dicts, sets, lists and attributes flat, typed forms in the
 machine, to reuse buffers, to fall back for one operation, and to give sequential code one ordered stream. The machine's part is [built](flat-machine.md).
 
 **Outcome.** The mixes take 81, 52 and 67 ns. Flat containers in the machine would save only 3 to 7 of that, and attribute slots under 1. The cost is in **state that

@@ -1,6 +1,6 @@
 # Hash buckets in place of sorted parts
 
-**Problem.** By hand, through an encrypted socket, distinct members, sorted lists and a join take 22, 27 and 41 ns a row. The aim is twice that. The lead was to partition by hash into buckets that
+**Problem.** By hand, through an encrypted socket, distinct members, sorted lists and a join take 22, 27 and 41 ns a row. The aim is twice that. The idea was to partition by hash into buckets that
 fit the cache, and to keep each key's order by joining a bucket's runs in piece order, with no sort.
 
 **Outcome.** Buckets cut the nodes' steps to a third for int keys, and to under half for texts. They have [since been built](hashed-exchange.md); this entry is the trial. The aim is missed, and buckets alone would

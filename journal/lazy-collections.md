@@ -1,6 +1,6 @@
 # Lazy collections
 
-The lead was to keep a large collection as a recipe, and to run that recipe for what its reader demands. This entry says which jobs would gain, what respelling nine
+The idea was to keep a large collection as a recipe, and to run that recipe for what its reader demands. This entry says which jobs would gain, what respelling nine
 of them by hand gave, and [what was built](#what-was-built). docs/lazy-collections.md describes the result.
 
 ## Which jobs

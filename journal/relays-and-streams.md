@@ -1,7 +1,7 @@
 # Relays and streams, for state that needs the records in order
 
 **Problem.** No job should take over 1.5 times CPython's processor time. `fit_standard_scaler`, a running variance at a dozen keys, took 2,166 ns a record and a fifth of the
-mixes' time ([flat state](flat-state.md)). Its rows were regrouped and sorted, and each key's state was then guessed at for up to eight rounds. The lead was one ordered stream for all such state.
+mixes' time ([flat state](flat-state.md)). Its rows were regrouped and sorted, and each key's state was then guessed at for up to eight rounds. The idea was one ordered stream for all such state.
 
 **Outcome.** There are two ways, chosen by the size of the state. Small state travels to the records, in a *relay*. Large state stays in the driver, and the records come to it in a *stream*.
 [The manual](../docs/in-order.md) has both.

@@ -1,6 +1,6 @@
 # The documents disagreed with each other
 
-**Found by** an independent reader (a model), who listed 19 disagreements, and 17 places where a page promises less than the brief.
+**Found by** an independent reader (a model), who listed 19 disagreements, and 17 places where a page promises less than the project set out to.
 
 **Where the system was at fault,** it was fixed under that bug's own name: a save that lost its node left an empty table (loss-1), old disks began second
 histories (loss-10), records in a job were no dicts (wrong-17), and newer Pythons' differences went unnoticed (wrong-20). What is left of those, and of
