@@ -342,3 +342,4 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [Six wrong answers with packages](wrong-answers-with-packages.md)
 - [A backup built on archived pages](loss-backups-on-archived-pages.md)
 - [A stream went on at its offsets in another log](loss-offsets-of-another-log.md)
+- [A drain waited for a result that had been picked up](bug-a-drain-waited-for-a-result-that-had-been-picked-up.md)

@@ -542,6 +542,7 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
   const uint64_t most = offset == 0 ? kSmallMessageBytes : kReplyPartBytes;
   const bool last = job->reply.size() - offset <= most;
   job->wanted_until = last ? env_.now() : std::max(job->wanted_until, env_.now() + kBetweenParts);
+  if (last) job->is_unclaimed = false;  // Or it would be wanted again after a restart.
   co_return ReplyPart{job->reply.read(offset, most), last};
 }
 

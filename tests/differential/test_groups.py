@@ -64,7 +64,9 @@ def test_the_best_few_groups_are_chosen_in_the_pieces():
             return sorted(best, key=lambda pair: (-pair[1], pair[0]))[:3]
     """
     check(job, tables.awkward())
-    assert "least_pairs: best" in split(job, tables.awkward(), threshold=0).programs[-1]
+    run = split(job, tables.awkward(), threshold=0)
+    assert "least_pairs: best" in run.programs[-1] and len(run.passes) <= 2
+    assert run.modes == {"parallel"} and "brought to the driver" not in str(run.collections)
 
 
 def test_the_source_and_the_groups_may_read_one_dict():

@@ -30,7 +30,7 @@ def test_a_few_items_are_found_by_a_pass(result):
         JOB.format(f"return {result}"), tables.awkward(), threshold=8, scale=10**6
     )
     assert run.modes == {"parallel"} and "brought to the driver" not in str(run.collections)
-    assert run.collections
+    assert run.collections and sum(each["rounds"] for each in run.passes) <= 8
 
 
 def test_the_last_records_are_found_by_a_pass():

@@ -120,10 +120,10 @@ void expect_few_large_messages(size_t nodes) {
   LargeCluster cluster(nodes);
   const Counts small = cluster.shuffle(200);
   EXPECT_GT(small.writers, nodes * 3 / 4);
-  EXPECT_LT(small.deliveries, small.writers * 3 / 2);
+  EXPECT_LT(small.deliveries, small.writers * 5 / 4);
   const Counts large = cluster.shuffle(50'000);
-  EXPECT_LT(large.deliveries, 10 * large.writers);
-  EXPECT_GT(large.bytes / large.deliveries, 64 << 10);
+  EXPECT_LT(large.deliveries, 7 * large.writers);
+  EXPECT_GT(large.bytes / large.deliveries, 96 << 10);
   EXPECT_LT(large.bytes, 15 * large.rows);
   EXPECT_LT(large.bytes_of_orders, 500 * nodes);
   EXPECT_EQ(large.samples, 0);

@@ -93,6 +93,28 @@ def test_the_loading_examples(folder):
     assert python(f"{opening}{example}print(txns.run(len))", folder) == "3\n"
 
 
+def test_the_examples_of_tables_and_of_a_second_table(folder):
+    opening = f"""{JOBS}
+from collections import Counter
+import chunkwise
+db, ts = chunkwise.connect("D"), 4
+columns = dict(account="int", ts="int", txn_id="int", mcc="int", usd="float", amount_usd="float")
+columns |= dict(channel="str", country="str")
+txns = db.create_table("txns", columns, ("account", "ts", "txn_id"))
+txns.write(dict(zip(columns, (n, 4, 4, n, n, n, "web", "DE"))) for n in range(1000))
+accounts = db.create_table("accounts", dict(account="int", home="str"), "account")
+accounts.write(dict(account=n, home="DE" if n % 4 else "FR") for n in range(1000))
+"""
+    checks = """
+assert [t.account for t in txns.scan() if t.fraud] == list(range(901, 1000))
+assert 0 < len(few) == len(few.run(spend_by_category, channel="web")) < 30
+assert txns.run(abroad, accounts=accounts) == {"DE": 250}
+"""
+    shell("chunkwise up --dir D --nodes 1", folder)
+    shown = examples("tables", "python") + examples("analysts", "py")
+    python("".join([opening, *shown, checks]), folder)
+
+
 def test_the_backup_example(folder):
     shell("chunkwise up --dir cluster --nodes 1", folder)
     shell("chunkwise load txns january.csv --key account --dir cluster", folder)

@@ -402,3 +402,15 @@ def test_a_first_row_of_words_above_dates_and_numbers_is_taken_for_the_header(lo
         ("2026-01-02", "Ann", "5"),
         ("2026-01-03", "Bob", "6"),
     ]
+
+
+@pytest.mark.parametrize(
+    "text, line, records",
+    [
+        (",Who,,Much\na,b,c,n\nx,y,z,5\n", 2, [("x", "y", "z", 5)]),
+        ("Shop;Sum, EUR\nInn;12,50\nBar;7,25\n", 1, [("Inn", 12.5), ("Bar", 7.25)]),
+    ],
+)
+def test_a_header_that_may_be_a_record_is_asked_about(load, text, line, records):
+    assert "--header-line" in load(text, KEYLESS)
+    assert load(text, f"{KEYLESS} --header-line {line}") == records

@@ -522,3 +522,18 @@ def test_a_total_that_is_sorted_into_a_long_file_loads(load):
     rows.insert(6000, ("Total", sum(n for _, n in rows)))
     loaded = load("state,n\n" + "".join(f"{state},{n}\n" for state, n in rows), KEYLESS)
     assert loaded == rows
+
+
+@pytest.mark.parametrize(
+    "text, line",
+    [
+        ("n,shop\n5,A\n6,B\n11,Total\n", 4),
+        ("id,n,shop\n1,5,A\n2,6,B\n,11,Grand total\n", 4),
+        ("day,n,city,shop\n2026-01-01,5,Bonn,A\n2026-01-02,6,Rome,B\n,11,,Total amount\n", 4),
+        ("n,shop\n11,Total\n5,A\n6,B\n", 2),
+    ],
+)
+def test_a_sum_of_few_whole_numbers_before_its_word_stops_the_load(load, text, line):
+    assert f"line {line}: " in load(text, KEYLESS)
+    loaded = load(text, f"{KEYLESS} --totals {line}")
+    assert [row[-1] for row in loaded] == ["A", "B"], loaded

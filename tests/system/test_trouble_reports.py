@@ -87,3 +87,21 @@ def test_a_drained_node_stays_for_its_jobs_and_results(start_cluster, tmp_path):
     assert "It leaves once its jobs have ended" in cluster.command("status").stdout
     assert cluster.command("result", done).stdout.strip() == "1"
     wait_until(lambda: not is_listed(), what="the node's removal")
+
+
+@pytest.mark.parametrize("steps", ["result restart", "restart result"])
+def test_a_drained_node_does_not_stay_for_a_result_that_was_picked_up(
+    start_cluster, tmp_path, steps
+):
+    cluster = start_cluster(4, **SMALL)
+    db = cluster.connect()
+    db.create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    drained = cluster.nodes[3]["address"]
+    (tmp_path / "jobs.py").write_text(JOBS)
+    line = ["run", f"{tmp_path}/jobs.py:quick", "--table", "t", "--detach", "--address", drained]
+    job = cluster.command(*line).stdout.strip()
+    wait_until(lambda: [each["state"] for each in db.jobs()] == ["done"], what="the job's end")
+    for step in steps.split():
+        cluster.command(step, *[job] * (step == "result"))
+    cluster.command("drain", drained)
+    wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the node's removal")

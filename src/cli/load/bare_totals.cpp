@@ -21,7 +21,7 @@ constexpr double kShareWithAWord = 1e-4;  // Likewise, for all totals together.
 constexpr int kMostLevels = 4;
 constexpr uint64_t kLeastSplitTerms = 4;
 
-// Evidence, in bits. journal/file-26-totals-without-a-word.md has the trial that set these.
+// Evidence, in bits. journal/bugs/file-26-totals-without-a-word.md has the trial that set these.
 constexpr double kEnough = 9;
 constexpr double kEnoughInAnyOrder = 14;
 constexpr double kEnoughWithAWord = 6;
