@@ -168,7 +168,7 @@ In order of gain. Agree on `words.h` and `key_table.h` first, with package 1 as 
 
 | | builds | in | deletes |
 |---|---|---|---|
-| 1. Flat rows and buckets | `Words` with mixed kinds, which comes first; objects as columns; `KeyTable`; items 2 to 6 of [hash buckets](hash-buckets.md#what-to-build); the pool | `program/{flat,packing}`, `rows`, `exchange`, `runtime/{row_maker,row_stream,outputs}`, `analysis/route/layouts` | `runtime/scalars.*`; the sampling, sort and segments of keyed stages, though `rows/sort` stays for `sorted` |
+| 1. Flat rows and buckets | `Words` with mixed kinds, which comes first; objects as columns; `KeyTable`; items 2 to 6 of [hash buckets](hash-buckets.md); the pool | `program/{flat,packing}`, `rows`, `exchange`, `runtime/{row_maker,row_stream,outputs}`, `analysis/route/layouts` | `runtime/scalars.*`; the sampling, sort and segments of keyed stages, though `rows/sort` stays for `sorted` |
 | 2. The stream | `OrderedStream`, its route, and the choice of it when guesses fail | `analysis/route/{routes,stages}`, `driver/pass/stage`, `driver/picker`, `runtime/{ordered_stream,piece_runner,lanes}` | `LogRoute::Way::kOneOwner`; the tables of `driver/pass/picks.*` |
 | 3. Containers that are never made | scalar replacement: a dict, list or tuple of fixed keys that does not escape becomes registers, and a loop or `update` over it is unrolled. It runs before logs are chosen | `analysis/normalize` | the parts of `literals.cpp` and of `spell_out_updates` that do this for one spelling |
 | 4. The machine | tables on `KeyTable`, probed inline by tuple keys too; slots; a kept record as a row's place, so that `prev = tx` interns no text; last, `kForeign` | `codegen/{machine,emit}` | `Table::Entry` and most of `table.cpp`, `word_indexes.*`, `sinks/key_index.*`, `at_usual_place` |

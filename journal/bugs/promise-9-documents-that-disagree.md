@@ -4,7 +4,7 @@
 
 **Where the system was at fault,** it was fixed under that bug's own name: a save that lost its node left an empty table (loss-1), old disks began second
 histories (loss-10), records in a job were no dicts (wrong-17), and newer Pythons' differences went unnoticed (wrong-20). What is left of those, and of
-the weaker promises, is among the README's known issues.
+the weaker promises, is among the [known issues](../../docs/known-issues.md).
 
 **Where a page misdescribed right behaviour,** the page was corrected:
 
