@@ -97,6 +97,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Backlogs by the clock](backlogs-by-the-clock.md)
 - [One memory budget for each node, and heavy jobs in order](memory-budget.md)
 - [Long jobs while nodes fail](long-jobs.md)
+- [Young jobs pay nothing for recovery](young-jobs.md)
 
 ## The splitter: plans
 

@@ -79,7 +79,7 @@ void JobScratch::add_to_run(RunId id, const Schema& schema, Batches batches) {
   std::ranges::move(batches, std::back_inserter(found->second.batches));
 }
 
-const JobScratch::Run& JobScratch::run(RunId id) const {
+JobScratch::Run& JobScratch::run(RunId id) {
   const auto found = runs_.find(id);
   if (found == runs_.end()) throw lost_on(self_, "it does not have a run that it kept");
   return found->second;
@@ -107,7 +107,7 @@ Batches JobScratch::look(const Step& step, const Input& input) {
 Batches JobScratch::take(const Step& step, const Input& input) {
   Batches batches = look(step, input);
   for (const RowRun& run : input.runs) {
-    runs_.erase(run.id);
+    if (!runs_.at(run.id).has_copy) runs_.erase(run.id);
   }
   return batches;
 }

@@ -36,6 +36,7 @@ class JobScratch {
     uint64_t generation = 0;
     Schema schema;
     Batches batches;
+    bool has_copy = false;  // Then a shuffle does not use it up, and so can be tried again.
   };
 
   struct Table {
@@ -75,7 +76,7 @@ class JobScratch {
   void add_to_run(RunId id, const Schema& schema, Batches batches);
 
   // These throw kScratchLost if a run is not here.
-  const Run& run(RunId id) const;
+  Run& run(RunId id);
   Batches look(const Step& step, const Input& input);
   Batches take(const Step& step, const Input& input);
 

@@ -54,7 +54,7 @@ class ScratchStore {
   SpillStore& spill_store() { return spill_store_; }
   Router& router() { return router_; }
   std::vector<SpaceId> spaces() const;
-  Task<RunRows> read_run(const Inventory& inventory, RunId run);
+  Task<RunRows> copy_run(const Inventory& inventory, RunId run);
   // A part that was made elsewhere, or by an earlier attempt. The table may have been dropped.
   void add_part(const Inventory& inventory, ScratchId table, const SegmentPtr& part);
 

@@ -49,8 +49,10 @@ void ScratchStore::add_part(const Inventory& inventory, ScratchId table, const S
   std::ignore = capture([&] { scratch_of(inventory)->table(table)->parts.add(part); });
 }
 
-Task<RunRows> ScratchStore::read_run(const Inventory& inventory, RunId run) {
-  co_return co_await env_.offload([kept = scratch_of(inventory)->run(run)] {
+Task<RunRows> ScratchStore::copy_run(const Inventory& inventory, RunId run) {
+  JobScratch::Run& original = scratch_of(inventory)->run(run);
+  original.has_copy = true;
+  co_return co_await env_.offload([kept = original] {
     RunRows rows{kept.schema};
     for (const StoredRows& batch : kept.batches) {
       rows.batches.emplace_back(batch.rows()).bytes = batch.view().bytes;

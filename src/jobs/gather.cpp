@@ -5,6 +5,7 @@
 #include "catalog/intervals.h"
 #include "cluster/state.h"
 #include "jobs/checkpoint/run_watch.h"
+#include "jobs/checkpoint/young_jobs.h"
 #include "jobs/stragglers.h"
 
 namespace chunkwise::jobs {
@@ -271,6 +272,7 @@ class Gathering {
                                   (answer.is_instalment || !answer.refusals.empty())};
     for (const catalog::Tile& tile : answer.tiles) {
       finish.records += tile.partial.records;
+      longest_lane_ = std::max(longest_lane_, Duration(tile.partial.costs.path.nanoseconds));
       runs_.note(tile);
     }
     // One that was silent for a while need not be slow.
@@ -280,9 +282,12 @@ class Gathering {
 
   // Running a shorter one again costs no more than going back to a checkpoint does.
   bool is_long() const { return env_.now() - began_ > context_.settings.checkpoint_interval; }
+  bool is_job_young() const { return is_young(context_.settings, order_, env_.now() - began_); }
 
   bool retract_lost_runs() {
-    if (!is_long() || order_.round->relay || stop_ || is_void_) return false;
+    // Not by the clock, or every round would ping all its holders just when they are busiest.
+    if (longest_lane_ < context_.settings.checkpoint_interval || is_job_young()) return false;
+    if (order_.round->relay || stop_ || is_void_) return false;
     if (env_.now() < next_run_check_ && is_hopeful()) return false;
     next_run_check_ = env_.now() + context_.settings.silence_limit / 2;
     if (!runs_.check(ledger_)) return false;
@@ -405,7 +410,7 @@ class Gathering {
   }
 
   void recall_stragglers() {
-    if (route_.has_relief ||
+    if (route_.has_relief || is_job_young() ||
         !stragglers_.are_rest_far_behind(first_requests_, env_.now() - began_, kLeastMovedShare)) {
       return;
     }
@@ -530,6 +535,7 @@ class Gathering {
   Stragglers stragglers_;
   RunWatch runs_{context_, order_.round, /*is_head=*/route_.recall != nullptr};
   Time next_run_check_;
+  Duration longest_lane_{};  // In processor time, behind any one result.
   std::set<NodeId> lagged_;  // Those avoided only until there is nobody else to ask.
   std::optional<Refusal> last_refusal_;
   std::optional<Stop> stop_;

@@ -8,6 +8,7 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
+#include "jobs/checkpoint/young_jobs.h"
 #include "jobs/merge.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
@@ -488,6 +489,7 @@ Task<> HolderRole::copy_if_worthwhile(Work& work, catalog::CopiedRuns& runs, uin
   const Duration length = from_seconds(seconds) + Duration(work.order.waited_nanoseconds);
   // Copies of only some of a result's runs would be no use.
   work.copies_runs |= length >= 2 * context_.settings.checkpoint_interval &&
+                      !is_young(context_.settings, work.order, from_seconds(seconds)) &&
                       took >= kWorkPerCopy * cost_of_copying(bytes, 1);
   if (!work.copies_runs || bytes > kMostBytes) co_return;
   auto copies = co_await attempt(

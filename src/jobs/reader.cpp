@@ -191,15 +191,19 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   co_return result;
 }
 
-void Reader::replace_lost_runs(std::vector<RowRun>& runs) const {
+bool Reader::replace_lost_runs(std::vector<RowRun>& runs) const {
+  size_t found = 0;
   for (RowRun& run : runs) {
     const auto copy = copied_runs_.find(run.id.piece);
     if (copy == copied_runs_.end()) continue;
     const std::vector<NodeId> holders = live_holders(context_, copy->second);
-    if (holders.empty() || holders.front() == run.id.node) continue;
-    CW_PROBE("jobs.copied_run_used");
-    run.id.node = holders.front();
+    if (holders.empty()) continue;
+    const auto is_avoided = [&](NodeId node) { return space_->avoided().contains(node); };
+    const NodeId holder = std::ranges::min(holders, {}, is_avoided);
+    if (std::exchange(run.id.node, holder) != holder) CW_PROBE("jobs.copied_run_used");
+    ++found;
   }
+  return found == runs.size();
 }
 
 Costs Reader::costs_so_far() const {

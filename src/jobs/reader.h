@@ -90,8 +90,9 @@ class Reader final : public JobLink {
   }
   void set_guardian(Guardian* guardian) { guardian_ = guardian; }
   uint64_t runs_written() const { return runs_written_; }  // That its rounds' results name.
-  // Names the copies of those whose writers are gone, if they have any.
-  void replace_lost_runs(std::vector<RowRun>& runs) const;
+  // Names the copies of those whose writers are gone or avoided, if they have any. True if all were
+  // copied, and none is lost.
+  bool replace_lost_runs(std::vector<RowRun>& runs) const;
   bool is_waiting() const { return point_.progress->waiting; }
 
   // If a call has been waiting for a range, the kUnavailable that names it.

@@ -33,7 +33,8 @@ std::map<NodeId, double> Stragglers::delays() const {
         static_cast<double>(each.records) / static_cast<double>(usual().records + 1);
     const double expected = to_seconds(usual().took) * std::max(1.0, size);
     if (each.gave_back && size * kFarLonger < 1) {
-      delays[each.node] = to_seconds(each.took) * (1 - size);
+      // What it gave back had then to be moved and run, which takes about as long again.
+      delays[each.node] = 2 * to_seconds(each.took) * (1 - size);
     } else if (to_seconds(each.took) > kFarLonger * expected) {
       delays[each.node] = to_seconds(each.took) - expected;
     }

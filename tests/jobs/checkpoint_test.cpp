@@ -37,11 +37,11 @@ void expect_all_freed(Iteration& job) {
   EXPECT_EQ(job.bytes_kept(), 0);
 }
 
-uint64_t checkpoint_messages(JobCluster& cluster) {
+uint64_t messages_sent(JobCluster& cluster, std::string_view prefix) {
   uint64_t messages = 0;
   for (size_t i = 0; i < cluster.size; ++i) {
     for (const auto& [name, counts] : cluster.machine(i).env().rpc().statistics().methods) {
-      if (name.starts_with("checkpoint.")) messages += counts.messages_sent;
+      if (name.starts_with(prefix)) messages += counts.messages_sent;
     }
   }
   return messages;
@@ -52,7 +52,41 @@ TEST(Checkpoints, AShortJobSendsNothingForThem) {
   job.turns = 8;
   job.time_per_row = 10us;
   usual_time(job);
-  EXPECT_EQ(checkpoint_messages(job.cluster), 0);
+  EXPECT_EQ(messages_sent(job.cluster, "checkpoint."), 0);
+}
+
+TEST(Checkpoints, NorDoesOneOfAFewSecondsHoweverItSpendsThem) {
+  for (const auto& [turns, time_per_row, has_slow_owner] :
+       {std::tuple(8, 150us, false), {1, 1000us, false}, {4, 60us, true}, {2, 160us, true}}) {
+    SCOPED_TRACE(turns);
+    Iteration job({.nodes = 6});
+    const ProbeCount recalled("jobs.straggler_recalled");
+    job.turns = turns;
+    job.time_per_row = time_per_row;
+    if (has_slow_owner) job.slow_owner = 3;
+    EXPECT_GT(usual_time(job), 3s);
+    EXPECT_EQ(messages_sent(job.cluster, "checkpoint."), 0);
+    EXPECT_EQ(recalled(), 0);
+  }
+}
+
+TEST(Checkpoints, NorOneThatIsLongOnlyBecauseItsNodesAreBusy) {
+  Iteration job({.nodes = 6});
+  job.turns = 16;
+  job.time_per_work = 30;
+  EXPECT_GT(usual_time(job), 10s);
+  EXPECT_EQ(messages_sent(job.cluster, "checkpoint."), 0);
+}
+
+TEST(Checkpoints, NodesThatHaveAnsweredAreNotPingedWhileAShortRoundWaitsForAnother) {
+  Iteration job({.nodes = 12});
+  job.turns = 2;
+  job.time_per_row = 100us;
+  job.slow_owner = 3;
+  const double seconds = to_seconds(usual_time(job));
+  EXPECT_GT(seconds, 2);
+  constexpr double kPingsOfOneNodeASecond = 10;
+  EXPECT_LT(messages_sent(job.cluster, "cluster.ping"), 2 * kPingsOfOneNodeASecond * seconds);
 }
 
 TEST(Checkpoints, ALongJobKeepsOnlyItsLastAndFreesThatAtItsEnd) {
@@ -111,6 +145,22 @@ TEST_P(EachFault, DoesNotRestartARoundThatIsLongerThanTheTimeBetweenTwo) {
   }
   job.finish();
   EXPECT_LT(to_seconds(job.took), 2 * to_seconds(usual));
+}
+
+TEST(Checkpoints, ALossInTheShuffleAfterALongRoundDoesNotCostThatRound) {
+  Iteration job({.nodes = 8});
+  const ProbeCount again("jobs.gathered_again");
+  job.turns = 3;
+  job.time_per_row = 12ms;
+  job.start(0);
+  for (size_t turn = 1; turn <= 2; ++turn) {
+    ASSERT_TRUE(job.cluster.simulator.run_until([&] { return job.gathers == turn; }, 10min));
+    job.restart(turn);
+  }
+  job.finish();
+  EXPECT_GE(again(), 2);
+  EXPECT_EQ(job.drivers, 1);
+  expect_all_freed(job);
 }
 
 TEST(Checkpoints, RandomFaultsNeverChangeTheAnswer) {

@@ -75,6 +75,7 @@ class Iteration {
   JobCluster cluster;
   int64_t turns = 40;
   Duration time_per_row = 200us;
+  int time_per_work = 1;             // For the rest, other processes have the core.
   std::optional<size_t> slow_owner;  // It reads the state at an eighth of the speed.
   bool repeats_itself = true;        // Otherwise each driver asks for something else.
   std::string user = "analyst";
@@ -82,6 +83,7 @@ class Iteration {
   Duration driver_time{};  // In each turn.
   JobId id;
   uint64_t drivers = 0;
+  uint64_t gathers = 0;  // Begun.
   Duration took{};
 
  private:
@@ -147,7 +149,7 @@ class Iteration {
     }
     result.partial.body = encode(said);
     const Duration time = time_per_row * rows.size * (turn > 0 && node == slow_owner ? 8 : 1);
-    result.nanoseconds = time.count();
+    result.nanoseconds = time.count() / time_per_work;
     co_await cluster.machine(node).env().sleep(time);
     records_read_ += rows.size;
     co_return result;
@@ -175,6 +177,7 @@ class Iteration {
         sum += said.sum;
       }
       if (turn + 1 == turns) answer_ = sum;
+      ++gathers;
       const ScratchId old = std::exchange(state, (co_await link.gather(std::move(request))).id);
       if (old) link.drop(old);
       link.drop_runs();

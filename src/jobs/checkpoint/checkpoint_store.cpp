@@ -208,7 +208,7 @@ Task<CopyRuns::Reply> CheckpointStore::copy_runs(CopyRuns call) {
   for (const auto [piece, count] : call.pieces) {
     KeepRuns keep{call.inventory, piece};
     for (uint32_t index = 0; index < count; ++index) {
-      keep.runs.push_back(co_await scratch_.read_run(call.inventory, {view_.self(), piece, index}));
+      keep.runs.push_back(co_await scratch_.copy_run(call.inventory, {view_.self(), piece, index}));
     }
     while (!copies.contains(piece)) {
       const NodeId keeper = choose_keeper_of_runs(view_.self(), view_.layout(), [&](NodeId node) {

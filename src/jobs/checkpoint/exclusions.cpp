@@ -10,7 +10,7 @@ constexpr Duration kLongestLength = 1h;
 constexpr double kLeastPartOfTime = 0.25;
 constexpr double kLeastPartOfDelays = 0.6;
 // Delays are forgotten after this many times the least that counts.
-constexpr int kWindow = 8;
+constexpr int kWindow = 4;
 // If more are slow, it is the job's keys that are.
 constexpr size_t kNodesPerSlowOne = 3;
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "jobs/checkpoint/young_jobs.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -135,15 +136,26 @@ Task<ScratchTable> Recovery::gather(GatherRequest request) {
   is_gathering_ = true;
   const absl::Cleanup done = [this] { is_gathering_ = false; };
   const int64_t runs = std::ssize(request.runs);
-  reader_.replace_lost_runs(request.runs);
-  // Without these its writers are asked for a sample. That is one cheap step for a long job, and
-  // each fault then costs it less (journal/long-jobs.md).
+  // Without these its writers are asked for a sample, which gives more even cuts. A long job cuts
+  // anew after each fault, and its later tables lie beside that one (journal/young-jobs.md).
   for (RowRun& run : request.runs) {
     if (saved_calls() > 0) run.hashes.clear();
   }
-  const ScratchTable table = co_await space().gather(std::move(request));
+  const ScratchTable table = co_await gather_despite_losses(std::move(request));
   loose_runs_ -= runs;
   co_return table;
+}
+
+// Runs that have copies are not used up, so a loss need not cost the long round that made them.
+Task<ScratchTable> Recovery::gather_despite_losses(GatherRequest request) {
+  while (reader_.replace_lost_runs(request.runs)) {
+    Result<ScratchTable> table = co_await attempt(space().gather(request));
+    if (table.ok() || table.error().code() != ErrorCode::kScratchLost) co_return table.take();
+    space().drop(space().last_table());
+    if (!co_await outlive(table.error())) co_return table.take();
+    CW_PROBE("jobs.gathered_again");
+  }
+  co_return co_await space().gather(std::move(request));
 }
 
 void Recovery::drop(ScratchId table) {
@@ -177,12 +189,16 @@ Task<> Recovery::note_delays(std::map<NodeId, double> delays) {
   constexpr int kDelayPerMove = 8;
   constexpr Duration kLeastDelay = 500ms;
   if (space().tables().empty()) delays.clear();
-  const Duration least = kDelayPerMove * cost_of_saving() / width();
+  // Any busy node stalls for a second or two. Leaving it would cost a short job a checkpoint.
+  constexpr int kIntervalsOfStall = 5;
+  const Duration least =
+      std::max<Duration>({kDelayPerMove * cost_of_saving() / width(), kLeastDelay,
+                          (is_long() ? 1 : kIntervalsOfStall) * interval_});
   // Finding out that it is still slow may cost as much again.
   constexpr int kAbsencePerDelay = 8;
   const Duration longest =
       from_seconds(delays.empty() ? 0 : std::ranges::max(std::views::values(delays)));
-  const NodeId slow = exclusions_.note_delays(delays, std::max(least, kLeastDelay));
+  const NodeId slow = exclusions_.note_delays(delays, least);
   if (!slow) co_return;
   CW_PROBE("jobs.slow_owner_left");
   spdlog::info("job {} leaves node {}, which is slow", job_, slow);
@@ -235,7 +251,8 @@ Duration Recovery::work() const {
 bool Recovery::is_long() const {
   const Duration own = Duration(reader_.costs_so_far().nanoseconds) - round_work_;
   return saved_calls() > 0 ||
-         path_ + own / context_.executor.slots() + unseen_work() >= interval_ / 2;
+         (!is_young(context_.settings, env_.now() - began_) &&
+          path_ + own / context_.executor.slots() + unseen_work() >= interval_);
 }
 
 Duration Recovery::cost_of_saving() const {

@@ -56,6 +56,7 @@ class Recovery final : public Reader::Guardian {
   Task<> repair(Checkpoints::Moves moves = {});
   Task<> publish();
   Task<> evacuate();
+  Task<ScratchTable> gather_despite_losses(GatherRequest request);
 
   bool is_long() const;
   bool is_complete() const { return is_recording_ && loose_runs_ == 0 && !is_gathering_; }
