@@ -73,6 +73,7 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.objects, self.bytes_put, self.lock = {}, 0, threading.Lock()
         self.fault = lambda method, key: None
         self.archived = {}  # The storage classes of the keys that cannot be read.
+        self.storage = "STANDARD"  # That of the others.
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def handle_error(self, request, client_address):
@@ -114,10 +115,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_response(status)
         self.send_header("ETag", etag(reply))
         self.send_header("Content-Length", len(reply))
+        if self.command == "HEAD" and self.server.archived.get(key) == "INTELLIGENT_TIERING":
+            self.send_header("x-amz-archive-status", "ARCHIVE_ACCESS")
         self.end_headers()
-        self.wfile.write(reply)
+        self.wfile.write(b"" if self.command == "HEAD" else reply)
 
-    do_GET = do_PUT = do_DELETE = answer
+    do_GET = do_HEAD = do_PUT = do_DELETE = answer
 
     def is_signed(self, path, query, body):
         pattern = rf"AWS4-HMAC-SHA256 Credential={KEY_ID}/(.*), SignedHeaders=(.*), Signature=(.*)"
@@ -140,10 +143,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         if self.command == "DELETE":
             objects.pop(key, None)
             return 204, b""
-        if key not in objects and (self.command == "GET" or "if-match" in self.headers):
+        if key not in objects and (self.command != "PUT" or "if-match" in self.headers):
             return error(404, "NoSuchKey")
-        if self.command == "GET":
-            is_archived = key in self.server.archived
+        if self.command != "PUT":
+            is_archived = self.command == "GET" and key in self.server.archived
             return error(403, "InvalidObjectState") if is_archived else (200, objects[key])
         if key in objects:
             current = etag(objects[key])
@@ -157,12 +160,12 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
     def list_keys(self, query):
         token = query.get("continuation-token", "")
-        after, objects = token[3:], self.server.objects
+        after, objects, archived = token[3:], self.server.objects, self.server.archived
         keys = sorted(key for key in objects if key.startswith(query["prefix"]) and key > after)
         page = keys[:3] if token else []
         xml = "".join(
             f"<Contents><Key>{escape(key)}</Key><Size>{len(objects[key])}</Size>"
-            f"<StorageClass>{self.server.archived.get(key, 'STANDARD')}</StorageClass></Contents>"
+            f"<StorageClass>{archived.get(key, self.server.storage)}</StorageClass></Contents>"
             for key in page
         )
         xml += f"<IsTruncated>{str(page != keys).lower()}</IsTruncated>"

@@ -228,9 +228,8 @@ def test_a_backup_does_not_build_on_files_that_are_lost(start_cluster, tmp_path)
     [
         ("GLACIER", ".zst"),
         ("DEEP_ARCHIVE", (".zst", ".keys", ".list")),
-        pytest.param(
-            "INTELLIGENT_TIERING", ".zst", marks=pytest.mark.known_issue("loss-archive-tiers")
-        ),
+        ("INTELLIGENT_TIERING", ".zst"),
+        ("INTELLIGENT_TIERING", (".zst", ".keys", ".list")),
     ],
 )
 def test_archived_files_are_saved_anew_and_can_be_removed(start_cluster, s3, storage, suffixes):
@@ -243,6 +242,19 @@ def test_archived_files_are_saved_anew_and_can_be_removed(start_cluster, s3, sto
     assert "is archived" in warnings
     cluster.command("backups", "remove", PLACE, "--keep=1")
     assert not s3.archived.keys() & s3.objects.keys()
+
+
+def test_only_tiered_files_are_asked_for_their_tier(start_cluster, s3):
+    cluster, asked = start_cluster(1, **FIXED_RANGES), []
+    make_table(cluster.connect(), ranges=2)
+    s3.fault = lambda method, key: asked.append(key) if method == "HEAD" else None
+    cluster.command("backup", PLACE)
+    assert added_by(cluster.command("backup", PLACE)) == 0 and not asked
+    s3.storage = "INTELLIGENT_TIERING"
+    assert added_by(cluster.command("backup", PLACE)) == 0
+    assert sorted(key.rpartition(".")[2] for key in asked) == ["keys", "keys", "list", "zst", "zst"]
+    s3.fault = lambda method, key: 403 if method == "HEAD" else None
+    assert "cannot HEAD" in cluster.command("backup", PLACE, check=False).stderr
 
 
 def test_a_malformed_listing_is_asked_for_again(start_cluster, s3):

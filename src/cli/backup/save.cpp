@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kMostVainBeginnings = 10;
 constexpr Duration kLeastCheckpointGap = 1s;
+constexpr size_t kTierAskers = 64;
 constexpr int kGapPerCheckpointTime = 20;
 
 // The backup cannot go on at its snapshot, or with its layers.
@@ -101,7 +102,7 @@ class Backup {
   // Each table's newest layers, as far as their files can be read.
   void inherit_layers(const BackupCatalog& catalog) {
     number_ = catalog.next_number;
-    const ObjectStore::Entries files = repository_.store().list("");
+    ObjectStore::Entries files = repository_.store().list("");
     const auto is_archived = [&](const BackupFile& file) {
       return files.contains(file.name) && files.at(file.name).is_archived;
     };
@@ -114,6 +115,7 @@ class Backup {
       return true;
     };
     for (auto entries = catalog.entries(); !entries.empty(); entries.pop_back()) {
+      note_archive_tiers({entries.back().listing}, files);
       if (is_archived(entries.back().listing) && is_lost(entries.back().listing)) continue;
       Result<BackupListing> earlier = capture([&] { return repository_.read(entries.back()); });
       if (!earlier && earlier.error().code() == ErrorCode::kCorrupt) {
@@ -124,12 +126,33 @@ class Backup {
       listing_.tables.merge(earlier->tables);
       if (entries.back().has_all_tables) break;
     }
+    std::vector<BackupFile> needed;
     for (auto& [name, table] : listing_.tables) {
       std::erase_if(table.layers, [&](const BackupLayer& layer) {
-        return (options_.full && layer.backup != number_) ||
-               std::ranges::any_of(layer.files(), is_lost);
+        return options_.full && layer.backup != number_;
+      });
+      for (const BackupLayer& layer : table.layers) {
+        std::ranges::copy(layer.files(), std::back_inserter(needed));
+      }
+    }
+    note_archive_tiers(needed, files);
+    for (auto& [name, table] : listing_.tables) {
+      std::erase_if(table.layers, [&](const BackupLayer& layer) {
+        return std::ranges::any_of(layer.files(), is_lost);
       });
     }
+  }
+
+  void note_archive_tiers(std::vector<BackupFile> needed, ObjectStore::Entries& files) {
+    std::erase_if(needed, [&](const BackupFile& file) {
+      return !files.contains(file.name) || !std::exchange(files.at(file.name).is_tiered, false);
+    });
+    if (needed.empty()) return;
+    const auto ask = [&](size_t /*thread*/, size_t index) {
+      const std::string& name = needed[index].name;
+      files.at(name).is_archived = repository_.store().is_in_archive_tier(name);
+    };
+    in_parallel(kTierAskers, needed.size(), ask);
   }
 
   // Leaving a dropped table out could lose records that were moved out of it after the snapshot. So

@@ -43,6 +43,7 @@ class ObjectStore {
   struct Entry {
     uint64_t bytes = 0;
     bool is_archived = false;  // It can be removed, but not read.
+    bool is_tiered = false;    // Only `is_in_archive_tier` can tell whether it is archived.
   };
   using Entries = std::map<std::string, Entry>;
 
@@ -58,6 +59,7 @@ class ObjectStore {
   virtual void remove(const std::string& name) = 0;
   // The files whose names start so.
   virtual Entries list(const std::string& prefix) = 0;
+  virtual bool is_in_archive_tier(const std::string& /*name*/) { return false; }
 };
 
 // Throws kInvalidInput for a bad place. It touches nothing yet.

@@ -42,6 +42,7 @@ struct S3Reply {
   long status = 0;
   Bytes body;
   std::string etag;
+  std::string archive_status;
   Xml page;          // Of a listing.
   std::string code;  // These two are an error's.
   std::string message;
@@ -97,6 +98,12 @@ CURL* fresh_handle() {
   if (started != CURLE_OK || !handle) throw Error(ErrorCode::kInternal, "cannot start libcurl");
   curl_easy_reset(handle.get());
   return handle.get();
+}
+
+// Of the last reply; empty if it had none.
+std::string header_of(CURL* curl, const char* name) {
+  curl_header* header = nullptr;
+  return curl_easy_header(curl, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
 }
 
 void require_plain(std::string_view what, std::string_view text, std::string_view marks) {
@@ -184,14 +191,22 @@ class S3Store final : public ObjectStore {
       for (const auto& [tag, entry] : reply.page) {
         const std::string key = entry.get("Key", "");
         if (tag != "Contents" || !key.starts_with(prefix_) || key == prefix_) continue;
+        const std::string storage = entry.get("StorageClass", "");
         files[key.substr(prefix_.size())] = {
             entry.get<uint64_t>("Size", 0),
-            among(entry.get("StorageClass", ""), {"GLACIER", "DEEP_ARCHIVE"})};
+            among(storage, {"GLACIER", "DEEP_ARCHIVE"}), storage == "INTELLIGENT_TIERING"};
       }
       if (reply.is_last_page()) return files;
       request.query =
           fmt::format("continuation-token={}&{}", encode_value(reply.next_token()), query);
     }
+  }
+
+  bool is_in_archive_tier(const std::string& name) override {
+    const S3Request request{"HEAD", name};
+    const S3Reply reply = send(request);
+    require_success(request, reply);
+    return !reply.archive_status.empty();
   }
 
  private:
@@ -233,6 +248,7 @@ class S3Store final : public ObjectStore {
     CURL* curl = fresh_handle();
     curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
     curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
+    curl_easy_setopt(curl, CURLOPT_NOBODY, request.method == "HEAD" ? 1L : 0L);
     curl_easy_setopt(curl, CURLOPT_HTTPHEADER, headers);
     curl_easy_setopt(curl, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", access.region).c_str());
     curl_easy_setopt(curl, CURLOPT_USERNAME, access.key_id.c_str());
@@ -255,10 +271,8 @@ class S3Store final : public ObjectStore {
     }
     reply.failure = curl_easy_perform(curl);
     curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &reply.status);
-    if (curl_header* etag = nullptr;
-        curl_easy_header(curl, "etag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
-      reply.etag = etag->value;
-    }
+    reply.etag = header_of(curl, "etag");
+    reply.archive_status = header_of(curl, "x-amz-archive-status");
     // Status 200 does not promise a sound listing.
     if (reply.ok() && request.name.empty()) {
       const Xml none;
