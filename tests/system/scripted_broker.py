@@ -88,6 +88,7 @@ class ScriptedBroker(socketserver.ThreadingTCPServer):
         super().__init__((host, 0), ScriptedHandler)
         self.address, self.partitions = f"{host}:{self.server_address[1]}", [Partition()]
         self.cluster_id = "scripted"
+        self.before = lambda request: None  # Gets each request's name, and may wait.
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def close(self):
@@ -101,6 +102,7 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
             while size := self.rfile.read(4):
                 request = self.rfile.read(int.from_bytes(size))
                 kind, version, _, name_size = struct.unpack_from(">hhih", request)
+                self.server.before(REQUESTS[kind])
                 answer = getattr(self, REQUESTS[kind])
                 reply = request[4:8] + answer(version, request[10 + name_size :])
                 self.wfile.write(struct.pack(">i", len(reply)) + reply)
@@ -111,7 +113,7 @@ class ScriptedHandler(socketserver.StreamRequestHandler):
         return struct.pack(">h", 35) + array([]) if version else bytes(2) + array(known)
 
     def greet(self, version, body):
-        return bytes(2) + array([string("PLAIN")])
+        return bytes(2) + array([string("PLAIN"), string("SCRAM-SHA-512")])
 
     def log_in(self, version, body):
         return struct.pack(">h", 58 * (body[4:] != b"\0ann\0hunter2")) + string("wrong") + bytes(4)

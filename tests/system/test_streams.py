@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import json
+import os
+import signal
 import threading
 import time
 from datetime import datetime, timezone
@@ -12,7 +14,7 @@ import pytest
 from local_cluster import wait_until
 from scripted_broker import Partition, ScriptedBroker
 
-from rig.kafka import TOPIC, MockBrokers
+from rig.kafka import TOPIC, MockBrokers, kafka
 
 COLUMNS = {"n": "int", "note": "str?"}
 
@@ -325,7 +327,6 @@ def test_another_kafka_cluster_at_the_same_address_is_waited_out(scripted, start
     stream.reach(1)
 
 
-@pytest.mark.known_issue("loss-replaced-topic", raises=AssertionError)
 @pytest.mark.parametrize("case", ["stays-connected", "took-no-record", "gap-at-the-last-record"])
 def test_every_replaced_log_is_noticed(stream, scripted, twin, case):
     scripted.partitions[0].append(*records(0, 1))
@@ -336,7 +337,112 @@ def test_every_replaced_log_is_noticed(stream, scripted, twin, case):
         scripted.partitions = twin.partitions
     else:
         stream.command("change", f"--brokers={twin.address}")
-    assert stream.stop_before(3)
+    assert "made anew" in str(stream.stop_before(3))
+
+
+def test_a_log_that_is_truncated_between_two_fetches_of_a_batch_is_read_again(stream, scripted):
+    (old,), new = scripted.partitions, Partition()
+    for log in old, new:
+        log.append({"n": 0})
+    stream.add(scripted)
+    stream.reach(1)
+    new.append(*records(1, 2, 3))
+
+    def fetch_and_truncate(offset):
+        answer = Partition.fetch(old, offset)
+        if b"-2" in answer:
+            scripted.partitions = [new]
+        return answer
+
+    old.fetch = fetch_and_truncate
+    old.append(*records(1, -2))
+    stream.reach(4)
+    assert stream.numbers() == [0, 1, 2, 3]
+
+
+def test_a_replaced_log_is_noticed_when_it_ends_in_a_gap(stream, scripted, twin):
+    scripted.partitions[0].append({"n": 0})
+    twin.partitions[0].append({"n": 1})
+    twin.partitions[0].append(...)
+    stream.add(scripted)
+    stream.reach(1)
+    scripted.partitions = twin.partitions
+    assert "made anew" in str(stream.stop_before(2))
+
+
+def test_a_stream_may_start_after_a_long_gap(stream, scripted):
+    (log,) = scripted.partitions
+    log.append({"n": 0}, *[...] * 500)
+    log.append({"n": 1}, producer=1)
+    log.end_transaction(1, commits=False)
+    stream.add(scripted, "--from=latest")
+    log.append({"n": 2})
+    assert stream.stop_before(504) is None and stream.numbers() == [2]
+
+
+def test_a_running_reader_outlives_the_expiry_of_its_last_record(stream, scripted):
+    (log,) = scripted.partitions
+    log.append({"n": 0})
+    stream.add(scripted)
+    stream.reach(1)
+    log.start = 1
+    log.append({"n": 1})
+    assert stream.stop_before(2) is None and stream.numbers() == [0, 1]
+
+
+def test_an_operator_can_vouch_for_a_log_that_lacks_the_last_record(stream, scripted, twin):
+    scripted.partitions[0].append(*records(0, 1))
+    twin.partitions[0].append({"n": 0}, ..., {"n": 2})
+    stream.add(scripted)
+    stream.reach(2)
+    scripted.partitions = twin.partitions
+    assert "only compacted" in str(stream.stop_before(3)) and stream.numbers() == [0, 1]
+    stream.command("skip", "--partition=0", "--offset=2")
+    stream.reach(3)
+    assert stream.numbers() == [0, 1, 2]
+
+
+@contextlib.contextmanager
+def withholding_bounds(broker):
+    asked, released = threading.Event(), threading.Event()
+    broker.before = lambda request: request == "offsets" and (asked.set(), released.wait())
+    try:
+        yield asked
+    finally:
+        released.set()
+
+
+def test_a_broker_that_never_gives_its_bounds_holds_up_nothing(scripted, start_cluster):
+    cluster = start_cluster(1)
+    first, second = (Stream(cluster, cluster.connect().create_table(n, COLUMNS, "n")) for n in "ab")
+    for stream in first, second:
+        stream.add(scripted)
+    with withholding_bounds(scripted) as asked:
+        scripted.partitions[0].start = scripted.partitions[0].end = 1
+        assert asked.wait(60)
+        first.command("remove")
+        assert "cannot read the topic" in second.stop_of(0)
+        os.kill(cluster.nodes[0]["pid"], signal.SIGTERM)
+        wait_until(lambda: not cluster.is_running(0))
+
+
+def test_bounds_that_come_late_are_given_up_and_asked_for_again(stream, scripted):
+    """The delay is over the 5 s that a node waits, and under the 15 s that its socket does."""
+    (log,), delays = scripted.partitions, [10]
+    stream.add(scripted)
+    scripted.before = lambda request: request == "offsets" and delays and time.sleep(delays.pop())
+    assert "Timed out" in stream.command("change", "--ignore=x", check=False)
+    delays.append(6)
+    log.start = log.end = 1
+    wait_until(lambda: "no longer has" in stream.stop_of(0))
+
+
+def test_a_refused_scram_login_names_the_librarys_fault(stream, scripted, tmp_path):
+    lines = ["security.protocol=sasl_plaintext", "sasl.mechanism=SCRAM-SHA-512"]
+    (tmp_path / "p").write_text("\n".join([*lines, "sasl.username=ann", "sasl.password=hunter2"]))
+    refusal = stream.add(scripted, "--properties", tmp_path / "p", check=False)
+    assert "SASL authentication error" in refusal and "hunter2" not in refusal
+    assert ("librdkafka 2.6.1 or later" in refusal) == (kafka.rd_kafka_version() < 0x02060100)
 
 
 def test_a_restore_says_where_its_stream_goes_on(start_cluster, mock, tmp_path):

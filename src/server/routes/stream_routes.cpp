@@ -82,10 +82,9 @@ Task<TableId> find_rejects(const ApiCall& call, std::string name) {
   throw Error(ErrorCode::kInvalidInput, "'{}' is not a table of rejects; name a new one", name);
 }
 
-// Sets what the body names, and returns the bounds of the topic's partitions.
-Task<std::vector<std::pair<int64_t, int64_t>>> apply_settings(const ApiCall& call,
-                                                              const JsonObject& body,
-                                                              StreamInfo& stream) {
+// Sets what the body names, and what the brokers say. It leaves offsets only if it is to `choose`.
+Task<> apply_settings(const ApiCall& call, const JsonObject& body, StreamInfo& stream,
+                      ChooseOffsets choose) {
   KafkaSource& source = stream.source;
   source.brokers = body.text("brokers", source.brokers);
   if (source.brokers.empty())
@@ -109,17 +108,17 @@ Task<std::vector<std::pair<int64_t, int64_t>>> apply_settings(const ApiCall& cal
     throw Error(ErrorCode::kLimitExceeded, "a stream's settings can take {} KiB",
                 kMostSettingBytes >> 10);
   }
-  TopicSurvey survey = co_await call.context.streams.survey(source);
+  TopicSurvey survey = co_await call.context.streams.survey(source, std::move(choose));
   source.cluster_id = survey.cluster_id;
-  co_return std::move(survey.bounds);
+  stream.offsets = std::move(survey.offsets);
+  stream.last_records = std::move(survey.last_records);
 }
 
 // "earliest", "latest", or "PARTITION:OFFSET,...".
-std::map<int32_t, int64_t> first_offsets(const std::string& from,
-                                         std::span<const std::pair<int64_t, int64_t>> bounds) {
+std::map<int32_t, int64_t> first_offsets(const std::string& from, const OffsetSpans& bounds) {
   std::map<int32_t, int64_t> offsets;
-  for (const auto& [first, end] : bounds) {
-    offsets.emplace(offsets.size(), from == "latest" ? end : first);
+  for (const auto& [partition, span] : bounds) {
+    offsets[partition] = from == "latest" ? span.end : span.begin;
   }
   if (from == "earliest" || from == "latest") return offsets;
   for (const auto part : absl::StrSplit(from, ',')) {
@@ -131,7 +130,7 @@ std::map<int32_t, int64_t> first_offsets(const std::string& from,
       throw Error(ErrorCode::kInvalidInput,
                   "a stream starts from earliest, latest or PARTITION:OFFSET,...");
     }
-    if (!offsets.contains(partition) || offset > bounds[partition].second) {
+    if (!offsets.contains(partition) || offset > bounds.at(partition).end) {
       throw Error(ErrorCode::kInvalidInput, "the topic has no offset {} in partition {}", offset,
                   partition);
     }
@@ -195,8 +194,8 @@ Task<HttpResponse> add_stream(ApiCall& call) {
   co_return co_await change_streams(call, [&]() -> Task<Command> {
     StreamInfo stream{{call.context.env.random().nonzero()}, (co_await call.find_table()).id};
     stream.source.topic = topic;
-    stream.offsets =
-        first_offsets(body.text("from", "earliest"), co_await apply_settings(call, body, stream));
+    const ChooseOffsets choose = std::bind_front(first_offsets, body.text("from", "earliest"));
+    co_await apply_settings(call, body, stream, choose);
     stream.rejects = co_await find_rejects(call, body.text("rejects", ""));
     co_return AddStream{stream};
   });
@@ -207,9 +206,7 @@ Task<HttpResponse> change_stream(ApiCall& call) {
       read_settings(call, {"topic", "brokers", "properties", "rejects", "ignore"});
   co_return co_await change_streams(call, [&]() -> Task<Command> {
     StreamInfo stream = co_await find_stream(call, body.text("topic", ""));
-    stream.offsets.clear();
-    stream.last_records.clear();
-    co_await apply_settings(call, body, stream);
+    co_await apply_settings(call, body, stream, nullptr);
     if (body.find("rejects", Json::value_t::string) != nullptr) {
       stream.rejects = co_await find_rejects(call, body.text("rejects"));
     }
@@ -234,7 +231,7 @@ Task<HttpResponse> skip_in_stream(ApiCall& call) {
     for (const auto& [number, report] : reports[stream.id]) {
       const PartitionStop stop = report.stop.value_or(PartitionStop{});
       if (std::cmp_equal(number, partition) && std::cmp_equal(stop.offset, offset) &&
-          stream.offset_of(number) == stop.offset && stop.skip_to > stop.offset) {
+          stream.offset_of(number) == stop.offset && stop.skipped) {
         co_return AdvanceStream{stream.id, {{number, stop.offset, stop.skip_to, stop.skipped}}};
       }
     }

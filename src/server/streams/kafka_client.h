@@ -1,21 +1,22 @@
-// A connection to one Kafka topic. It joins no consumer group and stores no offsets there. Every
+// Reads one Kafka topic, and gives only records that are shown to follow the earlier ones. Every
 // call blocks, as does its destruction. Only `read` and `stop` are for one thread at a time.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "cluster/stream_info.h"
+#include "server/streams/topic_survey.h"
 
 namespace chunkwise {
 
 struct KafkaEvent {
   enum class Kind : uint8_t {
     kRecord,
-    kEnd,      // There are no more records before `next`, whatever the gap.
-    kExpired,  // The broker no longer has the offsets before `next`.
-    kRewound,  // The partition no longer ends with, or goes on from, what was read.
-    kFailure,  // Records may have been passed over, so no later event counts.
+    kEnd,       // There are no more records before `next`, whatever the gap.
+    kExpired,   // The broker no longer has the offsets before `next`.
+    kRewound,   // The partition no longer ends with, or goes on from, what was read.
+    kUnproven,  // It has earlier records, and nothing shows that they are those that were read.
+    kFailure,   // Records may have been passed over, so no later event counts.
   };
 
   Kind kind = Kind::kRecord;
@@ -23,15 +24,9 @@ struct KafkaEvent {
   int64_t next = 0;  // The offset that follows it.
   std::optional<Bytes> key;
   std::optional<Bytes> value;  // None in a tombstone. A failure's is its cause.
-  int64_t timestamp = 0;
-
-  // An expiry's is past the offsets that are gone, so that they are never asked for again.
-  RecordFingerprint fingerprint() const;
-};
-
-struct TopicSurvey {
-  std::string cluster_id;
-  std::vector<std::pair<int64_t, int64_t>> bounds;  // Each partition's first offset, and its end.
+  // What later records must follow, once it is taken or skipped. An expiry's is past the offsets
+  // that are gone.
+  RecordFingerprint fingerprint;
 };
 
 class KafkaClient {
@@ -42,9 +37,9 @@ class KafkaClient {
 
   // These two throw kUnavailable within seconds. Brokers of another cluster fail the survey.
   int32_t count_partitions();
-  TopicSurvey survey();
+  TopicSurvey survey(const ChooseOffsets& choose);
 
-  // It first reads again from `last`, and gives kRewound for any other record before `offset`.
+  // `last` is the record before `offset`, if there was one.
   void start(int32_t partition, int64_t offset, std::optional<RecordFingerprint> last);
   void stop(int32_t partition);
   // Committed records, in each partition's order. It returns soon, even with none.

@@ -20,6 +20,15 @@ char first_of(std::string_view json) {
   return first == json.end() ? '\0' : *first;
 }
 
+std::string unproven_reason(int64_t offset) {
+  return fmt::format(
+      "the broker lacks the last record that was read, so those that it has before offset {} may "
+      "be "
+      "new. If the topic was only compacted, `stream skip` at that offset goes on, and leaves out "
+      "nothing. If it was truncated or made anew, remove the stream, and add it again with --from",
+      offset);
+}
+
 // Throws kInvalidInput, after which it is of no more use.
 class OperationsBuilder {
  public:
@@ -103,7 +112,7 @@ class BatchMaker {
       if (position == from) continue;
       batch_.steps.push_back({partition, from, position});
       if (const KafkaEvent* last = last_taken_[partition]) {
-        batch_.steps.back().last_record = last->fingerprint();
+        batch_.steps.back().last_record = last->fingerprint;
       }
       batch_.sound.insert(partition);
     }
@@ -116,6 +125,11 @@ class BatchMaker {
     if (event.kind == kRewound) position += kRewoundMark;
     if (event.kind == kRewound || event.kind == kFailure) {
       batch_.stops[event.partition] = {event.value.value_or(rewound_reason()), position, position};
+      return;
+    }
+    if (event.kind == kUnproven) {
+      batch_.stops[event.partition] = {unproven_reason(position), position, position,
+                                       event.fingerprint};
       return;
     }
     if (event.kind == kEnd) batch_.sound.insert(event.partition);
@@ -153,7 +167,7 @@ class BatchMaker {
     const std::string reason = parse_json(to_text(cause.substr(0, kMostReasonBytes)));
     int64_t& position = positions_.at(event.partition);
     if (!rules_.has_rejects) {
-      batch_.stops[event.partition] = {reason, position, event.next, event.fingerprint()};
+      batch_.stops[event.partition] = {reason, position, event.next, event.fingerprint};
       return;
     }
     last_taken_[event.partition] = &event;

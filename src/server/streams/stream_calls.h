@@ -13,9 +13,9 @@ inline constexpr int64_t kRewoundMark = int64_t{1} << 62;
 
 struct PartitionStop {
   std::string reason;
-  int64_t offset = 0;   // At which the partition stands.
-  int64_t skip_to = 0;  // The same, if skipping would not help.
-  std::optional<RecordFingerprint> skipped;
+  int64_t offset = 0;  // At which the partition stands.
+  int64_t skip_to = 0;
+  std::optional<RecordFingerprint> skipped;  // None if skipping would not help.
 
   bool operator==(const PartitionStop&) const = default;
   CW_FIELDS(reason, offset, skip_to, skipped)

@@ -8,6 +8,7 @@ namespace {
 
 // A new leader does not know who read for the last one.
 constexpr Duration kOrderLife = 4s;
+constexpr uint64_t kSurveyQueueBytes = 16 << 20;
 constexpr int kNiceness = 3;  // After the node's own thread, and before jobs.
 
 }  // namespace
@@ -60,9 +61,11 @@ StreamService::StreamService(RealEnv& env, StoreNode& store)
 
 StreamService::~StreamService() = default;
 
-Task<TopicSurvey> StreamService::survey(KafkaSource source) {
-  auto found = co_await attempt(parts_->threads.run(
-      [source = std::move(source)] { return KafkaClient(source, 0).survey(); }));
+Task<TopicSurvey> StreamService::survey(KafkaSource source, ChooseOffsets choose) {
+  auto found = co_await attempt(
+      parts_->threads.run([source = std::move(source), choose = std::move(choose)] {
+        return KafkaClient(source, kSurveyQueueBytes).survey(choose);
+      }));
   if (!found) throw Error(ErrorCode::kInvalidInput, "{}", found.error().what());
   co_return found.take();
 }

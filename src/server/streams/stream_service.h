@@ -3,10 +3,9 @@
 
 #include "ingest/store_node.h"
 #include "io/real/real_env.h"
+#include "server/streams/topic_survey.h"
 
 namespace chunkwise {
-
-struct TopicSurvey;
 
 class StreamService {
  public:
@@ -21,7 +20,7 @@ class StreamService {
   ~StreamService();
 
   // Throws kInvalidInput if the brokers do not say, or are not of the source's cluster.
-  Task<TopicSurvey> survey(KafkaSource source);
+  Task<TopicSurvey> survey(KafkaSource source, ChooseOffsets choose);
   Totals totals() const;
 
  private:

@@ -1,0 +1,224 @@
+#include "server/streams/kafka_consumer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/checksum.h"
+#include "base/error.h"
+
+namespace chunkwise {
+namespace {
+
+constexpr int kAnswerMilliseconds = KafkaConsumer::kAnswerTime / 1ms;
+constexpr int kFirstVersionWithSoundScram = 0x02060100;
+constexpr uint64_t kBytesPerQueuedRecord = 512;
+constexpr int16_t kFetchRequest = 1;
+constexpr size_t kLargeFetchBytes = 16 << 10;
+
+// Others could load code into a node, run a command, or undo what exactly-once rests on.
+constexpr std::string_view kAllowedProperties[] = {"client.id",
+                                                   "client.rack",
+                                                   "enable.ssl.certificate.verification",
+                                                   "sasl.kerberos.service.name",
+                                                   "sasl.mechanism",
+                                                   "sasl.mechanisms",
+                                                   "sasl.password",
+                                                   "sasl.username",
+                                                   "security.protocol",
+                                                   "ssl.ca.location",
+                                                   "ssl.ca.pem",
+                                                   "ssl.certificate.location",
+                                                   "ssl.certificate.pem",
+                                                   "ssl.cipher.suites",
+                                                   "ssl.crl.location",
+                                                   "ssl.endpoint.identification.algorithm",
+                                                   "ssl.key.location",
+                                                   "ssl.key.password",
+                                                   "ssl.key.pem",
+                                                   "ssl.keystore.location",
+                                                   "ssl.keystore.password"};
+
+std::map<std::string, std::string> properties_for(const KafkaSource& source, uint64_t queue_bytes,
+                                                  Duration fetch_wait) {
+  for (const auto& [name, value] : source.properties) {
+    if (std::ranges::count(kAllowedProperties, name) > 0) continue;
+    throw Error(ErrorCode::kInvalidInput, "a stream cannot set '{}'; it takes: {}", name,
+                fmt::join(kAllowedProperties, ", "));
+  }
+  std::map<std::string, std::string> all = source.properties;
+  all.insert({{"bootstrap.servers", source.brokers},
+              {"client.id", "chunkwise"},
+              {"isolation.level", "read_committed"},
+              {"auto.offset.reset", "error"},
+              {"enable.partition.eof", "true"},
+              {"auto.commit.enable", "false"},
+              {"enable.auto.commit", "false"},
+              {"enable.auto.offset.store", "false"},
+              {"allow.auto.create.topics", "false"},
+              {"check.crcs", "true"},
+              {"sasl.kerberos.min.time.before.relogin", "0"},  // Or it runs kinit in a shell.
+              {"socket.timeout.ms", "15000"},
+              {"fetch.wait.max.ms", fmt::to_string(fetch_wait / 1ms)},
+              {"fetch.error.backoff.ms", "100"},
+              {"reconnect.backoff.max.ms", "2000"},
+              {"fetch.max.bytes", fmt::to_string(std::max<uint64_t>(queue_bytes / 8, 1 << 20))},
+              {"queued.min.messages", fmt::to_string(1 + queue_bytes / kBytesPerQueuedRecord)},
+              {"queued.max.messages.kbytes", fmt::to_string(1 + (queue_bytes >> 10))}});
+  return all;
+}
+
+// A broker refuses the faulty nonce in the same words as a wrong password.
+std::string login_advice_for(const KafkaSource& source) {
+  const bool uses_scram = std::ranges::any_of(source.properties, [](const auto& each) {
+    return each.first.starts_with("sasl.mechanism") && each.second.starts_with("SCRAM");
+  });
+  if (!uses_scram || rd_kafka_version() >= kFirstVersionWithSoundScram) return "";
+  return fmt::format(
+      ". If the password is right, the cause is this node's librdkafka {}, whose SCRAM nonce Kafka "
+      "4 refuses: give the nodes librdkafka 2.6.1 or later, or log in with PLAIN over TLS or a "
+      "client certificate",
+      rd_kafka_version_str());
+}
+
+}  // namespace
+
+RecordFingerprint fingerprint_of(const rd_kafka_message_t& record) {
+  auto sum = static_cast<uint64_t>(rd_kafka_message_timestamp(&record, nullptr));
+  for (const auto& [bytes, size] :
+       {std::pair(record.key, record.key_len), std::pair(record.payload, record.len)}) {
+    sum = bytes == nullptr ? ~sum
+                           : checksum(std::string_view(static_cast<const char*>(bytes), size), sum);
+  }
+  return {record.offset, sum};
+}
+
+KafkaConsumer::KafkaConsumer(const KafkaSource& source, uint64_t queue_bytes, Duration fetch_wait)
+    : name_(source.topic), login_advice_(login_advice_for(source)) {
+  std::array<char, 512> error{};
+  Owned<rd_kafka_conf_t> settings(rd_kafka_conf_new(), rd_kafka_conf_destroy);
+  for (const auto& [name, value] : properties_for(source, queue_bytes, fetch_wait)) {
+    if (rd_kafka_conf_set(settings.get(), name.c_str(), value.c_str(), error.data(),
+                          error.size()) != RD_KAFKA_CONF_OK) {
+      throw Error(ErrorCode::kInvalidInput, "{}", error.data());
+    }
+  }
+  rd_kafka_conf_set_opaque(settings.get(), this);
+  rd_kafka_conf_set_error_cb(settings.get(), note_error);
+  rd_kafka_conf_set_log_cb(settings.get(), nullptr);
+  count_large_fetches(settings.get());
+  client_.reset(rd_kafka_new(RD_KAFKA_CONSUMER, settings.get(), error.data(), error.size()));
+  if (!client_) throw Error(ErrorCode::kInvalidInput, "{}", error.data());
+  std::ignore = settings.release();
+  topic_.reset(rd_kafka_topic_new(client_.get(), name_.c_str(), nullptr));
+  if (!topic_) require(rd_kafka_last_error());
+  queue_.reset(rd_kafka_queue_new(client_.get()));
+}
+
+KafkaConsumer::~KafkaConsumer() {
+  stop_all();
+}
+
+int32_t KafkaConsumer::count_partitions() {
+  const rd_kafka_metadata_t* metadata = nullptr;
+  require(rd_kafka_metadata(client_.get(), 0, topic_.get(), &metadata, kAnswerMilliseconds));
+  const absl::Cleanup destroy = [&] { rd_kafka_metadata_destroy(metadata); };
+  require(metadata->topic_cnt == 1 ? metadata->topics->err
+                                   : RD_KAFKA_RESP_ERR_UNKNOWN_TOPIC_OR_PART);
+  return metadata->topics->partition_cnt;
+}
+
+// rd_kafka_query_watermark_offsets sends the same requests, but ignores its timeout before 2.3.
+OffsetSpans KafkaConsumer::bounds(const std::vector<int32_t>& partitions) {
+  OffsetSpans bounds;
+  for (const int64_t side : {RD_KAFKA_OFFSET_BEGINNING, RD_KAFKA_OFFSET_END}) {
+    const Owned<rd_kafka_topic_partition_list_t> list(rd_kafka_topic_partition_list_new(1),
+                                                      rd_kafka_topic_partition_list_destroy);
+    for (const int32_t partition : partitions) {
+      rd_kafka_topic_partition_list_add(list.get(), name_.c_str(), partition)->offset = side;
+    }
+    require(rd_kafka_offsets_for_times(client_.get(), list.get(), kAnswerMilliseconds));
+    for (const rd_kafka_topic_partition_t& each : std::span(list->elems, list->cnt)) {
+      require(each.err);
+      if (each.offset < 0) require(RD_KAFKA_RESP_ERR_LEADER_NOT_AVAILABLE);
+      OffsetSpan& span = bounds[each.partition];
+      (side == RD_KAFKA_OFFSET_END ? span.end : span.begin) = each.offset;
+    }
+  }
+  return bounds;
+}
+
+std::string KafkaConsumer::cluster_id() const {
+  char* id = rd_kafka_clusterid(client_.get(), kAnswerMilliseconds);
+  if (id == nullptr) return "";
+  const absl::Cleanup free_id = [&] { rd_kafka_mem_free(client_.get(), id); };
+  return id;
+}
+
+void KafkaConsumer::start(int32_t partition, int64_t offset) {
+  if (rd_kafka_consume_start_queue(topic_.get(), partition, offset, queue_.get()) != 0) {
+    require(rd_kafka_last_error());
+  }
+  started_.insert(partition);
+}
+
+void KafkaConsumer::stop(int32_t partition) {
+  if (started_.erase(partition) > 0) rd_kafka_consume_stop(topic_.get(), partition);
+}
+
+void KafkaConsumer::stop_all() {
+  while (!started_.empty()) {
+    stop(*started_.begin());
+  }
+}
+
+KafkaConsumer::Message KafkaConsumer::next(Duration wait) {
+  const int milliseconds = static_cast<int>(std::max<int64_t>(0, wait / 1ms));
+  while (true) {
+    Message message(rd_kafka_consume_queue(queue_.get(), milliseconds), rd_kafka_message_destroy);
+    if (!message) rd_kafka_poll(client_.get(), 0);  // Or the client's errors would pile up.
+    if (!message || started_.contains(message->partition)) return message;
+  }
+}
+
+std::optional<int64_t> KafkaConsumer::end_of(int32_t partition) const {
+  int64_t low = -1;
+  int64_t high = -1;
+  rd_kafka_get_watermark_offsets(client_.get(), name_.c_str(), partition, &low, &high);
+  return high < 0 ? std::nullopt : std::optional(high);
+}
+
+void KafkaConsumer::note_error(rd_kafka_t* /*client*/, int code, const char* reason, void* self) {
+  if (code == RD_KAFKA_RESP_ERR__ALL_BROKERS_DOWN) return;
+  auto& consumer = *static_cast<KafkaConsumer*>(self);
+  const std::lock_guard lock(consumer.mutex_);
+  consumer.last_error_ = reason;
+  if (code == RD_KAFKA_RESP_ERR__AUTHENTICATION) consumer.last_error_ += consumer.login_advice_;
+}
+
+void KafkaConsumer::count_large_fetches(rd_kafka_conf_t* settings) {
+  static constexpr auto kOnResponse = [](rd_kafka_t*, int, const char*, int32_t, int16_t request,
+                                         int16_t, int32_t, size_t bytes, int64_t,
+                                         rd_kafka_resp_err_t, void* self) {
+    if (request == kFetchRequest && bytes >= kLargeFetchBytes)
+      ++static_cast<KafkaConsumer*>(self)->large_fetches_;
+    return RD_KAFKA_RESP_ERR_NO_ERROR;
+  };
+  const auto on_new = [](rd_kafka_t* client, const rd_kafka_conf_t*, void* self, char*, size_t) {
+    return rd_kafka_interceptor_add_on_response_received(client, "chunkwise", kOnResponse, self);
+  };
+  rd_kafka_conf_interceptor_add_on_new(settings, "chunkwise", on_new, this);
+}
+
+void KafkaConsumer::require(rd_kafka_resp_err_t code) {
+  rd_kafka_poll(client_.get(), 0);
+  if (code == RD_KAFKA_RESP_ERR_NO_ERROR) return;
+  const std::lock_guard lock(mutex_);
+  const bool is_local = code < RD_KAFKA_RESP_ERR__END && !last_error_.empty();
+  throw Error(ErrorCode::kUnavailable, "cannot read the topic '{}': {}", name_,
+              is_local ? last_error_ : rd_kafka_err2str(code));
+}
+
+}  // namespace chunkwise

@@ -1,0 +1,66 @@
+// One librdkafka client of one topic. It joins no consumer group and stores no offsets there. Every
+// call blocks, as does its destruction. `start`, `stop` and `next` are for one thread at a time.
+#pragma once
+
+#include <librdkafka/rdkafka.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <set>
+
+#include "io/clock.h"
+#include "server/streams/topic_survey.h"
+
+namespace chunkwise {
+
+RecordFingerprint fingerprint_of(const rd_kafka_message_t& record);
+
+class KafkaConsumer {
+ public:
+  template <class T>
+  using Owned = std::unique_ptr<T, void (*)(T*)>;
+  using Message = Owned<rd_kafka_message_t>;
+
+  static constexpr Duration kAnswerTime = 5s;
+
+  // It fetches about `queue_bytes` ahead, and a broker that has nothing holds a fetch for
+  // `fetch_wait`. Throws kInvalidInput for a bad property.
+  KafkaConsumer(const KafkaSource& source, uint64_t queue_bytes, Duration fetch_wait);
+  ~KafkaConsumer();
+
+  // These two throw kUnavailable within seconds.
+  int32_t count_partitions();
+  OffsetSpans bounds(const std::vector<int32_t>& partitions);
+  // Empty if the brokers give none. It waits only until they have first answered.
+  std::string cluster_id() const;
+
+  void start(int32_t partition, int64_t offset);
+  void stop(int32_t partition);
+  void stop_all();
+  const std::set<int32_t>& started() const { return started_; }
+  // A committed record, an end or an error of a started partition. Null if none comes in time.
+  Message next(Duration wait);
+
+  // As of the last fetch, if there has been one.
+  std::optional<int64_t> end_of(int32_t partition) const;
+  // It rises also while aborted records are passed over, for which `next` gives nothing.
+  uint64_t large_fetches() const { return large_fetches_; }
+
+ private:
+  static void note_error(rd_kafka_t* client, int code, const char* reason, void* self);
+  void count_large_fetches(rd_kafka_conf_t* settings);
+  void require(rd_kafka_resp_err_t code);
+
+  std::string name_;
+  std::string login_advice_;
+  std::mutex mutex_;
+  std::string last_error_;
+  std::atomic<uint64_t> large_fetches_ = 0;
+  Owned<rd_kafka_t> client_{nullptr, rd_kafka_destroy};
+  Owned<rd_kafka_topic_t> topic_{nullptr, rd_kafka_topic_destroy};
+  Owned<rd_kafka_queue_t> queue_{nullptr, rd_kafka_queue_destroy};
+  std::set<int32_t> started_;
+};
+
+}  // namespace chunkwise

@@ -1,0 +1,53 @@
+// Shows that fetched records go on from those that a stream has taken, by reading them again.
+//
+// A log may be truncated or made anew, and grow again, between any two fetches, and librdkafka does
+// not say where a fetch began. But a log loses only its end. So if a record is still there after
+// the next one was fetched, that one came from a log with the same past. Every call blocks, and is
+// for one thread at a time.
+#pragma once
+
+#include "io/task.h"
+#include "server/streams/kafka_consumer.h"
+
+namespace chunkwise {
+
+class KafkaVerifier {
+ public:
+  // What has been fetched of a partition.
+  struct Claim {
+    std::optional<RecordFingerprint> anchor;  // The last record before `offsets`.
+    OffsetSpan offsets;
+    std::vector<RecordFingerprint> records;
+  };
+
+  struct Verdict {
+    // The log has another record in the anchor's place, or in the gap after it.
+    bool is_other_log = false;
+    // It lacks the anchor, so its earlier records may never have been read. This is their last.
+    std::optional<RecordFingerprint> unknown_record;
+  };
+
+  KafkaVerifier(const KafkaSource& source, uint64_t queue_bytes);
+
+  // A partition gets an error if it should be fetched again.
+  std::map<int32_t, Result<Verdict>> verify(const std::map<int32_t, Claim>& claims);
+  // The last record in each span that has one. Throws kUnavailable.
+  std::map<int32_t, RecordFingerprint> last_records(OffsetSpans spans);
+
+ private:
+  struct Reading {
+    std::vector<RecordFingerprint> records;
+    std::string failure;
+    bool is_out_of_range = false;
+
+    // Throws its failure.
+    const std::vector<RecordFingerprint>& whole() const;
+  };
+
+  std::map<int32_t, Reading> read(const OffsetSpans& spans);
+  Verdict judge(int32_t partition, const Claim& claim, Reading reading);
+
+  KafkaConsumer consumer_;
+};
+
+}  // namespace chunkwise
