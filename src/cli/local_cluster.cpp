@@ -154,8 +154,9 @@ class Launch {
     file_.write();
     spawn_nodes(sockets);
     sockets.clear();
+    const auto purge_deadline = Clock::now() + (deadline_ - Clock::now()) / 2;
     for (const LocalNode& node : started_) {
-      wait_until_joined(node);
+      wait_until_joined(node, purge_deadline);
     }
   }
 
@@ -185,10 +186,18 @@ class Launch {
     return arguments;
   }
 
-  void wait_until_joined(const LocalNode& node) {
+  void wait_until_joined(const LocalNode& node, Clock::time_point purge_deadline) {
     ApiClient client({node.address}, credentials_);
-    while (!client.is_healthy()) {
+    while (!client.health()) {
       pause(fmt::format("{} has not joined", node.address));
+    }
+    const auto is_purging = [&] { return client.health().value_or(Json()).contains("purging"); };
+    while (is_purging()) {
+      if (Clock::now() > purge_deadline) {
+        fmt::print(stderr, "note: {} is still carrying out a purge\n", node.address);
+        return;
+      }
+      std::this_thread::sleep_for(kPollInterval);
     }
   }
 

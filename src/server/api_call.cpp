@@ -145,8 +145,10 @@ JsonObject ApiCall::json_body(std::initializer_list<std::string_view> allowed) c
 }
 
 Task<> ApiCall::check_right(const TableInfo& table) const {
-  if (context.access.right_on(user, table.id) >= right) co_return;
-  co_await context.access.require(user, right, table, deadline());
+  if (context.access.right_on(user, table.id) < right)
+    co_await context.access.require(user, right, table, deadline());
+  // An operator needs the other routes to see to a purge that is stuck.
+  if (right < Right::kAdmin && request.method == "POST") context.missed_purges.require_done(table);
 }
 
 TableId ApiCall::wanted_table() const {
@@ -232,11 +234,6 @@ Task<ChangeOutcome> ApiCall::change_once(Act act) {
 
 void ApiCall::require_joined() const {
   if (context.joined) return;
-  if (context.is_purging) {
-    throw Error(ErrorCode::kUnavailable,
-                "{} is carrying out a purge that it had missed; try another node",
-                context.env.address());
-  }
   throw Error(ErrorCode::kUnavailable, "{} has not joined its cluster yet, and {}",
               context.env.address(), context.store.trouble());
 }

@@ -6,6 +6,7 @@
 #include "server/client_pool.h"
 #include "server/findings.h"
 #include "server/job_backups.h"
+#include "server/missed_purges.h"
 #include "server/settings.h"
 #include "server/streams/stream_service.h"
 #include "server/tag_costs.h"
@@ -28,9 +29,9 @@ struct ApiContext {
                     [this](Inquiry inquiry) { return find_locally(*this, std::move(inquiry)); }};
   Transfers transfers{env, store, jobs, settings};
   StreamService streams{env, store};
+  MissedPurges missed_purges{env, store, settings.store.cluster};
   bool joined = false;
-  Epoch scratch_purged;     // No job that a purge through this epoch ended has files here.
-  bool is_purging = false;  // And so not yet counted as joined.
+  Epoch scratch_purged;  // No job that a purge through this epoch ended has files here.
   std::multiset<std::string> attempts;  // The Chunkwise-Attempt of each request under way.
   // For clients that name no writer. Reusing them keeps real writers in the log's memory.
   std::vector<BatchId> idle_writers;
@@ -77,7 +78,8 @@ class ApiCall {
   bool may_read(TableId table) const {
     return context.access.right_on(user, table) >= Right::kRead;
   }
-  // Throws kDenied unless the user has the route's right on it, as do the next two.
+  // Throws kDenied unless the user has the route's right on it, as do the next two. They throw
+  // kUnavailable for a read, write or job while the node has a missed purge of it to do.
   Task<> check_right(const TableInfo& table) const;
   // With the parameter `id` it must be that very table, and this one then finds drafts too.
   Task<TableInfo> find_table() const;

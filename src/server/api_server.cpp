@@ -10,7 +10,6 @@ constexpr Duration kLingerTimeout = 10s;
 // However short its timeout, a request has this long to arrive.
 constexpr Duration kLeastTimeForBody = 1s;
 constexpr Duration kLongestBody = 1h;
-constexpr Duration kLongestPurgeAtStart = 30s;
 // A body gets memory for this many times what has arrived, so a length that is only announced
 // keeps nobody waiting.
 constexpr uint64_t kBodyGrowth = 16;
@@ -68,14 +67,6 @@ ApiServer::ApiServer(RealEnv& env, StoreNode& store, JobService& jobs,
       env.serve_clients([this](Stream stream) { return serve_connection(std::move(stream)); }));
   tasks_.spawn([this]() -> Task<> {
     co_await context_.store.ready();
-    // Its files may have missed a purge. If that is stuck, an operator needs the API to see to it.
-    const Epoch purge = context_.store.view().layout().last_purge();
-    for (const Time end = context_.env.now() + kLongestPurgeAtStart;
-         purge && !context_.store.purge_awaits(purge).empty() && context_.env.now() < end;) {
-      context_.is_purging = true;
-      co_await context_.env.sleep(50ms);
-    }
-    context_.is_purging = false;
     context_.joined = true;
     spdlog::info("serving as node {}", context_.store.view().self());
   });
@@ -161,7 +152,6 @@ Task<> ApiServer::receive(const ApiRoute& route, ApiCall& call) {
   }
   if (route.need == Need::kAdmin)
     co_await context_.access.require_admin(call.user, call.deadline());
-  if (context_.is_purging && route.is_on_table()) call.require_joined();
   call.right = right_for(route.need);
   if (connection.body_size() == 0) co_return;
   // The handler checks the right too, but by then the body has taken memory.

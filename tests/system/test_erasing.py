@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import subprocess
 import threading
 from collections import defaultdict
 
@@ -13,6 +14,18 @@ import chunkwise
 
 COLUMNS = {"customer": "str", "n": "int", "email": "str"}
 KEY = ("customer", "n")
+# A node's segments cannot be removed while its folder has a file named `stuck`.
+STUCK_SEGMENTS = r"""
+#include <fcntl.h>
+#include <string>
+#include <unistd.h>
+extern "C" int unlink(const char* name) {
+  const std::string path = name;
+  const size_t at = path.find("/segments/");
+  if (at != path.npos && access((path.substr(0, at) + "/stuck").c_str(), F_OK) == 0) return 0;
+  return unlinkat(AT_FDCWD, name, 0);
+}
+"""
 
 
 def rows(customers, count=3):
@@ -139,6 +152,45 @@ def test_a_node_that_was_away_or_has_an_old_disk_purges_before_it_serves(start_c
     cluster.up()
     assert not files_with(cluster.folder, "mia_gone")
     assert people.run(emails) == ["bob@example.org", "tom@example.org"]
+
+
+@pytest.mark.parametrize("absence", ["kill", "pause"])
+def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
+    start_cluster, tmp_path, monkeypatch, absence
+):
+    build = ["clang++-19", "-shared", "-fPIC", "-xc++", "-", "-o", tmp_path / "stuck.so"]
+    subprocess.run(build, input=STUCK_SEGMENTS, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "stuck.so"), prepend=" ")
+    cluster = start_cluster(flush_interval="200ms", replace_after="3s")
+    people, other = (cluster.connect().create_table(n, COLUMNS, KEY) for n in ("people", "other"))
+    other.write(rows(["dave"]))
+    other.purge()
+    people.write(rows(["bob", "mia_gone"]))
+    folder = cluster.folder / cluster.nodes[2]["dir"]
+    wait_until(lambda: files_with(folder / "segments", "mia_gone"))
+    (folder / "stuck").touch()
+    getattr(cluster, absence)(2)
+    people.delete(prefix="mia_gone")
+    assert people.purge() == [cluster.nodes[2]["address"]]
+    cluster.resume(2)
+    cluster.command("up", "--timeout=20")
+
+    api = Api(cluster, 2)
+    with contextlib.closing(api.connection):
+        for action, body in ("scan", {}), ("write", rows(["zoe"])):
+            _, code, message = api.failure("POST", f"/v1/tables/people/{action}", body)
+            assert code == "Unavailable" and "a purge of 'people' that it had missed" in message
+        api.post("/v1/tables/other/write", rows(["eve"]))
+        assert len(api.rows("/v1/tables/other")) == 6
+        assert api.send("GET", "/ready")[0].status == 200
+        assert api.address.encode() in api.send("GET", "/v1/tables/people/purge")[1]
+        assert [people.run(emails) for _ in range(3)] == [["bob@example.org"]] * 3
+
+        (folder / "stuck").unlink()
+        for file in files_with(folder / "segments", "mia_gone"):
+            file.unlink(missing_ok=True)
+        wait_until(lambda: api.send("POST", "/v1/tables/people/scan", {})[0].status == 200)
+    assert not files_with(cluster.folder, "mia_gone")
 
 
 def test_a_purge_ends_a_job_that_has_spilled_old_records(start_cluster):

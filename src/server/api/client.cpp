@@ -84,9 +84,10 @@ bool ApiClient::move_on() {
   return ++moves_ < nodes_.size();
 }
 
-bool ApiClient::is_healthy() {
+std::optional<Json> ApiClient::health() {
   Result<HttpResponse> response = try_once(make_request("GET", "/health"), kConnectTimeout);
-  return response.ok();
+  if (!response) return std::nullopt;
+  return std::make_optional(parse_json(response->body));
 }
 
 HttpRequest ApiClient::make_request(std::string method, std::string target, Bytes body,

@@ -33,8 +33,8 @@ class ApiClient {
   // For every later response. Each attempt starts with an empty body, and fails if `watch` throws.
   void watch_bodies(BodyWatcher watch) { watch_ = std::move(watch); }
 
-  // Whether the first node answers that it has joined the cluster. It asks only once.
-  bool is_healthy();
+  // What the first node says of its health, if it has joined the cluster. It asks only once.
+  std::optional<Json> health();
 
  private:
   // The attempts of one call that were given up before their time.

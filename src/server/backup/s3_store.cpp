@@ -103,7 +103,8 @@ CURL* fresh_handle() {
 // Of the last reply; empty if it had none.
 std::string header_of(CURL* curl, const char* name) {
   curl_header* header = nullptr;
-  return curl_easy_header(curl, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+  return curl_easy_header(curl, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
+                                                                                 : "";
 }
 
 void require_plain(std::string_view what, std::string_view text, std::string_view marks) {
@@ -192,9 +193,9 @@ class S3Store final : public ObjectStore {
         const std::string key = entry.get("Key", "");
         if (tag != "Contents" || !key.starts_with(prefix_) || key == prefix_) continue;
         const std::string storage = entry.get("StorageClass", "");
-        files[key.substr(prefix_.size())] = {
-            entry.get<uint64_t>("Size", 0),
-            among(storage, {"GLACIER", "DEEP_ARCHIVE"}), storage == "INTELLIGENT_TIERING"};
+        files[key.substr(prefix_.size())] = {entry.get<uint64_t>("Size", 0),
+                                             among(storage, {"GLACIER", "DEEP_ARCHIVE"}),
+                                             storage == "INTELLIGENT_TIERING"};
       }
       if (reply.is_last_page()) return files;
       request.query =

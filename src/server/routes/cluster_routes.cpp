@@ -96,7 +96,9 @@ Task<Json> count_short_ranges(const ApiCall& call) {
 Task<HttpResponse> health(ApiCall& call) {
   call.require_joined();
   // Restarting this node would not bring a range back, so it is healthy all the same.
-  co_return json_response({{"ranges_lost", call.context.store.view().lost_ranges().size()}});
+  Json json = {{"ranges_lost", call.context.store.view().lost_ranges().size()}};
+  if (call.context.missed_purges.any()) json["purging"] = true;
+  co_return json_response(json);
 }
 
 Task<HttpResponse> live_nodes(ApiCall& call) {

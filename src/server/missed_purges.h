@@ -1,0 +1,31 @@
+// Keeps a node from serving a table whose purge may have returned without it, because it was
+// stopped, paused or cut off, until it has purged too. For the node's thread only.
+#pragma once
+
+#include "ingest/store_node.h"
+
+namespace chunkwise {
+
+class MissedPurges {
+ public:
+  MissedPurges(Env& env, StoreNode& store, const ClusterSettings& settings);
+
+  // Whether one is known, and not yet done.
+  bool any();
+  // Throws kUnavailable, with what the table's purge waits for.
+  void require_done(const TableInfo& table);
+
+ private:
+  Task<> watch_forever();
+  bool may_have_been_away() const;
+  bool may_have_returned(const TableInfo& table) const;
+
+  Env& env_;
+  StoreNode& store_;
+  Duration longest_pause_;  // That the others cannot have taken for an absence.
+  Time present_at_;         // It had heard of every purge that had returned by then.
+  Epoch missed_;            // The last purge from before its latest return, until that is done.
+  TaskGroup tasks_;
+};
+
+}  // namespace chunkwise
