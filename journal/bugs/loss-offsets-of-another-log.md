@@ -21,6 +21,6 @@ A reader starts at the last record instead of at the offset, so the check and th
 
 **Cost.** 17 bytes in the log and one checksum for each partition of a batch, and one record fetched again for each partition when a reader starts. It was not timed.
 
-**Left open** then, and [closed since](bugs/loss-replaced-topic.md): a reader that keeps running, since librdkafka reconnects by itself; a partition that has given no record; and a new log with a gap at that place.
+**Left open** then, and [closed since](loss-replaced-topic.md): a reader that keeps running, since librdkafka reconnects by itself; a partition that has given no record; and a new log with a gap at that place.
 
 **Tests.** In `tests/system/test_streams.py`, from `test_a_topic_that_was_made_anew_and_grew_while_the_nodes_were_down` to `test_every_replaced_log_is_noticed`.
