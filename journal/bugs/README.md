@@ -23,6 +23,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - loss-14: [Two of five log members that went back lost writes](loss-14-two-log-disks-that-go-back.md)
 - loss-15: [One clock that jumped made retention delete early](loss-15-one-clock-that-jumps.md)
 - loss-16: [A late attempt that did not say its age was applied again](loss-16-attempts-that-do-not-say-their-age.md)
+- [A running stream missed that its topic was replaced](loss-replaced-topic.md)
 
 ## Wrong answers
 
@@ -144,6 +145,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - promise-50: [Times, base64, weekdays and enums that were refused needlessly](promise-50-jobs-that-were-given-back.md)
 - promise-50: [Jobs that release 0.2 answered rightly, and that are refused](promise-50-right-jobs-that-are-refused.md)
 - [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
+- [A node served a table before its missed purge](promise-a-missed-purge.md)
 
 ## Tests
 

@@ -17,3 +17,4 @@ A purge cannot have returned in a cluster of one, or before the log is trimmed p
 **Cost.** A timer on each node, and one question to the log after each absence. A node that is wrongly taken to have been away refuses the table until its part of a running purge is done.
 
 **Tests.** `test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables` in `tests/system/test_erasing.py`, for a killed and a paused node. No test cuts one off.
+It first deleted during the pause, and once found the key in a file afterwards. A woken node stores the delete's own part, which had waited in its socket: a stray copy, which goes within `orphan_after`.

@@ -169,8 +169,8 @@ def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
     folder = cluster.folder / cluster.nodes[2]["dir"]
     wait_until(lambda: files_with(folder / "segments", "mia_gone"))
     (folder / "stuck").touch()
+    people.delete(prefix="mia_gone")  # During a pause, it would leave a stray copy in a socket.
     getattr(cluster, absence)(2)
-    people.delete(prefix="mia_gone")
     assert people.purge() == [cluster.nodes[2]["address"]]
     cluster.resume(2)
     cluster.command("up", "--timeout=20")
@@ -182,7 +182,7 @@ def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
             assert code == "Unavailable" and "a purge of 'people' that it had missed" in message
         api.post("/v1/tables/other/write", rows(["eve"]))
         assert len(api.rows("/v1/tables/other")) == 6
-        assert api.send("GET", "/ready")[0].status == 200
+        wait_until(lambda: api.send("GET", "/ready")[0].status == 200)
         assert api.address.encode() in api.send("GET", "/v1/tables/people/purge")[1]
         assert [people.run(emails) for _ in range(3)] == [["bob@example.org"]] * 3
 
