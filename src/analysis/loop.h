@@ -2,6 +2,7 @@
 // value, copied whenever a way to split it is tried.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +41,13 @@ struct Cell {
   // Whether the entry has been deleted since the key began, which moves it to the dict's end.
   std::optional<VariableIndex> deleted;
   std::optional<SinkIndex> sink;  // None if nothing reads the container after the loop.
+};
+
+// For a container at local keys of which a few are shared (route/local_keys.h). Each is a dict from
+// some leading keys to containers like it.
+struct SharedEntries {
+  Value inherited;  // What earlier leading keys have left at the keys that this one uses.
+  Value completed;  // The entries that this one makes, with the values that they end the loop with.
 };
 
 // The group of records that the body has open: see groups/closing.h.
@@ -82,6 +90,8 @@ struct Loop {
   // Cells that are ordinary variables, each with the variable that holds its key.
   std::vector<std::pair<Cell, VariableIndex>> plain_cells;
   IndexSet cell_sinks;
+  IndexSet wanted_cells;  // These containers get cells even if they have folds.
+  std::map<VariableIndex, SharedEntries> shared_entries;
   std::optional<OpenGroup> group;
   std::optional<EntryReading> reader;
   std::optional<RowFormat> unordered_rows;  // Those of a source that is_out_of_order.

@@ -243,7 +243,7 @@ void prefer_copies(Loop& loop, Plan& plan) {
 }
 
 // Lets the driver plan it again, should its keys prove local.
-void offer_in_place(const Loop& loop, Plan& plan, std::function<Plan(const IndexSet&)> in_place) {
+void offer_in_place(const Loop& loop, Plan& plan, InPlacePlanner in_place) {
   const auto is_remote = [](const VariableFacts& facts) { return facts.held || facts.sent; };
   if (loop.group || loop.program.job_schema || !has_plain_leading_key(loop) ||
       std::ranges::any_of(loop.facts, is_remote)) {
@@ -252,7 +252,8 @@ void offer_in_place(const Loop& loop, Plan& plan, std::function<Plan(const Index
   plan.regrouped = std::make_shared<Regrouped>(Regrouped{loop, std::move(in_place)});
 }
 
-Plan plan_at_local_keys(Loop loop, const IndexSet& local) {
+Plan plan_at_local_keys(Loop loop, const IndexSet& local, const SharedByVariable& shared) {
+  loop.shared_entries = shared;
   for (const VariableIndex variable : local) {
     loop.facts[variable].keys_are_local = true;
   }
@@ -340,10 +341,12 @@ Plan plan_fused(Loop loop, const LoweredLoop& lowered) {
       return plan;
     return attempt(std::move(loop));
   }
-  const auto in_place = [loop, fusion](const IndexSet& local) {
-    const LoweredLoop as_if{.fusion = Fusion{fusion.mark, fusion.dicts, true, true}};
-    return fusion.dicts.size() == 1 && local.contains(fusion.dicts[0]) ? plan_fused(loop, as_if)
-                                                                       : Plan();
+  const auto in_place = [loop, fusion](const IndexSet& local, const SharedByVariable& shared) {
+    const VariableIndex dict = fusion.dicts[0];
+    if (fusion.dicts.size() > 1 || !local.contains(dict)) return Plan();
+    Loop own = loop;
+    if (shared.contains(dict)) own.shared_entries[dict] = shared.at(dict);
+    return plan_fused(std::move(own), {.fusion = Fusion{fusion.mark, fusion.dicts, true, true}});
   };
   for (const VariableIndex whole : held_as_wholes(loop, Inference(loop))) {
     if (!send_copy(loop, whole, Sending::kIfNeeded)) return {};

@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 import random_local_keys
-from random_local_keys import IN_PLACE, REGROUPED
+from random_local_keys import IN_PLACE, REGROUPED, SHARED
 from seeds import outcomes_of
 
 SPELLINGS = {
@@ -63,6 +63,12 @@ def test_a_key_with_a_second_account_is_found(spelling, key):
     assert REGROUPED in found and IN_PLACE not in found
 
 
+@pytest.mark.parametrize("spelling", SPELLINGS)
+@pytest.mark.parametrize("key", ["t.lent", "t.joint"])
+def test_a_few_shared_keys_leave_the_rest_in_place(spelling, key):
+    assert SHARED in outcomes(spelling, key)
+
+
 def test_a_key_that_changes_through_an_alias_is_not_taken_for_local():
     source = """def job(txns):
     seen, latest, out = {}, {}, []
@@ -81,3 +87,4 @@ def test_a_key_that_changes_through_an_alias_is_not_taken_for_local():
 def test_random_local_keys_give_cpythons_answer():
     found = outcomes_of(random_local_keys, 100)
     assert found.count(IN_PLACE) >= 10 and found.count(REGROUPED) >= 5
+    assert found.count(SHARED) >= 10

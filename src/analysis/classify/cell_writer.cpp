@@ -6,6 +6,7 @@
 #include <map>
 
 #include "analysis/classify/keyed.h"
+#include "base/codec.h"
 #include "program/compare.h"
 #include "program/operations.h"
 
@@ -183,6 +184,11 @@ void CellWriter::load(Builder& out, Register key) const {
     cell_.position ? out.store(cell_.value, make_empty(out)) : out.unbind(cell_.value);
   };
   if (cell_.deleted) out.store(*cell_.deleted, out.constant(Value::boolean(false)));
+  const auto shared = loop_.shared_entries.find(cell_.container);
+  if (shared != loop_.shared_entries.end() && !cell_.is_nested) {
+    clear();
+    return load_from(shared->second.inherited, out, key);
+  }
   if (!at_entry_) return clear();
   const Register entries = out.load(*at_entry_);
   const auto copy = [&] {
@@ -193,6 +199,49 @@ void CellWriter::load(Builder& out, Register key) const {
               cell_.position || holds_mutable(entry_) ? out.call("copy.deepcopy", {value}) : value);
   };
   out.branch(out.compare(key, "in", entries), copy, clear);
+}
+
+// Entries travel in boxes, which give fresh copies whose types native code knows.
+void CellWriter::load_from(const Value& cells, Builder& out, Register key) const {
+  CW_CHECK(cell_.position);
+  const size_t width = is_set(entry_) ? 1 : 2;
+  std::vector<Box>& boxes = loop_.program.boxes;
+  const size_t first_box = boxes.size();
+  boxes.resize(first_box + width);
+  std::vector<Value> table(cells.items().begin(), cells.items().end());
+  for (size_t i = 1; i < table.size(); i += 2) {
+    std::vector<Value> entries;
+    std::vector<Value> parts;
+    for (const Value& part : entries_of(table[i])) {
+      widen_box(boxes[first_box + parts.size()].type, part);
+      parts.push_back(Value::of_text(Kind::kBytes, encode(part)));
+      if (parts.size() == width) entries.push_back(Value::tuple(std::exchange(parts, {})));
+    }
+    table[i] = Value::of_items(Kind::kList, std::move(entries));
+  }
+  const Register all =
+      out.load(loop_.add_variable("the shared entries of " + loop_.name_of(cell_.container),
+                                  Value::of_items(Kind::kDict, std::move(table))));
+  const Register entry = out.new_register();
+  const auto open = [&](int64_t part) {
+    return out.value({.op = Op::kUnbox,
+                      .arguments = {out.get_item(entry, out.constant(Value::integer(part)))},
+                      .index = static_cast<uint32_t>(first_box + part)});
+  };
+  const auto put = [&] {
+    const Register member = open(0);
+    if (width == 1) return void(out.call_method("add", {out.load(cell_.value), member}));
+    const Register value = open(1);
+    out.set_item(out.load(cell_.value), member, value);
+  };
+  out.branch(out.compare(key, "in", all), [&] {
+    out.store(cell_.value, make_empty(out));
+    out.nest({.op = Op::kForEach,
+              .result = entry,
+              .arguments = {out.get_item(all, key)},
+              .index = loop_.new_label()},
+             {put});
+  });
 }
 
 void CellWriter::add_sink(const std::string& name) {

@@ -28,6 +28,8 @@ class CellWriter {
   void log(Builder& out, Register key) const;
   // Sets the state of `key`, whose records begin.
   void load(Builder& out, Register key) const;
+  // Sets it to that in `cells`, one of SharedEntries, if `key` is there.
+  void load_from(const Value& cells, Builder& out, Register key) const;
 
  private:
   void add_sink(const std::string& name);

@@ -11,10 +11,7 @@
 #include "analysis/taint.h"
 
 namespace chunkwise::analysis {
-namespace {
 
-// The loop cut down to what advances `variables`. Nothing after a stop counts, so stops can go.
-// What raises on the driver's `others` starts the loop again, so it need not be caught here.
 Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others) {
   loop.program.finish.reset();
   for (bool changed = true; changed;) {
@@ -29,11 +26,18 @@ Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others) {
   return loop;
 }
 
+namespace {
+
 class Classifier {
  public:
   Classifier(const Loop& loop, const Preferences& preferences)
       : loop_(loop), inference_(loop), preferences_(preferences) {
     if (loop.group) carried_ = loop.group->state & inference_.written;
+    for (const VariableIndex variable : loop.wanted_cells) {
+      tried_.insert(variable);
+      const auto cell = find_cell(loop_, inference_, variable, leading_key_registers(loop_));
+      if (cell && !cell->is_nested) cells_.push_back(*cell);
+    }
   }
 
   Classification run() {

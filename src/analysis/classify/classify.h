@@ -31,6 +31,10 @@ struct Preferences {
   bool may_prefetch = true;
 };
 
+// The loop cut down to what advances `variables`. Nothing after a stop counts, so stops can go.
+// What raises on the driver's `others` starts the loop again, so it need not be caught here.
+Loop slice_for(Loop loop, const IndexSet& variables, const IndexSet& others);
+
 // `loop` is normalised.
 Classification classify(Loop loop, const Preferences& preferences = {});
 

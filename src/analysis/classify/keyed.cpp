@@ -61,6 +61,9 @@ std::optional<Cell> find_cell(const Loop& loop, const Inference& inference, Vari
     if (&use != uses->data() && position != cell.position) return std::nullopt;
     cell.position = position;
   }
+  // No leading key's cell says that it has deleted another's entry.
+  if (cell.deletes && facts.used_after && loop.shared_entries.contains(variable))
+    return std::nullopt;
   const bool starts_empty = entries_of(facts.value).empty();
   if ((cell.position && !starts_empty &&
        (cell.deletes || !can_regroup(facts.value, *cell.position, loop.program.classes))) ||
@@ -127,7 +130,7 @@ void follow_leading_key(Loop& loop, const KeyAction& leave, const KeyAction& ent
 
 bool use_plain_cell(Loop& loop, VariableIndex variable) {
   const auto cell = find_cell(loop, Inference(loop), variable, leading_key_registers(loop));
-  if (!cell || loop.facts[variable].used_after) return false;
+  if (!cell || loop.facts[variable].used_after || loop.shared_entries.contains(variable)) return false;
   std::vector<Cell> cells = {*cell};
   use_cells(loop, cells);
   loop.plain_cells.emplace_back(cells[0], *std::exchange(loop.program.current_key, std::nullopt));

@@ -148,6 +148,21 @@ std::optional<Instruction> maker_of(const Loop& loop, const Object& object) {
   return are_alike ? maker : std::nullopt;
 }
 
+// A shared key's entry is read where it was made, with the value that later leading keys give it.
+bool read_completed_entries(Loop& loop, VariableIndex dict, const CellWriter& writer) {
+  const Instruction* const closing = find_marked(loop);
+  Block* reading = nullptr;
+  for_each_instruction(loop.body().body, [&](Instruction& statement) {
+    if (&statement == closing) reading = statement.blocks.data();
+  });
+  if (reading == nullptr) return false;
+  Block reader = std::exchange(*reading, {});
+  Builder out(loop.body(), *reading, closing->line);
+  writer.load_from(loop.shared_entries[dict].completed, out, out.load(loop.group->label));
+  out.keep(std::move(reader));
+  return true;
+}
+
 }  // namespace
 
 IndexSet write_reader(const EntryReading& reader, Function& body, Builder& out) {
@@ -172,7 +187,7 @@ bool read_entries_at_keys(Loop& loop, const Fusion& fusion) {
   if (fusion.has_tuple_keys) {
     const auto uses = uses_of(loop, Inference(loop), fusion.dicts[0]);
     if (!uses) return false;
-    halved = place_in_pairs(loop, *uses);
+    if (loop.shared_entries.empty()) halved = place_in_pairs(loop, *uses);
     if (halved && !CW_OPTIMISE("halved_keys")) halved.reset();
     if (halved) halve_keys(loop, *uses, *halved);
   }
@@ -208,6 +223,7 @@ bool read_entries_at_keys(Loop& loop, const Fusion& fusion) {
     loop.group->state.merge({cell->value, cell->deleted.value_or(cell->value)});
     replace_uses(loop, *uses, [&](const Use& use, Builder& out) { writer.replace(use, out); });
     after_opening(loop, [&](Builder& out, Register key) { writer.load(out, key); });
+    if (loop.shared_entries.contains(dict) && !read_completed_entries(loop, dict, writer)) return false;
   }
   return true;
 }

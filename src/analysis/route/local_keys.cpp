@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "analysis/classify/cell_writer.h"
+#include "analysis/groups/growth.h"
 #include "analysis/normalize/simplify.h"
 #include "analysis/route/prefetch.h"
 #include "analysis/route/stages.h"
 #include "analysis/write/assemble.h"
 #include "base/leading_hash.h"
 #include "base/optimisation.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {
@@ -117,22 +119,45 @@ Plan plan_checker(const Output& pairs, const Loop& original) {
   LoweredLoop lowered{{.schema = pairs.schema,
                        .job_schema = original.program.record_schema(),
                        .files = original.program.files,
-                       .variables = {{.name = "the owners of its keys"}},
+                       .variables = {{.name = "the owners of its keys"}, {.name = "its shared keys"}},
                        .functions = {{.name = "check"}}},
                       {{.value = Value::of_items(Kind::kDict, {}),
                         .used_after = false,
                         .layout_seen = false,
-                        .elements_escape = false}},
+                        .elements_escape = false},
+ {.value = Value::of_items(Kind::kDict, {})}},
                       original.line};
   Function& body = lowered.program.functions[0];
   Builder out(body, body.body, original.line);
   const Register key = out.value({.op = Op::kField, .index = 0});
   const Register leading = out.value({.op = Op::kField, .index = *pairs.arguments[1]->column});
   const Register owner = out.call_method("setdefault", {out.load(0), key, leading});
-  out.branch(out.compare(owner, "!=", leading), [&] { out.stop(); });
+  out.branch(out.compare(owner, "!=", leading), [&] {
+    const Register row = out.value({.op = Op::kMakeTuple, .arguments = {key, owner, leading}});
+    const Register shared = out.load(LocalKeys::kShared);
+ out.set_item(shared, row, out.constant(Value::none()));
+  });
   Loop loop(lowered);
   simplify(loop);
   return plan_normalised(loop, {});
+}
+
+bool has_entry_part(const SharedByVariable& shared, bool (*matches)(const Value&)) {
+  const auto has_one = [&](const Value& cell) {
+    return std::ranges::any_of(entries_of(cell), matches);
+  };
+  return std::ranges::any_of(shared, [&](const auto& each) {
+    return std::ranges::any_of(each.second.inherited.items(), has_one) ||
+           std::ranges::any_of(each.second.completed.items(), has_one);
+  });
+}
+
+bool cannot_be_boxed(const Value& value) {
+  return holds_nan(value) || holds_code(type_of(value));
+}
+
+bool holds_set(const Value& value) {
+  return (kinds_of(value.kind()) & kSets) != 0 || std::ranges::any_of(value.items(), holds_set);
 }
 
 }  // namespace
@@ -155,17 +180,68 @@ std::optional<LocalKeys> plan_local_keys(const Plan& plan, const IndexSet& likel
   }
   Loop probes = whole;
   if (local.empty() || !cut_down_to_keys(plan, probes, local)) return std::nullopt;
-  LocalKeys found{.in_place = plan.regrouped->plan_in_place(local)};
-  const Plan& in_place = found.in_place;
-  if (in_place.mode != Mode::kParallel || nests_too_deeply(in_place.program) ||
-      !std::ranges::all_of(in_place.logs, &Log::is_folded)) {
-    return std::nullopt;
-  }
+  std::optional<Plan> in_place = plan_with_shared(plan, local, {});
+  if (!in_place) return std::nullopt;
+  LocalKeys found{.variables = local, .in_place = std::move(*in_place)};
   const Type key = plan_finder(std::move(probes), found.finder);
   found.pairs = rows_of_pairs(key, whole.program.schema);
   found.checker = plan_checker(found.pairs, whole);
   CW_CHECK(found.checker.mode == Mode::kParallel && found.checker.program.current_key);
   return found.finder.program.carry().empty() ? std::optional(std::move(found)) : std::nullopt;
+}
+
+std::optional<CellFinder> plan_cell_finder(const Plan& plan, const IndexSet& local,
+                                           const SharedByVariable& shared) {
+  if (has_entry_part(shared, cannot_be_boxed)) return std::nullopt;
+  Loop loop = slice_for(plan.regrouped->loop, local, {});
+  const bool has_reader = std::exchange(loop.reader, std::nullopt).has_value();
+  for (VariableIndex variable = 0; variable < loop.facts.size(); ++variable) {
+    VariableFacts& facts = loop.facts[variable];
+    facts.used_after = facts.may_hold = facts.keys_are_local = local.contains(variable);
+    facts.is_large = facts.is_summarised = facts.values_measured = false;
+    facts.leaders = {};
+  }
+  const Inference inference(loop);
+  for (const VariableIndex variable : local) {
+    const auto cell = find_cell(loop, inference, variable, leading_key_registers(loop));
+    // An entry that is deleted and made again has another place among those that are read.
+    if (!cell || (has_reader && cell->deletes)) return std::nullopt;
+  }
+  loop.wanted_cells = local;
+  loop.shared_entries = shared;
+  CellFinder finder{plan_normalised(loop, {})};
+  const Program& program = finder.plan.program;
+  if (finder.plan.mode != Mode::kParallel || finder.plan.totals || !finder.plan.basis ||
+      nests_too_deeply(program) ||
+      std::ranges::count(program.variables, Role::kCarried, &Variable::role) > 0) {
+    return std::nullopt;
+  }
+  for (const SinkIndex sink : finder.plan.basis->split->cell_sinks) {
+    for (const VariableIndex variable :
+         variables_in(program.functions[program.sinks[sink].handler]) & local) {
+      finder.sinks[variable] = sink;
+    }
+  }
+  if (finder.sinks.size() != local.size() || program.sinks.size() != local.size())
+    return std::nullopt;
+  mark_growing_keys(finder.plan);
+  return finder;
+}
+
+std::optional<Plan> plan_with_shared(const Plan& plan, const IndexSet& local,
+                                     const SharedByVariable& shared) {
+  if (has_entry_part(shared, cannot_be_boxed)) return std::nullopt;
+  Plan in_place = plan.regrouped->plan_in_place(local, shared);
+  if (in_place.mode != Mode::kParallel || nests_too_deeply(in_place.program) ||
+      !std::ranges::all_of(in_place.logs, &Log::is_folded)) {
+    return std::nullopt;
+  }
+  // A copy of a set may have another order.
+  const auto is_seen = [&](VariableIndex each) { return plan.regrouped->loop.facts[each].layout_seen; };
+  const bool shows_order = in_place.program.walks_sets || in_place.program.orders_sets ||
+                           std::ranges::any_of(local, is_seen);
+  if (shows_order && has_entry_part(shared, holds_set)) return std::nullopt;
+  return in_place;
 }
 
 }  // namespace chunkwise

@@ -32,7 +32,8 @@ Loop next_loop(const Loop& earlier, const Schema& schema) {
   loop.unordered_rows.reset();
   loop.deferrals.clear();
   loop.plain_cells.clear();
-  loop.cell_sinks = {};
+  loop.cell_sinks = loop.wanted_cells = {};
+  loop.shared_entries.clear();
   loop.sides.clear();
   loop.remarks.clear();
   loop.given_variables = loop.facts.size();

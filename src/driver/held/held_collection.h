@@ -60,6 +60,7 @@ Bytes read_copy(const HeldCollection::Ptr& held, const HeldCopy& copy);
 
 // A log that has proved too large for the driver.
 struct LargeLog {
+  const Plan* plan = nullptr;  // That is running, which may stand in for the loop's own.
   const Log* log = nullptr;
   const LogRoute* route = nullptr;
   std::vector<CallSighting> seen;  // By the pieces that found that out.

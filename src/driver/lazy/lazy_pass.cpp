@@ -199,16 +199,15 @@ class LazyPass {
   // The dicts whose keys come from the same columns as those of `logs`. A leading key may be
   // in any other column too.
   IndexSet likely_as_large(std::span<const LargeLog> logs) const {
-    const Plan& plan = planned_.plan;
-    const auto key_of = [&](const Log& log) -> const analysis::Argument* {
+    const auto key_of = [](const Plan& plan, const Log& log) -> const analysis::Argument* {
       const bool has_key = !log.sinks.empty() && plan.program.sinks[log.sinks[0]].keys > 0;
       return has_key ? plan.basis->arguments[log.sinks[0]].data() : nullptr;
     };
     IndexSet variables;
-    for (const Log& log : choice_ ? std::span<const Log>() : plan.logs) {
-      const analysis::Argument* const key = key_of(log);
+    for (const Log& log : choice_ ? std::span<const Log>() : planned_.plan.logs) {
+      const analysis::Argument* const key = key_of(planned_.plan, log);
       const auto has_such_keys = [&](const LargeLog& large) {
-        const analysis::Argument* const own = key_of(*large.log);
+        const analysis::Argument* const own = key_of(*large.plan, *large.log);
         return own != nullptr &&
                (own->name == key->name || own->is_leading_key != key->is_leading_key);
       };

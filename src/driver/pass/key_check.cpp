@@ -8,6 +8,8 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
+#include "driver/pass/replay.h"
+#include "driver/pass/shared_keys.h"
 #include "program/compare.h"
 
 namespace chunkwise {
@@ -19,6 +21,14 @@ constexpr uint64_t kLeastRecordsPerEntry = 64;
 // The check moves a row for each key, and reads the table once more.
 constexpr uint64_t kLeastUsesPerKey = 3;
 constexpr uint64_t kScannedPerRegrouped = 16;
+
+// Every piece is sent their entries, and the records of their leading keys are run again.
+uint64_t most_shared_keys(uint64_t records) {
+  constexpr uint64_t kRecordsPerSharedKey = 4096;
+  constexpr uint64_t kAlwaysFew = 16;
+  constexpr uint64_t kMost = 8192;
+  return std::min(2 * Holding::threshold, std::clamp(records / kRecordsPerSharedKey, kAlwaysFew, kMost));
+}
 
 // Whether the column's values repeat, but only within a leading key.
 bool seems_local(const Schema& schema, const ColumnBatch& sample, ColumnIndex column) {
@@ -58,28 +68,41 @@ class KeyCheck {
            uses * kScannedPerRegrouped >= link.records;
   }
 
-  // A job that plans a loop again, or repeats it, need not check again.
-  bool holds() {
+  // What the checker finds; none if that is much. A job that plans a loop again, or repeats it, need
+  // not check again.
+  std::optional<std::vector<Value>> find_shared() {
     const Bytes proof = encode(plans_.finder.program) + encode(plans_.finder.values) +
                         encode(narrowing_.keys) + encode(narrowing_.bounds) +
                         encode(current_decimal_context());
     std::map<Bytes, Misfit>* const lessons = context_.holding.lessons;
-    if (lessons != nullptr && lessons->contains(proof)) return true;
-    if (!check()) return false;
-    if (lessons != nullptr) lessons->try_emplace(proof);
-    return true;
+    if (lessons != nullptr && lessons->contains(proof)) return lessons->at(proof).sightings[0].first_keys;
+    auto shared = check();
+    if (shared && lessons != nullptr) (*lessons)[proof] = {{CallSighting{.first_keys = *shared}}};
+    return shared;
   }
 
  private:
-  bool check() {
+  std::optional<std::vector<Value>> check() {
     context_.has_regrouped = true;
     const Link link = run(plans_.finder, job_, narrowing_, {plans_.pairs});
-    if (link.end == LinkEnd::kStop) return false;
+    if (link.end == LinkEnd::kStop) return std::nullopt;
     GatherRequest request{
         .schema = plans_.pairs.schema, .position = plans_.pairs.ticks, .is_for_one_pass = true};
     std::ranges::transform(link.runs, std::back_inserter(request.runs), &WrittenRun::run);
     const ScratchLink::Ptr pairs = ScratchLink::gather(job_, request);
-    return run(plans_.checker, *pairs, {KeySet::all()}, {}).end != LinkEnd::kStop;
+    const Program& checker = plans_.checker.program;
+    std::vector<py::object> variables(checker.variables.size());
+    variables[LocalKeys::kShared] = py::dict();
+    Interpreter interpreter(checker, context_.definitions, variables);
+    const Narrowing all{KeySet::all()};
+    Rounds rounds(checker, plans_.checker.values, Caution::kNone, all, *pairs, interpreter,
+                  context_.definitions, context_.receipt);
+    rounds.arguments().inputs.sinks.at(0).most_rows = most_shared_keys(job_.rough_size());
+    const Link checked = rounds.run_fused({});
+    if (checked.end == LinkEnd::kStop) return std::nullopt;
+    if (checked.records > 0) replay(checker, checked.calls, interpreter, context_.definitions);
+    const Value shared = to_value(py::list(variables[LocalKeys::kShared]), context_.definitions);
+    return std::vector(shared.items().begin(), shared.items().end());
   }
 
   Link run(const Plan& plan, TableLink& table, const Narrowing& narrowing,
@@ -94,24 +117,35 @@ class KeyCheck {
   TableLink& job_ = *context_.holding.job;
 };
 
-bool are_local(KeyCheck check, const KeyInterval& sample) {
+std::optional<InPlace> check_keys(const Plan& plan, LocalKeys& plans, const Narrowing& narrowing, const KeyInterval& sample, PassContext& context) {
   try {
-    return check.pays_in(sample) && CW_OPTIMISE("local_keys") && check.holds();
+    KeyCheck check(plans, narrowing, context);
+    if (!check.pays_in(sample) || !CW_OPTIMISE("local_keys")) return std::nullopt;
+    const auto shared = check.find_shared();
+    if (shared && shared->empty()) {
+      CW_PROBE("state at local keys stayed in place");
+      return InPlace{std::move(plans.in_place)};
+    }
+    if (!shared || !CW_OPTIMISE("shared_keys")) return std::nullopt;
+    std::optional<Plan> sharing = hand_on_shared_keys(plan, plans, *shared, narrowing, context);
+    if (!sharing) return std::nullopt;
+    CW_PROBE("state at a few shared keys was handed on");
+    return InPlace{std::move(*sharing), /*may_stop=*/false};
   } catch (const Misfit&) {
-    return false;
+    return std::nullopt;
   } catch (const PassFailed&) {
-    return false;
+    return std::nullopt;
   } catch (const FoldFailed&) {
-    return false;
+    return std::nullopt;
   } catch (const Error& error) {
     if (!is_over_a_limit(error.code())) throw;
-    return false;
+    return std::nullopt;
   }
 }
 
 }  // namespace
 
-std::optional<Plan> plan_in_place(const Plan& plan, const KeySet& keys,
+std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
                                   std::vector<py::object> variables, PassContext& context) {
   TableLink& job = *context.holding.job;
   if (job.rough_size() / kLeastRecordsPerEntry < Holding::threshold) return std::nullopt;
@@ -135,10 +169,7 @@ std::optional<Plan> plan_in_place(const Plan& plan, const KeySet& keys,
   }
   std::optional<LocalKeys> plans = likely.empty() ? std::nullopt : plan_local_keys(plan, likely);
   if (!plans) return std::nullopt;
-  if (are_local({*plans, std::move(narrowing), context}, {{}, sample.resume})) {
-    CW_PROBE("state at local keys stayed in place");
-    return std::move(plans->in_place);
-  }
+  if (auto checked = check_keys(plan, *plans, narrowing, {{}, sample.resume}, context)) return checked;
   CW_PROBE("keys that seemed local were regrouped");
   if (context.has_regrouped) job.scratch()->drop_runs();
   return std::nullopt;

@@ -6,9 +6,14 @@
 
 namespace chunkwise {
 
+struct InPlace {
+  Plan plan;
+  bool may_stop = true;  // If not, a pass that stops is of no use.
+};
+
 // A plan that is right for the records in `keys` of the job's table, and regroups none of them.
 // `variables` are the job's objects, which it does not change.
-std::optional<Plan> plan_in_place(const Plan& plan, const KeySet& keys,
+std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
                                   std::vector<py::object> variables, PassContext& context);
 
 }  // namespace chunkwise

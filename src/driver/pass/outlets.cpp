@@ -250,7 +250,7 @@ std::vector<LargeLog> Outlets::large_logs() const {
   std::vector<LargeLog> logs;
   for (const Outlet& outlet : outlets_) {
     if (!outlet.route || !outlet.is_forced) continue;
-    LargeLog& large = logs.emplace_back(outlet.log, &*outlet.route);
+    LargeLog& large = logs.emplace_back(&plan_, outlet.log, &*outlet.route);
     for (const CallSighting& seen : seen_.sightings) {
       if (has_sink(*outlet.log, seen.sink) && seen.records > 0) large.seen.push_back(seen);
     }

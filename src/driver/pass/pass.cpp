@@ -34,10 +34,10 @@ class Pass {
     // After a stop, the driver goes on with records that the check would not have seen.
     const bool may_stay = context_.may_regroup && &table_ == context_.holding.job &&
                           !strategy.traces && !strategy.stop;
-    const std::optional<Plan> in_place =
+    const std::optional<InPlace> in_place =
         may_stay ? plan_in_place(plan_, keys, variables_, context_) : std::nullopt;
     std::optional<PassOutcome> outcome;
-    if (in_place) attempt([&] { outcome = run(*in_place, strategy, keys); });
+    if (in_place) attempt([&] { outcome = run(in_place->plan, strategy, keys, in_place->may_stop); });
     if (!outcome && context_.may_regroup && !strategy.traces && !strategy.stop)
       outcome = run_around_heavy_hitters(strategy, keys);
     return outcome ? *outcome : run(plan_, strategy, keys);
@@ -108,13 +108,14 @@ class Pass {
     }
   }
 
-  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys) {
+  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys, bool may_stop = true) {
     PassStage stage(plan, table_, nullptr, variables_, context_);
     stage.prepare(keys);
     const Link& link = stage.link();
     const PassOutcome outcome{link.end == LinkEnd::kStop ? link.stop : strategy.stop};
     if (outcome.stop && context_.holding.must_finish)
       throw PassFailed{PassFailed::Remedy::kWithdrawn};
+    if (outcome.stop && !may_stop) throw CannotRegroup{"it stops, and has shared keys"};
     report(plan, stage.records(), stage.verdict());
     spoiled_ = true;
     stage.commit();
