@@ -116,6 +116,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One table of operations](table-of-operations.md)
 - [Rounds that need not be](fewer-rounds.md)
 - [Why unseen jobs had long plans](plans-of-unseen-jobs.md)
+- [Local keys were never local at scale](shared-keys.md)
 
 ## The splitter: large collections
 

@@ -37,8 +37,16 @@ BUILDERS = [
     ("defaultdict(Usual)", "d[KEY].take(t.x)", "v.mean"),
     ("defaultdict(set)", "if len(d[KEY]) < 9: d[KEY].add(t.seq * 8)", "next(iter(v))"),
     ("{}", "n += d.get(t.card, 0) > 2\nd[KEY] = (d.get(t.card, 1) + t.small) % 5", "v"),
-    ("{}", "if t.flag or KEY not in d: runs.append(d.setdefault(KEY, [0]))\nd[KEY][0] += 1", "v[0]"),
-    ("{}", "try: d[KEY] = 9 // (d[KEY] - t.small)\nexcept (KeyError, ArithmeticError): d[KEY] = 2", "v"),
+    (
+        "{}",
+        "if t.flag or KEY not in d: runs.append(d.setdefault(KEY, [0]))\nd[KEY][0] += 1",
+        "v[0]",
+    ),
+    (
+        "{}",
+        "try: d[KEY] = 9 // (d[KEY] - t.small)\nexcept (KeyError, ArithmeticError): d[KEY] = 2",
+        "v",
+    ),
 ]
 READERS = [
     "out = [(key, VALUE) for key, v in d.items() if VALUE > 0]",
@@ -56,7 +64,13 @@ def table(seed):
     for row in model.rows:
         k, which = min(row["seq"] // 16, 19) if row["seq"] % 4 else 9, r.randrange(2)
         card = f"c{k}-{which}"
-        own = dict(joint=JOINT.get(card, card), k=k, card=card, number=10 * k + which, spare=card if k < 17 or which else None)
+        own = dict(
+            joint=JOINT.get(card, card),
+            k=k,
+            card=card,
+            number=10 * k + which,
+            spare=card if k < 17 or which else None,
+        )
         rows.append(row | own | dict(lent="c2-0" if row["seq"] == 333 else card))
     columns = dict(card="str", number="int", lent="str", joint="str", spare="str?")
     return tables.Table(model.columns | columns, model.key, rows)

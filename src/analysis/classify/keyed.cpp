@@ -130,7 +130,8 @@ void follow_leading_key(Loop& loop, const KeyAction& leave, const KeyAction& ent
 
 bool use_plain_cell(Loop& loop, VariableIndex variable) {
   const auto cell = find_cell(loop, Inference(loop), variable, leading_key_registers(loop));
-  if (!cell || loop.facts[variable].used_after || loop.shared_entries.contains(variable)) return false;
+  if (!cell || loop.facts[variable].used_after || loop.shared_entries.contains(variable))
+    return false;
   std::vector<Cell> cells = {*cell};
   use_cells(loop, cells);
   loop.plain_cells.emplace_back(cells[0], *std::exchange(loop.program.current_key, std::nullopt));

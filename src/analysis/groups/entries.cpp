@@ -223,7 +223,8 @@ bool read_entries_at_keys(Loop& loop, const Fusion& fusion) {
     loop.group->state.merge({cell->value, cell->deleted.value_or(cell->value)});
     replace_uses(loop, *uses, [&](const Use& use, Builder& out) { writer.replace(use, out); });
     after_opening(loop, [&](Builder& out, Register key) { writer.load(out, key); });
-    if (loop.shared_entries.contains(dict) && !read_completed_entries(loop, dict, writer)) return false;
+    if (loop.shared_entries.contains(dict) && !read_completed_entries(loop, dict, writer))
+      return false;
   }
   return true;
 }

@@ -116,17 +116,18 @@ Output rows_of_pairs(const Type& key, const Schema& source) {
 }
 
 Plan plan_checker(const Output& pairs, const Loop& original) {
-  LoweredLoop lowered{{.schema = pairs.schema,
-                       .job_schema = original.program.record_schema(),
-                       .files = original.program.files,
-                       .variables = {{.name = "the owners of its keys"}, {.name = "its shared keys"}},
-                       .functions = {{.name = "check"}}},
-                      {{.value = Value::of_items(Kind::kDict, {}),
-                        .used_after = false,
-                        .layout_seen = false,
-                        .elements_escape = false},
- {.value = Value::of_items(Kind::kDict, {})}},
-                      original.line};
+  LoweredLoop lowered{
+      {.schema = pairs.schema,
+       .job_schema = original.program.record_schema(),
+       .files = original.program.files,
+       .variables = {{.name = "the owners of its keys"}, {.name = "its shared keys"}},
+       .functions = {{.name = "check"}}},
+      {{.value = Value::of_items(Kind::kDict, {}),
+        .used_after = false,
+        .layout_seen = false,
+        .elements_escape = false},
+       {.value = Value::of_items(Kind::kDict, {})}},
+      original.line};
   Function& body = lowered.program.functions[0];
   Builder out(body, body.body, original.line);
   const Register key = out.value({.op = Op::kField, .index = 0});
@@ -135,7 +136,7 @@ Plan plan_checker(const Output& pairs, const Loop& original) {
   out.branch(out.compare(owner, "!=", leading), [&] {
     const Register row = out.value({.op = Op::kMakeTuple, .arguments = {key, owner, leading}});
     const Register shared = out.load(LocalKeys::kShared);
- out.set_item(shared, row, out.constant(Value::none()));
+    out.set_item(shared, row, out.constant(Value::none()));
   });
   Loop loop(lowered);
   simplify(loop);
@@ -237,7 +238,9 @@ std::optional<Plan> plan_with_shared(const Plan& plan, const IndexSet& local,
     return std::nullopt;
   }
   // A copy of a set may have another order.
-  const auto is_seen = [&](VariableIndex each) { return plan.regrouped->loop.facts[each].layout_seen; };
+  const auto is_seen = [&](VariableIndex each) {
+    return plan.regrouped->loop.facts[each].layout_seen;
+  };
   const bool shows_order = in_place.program.walks_sets || in_place.program.orders_sets ||
                            std::ranges::any_of(local, is_seen);
   if (shows_order && has_entry_part(shared, holds_set)) return std::nullopt;

@@ -34,8 +34,8 @@ struct LocalKeys {
   static constexpr VariableIndex kShared = 1;
 
   analysis::IndexSet variables;
-  Plan finder;    // It has those sinks.
-  Output pairs;   // Makes their rows.
+  Plan finder;   // It has those sinks.
+  Output pairs;  // Makes their rows.
   // For a shared key, puts (its group, its first leading key, another) in its dict kShared.
   Plan checker;
   Plan in_place;  // Right if neither of those stops, and no key is shared.

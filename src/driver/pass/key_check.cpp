@@ -27,7 +27,8 @@ uint64_t most_shared_keys(uint64_t records) {
   constexpr uint64_t kRecordsPerSharedKey = 4096;
   constexpr uint64_t kAlwaysFew = 16;
   constexpr uint64_t kMost = 8192;
-  return std::min(2 * Holding::threshold, std::clamp(records / kRecordsPerSharedKey, kAlwaysFew, kMost));
+  return std::min(2 * Holding::threshold,
+                  std::clamp(records / kRecordsPerSharedKey, kAlwaysFew, kMost));
 }
 
 // Whether the column's values repeat, but only within a leading key.
@@ -68,14 +69,15 @@ class KeyCheck {
            uses * kScannedPerRegrouped >= link.records;
   }
 
-  // What the checker finds; none if that is much. A job that plans a loop again, or repeats it, need
-  // not check again.
+  // What the checker finds; none if that is much. A job that plans a loop again, or repeats it,
+  // need not check again.
   std::optional<std::vector<Value>> find_shared() {
     const Bytes proof = encode(plans_.finder.program) + encode(plans_.finder.values) +
                         encode(narrowing_.keys) + encode(narrowing_.bounds) +
                         encode(current_decimal_context());
     std::map<Bytes, Misfit>* const lessons = context_.holding.lessons;
-    if (lessons != nullptr && lessons->contains(proof)) return lessons->at(proof).sightings[0].first_keys;
+    if (lessons != nullptr && lessons->contains(proof))
+      return lessons->at(proof).sightings[0].first_keys;
     auto shared = check();
     if (shared && lessons != nullptr) (*lessons)[proof] = {{CallSighting{.first_keys = *shared}}};
     return shared;
@@ -117,7 +119,8 @@ class KeyCheck {
   TableLink& job_ = *context_.holding.job;
 };
 
-std::optional<InPlace> check_keys(const Plan& plan, LocalKeys& plans, const Narrowing& narrowing, const KeyInterval& sample, PassContext& context) {
+std::optional<InPlace> check_keys(const Plan& plan, LocalKeys& plans, const Narrowing& narrowing,
+                                  const KeyInterval& sample, PassContext& context) {
   try {
     KeyCheck check(plans, narrowing, context);
     if (!check.pays_in(sample) || !CW_OPTIMISE("local_keys")) return std::nullopt;
@@ -146,7 +149,7 @@ std::optional<InPlace> check_keys(const Plan& plan, LocalKeys& plans, const Narr
 }  // namespace
 
 std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
-                                  std::vector<py::object> variables, PassContext& context) {
+                                     std::vector<py::object> variables, PassContext& context) {
   TableLink& job = *context.holding.job;
   if (job.rough_size() / kLeastRecordsPerEntry < Holding::threshold) return std::nullopt;
   const std::vector<ColumnIndex> columns = columns_of_regrouped_keys(plan);
@@ -169,7 +172,8 @@ std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
   }
   std::optional<LocalKeys> plans = likely.empty() ? std::nullopt : plan_local_keys(plan, likely);
   if (!plans) return std::nullopt;
-  if (auto checked = check_keys(plan, *plans, narrowing, {{}, sample.resume}, context)) return checked;
+  if (auto checked = check_keys(plan, *plans, narrowing, {{}, sample.resume}, context))
+    return checked;
   CW_PROBE("keys that seemed local were regrouped");
   if (context.has_regrouped) job.scratch()->drop_runs();
   return std::nullopt;

@@ -14,6 +14,6 @@ struct InPlace {
 // A plan that is right for the records in `keys` of the job's table, and regroups none of them.
 // `variables` are the job's objects, which it does not change.
 std::optional<InPlace> plan_in_place(const Plan& plan, const KeySet& keys,
-                                  std::vector<py::object> variables, PassContext& context);
+                                     std::vector<py::object> variables, PassContext& context);
 
 }  // namespace chunkwise

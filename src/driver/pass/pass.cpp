@@ -37,7 +37,8 @@ class Pass {
     const std::optional<InPlace> in_place =
         may_stay ? plan_in_place(plan_, keys, variables_, context_) : std::nullopt;
     std::optional<PassOutcome> outcome;
-    if (in_place) attempt([&] { outcome = run(in_place->plan, strategy, keys, in_place->may_stop); });
+    if (in_place)
+      attempt([&] { outcome = run(in_place->plan, strategy, keys, in_place->may_stop); });
     if (!outcome && context_.may_regroup && !strategy.traces && !strategy.stop)
       outcome = run_around_heavy_hitters(strategy, keys);
     return outcome ? *outcome : run(plan_, strategy, keys);
@@ -108,7 +109,8 @@ class Pass {
     }
   }
 
-  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys, bool may_stop = true) {
+  PassOutcome run(const Plan& plan, const Strategy& strategy, const KeySet& keys,
+                  bool may_stop = true) {
     PassStage stage(plan, table_, nullptr, variables_, context_);
     stage.prepare(keys);
     const Link& link = stage.link();

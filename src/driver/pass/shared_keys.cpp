@@ -44,7 +44,8 @@ class Heritage {
     }
   }
 
-  // An owner inherits only from earlier ones, so the state at which nothing changes is the true one.
+  // An owner inherits only from earlier ones, so the state at which nothing changes is the true
+  // one.
   std::optional<Plan> settle(const Narrowing& narrowing) {
     std::set<Key> due = wanted_;
     for (int runs = 0; !due.empty(); due = hand_on()) {
