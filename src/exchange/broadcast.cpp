@@ -4,6 +4,7 @@
 #include "base/compression.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
+#include "exchange/mirrors.h"
 
 namespace chunkwise::exchange {
 namespace {
@@ -14,12 +15,6 @@ constexpr size_t kKept = 2;
 constexpr uint64_t kLeastSliceBytes = 256 << 10;
 constexpr uint64_t kMostSliceBytes = 768 << 10;
 constexpr size_t kSlicesAtOnce = 4;
-// Among fewer nodes, sending each a plain copy costs less than compressing one.
-constexpr size_t kLeastNodesForMirrors = 5;
-
-uint64_t slices_of(const Broadcast& broadcast) {
-  return (broadcast.bytes + broadcast.slice_bytes - 1) / broadcast.slice_bytes;
-}
 
 Error damaged() {
   return {ErrorCode::kScratchLost, "values that the job spilled to disk have gone bad"};
@@ -54,7 +49,7 @@ Future<ImagePtr> Broadcasts::image_of(const Broadcast& broadcast, Make make) {
   return entry->image.emplace().future();
 }
 
-Task<Broadcast> Broadcasts::add(Bytes bytes) {
+Task<Broadcast> Broadcasts::add(Bytes bytes, std::set<NodeId> readers) {
   auto [broadcast, whole] = co_await env_.offload([bytes = std::move(bytes)]() mutable {
     const Broadcast name{checksum(bytes), bytes.size()};
     return std::pair(name, std::move(bytes));
@@ -63,8 +58,9 @@ Task<Broadcast> Broadcasts::add(Bytes bytes) {
   const uint64_t cell_size = 1 + layout.nodes().size() / std::max<size_t>(layout.cells().size(), 1);
   broadcast.slice_bytes =
       std::clamp(broadcast.bytes / cell_size, kLeastSliceBytes, kMostSliceBytes);
-  broadcast.is_mirrored =
-      layout.nodes().size() >= kLeastNodesForMirrors && CW_OPTIMISE("mirrored_broadcasts");
+  if (readers.size() >= kLeastReadersToCompressFor && CW_OPTIMISE("mirrored_broadcasts")) {
+    fit_to_readers(broadcast, router_, readers);
+  }
   co_await image_of(broadcast, [this, whole = std::move(whole)]() mutable {
     return spill_store_.keep(account_, std::move(whole));
   });
@@ -89,15 +85,16 @@ Task<ImagePtr> Broadcasts::open(Inventory inventory, Broadcast broadcast) {
 
 Task<ImagePtr> Broadcasts::assemble(Inventory inventory, Broadcast broadcast) {
   CW_PROBE("exchange.broadcast_fetched");
-  const uint64_t count = slices_of(broadcast);
+  const uint64_t count = broadcast.slices();
   const auto whole =
       co_await env_.offload([=] { return std::make_shared<Bytes>(broadcast.bytes, '\0'); });
   const auto fill = [&](uint64_t slice) -> Task<> {
-    Bytes bytes = co_await serve({inventory, broadcast, slice});
+    Bytes bytes = co_await fetch(
+        {inventory, broadcast, slice, mirrors_above(router_, inventory, broadcast, slice)});
     co_await env_.offload([whole, broadcast, slice, bytes = std::move(bytes)] {
       const std::span<char> rest = std::span(*whole).subspan(slice * broadcast.slice_bytes);
       const std::span<char> plain = rest.first(std::min(broadcast.slice_bytes, rest.size()));
-      if (broadcast.is_mirrored) return decompress_into(bytes, plain);
+      if (broadcast.is_mirrored()) return decompress_into(bytes, plain);
       bytes.copy(plain.data(), plain.size());
     });
   };
@@ -115,12 +112,8 @@ Task<ImagePtr> Broadcasts::assemble(Inventory inventory, Broadcast broadcast) {
 }
 
 Task<Bytes> Broadcasts::serve(FetchSlice call) {
-  const NodeId driver = call.inventory.space.driver;
-  if (driver == view_.self()) return cut_slice(call.broadcast, call.slice);
-  if (!call.broadcast.is_mirrored) return fetch(driver, std::move(call));
-  const NodeId from = call.is_mirror ? view_.self() : mirror_of(call);
-  call.is_mirror = true;
-  return from == view_.self() ? mirror(std::move(call)) : fetch(from, std::move(call));
+  if (call.inventory.space.driver == view_.self()) return cut_slice(call.broadcast, call.slice);
+  return mirror(std::move(call));
 }
 
 // A late call for an earlier round must not push out what the present one needs.
@@ -132,38 +125,35 @@ Task<Bytes> Broadcasts::cut_slice(Broadcast broadcast, uint64_t slice) {
     auto plain =
         capture([&] { return image->read(slice * broadcast.slice_bytes, broadcast.slice_bytes); });
     if (!plain.ok()) throw damaged();
-    return broadcast.is_mirrored ? compress(*plain, /*level=*/1) : Bytes(*plain);
+    return broadcast.is_mirrored() ? compress(*plain, /*level=*/1) : Bytes(*plain);
   });
 }
 
 Task<Bytes> Broadcasts::mirror(FetchSlice call) {
   const std::shared_ptr<Entry> entry = find_or_add(call.broadcast);
-  const auto [slice, is_new] = entry->mirrored.try_emplace(call.slice);
+  const std::pair place(call.slice, call.above.size());
+  const auto [slice, is_new] = entry->mirrored.try_emplace(place);
   const Future<Bytes> bytes = slice->second.future();
   if (is_new) {
-    call.is_mirror = false;
-    tasks_.spawn([this, entry, call]() -> Task<> {
-      const Semaphore::Permit turn = co_await mirroring_.acquire();
-      Result<Bytes> fetched = co_await attempt([&] {
-        const NodeId driver = call.inventory.space.driver;
-        const CellId cell = router_.cell_of(driver);
-        const NodeId next = cell == view_.cell()
-                                ? driver
-                                : router_.counterpart(view_.self(), cell, call.inventory.avoided);
-        return fetch(next ? next : driver, call);
-      });
+    tasks_.spawn([this, entry, call, place]() -> Task<> {
+      Semaphore::Permit turn;
+      if (call.above.empty()) turn = co_await mirroring_.acquire();
+      Result<Bytes> fetched = co_await attempt(fetch(call));
       const bool has_failed = !fetched.ok();
-      entry->mirrored.at(call.slice).resolve(std::move(fetched));
-      if (has_failed) entry->mirrored.erase(call.slice);
+      entry->mirrored.at(place).resolve(std::move(fetched));
+      if (has_failed) entry->mirrored.erase(place);
     });
   }
   co_return co_await bytes;
 }
 
-// Any node but the driver's is given up on soon, and the driver's is asked in its place.
-Task<Bytes> Broadcasts::fetch(NodeId from, FetchSlice call) {
+// From the nearest mirror. It is given up on soon, and the driver's node is asked in its place.
+Task<Bytes> Broadcasts::fetch(FetchSlice call) {
   const NodeId driver = call.inventory.space.driver;
-  if (from != driver) {
+  if (!call.above.empty()) {
+    const NodeId from = call.above.back();
+    call.above.pop_back();
+    if (from == view_.self()) co_return co_await mirror(std::move(call));
     FetchSlice impatient = call;
     impatient.inventory.age_nanoseconds = 0;
     Result<Bytes> slice = co_await attempt(router_.call(from, std::move(impatient)));
@@ -176,20 +166,6 @@ Task<Bytes> Broadcasts::fetch(NodeId from, FetchSlice call) {
     throw Error(ErrorCode::kUnavailable, "{}", slice.error().what());
   }
   co_return slice.take();
-}
-
-NodeId Broadcasts::mirror_of(const FetchSlice& call) const {
-  const Layout& layout = view_.layout();
-  std::vector<NodeId> nodes = layout.cells().at(router_.cell_of(view_.self()));
-  std::erase_if(nodes, [&](NodeId node) {
-    return node == call.inventory.space.driver || call.inventory.avoided.contains(node) ||
-           view_.is_spared(*layout.node(node));
-  });
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    const NodeId node = nodes[(call.broadcast.checksum / 2 + call.slice + i) % nodes.size()];
-    if (!router_.seems_down(node)) return node;
-  }
-  return view_.self();
 }
 
 }  // namespace chunkwise::exchange

@@ -1,9 +1,8 @@
 // A round's large arguments, which do not ride on its orders. A node fetches them once, in
 // compressed slices, and its workers map them.
 //
-// Each slice has one *mirror* in each cell, from which the rest of the cell fetch it. A mirror
-// fetches it from the driver's cell, and the mirror there from the driver's node. So that node
-// sends one copy, and no other sends over about two. For the node's thread only.
+// Each slice comes down its own tree of mirrors (mirrors.h), so the driver's node sends one copy.
+// For the node's thread only.
 #pragma once
 
 #include <deque>
@@ -13,6 +12,9 @@
 
 namespace chunkwise::exchange {
 
+// Among fewer, sending each a plain copy costs less than compressing one.
+inline constexpr size_t kLeastReadersToCompressFor = 5;
+
 // One job's on one node. Only the latest few are kept.
 class Broadcasts {
  public:
@@ -20,7 +22,7 @@ class Broadcasts {
       : env_(env), spill_store_(spill_store), router_(router), account_(std::move(account)) {}
 
   // On the driver's node.
-  Task<Broadcast> add(Bytes bytes);
+  Task<Broadcast> add(Bytes bytes, std::set<NodeId> readers = {});
   // These throw kUnavailable if the driver's node cannot give it, and kScratchLost if it is
   // damaged.
   Task<ImagePtr> open(Inventory inventory, Broadcast broadcast);
@@ -32,7 +34,9 @@ class Broadcasts {
   struct Entry {
     Broadcast broadcast;
     std::optional<Promise<ImagePtr>> image;
-    std::map<uint64_t, Promise<Bytes>> mirrored;
+    // By slice and depth in the tree. A mirror waits only for one of less depth, so nodes with
+    // different layouts cannot wait for each other.
+    std::map<std::pair<uint64_t, size_t>, Promise<Bytes>> mirrored;
   };
 
   std::shared_ptr<Entry> find(const Broadcast& broadcast) const;
@@ -42,8 +46,7 @@ class Broadcasts {
   Task<ImagePtr> assemble(Inventory inventory, Broadcast broadcast);
   Task<Bytes> cut_slice(Broadcast broadcast, uint64_t slice);
   Task<Bytes> mirror(FetchSlice call);
-  Task<Bytes> fetch(NodeId from, FetchSlice call);
-  NodeId mirror_of(const FetchSlice& call) const;
+  Task<Bytes> fetch(FetchSlice call);
 
   Env& env_;
   SpillStore& spill_store_;
@@ -51,7 +54,7 @@ class Broadcasts {
   const ClusterView& view_ = router_.view();
   Account account_;
   std::deque<std::shared_ptr<Entry>> entries_;  // The latest last.
-  // All mirrors ask the driver's node at once, and its heartbeats queue behind the replies.
+  // All roots ask the driver's node at once, and its heartbeats queue behind the replies.
   Semaphore mirroring_{1};
   TaskGroup tasks_;
 };

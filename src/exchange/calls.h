@@ -102,7 +102,7 @@ struct Shuffle {
   Route route;
   std::vector<NodeId> upstream;
   Route onward;
-  std::vector<KeyInterval> onward_keys;  // Those of its cell's owners. They rise.
+  std::vector<KeyInterval> onward_keys;  // Those of the owners that it serves. They rise.
   uint64_t onward_bytes = 0;             // About what it will pass on.
   uint32_t senders = 1;                  // That a target may have at once.
   uint32_t hash_parts = 0;               // As in the table's Blocking.
@@ -169,8 +169,11 @@ struct FetchPart {
   Key key;
   KeyInterval within;
   std::optional<Sort> sort;
+  NodeId owner;
+  // If set, the owner's counterpart is asked, and fetches these keys for its whole cell.
+  std::optional<KeyInterval> mirrored;
 
-  CW_FIELDS(inventory, table, key, within, sort)
+  CW_FIELDS(inventory, table, key, within, sort, owner, mirrored)
 };
 
 struct FetchSlice {
@@ -180,9 +183,9 @@ struct FetchSlice {
   Inventory inventory;
   Broadcast broadcast;
   uint64_t slice = 0;
-  bool is_mirror = false;  // The node that is asked keeps this slice for its cell.
+  std::vector<NodeId> above;  // The mirrors between the driver's node and the one that is asked.
 
-  CW_FIELDS(inventory, broadcast, slice, is_mirror)
+  CW_FIELDS(inventory, broadcast, slice, above)
 };
 
 // For the driver's node.

@@ -31,25 +31,50 @@ constexpr uint64_t kFewMessages = 8;  // To one owner. They are not worth saving
 constexpr size_t kMostPrecedents = 8;
 constexpr uint64_t kRowsPerNewRow = 64;
 
-// The same list for every table of a job, so that tables with like keys lie on like nodes. It
-// starts here, since a small table is mostly read by the driver, and keeps each cell's nodes
-// together.
-std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uint64_t wanted) {
-  const ClusterView& view = router.view();
+// Cell by cell, from this node's.
+std::vector<NodeId> by_cells(const Router& router, const Inventory& job) {
   std::vector<NodeId> nodes;
-  if (!job.avoided.contains(view.self())) nodes.push_back(view.self());
-  const auto add = [&](const auto& entry) {
-    const std::vector<NodeId>& cell = entry.second;
-    for (size_t i = 0; i < cell.size() && nodes.size() < wanted; ++i) {
-      const NodeId node = cell[(job.space.number % cell.size() + i) % cell.size()];
-      if (node != view.self() && router.may_keep_rows(node, job)) nodes.push_back(node);
+  for (const CellId id : router.cells_from(router.view().cell())) {
+    const std::vector<NodeId>& cell = router.view().layout().cells().at(id);
+    const auto first = static_cast<ptrdiff_t>(job.space.number % cell.size());
+    std::ranges::rotate_copy(cell, cell.begin() + first, std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
+// Seat by seat, from this node's. A range's holders share a cell, so other jobs can do without a
+// few busy nodes of each cell, but would all wait for a cell that was full of owners.
+std::vector<NodeId> by_seats(const Router& router) {
+  const ClusterView& view = router.view();
+  const std::vector<CellId> cells = router.cells_from(view.cell());
+  const size_t first = router.seat_of(view.self());
+  size_t seats = 0;
+  for (const std::vector<NodeId>& cell : std::views::values(view.layout().cells())) {
+    seats = std::max(seats, cell.size());
+  }
+  std::vector<NodeId> nodes;
+  for (size_t i = 0; i < seats; ++i) {
+    for (const CellId id : cells) {
+      const std::vector<NodeId>& cell = view.layout().cells().at(id);
+      if (const size_t seat = (first + i) % seats; seat < cell.size()) nodes.push_back(cell[seat]);
     }
-  };
-  const auto& cells = view.layout().cells();
-  const auto own = cells.lower_bound(view.cell());
-  std::for_each(own, cells.end(), add);
-  std::for_each(cells.begin(), own, add);
-  if (nodes.empty()) nodes.push_back(view.self());
+  }
+  return nodes;
+}
+
+// The same list for every table of a job, so that tables with like keys lie on like nodes. It
+// starts here, since a small table is mostly read by the driver.
+std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uint64_t wanted) {
+  const NodeId self = router.view().self();
+  std::vector<NodeId> nodes;
+  if (!job.avoided.contains(self)) nodes.push_back(self);
+  if (nodes.size() == wanted) return nodes;
+  const bool crosses_cells = !router.is_meshed() && CW_OPTIMISE("owners_across_cells");
+  for (const NodeId node : crosses_cells ? by_seats(router) : by_cells(router, job)) {
+    if (nodes.size() == wanted) break;
+    if (node != self && router.may_keep_rows(node, job)) nodes.push_back(node);
+  }
+  if (nodes.empty()) nodes.push_back(self);
   return nodes;
 }
 
@@ -181,7 +206,7 @@ Task<ChosenPlacement> choose_placement(Router& router, const Step& step,
   for (const RowRun& run : request.runs) {
     all_senders.insert(run.id.node);
   }
-  // Sorted runs go to one or two, and forwarded rows take one message to each cell.
+  // Sorted runs go to one or two, and forwarded rows take one message to each cell or seat.
   const Layout& layout = router.view().layout();
   const uint64_t pooled = router.is_meshed() ? 1 : layout.nodes().size() / layout.cells().size();
   const uint64_t senders = is_thin ? 1 : 1 + all_senders.size() / pooled;

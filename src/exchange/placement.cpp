@@ -64,7 +64,9 @@ PlacedSource PlacedSource::narrow(std::span<const KeyInterval> runs) const {
   if (table) kept.table = table->narrow(runs);
   const auto readers = table ? std::span<const NodeId>(kept.table->nodes) : std::span<NodeId>();
   for (const PlacedSide& side : sides) {
-    kept.sides.push_back({side.placement.narrow(runs, readers), side.columns});
+    PlacedSide& own = kept.sides.emplace_back(side.placement.narrow(runs, readers), side.columns,
+                                              side.is_mirrored, side.cell_runs);
+    if (own.is_mirrored && own.cell_runs.empty()) own.cell_runs.assign(runs.begin(), runs.end());
   }
   return kept;
 }

@@ -42,10 +42,25 @@ struct Broadcast {
   uint64_t checksum = 0;
   uint64_t bytes = 0;
   uint64_t slice_bytes = 0;
-  bool is_mirrored = false;  // Otherwise each node fetches it plain from the driver's.
+  // How many of each its readers take up, counting from the driver's node. With none, each reader
+  // fetches it plain from there.
+  uint64_t cells = 0;
+  uint64_t seats = 0;
+
+  bool is_mirrored() const { return cells > 0; }
+  uint64_t slices() const { return (bytes + slice_bytes - 1) / slice_bytes; }
 
   bool operator==(const Broadcast&) const = default;
-  CW_FIELDS(checksum, bytes, slice_bytes, is_mirrored)
+  CW_FIELDS(checksum, bytes, slice_bytes, cells, seats)
+};
+
+// The pieces whose runs one node has copies of (jobs/small_runs.h).
+struct RunCopies {
+  NodeId node;
+  Incarnation incarnation;
+  std::vector<uint64_t> pieces;
+
+  CW_FIELDS(node, incarnation, pieces)
 };
 
 // What a node has yet to sort into its parts of a table, along with the rows that it was sent.
@@ -93,8 +108,11 @@ struct Placement {
 struct PlacedSide {
   Placement placement;
   std::vector<ColumnIndex> columns;
+  // It has too few owners to serve every holder, so one node of each cell fetches for the rest.
+  bool is_mirrored = false;
+  std::vector<KeyInterval> cell_runs;  // Then, those of the order that the cell's head was given.
 
-  CW_FIELDS(placement, columns)
+  CW_FIELDS(placement, columns, is_mirrored, cell_runs)
 };
 
 // A Source, with all that a node needs to find it and to keep the runs that its pieces write.

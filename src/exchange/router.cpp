@@ -1,5 +1,7 @@
 #include "exchange/router.h"
 
+#include <ranges>
+
 #include "base/probe.h"
 #include "cluster/seats.h"
 
@@ -18,11 +20,25 @@ Error lost_on(NodeId node, std::string_view how) {
 }
 
 NodeId Router::counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided) const {
-  const Layout& layout = view_.layout();
-  const NodeInfo* info = layout.node(node);
+  const NodeInfo* info = view_.layout().node(node);
   if (info == nullptr || info->cell == cell) return node;
-  const std::vector<NodeId>& own = layout.cells().at(info->cell);
-  const size_t seat = std::ranges::lower_bound(own, node) - own.begin();
+  return node_in_seat(seat_of(node), cell, avoided);
+}
+
+size_t Router::seat_of(NodeId node) const {
+  const std::vector<NodeId>& cell = view_.layout().cells().at(cell_of(node));
+  return std::ranges::lower_bound(cell, node) - cell.begin();
+}
+
+std::vector<CellId> Router::cells_from(CellId first) const {
+  const auto all = std::views::keys(view_.layout().cells());
+  std::vector<CellId> cells(all.begin(), all.end());
+  std::ranges::rotate(cells, std::ranges::lower_bound(cells, first));
+  return cells;
+}
+
+NodeId Router::node_in_seat(size_t seat, CellId cell, const std::set<NodeId>& avoided) const {
+  const Layout& layout = view_.layout();
   const std::vector<NodeId>& nodes = layout.cells().at(cell);
   NodeId last_resort;
   for (size_t i = 0; i <= nodes.size(); ++i) {

@@ -111,8 +111,13 @@ class Router {
   const ClusterView& view() const { return view_; }
   // Whether any node may call any other directly.
   bool is_meshed() const;
-  // Throws kScratchLost.
+  // These two throw kScratchLost.
   CellId cell_of(NodeId node) const;
+  size_t seat_of(NodeId node) const;
+  // All of them, going round from `first`.
+  std::vector<CellId> cells_from(CellId first) const;
+  // The node in that seat, or the one that stands in for it. None if all are down.
+  NodeId node_in_seat(size_t seat, CellId cell, const std::set<NodeId>& avoided) const;
   // The node in `cell` that `node` talks to: itself in its own cell, and none if all are down.
   NodeId counterpart(NodeId node, CellId cell, const std::set<NodeId>& avoided = {}) const;
 

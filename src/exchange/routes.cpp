@@ -9,6 +9,8 @@ namespace chunkwise::exchange {
 namespace {
 
 constexpr uint64_t kBytesPerForwarder = 2 << 20;
+// Times an owner's rows. A forwarder with more would hold the shuffle up.
+constexpr uint64_t kMostSharesOfForwarder = 2;
 
 // About how many owners the runs have rows for.
 uint64_t fan_out(const Placement& table, const Input& input, uint64_t owners) {
@@ -21,58 +23,117 @@ uint64_t fan_out(const Placement& table, const Input& input, uint64_t owners) {
   return intervals;
 }
 
-// Up to `count` of a cell's owners.
-std::vector<NodeId> choose_forwarders(const Route& onward, uint64_t count) {
-  std::set<NodeId> owners;
-  for (const Target& target : onward.targets) {
-    if (owners.size() < count) owners.insert(target.node);
+// Nodes stand in a grid, and each talks to those on its two *lines*: its cell, and its seat. Rows
+// go along one of their sender's to a forwarder, and along the other kind to their owner.
+class Lines {
+ public:
+  using Line = size_t;
+
+  Lines(const Router& router, bool are_seats) : router_(&router), are_seats_(are_seats) {}
+
+  Line of(NodeId node) const {
+    return are_seats_ ? router_->seat_of(node) : router_->cell_of(node).value;
   }
-  return {owners.begin(), owners.end()};
+  Lines crossing() const { return {*router_, !are_seats_}; }
+  // The node on `line` that `sender` talks to. None if its whole cell is down.
+  NodeId meeting(NodeId sender, Line line, const Inventory& job) const {
+    if (of(sender) == line) return sender;
+    return are_seats_ ? router_->node_in_seat(line, router_->cell_of(sender), job.avoided)
+                      : router_->counterpart(sender, CellId(line), job.avoided);
+  }
+
+ private:
+  const Router* router_;
+  bool are_seats_;
+};
+
+// The kind of line of which the owners take fewest, since each costs every sender a message. But
+// where most rows come from one cell, as a hot account's do, its few forwarders would get them all.
+Lines choose_lines(const Router& router, const Placement& table,
+                   const std::map<NodeId, Input>& inputs) {
+  const Lines cells(router, /*are_seats=*/false);
+  if (router.is_meshed()) return cells;
+  const auto cost = [&](const Lines& lines) {
+    std::map<Lines::Line, uint64_t> owners;
+    for (const NodeId node : table.nodes) {
+      ++owners[lines.of(node)];
+    }
+    std::map<Lines::Line, uint64_t> pooled;
+    uint64_t bytes = 0;
+    for (const auto& [sender, input] : inputs) {
+      pooled[lines.crossing().of(sender)] += bytes_of(input.runs);
+      bytes += bytes_of(input.runs);
+    }
+    const uint64_t shares = std::ranges::max(std::views::values(pooled)) *
+                            std::ranges::max(std::views::values(owners)) / (1 + bytes);
+    return std::pair(std::max(shares, kMostSharesOfForwarder), owners.size());
+  };
+  return cost(cells) < cost(cells.crossing()) ? cells : cells.crossing();
+}
+
+// Up to `count` of a line's owners.
+std::vector<NodeId> choose_forwarders(std::span<const NodeId> owners, uint64_t count) {
+  std::set<NodeId> chosen;
+  for (const NodeId owner : owners) {
+    if (chosen.size() < count) chosen.insert(owner);
+  }
+  return {chosen.begin(), chosen.end()};
+}
+
+// A forwarder serves several lines if it stands in for another seat's.
+void route_onward(Shuffle& forwarder, const Placement& table,
+                  std::span<const Lines::Line> line_of_owner, const std::set<Lines::Line>& served) {
+  std::vector<KeyInterval>& keys = forwarder.onward_keys;
+  for (size_t i = 0; i < table.nodes.size(); ++i) {
+    if (!served.contains(line_of_owner[i])) continue;
+    KeyInterval own = table.interval(i);
+    forwarder.onward.append(own.begin, {table.nodes[i]});
+    if (keys.empty() || keys.back().end != own.begin) keys.push_back({own.begin});
+    keys.back().end = std::move(own.end);
+  }
 }
 
 }  // namespace
 
 std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step,
                                           const Placement& table, std::map<NodeId, Input> inputs) {
+  const Lines lines = choose_lines(router, table, inputs);
   Route direct;
-  std::map<CellId, Route> onward;
-  std::map<CellId, std::vector<KeyInterval>> keys_of_cell;
-  std::vector<std::pair<Key, CellId>> cells;  // In key order.
+  std::map<Lines::Line, std::vector<NodeId>> onward;  // The owners.
+  std::vector<Lines::Line> line_of_owner;
+  std::vector<std::pair<Key, Lines::Line>> stretches;  // In key order.
   for (size_t i = 0; i < table.nodes.size(); ++i) {
     const Key begin = table.interval(i).begin;
-    const Target owner{table.nodes[i]};
-    const CellId cell = router.cell_of(owner.node);
-    direct.append(begin, owner);
-    onward[cell].append(begin, owner);
-    std::vector<KeyInterval>& keys = keys_of_cell[cell];
-    if (keys.empty() || keys.back().end != begin) keys.push_back({begin});
-    keys.back().end = table.interval(i).end;
-    if (cells.empty() || cells.back().second != cell) cells.emplace_back(begin, cell);
+    const Lines::Line line = line_of_owner.emplace_back(lines.of(table.nodes[i]));
+    direct.append(begin, {table.nodes[i]});
+    onward[line].push_back(table.nodes[i]);
+    if (stretches.empty() || stretches.back().second != line) stretches.emplace_back(begin, line);
   }
 
   const uint64_t owners = std::set(table.nodes.begin(), table.nodes.end()).size();
   uint64_t bytes = 0;
   uint64_t direct_messages = 0;
-  bool is_in_one_cell = onward.size() == 1;
+  bool is_on_one_line = onward.size() == 1;
   for (const auto& [sender, input] : inputs) {
     bytes += bytes_of(input.runs);
     direct_messages += fan_out(table, input, owners);
-    is_in_one_cell &= onward.contains(router.cell_of(sender));
+    is_on_one_line &= onward.contains(lines.of(sender));
   }
-  const uint64_t forwarders = 1 + bytes / onward.size() / kBytesPerForwarder;  // In each cell.
+  const uint64_t forwarders = 1 + bytes / onward.size() / kBytesPerForwarder;  // On each line.
   const uint64_t forwarded_messages = inputs.size() * onward.size() + forwarders * owners;
   // Where the router would pass each message on, forwarding costs no more bytes.
-  const bool is_routed = !router.is_meshed() && !is_in_one_cell;
+  const bool is_routed = !router.is_meshed() && !is_on_one_line;
   const bool goes_direct =
       is_routed ? direct_messages <= inputs.size() * onward.size() && direct_messages < owners * 4
                 : direct_messages <= forwarded_messages + bytes / kMessageCostBytes;
   if (!goes_direct) CW_PROBE("exchange.two_hops");
 
-  std::map<CellId, std::vector<NodeId>> chosen;
-  for (const auto& [cell, route] : onward) {
-    chosen[cell] = choose_forwarders(route, forwarders);
+  std::map<Lines::Line, std::vector<NodeId>> chosen;
+  for (const auto& [line, nodes] : onward) {
+    chosen[line] = choose_forwarders(nodes, forwarders);
   }
   std::map<NodeId, Shuffle> shuffles;
+  std::map<NodeId, std::set<Lines::Line>> served;
   for (size_t turn = 0; auto& [sender, input] : inputs) {
     Shuffle& shuffle = shuffles[sender];
     shuffle.input = std::move(input);
@@ -83,23 +144,22 @@ std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step
       shuffle.route = direct;
       continue;
     }
-    std::map<CellId, NodeId> own;
+    std::map<Lines::Line, NodeId> own;
     const uint64_t own_bytes = bytes_of(shuffle.input.runs);
-    for (const auto& [cell, nodes] : chosen) {
-      const NodeId node = is_routed ? router.counterpart(sender, cell, step.inventory.avoided)
-                                    : nodes[turn % nodes.size()];
-      if (!node) throw lost_on(nodes.front(), "its whole cell is down");
-      own[cell] = node;
+    for (const auto& [line, nodes] : chosen) {
+      const NodeId node =
+          is_routed ? lines.meeting(sender, line, step.inventory) : nodes[turn % nodes.size()];
+      if (!node)
+        throw lost_on(router.seems_down(sender) ? sender : nodes.front(), "its whole cell is down");
+      own[line] = node;
       Shuffle& forwarder = shuffles[node];
-      if (forwarder.upstream.empty()) {
-        forwarder.onward = onward[cell];
-        forwarder.onward_keys = keys_of_cell[cell];
-      }
-      forwarder.onward_bytes += own_bytes * onward[cell].targets.size() / table.nodes.size();
-      forwarder.upstream.push_back(sender);
+      served[node].insert(line);
+      forwarder.onward_bytes += own_bytes * onward[line].size() / table.nodes.size();
+      std::vector<NodeId>& upstream = forwarder.upstream;
+      if (upstream.empty() || upstream.back() != sender) upstream.push_back(sender);
     }
-    for (const auto& [begin, cell] : cells) {
-      shuffle.route.append(begin, {own[cell], /*is_owner=*/false});
+    for (const auto& [begin, line] : stretches) {
+      shuffle.route.append(begin, {own[line], /*is_owner=*/false});
     }
     ++turn;
   }
@@ -109,6 +169,7 @@ std::vector<Routed<Shuffle>> plan_shuffle(const Router& router, const Step& step
   }
   std::vector<Routed<Shuffle>> calls;
   for (auto& [node, shuffle] : shuffles) {
+    if (served.contains(node)) route_onward(shuffle, table, line_of_owner, served.at(node));
     shuffle.step = step;
     shuffle.senders = senders;
     shuffle.hash_parts = table.blocking.hash_parts;

@@ -1,6 +1,7 @@
 // The way that a table's rows take from their runs to their owners, all in one step. They go
-// straight there if that is cheaper. Otherwise each sender has one *forwarder* in each cell, which
-// pools the rows of many senders and deals them out as they come. For the node's thread only.
+// straight there if that is cheaper. Otherwise each sender has one *forwarder* for the owners in
+// each seat, or for those in each cell, which pools the rows of many senders and deals them out as
+// they come. For the node's thread only.
 #pragma once
 
 #include "exchange/router.h"

@@ -134,6 +134,15 @@ void ScratchStore::follow(const Inventory& inventory) {
   if (jobs_.contains(inventory.space)) scratch_of(inventory);
 }
 
+void ScratchStore::note_ended(std::span<const SpaceId> jobs) {
+  for (const SpaceId& job : jobs) {
+    ended_.note(job, env_.now());
+    if (jobs_.erase(job) == 0) continue;
+    CW_PROBE("exchange.freed_on_news");
+    spill_store_.sweep();
+  }
+}
+
 uint64_t ScratchStore::resident_bytes(const SpaceId& space) const {
   const auto found = jobs_.find(space);
   return found == jobs_.end() ? 0 : found->second->account()->load();

@@ -3,6 +3,7 @@
 // outlives a job that ended, was cancelled or lost its driver. For the node's thread only.
 #pragma once
 
+#include "exchange/ended_jobs.h"
 #include "exchange/job_scratch.h"
 #include "exchange/outbox.h"
 #include "exchange/router.h"
@@ -29,6 +30,14 @@ class ScratchStore {
   // Frees what the job has dropped.
   void follow(const Inventory& inventory);
 
+  // News for other nodes, and from them.
+  std::vector<SpaceId> ended_jobs() const { return ended_.news(env_.now()); }
+  void note_ended(std::span<const SpaceId> jobs);
+
+  // None unless all are here, and take at most that many bytes.
+  std::vector<RunRows> read_small_runs(const SpaceId& job, std::span<const RunId> runs,
+                                       uint64_t most_bytes) const;
+
   // Makes this node's parts of the source's tables, unless it has. Throws kScratchLost.
   Task<> prepare(const PlacedSource& source);
 
@@ -37,7 +46,7 @@ class ScratchStore {
   // Views in key order with every row of `side` that a record in `keys` may join. Rows that lie
   // elsewhere are fetched and kept, with their neighbours that records in `around` may join. Throws
   // kScratchLost.
-  Task<std::vector<View>> open_side(const Inventory& inventory, const Placement& side,
+  Task<std::vector<View>> open_side(const Inventory& inventory, const PlacedSide& side,
                                     const KeySet& keys, const KeyInterval& around);
 
   // Throws kUnavailable if it cannot be fetched, and kScratchLost if it is damaged.
@@ -82,8 +91,8 @@ class ScratchStore {
 
   Task<SegmentPtr> own_part(const FetchPart& call);
   Task<Bytes> serve_part(FetchPart call);
-  Task<SegmentPtr> fetch_part(NodeId owner, FetchPart call);
-  Task<std::vector<View>> open_at(NodeId owner, FetchPart call, std::vector<KeyInterval> wanted);
+  Task<SegmentPtr> fetch_part(FetchPart call);
+  Task<std::vector<View>> open_at(FetchPart call, std::vector<KeyInterval> wanted);
 
   Env& env_;
   const ClusterView& view_;
@@ -92,6 +101,7 @@ class ScratchStore {
   Shuffler shuffler_;
   uint64_t last_piece_;
   std::map<SpaceId, const Inventory*> driven_;  // The jobs that this node drives.
+  EndedJobs ended_;
   Router router_;
   std::map<SpaceId, std::shared_ptr<JobScratch>> jobs_;
   TaskGroup tasks_;

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMostTables = 4096;
 constexpr size_t kMostSides = 64;
 constexpr size_t kMostNeighbours = 3;
+constexpr uint64_t kMostMirroredBytes = 4 << 20;  // Of a side, for each cell.
 
 // A table gets another node for this much, which is some 10 ms of work for each of its workers.
 // Nodes with little memory share sooner.
@@ -56,10 +57,11 @@ Space::Space(ScratchStore& store, std::set<NodeId> avoided)
 Space::~Space() {
   const SpaceId space = inventory_.space;
   store_.driven_.erase(space);
-  store_.jobs_.erase(space);
+  if ((store_.jobs_.erase(space) > 0 || last_table_) && CW_OPTIMISE("news_of_ended_jobs"))
+    store_.ended_.note(space, store_.env_.now());
   if (owners_.empty()) return;
   store_.spill_store_.sweep();
-  // Any other node, and any that misses this, finds out when it next asks.
+  // Any other node, and any that misses this, hears of it or finds out when it next asks.
   std::vector<Routed<FreeSpace>> calls;
   for (const NodeId node : owners_) {
     if (node != view_.self() && !router_.seems_down(node)) calls.push_back({node, {space}});
@@ -113,8 +115,27 @@ void Space::drop(ScratchId table) {
 }
 
 void Space::drop_runs() {
+  copies_.clear();
   ++inventory_.run_generation;
   announce();
+}
+
+void Space::note_copies(const RunCopies& copies) {
+  for (const uint64_t piece : copies.pieces) {
+    copies_[piece] = {copies.node, copies.incarnation};
+  }
+}
+
+void Space::prefer_copies(std::vector<RowRun>& runs) const {
+  for (RowRun& run : runs) {
+    const auto copy = copies_.find(run.id.piece);
+    if (copy == copies_.end()) continue;
+    const auto [node, incarnation] = copy->second;
+    if (router_.may_keep_rows(node, inventory_) &&
+        view_.layout().node(node)->incarnation == incarnation) {
+      run.id.node = node;
+    }
+  }
 }
 
 Task<RowRun> Space::write(RunRows rows) {
@@ -123,9 +144,9 @@ Task<RowRun> Space::write(RunRows rows) {
   co_return run;
 }
 
-Task<Broadcast> Space::broadcast(Bytes arguments) {
+Task<Broadcast> Space::broadcast(Bytes arguments, std::set<NodeId> readers) {
   const std::shared_ptr<JobScratch> job = store_.scratch_of(inventory_);
-  co_return co_await job->broadcasts().add(std::move(arguments));
+  co_return co_await job->broadcasts().add(std::move(arguments), std::move(readers));
 }
 
 const Space::Table& Space::table_of(ScratchId id) const {
@@ -145,7 +166,12 @@ PlacedSource Space::place(const Source& source, const Schema& stored) const {
   if (source.table) placed.places = source.places;
   placed.own_columns = schema_of(placed, stored).columns.size();
   for (const Side& side : source.sides) {
-    placed.sides.push_back({table_of(side.table).placement, side.columns});
+    const Table& table = table_of(side.table);
+    const size_t cells = view_.layout().cells().size();
+    const bool is_mirrored =
+        !source.table && !router_.is_meshed() && 2 * table.placement.nodes.size() <= cells &&
+        table.bytes <= cells * kMostMirroredBytes && CW_OPTIMISE("mirrored_sides");
+    placed.sides.push_back({table.placement, side.columns, is_mirrored});
   }
   return placed;
 }
@@ -169,6 +195,7 @@ Task<> Space::watch(ScratchId table) {
 
 Task<ScratchTable> Space::gather(GatherRequest request) {
   request.validate();
+  prefer_copies(request.runs);
   if (tables_.size() >= kMostTables) {
     throw Error(ErrorCode::kLimitExceeded, "the job keeps over {} large collections at once",
                 kMostTables);

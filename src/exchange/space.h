@@ -20,7 +20,9 @@ class Space {
 
   Task<RowRun> write(RunRows rows);
   // For the next round.
-  Task<Broadcast> broadcast(Bytes arguments);
+  Task<Broadcast> broadcast(Bytes arguments, std::set<NodeId> readers);
+  // Those are gathered in place of their writers' runs, if their node is still there.
+  void note_copies(const RunCopies& copies);
   // Throws kScratchLost if a node that it needs is lost.
   Task<ScratchTable> gather(GatherRequest request);
   void drop(ScratchId table);
@@ -63,6 +65,7 @@ class Space {
   void date_from(Time time) { started_ = time; }
 
  private:
+  void prefer_copies(std::vector<RowRun>& runs) const;
   // It corrects the table's size for the rows that were folded away.
   Task<Placement> make_table(ScratchTable& table, const GatherRequest& request);
   Blocking blocking_for(const GatherRequest& request, uint64_t owners) const;
@@ -83,7 +86,8 @@ class Space {
   std::set<NodeId> once_avoided_;
   std::map<ScratchId, Table> tables_;
   std::vector<Precedent> precedents_;
-  std::set<NodeId> owners_;  // Of any table so far.
+  std::map<uint64_t, std::pair<NodeId, Incarnation>> copies_;  // By piece.
+  std::set<NodeId> owners_;                                    // Of any table so far.
 };
 
 }  // namespace chunkwise::exchange

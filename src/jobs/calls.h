@@ -18,6 +18,8 @@ struct Round {
   PieceCode code;
   // If there is one, `code` has only the start of the arguments, and then this name.
   std::optional<exchange::Broadcast> broadcast;
+  // Or else it may have this much of their start, and then all of them, compressed.
+  std::optional<uint32_t> packed_from;
   MachineCode machine_code;
   std::string libraries;
   std::vector<ColumnBounds> bounds;
@@ -42,9 +44,9 @@ struct Round {
   bool is_late() const { return number > 2; }
 
   // The program and its machine code are sent apart too, and only to a node that lacks them.
-  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, broadcast, libraries, bounds,
-            keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room, changed_after,
-            sample, seniority_nanoseconds, began_nanoseconds, job, number)
+  CW_FIELDS(user, table, snapshot, code.arguments, code.columns, broadcast, packed_from, libraries,
+            bounds, keep_cuts, merge, is_paged, relay, page_records, page_bytes, page_room,
+            changed_after, sample, seniority_nanoseconds, began_nanoseconds, job, number)
 };
 
 using RoundPtr = std::shared_ptr<const Round>;
@@ -103,6 +105,9 @@ struct SentOrder {
   Bytes packed_program;       // Empty if the name should do. The round travels without it.
   uint64_t name = 0;          // Random, for HasOrder.
   LoadReports loads;
+  exchange::PlacedSource source;         // What the share needs of the round's.
+  Bytes packed_share;                    // If not empty, it stands for the order's.
+  std::vector<exchange::SpaceId> ended;  // As in exchange/ended_jobs.h.
 
   void save(Encoder& encoder) const;
   void load(Decoder& decoder);
@@ -115,6 +120,15 @@ struct Refusal {
   std::string cause;
 
   CW_FIELDS(keys, code, cause)
+};
+
+// Copies of one piece's runs (small_runs.h).
+struct SmallRuns {
+  uint64_t piece = 0;
+  NodeId writer;
+  std::vector<RunRows> runs;
+
+  CW_FIELDS(piece, writer, runs)
 };
 
 struct Answer {
@@ -133,9 +147,13 @@ struct Answer {
   // From a head: how long it waited for each straggler, and what holders said of lost state.
   std::map<NodeId, double> delays;
   std::map<NodeId, std::string> losses;
+  Bytes packed_tiles;  // Between nodes, it may stand for them.
+  std::vector<exchange::SpaceId> ended;
+  std::vector<SmallRuns> small_runs;
+  std::vector<exchange::RunCopies> copies;  // Of those that the head has kept.
 
   CW_FIELDS(tiles, refusals, dropped, plan_seconds, busy_seconds, lacks_program, receipt, loads,
-            queued_seconds, is_instalment, delays, losses)
+            queued_seconds, is_instalment, delays, losses, packed_tiles, ended, small_runs, copies)
 };
 
 struct RunInCell {

@@ -61,44 +61,11 @@ struct Context {
     return !round.keep_cuts && executor.ends_round(result.body);
   }
 
-  // Sends an order that lasts until its own deadline.
+  // Sends an order that lasts until its own deadline, as a RunInCell or a RunOnHolder.
   template <class Call>
-  Task<Answer> send(NodeId node, Order order) {
-    const auto [name, is_known] = programs.introduce(*order.round, node);
-    const Address address = view.address_of(node);
-    const NodeInfo* info = view.layout().node(node);
-    const bool is_near = info != nullptr && info->cell == view.cell();
-    bool has_program = !is_known;
-    const auto call = [&](uint64_t order_name) {
-      const Duration left = order.deadline - env.now();
-      return env.rpc().call(
-          address,
-          Call{{order, left.count(), name, has_program ? programs.pack(*order.round) : Bytes(),
-                order_name, is_near ? load.tell() : LoadReports()}},
-          left + 1s);
-    };
-    Answer answer = co_await deliveries.deliver(address, call);
-    if (answer.lacks_program) {
-      has_program = true;
-      answer = co_await deliveries.deliver(address, call);
-    }
-    load.hear(answer.loads);
-    co_return answer;
-  }
-
+  Task<Answer> send(NodeId node, Order order);
   // The other end of `send`.
-  Task<Answer> receive(SentOrder sent, std::function<Task<Answer>(Order)> run) {
-    Order& order = sent.order;
-    load.hear(sent.loads);
-    order.round =
-        programs.complete(*order.round, sent.program_name, std::move(sent.packed_program));
-    if (!order.round) co_return Answer{.lacks_program = true};
-    const Duration left(sent.nanoseconds_left);
-    order.deadline = env.now() + left;
-    Answer answer = co_await deliveries.serve(sent.name, with_timeout(left, run(std::move(order))));
-    if (sent.loads.cell == view.cell()) answer.loads = load.tell();
-    co_return answer;
-  }
+  Task<Answer> receive(SentOrder sent, std::function<Task<Answer>(Order)> run);
 };
 
 }  // namespace chunkwise::jobs

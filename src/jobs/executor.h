@@ -116,9 +116,6 @@ struct PieceResult {
 
 class Executor {
  public:
-  // A merge may be given only this much of a round's arguments.
-  static constexpr size_t kArgumentBytesForMerges = 32 << 10;
-
   virtual ~Executor() = default;
 
   // How many pieces are worth running at once.
@@ -153,6 +150,8 @@ class Executor {
                                               std::string_view /*seed*/) const {
     return {};
   }
+  // The start of a round's arguments. Merges and divisions may be given other bytes after it.
+  virtual std::string_view arguments_for_merges(std::string_view /*arguments*/) const { return {}; }
   // Whether a result makes all the others of its round useless, so that it can stand for them.
   virtual bool voids_round(std::string_view /*body*/) const { return false; }
   // Whether the loop ends inside a result, and what then stands for the results of later keys.

@@ -220,6 +220,7 @@ class Gathering {
       timings_.push_back({request.node, request.predicted_seconds, answer.busy_seconds});
     }
     answer_.dropped += answer.dropped;
+    std::ranges::move(answer.small_runs, std::back_inserter(answer_.small_runs));
     note_finish(request, answer);
     slowest_plan_ = std::max(slowest_plan_, answer.plan_seconds);
     std::optional<Key> stop;
@@ -254,6 +255,9 @@ class Gathering {
     std::erase_if(answer.refusals, [&](const Refusal& refusal) {
       return request.recalled && refusal.code == ErrorCode::kOverloaded;
     });
+    // It was only held up, and may be the last holder that answers for what it has given back.
+    if (request.overdue && request.recalled && route_.has_relief)
+      unwanted_.failed.erase(request.node);
     if (!answer.refusals.empty()) note(request, std::move(answer.refusals.front()));
     if (!late_at_ && requests_.size() >= kCrowd && 2 * durations_.size() >= requests_.size()) {
       note_usual_time(to_seconds(env_.now() - began_));

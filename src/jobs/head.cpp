@@ -2,6 +2,7 @@
 
 #include "base/optimisation.h"
 #include "jobs/merge.h"
+#include "jobs/small_runs.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -107,6 +108,7 @@ Task<Answer> HeadRole::serve(Order order) {
   co_await withheld_.divide_seeds(order);
   Answer answer = co_await run(order);
   answer.tiles = co_await merge_neighbours(context_, order, std::move(answer.tiles), &withheld_);
+  if (!are_small(answer.small_runs)) co_await keep_small_runs(context_, *order.round, answer);
   co_return answer;
 }
 

@@ -8,12 +8,14 @@
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "catalog/intervals.h"
+#include "jobs/arguments.h"
 #include "jobs/checkpoint/young_jobs.h"
 #include "jobs/merge.h"
 #include "jobs/outline.h"
 #include "jobs/pages.h"
 #include "jobs/replica_reads.h"
 #include "jobs/scratch_reads.h"
+#include "jobs/small_runs.h"
 
 namespace chunkwise::jobs {
 namespace {
@@ -289,6 +291,7 @@ Task<> HolderRole::run_pieces(const Order& order, std::vector<LocalPart> parts,
     answer.tiles.push_back({{keys, 0, context_.executor.unread_body(keys)}});
   }
   co_await merge_so_far(work);
+  answer.small_runs = copy_small_runs(context_, round, work.runs);
   if (!round.keep_cuts && !work.is_cut_short && !has_reused) {
     answer.busy_seconds = to_seconds(work.worker_time / context_.executor.slots());
   }
@@ -310,11 +313,7 @@ Task<std::shared_ptr<const RoundCode>> HolderRole::load_code(const Round& round)
     CW_PROBE("jobs.compiled_for_own_processor");
     code.object = (co_await context_.programs.machine_code(round.code.program)).object;
   }
-  if (round.broadcast) {
-    code.broadcast =
-        co_await context_.scratch.open_broadcast(round.source.inventory, *round.broadcast);
-    code.broadcast_id = code.broadcast->id();
-  }
+  co_await unpack_arguments(context_, round, code);
   co_return std::make_shared<const RoundCode>(std::move(code));
 }
 

@@ -109,7 +109,7 @@ Bytes Programs::pack(const Round& round) {
   return packed;
 }
 
-RoundPtr Programs::complete(const Round& round, uint64_t name, Bytes packed) {
+std::shared_ptr<Round> Programs::complete(const Round& round, uint64_t name, Bytes packed) {
   auto whole = std::make_shared<Round>(round);
   if (!packed.empty()) {
     std::tie(whole->code.program, whole->machine_code) =

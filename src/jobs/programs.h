@@ -32,7 +32,7 @@ class Programs {
   Introduction introduce(const Round& round, NodeId peer);
   Bytes pack(const Round& round);
   // The round with the packed program, or else with the one of that name; null if there is none.
-  RoundPtr complete(const Round& round, uint64_t name, Bytes packed);
+  std::shared_ptr<Round> complete(const Round& round, uint64_t name, Bytes packed);
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;

@@ -5,9 +5,11 @@
 #include "base/probe.h"
 #include "cluster/seats.h"
 #include "ingest/offload.h"
+#include "jobs/arguments.h"
 #include "jobs/brief_rounds.h"
 #include "jobs/checkpoint/run_watch.h"
 #include "jobs/pages.h"
+#include "jobs/small_runs.h"
 #include "storage/scanner.h"
 
 namespace chunkwise::jobs {
@@ -149,25 +151,23 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   MachineCode machine_code = co_await context_.programs.machine_code(request.code.program);
   const double compile_seconds = to_seconds(context_.env.now() - started);
 
-  const std::optional<exchange::Broadcast> broadcast =
-      co_await broadcast_if_large(request.code.arguments);
+  Round round{.table = table.id,
+              .code = std::move(request.code),
+              .machine_code = std::move(machine_code),
+              .libraries = libraries_,
+              .bounds = std::move(request.bounds),
+              .keep_cuts = request.keep_cuts,
+              .merge = request.merge && !request.relay,
+              .relay = request.relay,
+              .sample = sample_of(request.source.second),
+              .seniority_nanoseconds = (context_.env.now() - point_.started).count(),
+              .began_nanoseconds = point_.started.time_since_epoch().count(),
+              .source = std::move(source)};
+  co_await pack_arguments(context_, *space_, round, request.keys);
 
   point_.progress->rounds = ++rounds_;
   point_.progress->paged_records = 0;
-  Order order = order_for({.table = table.id,
-                           .code = std::move(request.code),
-                           .broadcast = broadcast,
-                           .machine_code = std::move(machine_code),
-                           .libraries = libraries_,
-                           .bounds = std::move(request.bounds),
-                           .keep_cuts = request.keep_cuts,
-                           .merge = request.merge && !request.relay,
-                           .relay = request.relay,
-                           .sample = sample_of(request.source.second),
-                           .seniority_nanoseconds = (context_.env.now() - point_.started).count(),
-                           .began_nanoseconds = point_.started.time_since_epoch().count(),
-                           .source = std::move(source)},
-                          request.keys);
+  Order order = order_for(std::move(round), request.keys);
   order.share.runs = checked_runs(std::move(request.runs), request.keys);
   order.share.seeds = place_seeds(std::move(request.seeds), request.keys);
   Answer answer = co_await gather_all(order, route_to_heads(order), request.source);
@@ -213,15 +213,6 @@ Costs Reader::costs_so_far() const {
     if (share->round > last_ended_round_) costs.add(share->costs);
   }
   return costs;
-}
-
-Task<std::optional<exchange::Broadcast>> Reader::broadcast_if_large(Bytes& arguments) {
-  constexpr size_t kMostInOrders = 256 << 10;
-  if (arguments.size() <= kMostInOrders) co_return std::nullopt;
-  Bytes start = arguments.substr(0, Executor::kArgumentBytesForMerges);
-  const exchange::Broadcast broadcast = co_await space_->broadcast(std::move(arguments));
-  arguments = std::move(start) + encode(broadcast);
-  co_return broadcast;
 }
 
 Route Reader::route_to_heads(const Order& order) {
@@ -380,6 +371,10 @@ Task<Answer> Reader::review(RoundPtr round, Task<Answer> asking) {
   const Time asked = context_.env.now();
   const uint64_t moves = space_->moves();
   Answer answer = co_await asking;
+  co_await keep_small_runs(context_, *round, answer);
+  for (const exchange::RunCopies& copies : answer.copies) {
+    space_->note_copies(copies);
+  }
   for (const auto& [node, cause] : answer.losses) {
     co_await outlive(Error(ErrorCode::kScratchLost, "{}", cause).blaming(node), moves);
   }

@@ -107,7 +107,6 @@ class Reader final : public JobLink {
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
   KeyInterval first_holding(TableId table, const exchange::PlacedSource& source,
                             const KeySet& keys) const;
-  Task<std::optional<exchange::Broadcast>> broadcast_if_large(Bytes& arguments);
   Route route_to_heads(const Order& order);
   const Layout& layout_with(TableId table) const;
   const TableInfo& table_of(TableId id) const;  // Without an id, the job's own.

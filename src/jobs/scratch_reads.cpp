@@ -58,9 +58,8 @@ Task<std::vector<SideViews>> open_sides(Context& context, const Order& order, co
     around = catalog::trim(run, order.share.keys);
   }
   for (const exchange::PlacedSide& side : round.source.sides) {
-    sides.push_back(
-        {co_await context.scratch.open_side(round.source.inventory, side.placement, keys, around),
-         side.columns});
+    sides.push_back({co_await context.scratch.open_side(round.source.inventory, side, keys, around),
+                     side.columns});
   }
   co_return sides;
 }

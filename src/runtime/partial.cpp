@@ -113,6 +113,15 @@ bool voids_round(std::string_view body) {
   return decoded.failure || !decoded.misfit.sightings.empty();
 }
 
+std::string_view arguments_for_merges(std::string_view arguments) {
+  constexpr size_t kMostBytes = 256 << 10;  // A job's process has made them.
+  arguments = arguments.substr(0, kMostBytes);
+  std::vector<SinkOptions> options;
+  Decoder decoder(arguments);
+  decoder(options);
+  return arguments.substr(0, arguments.size() - decoder.remaining());
+}
+
 Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies,
                      std::vector<Withheld>* withheld) {
   const Program program = load_program(code.program);

@@ -13,6 +13,9 @@ namespace chunkwise {
 Bytes merge_partials(const PieceCode& code, std::span<const std::string_view> bodies,
                      std::vector<Withheld>* withheld = nullptr);
 
+// The start of a round's arguments, which is all that a merge reads. Throws kCorrupt.
+std::string_view arguments_for_merges(std::string_view arguments);
+
 // The seeds of the pieces whose `details` were withheld, from the one for them all. None if that is
 // not for a second round. Throws kCorrupt.
 std::vector<PlacedSeed> divide_seed(const PieceCode& code, std::string_view details,

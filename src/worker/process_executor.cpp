@@ -201,6 +201,12 @@ class ProcessExecutor final : public Executor {
   bool ends_round(std::string_view body) const override { return chunkwise::ends_round(body); }
   Bytes unread_body(const KeyInterval& keys) const override { return chunkwise::unread_body(keys); }
 
+  std::string_view arguments_for_merges(std::string_view arguments) const override {
+    Result<std::string_view> start =
+        capture([&] { return chunkwise::arguments_for_merges(arguments); });
+    return start.ok() ? *start : "";  // The pieces will report bad bytes.
+  }
+
   bool voids_round(std::string_view body) const override {
     Result<bool> voids = capture([&] { return chunkwise::voids_round(body); });
     return voids.ok() && *voids;  // The merge will report bad bytes.

@@ -1,0 +1,54 @@
+# What one job sends on 1,000 nodes
+
+**Problem.** On [hundreds of machines](two-hundred-machines.md) the network took a quarter of all processor time, and a third of the cores were idle while jobs waited. A message costs 0.2 ms there, and a byte 30 ns.
+Counts on 48 processes in six cells showed little amiss: `batch5`'s everyday mix sent 2.7 messages and 9.6 kB a node for each job, at 80,000 records a node. So I worked each step out for 32 cells of 31, and looked at the **busiest** node.
+
+| step | on paper |
+|---|---|
+| a table of 92 owners | they filled three cells, whose nodes also forwarded all the rows. A range's three holders share a cell, so no other job's round could go round them |
+| arguments of 250 kB | 62 plain copies from the driver's node: 15 MB |
+| a broadcast of one or two slices | no better: the mirror in the driver's cell sent 62 copies. Its orders also carried the first 32 KiB, plain, of which a merge reads about 100 bytes |
+| any shuffle, however small | four messages for each writer, and a wait for the slowest of them |
+| a side with one owner | every holder fetched from it, in two hops |
+| the end of a job with runs or a broadcast | every node asked the driver's, in two hops: four messages a node, and 1,000 calls at one node at once. On 498 machines those were 10 messages a second at each node |
+
+## What was built
+
+Counts are from `ExchangeAtScale` on 1,000 simulated nodes, one seed each. "Off" had all five of its switches off together; each row's figure depends on its own, except where it says so. **None of this has been timed on separate machines.**
+
+| switch | case | off | on |
+|---|---|--:|--:|
+| `owners_across_cells` | 50 million rows: most owners in a cell | 30 | 3 |
+| | most that a node delivers | 8.2 MB | 4.5 MB |
+| | messages | 15,608 | 13,676 |
+| | 6.4 million rows, all from one cell: messages | 1,640 | **3,620** |
+| | the same: most that a node delivers | 2.7 MB | 1.3 MB |
+| `runs_in_answers` | messages for 2,000 to 100,000 rows | 3,988 | 0 |
+| | for 2 million, with the first switch too | 4,436 | 828 |
+| `packed_arguments` | 20 kB that compress to half: from the driver's node | 1.29 MB | 0.68 MB |
+| `mirrored_sides` | a side of 20,000 rows: messages, and its owner's | 3,966, 1,026 | 2,008, 69 |
+| | its bytes | 0.9 MB | **2.8 MB** |
+| `news_of_ended_jobs` | questions and answers after a job, with 40 other rounds going on | about 4,000, on paper | 0 |
+| the mirrors' trees | 250 kB, 300 kB and 1 MB that compress to half: most from a node | 15, 8 and 8 MB, on paper | 1.0, 1.0 and 1.1 MB |
+
+**Owners by seats.** Nodes stand in a grid, and talk along their cell and their seat. Swapping the two changes no count, but spreads the owners over all cells, and the first 32 are the job's own heads. It has a bad case that the old way lacked: a hot account's rows
+all come from one cell, whose one forwarder would get everything. So each shuffle takes whichever way round keeps its forwarders under three owners' shares. That is the row with more messages.
+My first version failed the test of lost counterparts at once: a node that stands in for another seat forwards for two, and had been given the route of one.
+
+**Runs in answers.** The writer keeps its own, so a copy is only a hint, and one whose node is down or has restarted is not used. They are kept apart from long rounds' copies, which a shuffle does not use up. A round that is thrown away wastes up to 32 KiB a node.
+
+**Trees.** Each node fetches each slice once, whatever the shape, so a tree adds hops and no messages. With four children there are at most eight hops. Nodes may disagree on the layout, and two mirrors could then wait for each other while both answer pings.
+So the caller names the path, and a mirror shares a fetch only among callers that put it at the same depth.
+
+The trees' test found an older fault. Holders that waited for a paused mirror were taken for stuck, and their head would not ask them again. If the paused node was the range's third holder, the round waited 3.5 s, until that was suspected. They may now be asked once they have answered, and it took 0.8.
+
+**News of ended jobs** spreads quickly only once a head or a driver's node has it. Seven rounds left most of 150 nodes untold, and forty told all. On an idle cluster nodes still ask.
+
+## Not built
+
+| idea | why |
+|---|---|
+| a lower limit for arguments on orders | a broadcast costs every node a call and three trips to a thread: about 0.7 s of cores, to spare one node 30 ms |
+| no replies to deliveries | a shuffle of 50 million rows costs a node 2.7 ms in messages, and 20 in bytes. Sending straight to 92 owners would save 10 of those, and add 34 |
+| shorter load reports | they are most of a small order's bytes, but cost an eighth of what its message does |
+| warming connections | an open connection is probed after 20 s of silence, and a job's messages keep to a node's 62 usual peers |
