@@ -131,6 +131,24 @@ def countdown(n):
     return 1 + countdown(n - 1) if n else 0
 
 
+@pytest.mark.parametrize(
+    "items",
+    [
+        *([n % 99 * size - size for n in range(9000)] for size in (1, 300, 2**24, 2**56, 2**64)),
+        [*range(10**6, 10**6 + 9000), True],
+        *([n / 7 for n in range(9000)] + [last] for last in (-0.0, 5e-324, 1e999, 1)),
+        [f"card {n}" for n in range(9000)],
+    ],
+    ids=lambda items: repr(items[-1]),
+)
+def test_long_parameters_keep_their_types_and_bits(items):
+    def job(txns, first, again, *, row, table, members):
+        return first is again, repr([first, row, table, sorted(members)])
+
+    others = dict(row=tuple(items), table=dict(zip(items, items[::-1])), members=set(items))
+    check(job, first=items, again=items, **others)
+
+
 def test_helpers_classes_constants_and_imports_come_along():
     def job(rows, rule=DEFAULT_RULE):
         found = Tally(rule.allows(row) for row in rows)

@@ -44,9 +44,8 @@ def write(
             variables.append((place, variable.value))
     definitions = [value for _, value in packer.definitions]
     named = [(place.name, value) for place, value in variables]
-    named += [(f"parameter '{name}'", value) for name, value in params.items()]
     options = {} if packer.has_environment else {"plain": plain_value}
-    description = describe(definitions, named, **options)
+    description = describe(definitions, named, params, **options)
     digest = _digest(description.facts)
     originals = Originals(description, digest)
     names = _names_in_results(definitions, digest)

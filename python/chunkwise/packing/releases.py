@@ -116,7 +116,7 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
 }
 _USERS = {name for users, _ in _LATER_CHANGES.values() for name in users.split()}
 _USERS.update(name for _, users, _ in _QUESTIONS for name in users.split())
-_LONG_NUMBERS = re.compile(r"\[[0-9,.e+-]{500,}\]")
+_LONG_NUMBERS = re.compile(r"\[[0-9,.e+-]{500,}\]|[:x][0-9a-f]{2000,}")
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 

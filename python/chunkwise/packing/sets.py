@@ -11,6 +11,8 @@ from typing import Any, NamedTuple
 _HEAD = struct.Struct("nnnPnn")  # Of PySetObject: fill, used, mask, table, hash and finger.
 _ENTRY = struct.Struct("Pn")  # A key and its hash, which is -1 once it is removed.
 _PICKLING = "__reduce__", "__reduce_ex__", "__iter__"
+_TRUTHS = bytes([0, *[1] * 255])
+_DIGITS = bytes.maketrans(b"\0\1", b"01")
 _FEWEST_SLOTS = 8
 _MOST_TRIED = 1000  # For more members, sending the layout costs less than trying without.
 # These hash alike here and in the cluster.
@@ -24,22 +26,33 @@ _copy = ctypes.PYFUNCTYPE(_POINTER, _POINTER, _POINTER, _SIZE)(("memmove", ctype
 
 class Layout(NamedTuple):
     size: int
-    slots: list[int]  # Of the members, in order.
+    slots: int  # A bit for each member's.
     removed: list[int]
     hashes: bytes  # Of the members. Empty if the cluster's are the same.
     finger: int  # Where pop() looks first.
 
 
+def _marks_of_keys(entries: bytes) -> bytearray:
+    """1 for each entry that has a key, and else 0. It takes no step of Python's for each."""
+    united = 0
+    for byte in range(struct.calcsize("P")):
+        united |= int.from_bytes(entries[byte :: _ENTRY.size])
+    return bytearray(united.to_bytes(len(entries) // _ENTRY.size).translate(_TRUTHS))
+
+
 def layout_of(members: set[Any] | frozenset[Any]) -> Layout:
     head = ctypes.string_at(id(members) + object.__basicsize__, _HEAD.size)
     fill, used, mask, table, _, finger = _HEAD.unpack(head)
-    words = memoryview(ctypes.string_at(table, (mask + 1) * _ENTRY.size)).cast("n")
-    slots, hashed = list(itertools.compress(range(mask + 1), words[::2])), words[1::2]
-    removed = [slot for slot in slots if hashed[slot] == -1] if fill > used else []
-    if removed:
-        slots = [slot for slot in slots if hashed[slot] != -1]
-    hashes = [] if set(map(type, members)) <= _PORTABLE else [hashed[slot] for slot in slots]
-    return Layout(mask + 1, slots, removed, struct.pack(f"<{len(hashes)}q", *hashes), finger)
+    entries = ctypes.string_at(table, (mask + 1) * _ENTRY.size)
+    hashed = memoryview(entries).cast("n")[1::2]
+    marks = _marks_of_keys(entries)
+    filled = itertools.compress(range(mask + 1), marks)
+    removed = [slot for slot in filled if hashed[slot] == -1] if fill > used else []
+    for slot in removed:
+        marks[slot] = 0
+    is_portable = set(map(type, members)) <= _PORTABLE
+    hashes = b"" if is_portable else array("q", itertools.compress(hashed, marks)).tobytes()
+    return Layout(mask + 1, int(marks[::-1].translate(_DIGITS), 2), removed, hashes, finger)
 
 
 def unusual_layout(members: set[Any] | frozenset[Any]) -> Layout | None:

@@ -38,7 +38,7 @@ from .aliases import CONTAINERS, Aliases, refuse_stale_hashes, refuse_weak, view
 from .foreign import Kind, common_kind, kind_of, plain_value
 from .long_lists import LongLists
 from .packages import is_installed, module_of
-from .sets import is_plain_subclass, layout_of, unusual_layout
+from .sets import Layout, is_plain_subclass, layout_of, unusual_layout
 from .support.describing import VIEWS, dict_of
 from .support.members import FIELD_OPTIONS
 from .survey import is_harmless
@@ -211,6 +211,11 @@ def _order_beneath(ordered: Any) -> list[int] | None:
     return None if order == sorted(order) else order
 
 
+def _arguments_for(layout: Layout) -> list[Any]:
+    slots = Verbatim(f"{SUPPORT}.read_bits({layout.slots:#x})")
+    return [layout.size, slots, layout.removed, layout.hashes, layout.finger]
+
+
 class ValueWriter:
     def __init__(self, linker: Linker, shared: set[int]) -> None:
         """`shared` are the ids of objects that are reached more than once."""
@@ -358,7 +363,7 @@ class ValueWriter:
             return self._pairs(value.items(), module)
         if kind in (set, frozenset):
             if layout := unusual_layout(value):
-                arguments = self._items([kind, list(value), *layout], module)
+                arguments = self._items([kind, list(value), *_arguments_for(layout)], module)
                 return f"{SUPPORT}.lay_out_set({arguments})"
             return self._call(kind, [list(value)], module)
         if kind is float:
@@ -395,10 +400,10 @@ class ValueWriter:
         return expression
 
     def _long(self, value: Any) -> str | None:
-        as_json = self.long_lists.as_json
-        if type(value) in (list, tuple) and (items := as_json(value)):
+        as_text = self.long_lists.as_text
+        if type(value) in (list, tuple) and (items := as_text(value)):
             return f"{SUPPORT}.read_{type(value).__name__}({items!r})"
-        if type(value) is dict and (held := as_json(value.values())) and (keys := as_json(value)):
+        if type(value) is dict and (held := as_text(value.values())) and (keys := as_text(value)):
             return f"{SUPPORT}.read_dict({keys!r}, {held!r})"
         return None
 
@@ -471,7 +476,7 @@ class ValueWriter:
             function, arguments = Verbatim(f"{SUPPORT}.lay_out_set"), (
                 kind,
                 *arguments,
-                *layout_of(value),
+                *_arguments_for(layout_of(value)),
             )
         if state is None and items is None and pairs is None:
             return self._call(function, arguments, module)

@@ -47,8 +47,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
                 name = cached.__qualname__
                 return f"{name} has cached a result that it no longer gives; use cache_clear()"
     variables = [(name, _find(module, name)) for module, name in expected["variables"]]
-    variables += [(f"parameter '{name}'", value) for name, value in parameters.items()]
-    description = describe(definitions, variables, plain=plain_of)
+    description = describe(definitions, variables, parameters, plain=plain_of)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
         sent = Originals(description, expected["digest"])

@@ -8,7 +8,7 @@ import enum
 import functools
 import hashlib
 import types
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from .members import (
@@ -28,6 +28,7 @@ VIEWS: Any = type({}.keys()), type({}.values()), type({}.items())
 # Their descriptions leave nothing out.
 DESCRIBED = (*_ATOMS, list, tuple, dict, set, frozenset, decimal.Decimal, enum.Enum)
 _LONGEST_FACT = 60
+_MANY_ATOMS = 1000
 _LIBRARY_CONTAINERS = collections.deque, bytearray, array.array, types.SimpleNamespace
 _HOLDERS = "fget", "fset", "fdel", "__func__", "func", "dispatcher", "args", "keywords"
 _GENERATED = "__init__ __repr__ __eq__ __lt__ __le__ __gt__ __ge__ __hash__ __setattr__".split()
@@ -46,6 +47,14 @@ class Description:
         while name in self.facts:
             name += " "
         self.facts[name] = self.summary(value, True)
+
+    def add_parameter(self, name: str, value: Any) -> None:
+        """Its atoms are written out and not computed again, so many of them are only counted."""
+        if id(value) in self._seen or not _has_many_atoms(value):
+            return self.add(name, value)
+        self.facts[name] = f"a {type(value).__name__} of {len(value)} plain items"
+        if type(value) in (list, dict, set):
+            self._seen[id(value)] = len(self._seen), value
 
     def summary(self, value: Any, numbered: bool = False) -> str:
         """With `numbered`, it tells which objects are the same as earlier ones."""
@@ -179,6 +188,13 @@ class Description:
         return ", ".join([self._text(value, numbered) for value in values])
 
 
+def _has_many_atoms(value: Any) -> bool:
+    if type(value) not in (list, tuple, dict, set, frozenset) or len(value) < _MANY_ATOMS:
+        return False
+    parts = [value, value.values()] if type(value) is dict else [value]
+    return all(set(map(type, part)) <= _ATOMS for part in parts)
+
+
 def _are_plain(values: list[Any]) -> bool:
     """Whether each is described by its repr."""
     kinds = set(map(type, values))
@@ -216,11 +232,13 @@ def labels_of(value: Any) -> dict[str, Any]:
 
 
 def describe(
-    definitions: list[Any], variables: Iterable[tuple[str, Any]], **options: Any
+    definitions: list[Any], variables: Iterable[tuple[str, Any]], parameters: Mapping[str, Any], **options: Any
 ) -> Description:
     description = Description(definitions, **options)
     for definition in definitions:
         description.add_definition(definition)
     for name, value in variables:
         description.add(name, value)
+    for name, value in parameters.items():
+        description.add_parameter(f"parameter '{name}'", value)
     return description

@@ -1,8 +1,10 @@
 """What the statements that rebuild a job call."""
 
 import abc
+import array
 import collections
 import functools
+import itertools
 import json
 import sys
 from collections.abc import Callable
@@ -20,7 +22,15 @@ def assign(owner: Any, name: str, value: Any) -> None:
 
 
 def read_list(text: str) -> Any:
-    return json.loads(text)
+    if text.startswith("["):
+        return json.loads(text)
+    return array.array(text[0], bytes.fromhex(text[2:])).tolist()
+
+
+def read_bits(bits: int) -> list[int]:
+    """The places of those that are set."""
+    marks = f"{bits:b}".encode()[::-1].translate(bytes.maketrans(b"01", b"\0\1"))
+    return list(itertools.compress(range(len(marks)), marks))
 
 
 def read_tuple(text: str) -> tuple[Any, ...]:
