@@ -139,6 +139,7 @@ struct Frame {
   // If not zero, only the filter runs, on this many groups of rows. It writes a bit for each row,
   // clear if the row can have no effect.
   int64_t filter_groups = 0;
+  int64_t gate_groups = 0;  // The same for the gate.
   RowBits filter_bits;
   // If not zero, only the tally loop runs, on this many groups. It clears the `filter_bits` of the
   // rows whose only effects it has written down here.
@@ -215,8 +216,9 @@ struct VectorLoopPlan {
   std::vector<ColumnIndex> columns;  // The others are needed only for the rows that it passes.
   uint32_t cost = 0;                 // About how many instructions it has for a group of rows.
   uint32_t lines = 0;                // How many it prefetches for one.
+  uint32_t lookups = 0;              // In tables, which cost more than that if they are large.
 
-  CW_FIELDS(columns, cost, lines)
+  CW_FIELDS(columns, cost, lines, lookups)
 };
 
 // A sliding window whose rows a scout can pick (rewrite/scout.cpp).
@@ -246,13 +248,15 @@ struct Manifest {
   std::vector<TallyPlan> tallies;
   std::map<SinkIndex, LeadPlan> leads;
   VectorLoopPlan filter;  // Without a vector loop, the body prefetches its lines.
+  VectorLoopPlan gate;
   VectorLoopPlan tally_loop;
   std::optional<ScoutPlan> scout;
   bool has_filter = false;
+  bool has_gate = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, leads, filter, tally_loop, scout, has_filter,
+            entry_tables, text_uses, memos, tallies, leads, filter, gate, tally_loop, scout, has_filter, has_gate,
             computes_decimals)
 };
 

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/decimal_word.h"
 #include "base/optimisation.h"
+#include "base/probe.h"
 #include "codegen/loader.h"
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/scouting.h"
@@ -20,6 +21,7 @@ constexpr size_t kLeastTalliedRows = 48;
 // With fewer rows than this passing the filter, the body is quicker than working out every row.
 constexpr size_t kLeastShareOfRows = 12;
 constexpr size_t kBlocksToForget = 32;
+constexpr int kLongestGatePause = 31;
 
 struct Entries {
   Kernel body = nullptr;
@@ -75,10 +77,11 @@ class NativeEngine : public Engine {
     const Manifest& manifest = session_.manifest;
     if (!manifest.has_filter || manifest.scout) return {};
     const Program& program = session_.machine.program();
+    const VectorLoopPlan& first = manifest.has_gate ? manifest.gate : manifest.filter;
     std::vector<ColumnIndex> late = program.columns();
     std::erase_if(late, [&](ColumnIndex column) {
       return column == program.schema.key.front() ||
-             std::ranges::binary_search(manifest.filter.columns, column);
+             std::ranges::binary_search(first.columns, column);
     });
     return !late.empty() && CW_OPTIMISE("late_columns") ? late : std::vector<ColumnIndex>();
   }
@@ -93,7 +96,11 @@ class NativeEngine : public Engine {
       // Where the body's own filter leaves few rows, a scout would cost more than it spares.
       const RowBits* const scouted =
           busy_rows_ > rows / 8 ? scouting_.rows_needed(batch, base, rows) : nullptr;
-      const int64_t reached = run_block(rows, begin == 0 && end <= kBlockRows, scouted);
+      const bool is_whole_batch = begin == 0 && end <= kBlockRows;
+      const bool is_gated = session_.manifest.has_gate && is_whole_batch && rows >= kFilterLanes &&
+                            ungated_blocks_-- <= 0;
+      const int64_t reached =
+          is_gated ? run_gated_block(rows) : run_block(rows, is_whole_batch, scouted);
       if (reached < 0) {
         return base +
                session_.dictionaries.origin(std::min<size_t>(
@@ -156,6 +163,25 @@ class NativeEngine : public Engine {
 
  private:
   // Like a Kernel, these return ~position for one that they cannot do.
+  int64_t run_gated_block(size_t rows) {
+    Frame& frame = session_.frame;
+    look_ahead(session_.manifest.gate.lines, rows);
+    if (const int64_t failure = run_filter(frame.gate_groups, rows); failure < 0) return failure;
+    const size_t passed = frame.filter_bits.count();
+    if (!DenseRows::gate_pays(session_.manifest, passed, rows)) {
+      // Rows that pass often lie together, so it is soon tried again at first.
+      ungated_blocks_ = gate_pause_;
+      gate_pause_ = std::min(2 * gate_pause_ + 1, kLongestGatePause);
+      return run_block(rows, /*is_whole_batch=*/true, nullptr);
+    }
+    CW_PROBE("codegen.gated_block");
+    ungated_blocks_ = gate_pause_ = 0;
+    if (passed == 0) return 0;
+    session_.dictionaries.keep_only(session_.selection.narrow(frame));
+    session_.selection.select_all(frame);
+    return run_block(passed, /*is_whole_batch=*/false, nullptr);
+  }
+
   int64_t run_block(size_t rows, bool is_whole_batch, const RowBits* scouted) {
     const Manifest& manifest = session_.manifest;
     const bool may_tally =
@@ -177,7 +203,9 @@ class NativeEngine : public Engine {
     look_ahead(manifest.filter.lines, rows);
     busy_rows_ = passed_rows_ = rows;
     if (manifest.has_filter && rows >= kFilterLanes && selection.wants_filter()) {
-      if (const int64_t failure = run_filter(rows); failure < 0) return failure;
+      if (!session_.dictionaries.read_late_whole(manifest.filter.columns)) return ~0;
+      const int64_t failure = run_filter(session_.frame.filter_groups, rows);
+      if (failure < 0) return failure;
       selection.note_filtered(busy_rows_ = passed_rows_ = filtered_rows_ = bits.count(), rows);
     } else if (scouted != nullptr) {
       bits = {};
@@ -204,19 +232,19 @@ class NativeEngine : public Engine {
   }
 
   // The rows after the last whole group are taken as the end of one more group.
-  int64_t run_filter(size_t rows) {
+  int64_t run_filter(int64_t& request, size_t rows) {
     Frame& frame = session_.frame;
     const size_t groups = rows / kFilterLanes;
     uint64_t last_bits = 0;
     if (const size_t rest = rows % kFilterLanes; rest > 0) {
       const int64_t base =
           std::exchange(frame.base, frame.base + static_cast<int64_t>(rows) - kFilterLanes);
-      const int64_t failure = run_vector_loop(frame.filter_groups, 1);
+      const int64_t failure = run_vector_loop(request, 1);
       frame.base = base;
       if (failure < 0) return failure;
       last_bits = frame.filter_bits.group(0) >> (kFilterLanes - rest);
     }
-    const int64_t failure = run_vector_loop(frame.filter_groups, groups);
+    const int64_t failure = run_vector_loop(request, groups);
     frame.filter_bits.clear_from(groups);
     for (; last_bits != 0; last_bits &= last_bits - 1)
       frame.filter_bits.set(groups * kFilterLanes + std::countr_zero(last_bits));
@@ -297,6 +325,8 @@ class NativeEngine : public Engine {
   size_t busy_rows_ = kBlockRows;
   // What the filter last passed, which with rows in doubt may be far more. It fades.
   size_t filtered_rows_ = 0;
+  int ungated_blocks_ = 0;  // That are still to come.
+  int gate_pause_ = 0;
 };
 
 }  // namespace

@@ -107,6 +107,16 @@ void check_decimal_words(std::string_view bytes, const ColumnBlock& column, size
   }
 }
 
+// The processor reads ahead only within a page. This has it find all of them at once.
+void open_pages(std::string_view bytes) {
+  constexpr size_t kPageSize = 4096;
+  const size_t skew = reinterpret_cast<uintptr_t>(bytes.data()) % kPageSize;
+  for (size_t at = kPageSize - skew; at + kLineBytes < bytes.size(); at += kPageSize) {
+    __builtin_prefetch(&bytes[at], 0, 2);
+    __builtin_prefetch(&bytes[at + kLineBytes], 0, 2);
+  }
+}
+
 }  // namespace
 
 bool Block::may_match(std::span<const ColumnBounds> bounds) const {
@@ -159,6 +169,7 @@ size_t Segment::find_block(std::string_view key) const {
 std::string_view Segment::column_bytes(size_t block, size_t column) const {
   const ColumnBlock& described = blocks()[block].columns[column];
   const std::string_view bytes = image_->read(described.offset, described.size);
+  open_pages(bytes);
   if (checksum(bytes) != described.checksum) {
     throw Error(ErrorCode::kCorrupt, "a segment of table {} is damaged in column {} of block {}",
                 label().table, column, block);

@@ -10,12 +10,13 @@
 #include "base/probe.h"
 #include "codegen/compile.h"
 #include "codegen/machine/power.h"
+#include "codegen/machine/text/pattern_syntax.h"
 #include "engine_pair.h"
 
 namespace chunkwise {
 namespace {
 
-TestTable table_with(int texts, size_t rows) {
+TestTable table_with(int texts, size_t rows, bool merges = true) {
   TestTable table({"k int", "s str", "u str?", "price decimal"});
   std::mt19937_64 random(texts);
   const auto below = [&](int limit) { return static_cast<int64_t>(random() % limit); };
@@ -30,7 +31,7 @@ TestTable table_with(int texts, size_t rows) {
     const std::string price = fmt::format("{}E{}", below(90), below(9) > 0 ? -2 : below(24) - 20);
     table.add({below(40) - 3, first, below(4) == 0 ? Field() : Field(second), price});
   }
-  table.merge_repeated_texts();
+  if (merges) table.merge_repeated_texts();
   return table;
 }
 
@@ -63,6 +64,64 @@ TEST(NativeShortCuts, FixedContainersOfEachSize) {
             table);
   }
   compare("Decimal('0.5')", "t.price > C", table);
+}
+
+TEST(NativeShortCuts, IntsInContainersOfEachKind) {
+  const TestTable table = table_with(5, 6000);
+  for (const char* container :
+       {"set()", "[-1]", "[0] * 50", "{None}", "set(range(24))", "set(range(-3, 22))",
+        "list(range(0, 30000, 7)) * 2", "{i << 48 for i in range(5000)}", "{2.0, 5}", "[True, 'a']",
+        "dict.fromkeys([None, *range(0, 999, 3)])"}) {
+    compare(container, "(t.k or None) in C or t.row in C", table);
+  }
+}
+
+TEST(NativeShortCuts, TextsInContainersOfEachKind) {
+  const uint64_t before = probe_counts()["codegen.repeated_entry_sought"];
+  for (const auto& [texts, merges] : {std::pair(3, true), {32, true}, {33, true}, {600, false}}) {
+    const TestTable table = table_with(texts, 5000, merges);
+    for (const char* container :
+         {"set()", "['', 'a1', 'a1']", "{None, 'a prefi7', 'a prefix8', b'a1', 18}",
+          "{'a prefix of words'[:i % 18] + str(i): i for i in range(0, 900, 3)}", "['a 2', [1]]"}) {
+      compare(container, "t.u in C or t.s[1:] in C", table);
+      compare(container, "t.s not in C and t.k == 3", table);
+    }
+    compare("'a1'", "t.u == C or t.s == '' or t.s == 'a 2'", table);
+  }
+  EXPECT_GT(probe_counts()["codegen.repeated_entry_sought"], before);
+}
+
+TEST(NativeShortCuts, KeysOfOtherTypesThatAreEqualAreFoundInline) {
+  const TestTable table = table_with(9, 4000);
+  const TestLoop loop(
+      "    d, seen, n = {}, set(), 0\n    for t in txns:\n"
+      "        if t.row % 7 == 0: d[float(t.k), t.u] = 1; seen.add((t.k == 1, t.s))\n"
+      "        if t.row % 5 == 0: d.pop((t.k, t.u), 0); d.pop(t.u, 0); d[t.k, t.u, 0] = 2\n"
+      "        n += d.get((t.k, t.u), 3) + ((t.k, t.s) in seen) + d.get(t.u, 7)\n"
+      "        if t.row % 3 == 0: d[t.k, t.u] = t.row; d[t.u] = n % 9; seen.add((t.k, t.s))\n"
+      "    return d, len(seen), n",
+      table.schema);
+  EnginePair(loop, table, host_cpu_level()).compare_stretch();
+}
+
+TEST(NativeShortCuts, ManyGroupsAreFetchedAhead) {
+  const TestTable table = table_with(30'000, 40'000);
+  EnginePair(counting("0", "t.k > 2", table), table, host_cpu_level()).compare_batches();
+}
+
+TEST(NativeShortCuts, AClueRulesOutOnlyTextsThatCannotMatch) {
+  const auto rules_out = [](const char* pattern, const char* text) {
+    using namespace codegen;  // NOLINT(google-build-using-namespace)
+    return ClueFinder(translate_pattern(pattern, kIgnoreCase, false).value().clue).rules_out(text);
+  };
+  EXPECT_TRUE(rules_out(R"(\b(loan|gift card)\b)", "a gift for the lawn"));
+  EXPECT_FALSE(rules_out(R"(\b(loan|gift card)\b)", "a GIFT card"));
+  EXPECT_TRUE(rules_out(R"(https?://|www\.)", "http:/ www"));
+  EXPECT_FALSE(rules_out(R"(https?://|www\.)", "http://"));
+  EXPECT_TRUE(rules_out(R"(\w+@\w+)", "nobody"));
+  EXPECT_FALSE(rules_out("ab+c", "abc"));
+  EXPECT_FALSE(rules_out("ab{8,}c", "abbbbbbbbbc"));
+  EXPECT_FALSE(rules_out("a*|b", ""));
 }
 
 TEST(NativeShortCuts, PrefixesAndSoughtTextsOfEachLength) {

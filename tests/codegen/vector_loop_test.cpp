@@ -97,6 +97,8 @@ const Grammar kGrammar = {
 TestLoop loop_with_sinks(const std::string& statements, bool ordered) {
   TestLoop loop(
       "    RATE = Decimal('0.03')\n    run, last, name, flag = 0, None, None, False\n"
+      "    TEXTS, LISTED = {'a', 'webweb', 'user 3', 'user 30', 5}, ['', None, 'b c']\n"
+      "    NUMBERS, LIMIT, LARGE = {None: 2, 1: 5, -3: 1, 2**55: 3, 7: 9}, 5, 10**18\n"
       "    for t in txns:" +
           statements + "\n    return run, last, name, flag",
       table().schema);
@@ -166,6 +168,51 @@ TEST(NativeVectorLoops, RandomLoopsBehindAFilterReadOnlyItsRows) {
         .compare_batches();
   }
   EXPECT_GT(probe_counts()["codegen.dense_block"] - dense_before, loops / 4);
+}
+
+TEST(NativeVectorLoops, RandomCheapAndDearTestsInAnyOrder) {
+  Grammar grammar = kGrammar;
+  grammar['C'] = {9,
+                  {"t.x < 4", "t.rare", "t.k == 3", "t.s == 'é' and t.b", "(t.m or 0) > 1 and t.b",
+                   "(t.x or 0) > 77", "t.u in ('a', None) and t.k < 0", "t.x > LARGE",
+                   "LIMIT - 2 < t.k < LIMIT + 1", "($C or $C)", "($C and $B)", "($B and $C)",
+                   "($C if $B else $C)", "($E and $C)"}};
+  grammar['E'] = {0,
+                  {"t.u in TEXTS", "t.name in TEXTS", "t.s not in LISTED", "t.u in LISTED",
+                   "t.m in NUMBERS", "NUMBERS.get(t.k, 0) > 1", "t.row // 7 % LIMIT > 1",
+                   "t.s + t.s in TEXTS", "math.exp(t.x / 9) > 3", "t.price * RATE > 1", "$B"}};
+  const char* wanted = std::getenv("CHUNKWISE_RANDOM_LOOPS");
+  const size_t loops = wanted != nullptr ? std::stoul(wanted) : 100;
+  const uint64_t gated_before = probe_counts()["codegen.gated_block"];
+  for (size_t seed = 0; seed < loops && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed + 2'000'000);
+    std::string statements = seed % 4 == 0 ? "\n        " + expand(grammar, 'X', 2, random) : "";
+    statements += "\n        if not (" + expand(grammar, 'C', 3, random) + "): continue";
+    statements += "\n        if not (" + expand(grammar, 'E', 2, random) + "): continue";
+    for (size_t count = 1 + random() % 3; count > 0; --count) {
+      statements += "\n        " + expand(grammar, 'X', 3, random);
+    }
+    SCOPED_TRACE(std::to_string(seed) + statements);
+    const std::string cpu_level =
+        std::min<std::string>(host_cpu_level(), seed % 3 == 0 ? "x86-64-v3" : "x86-64-v4");
+    EnginePair pair(loop_with_sinks(statements, seed % 5 == 0), table(), cpu_level);
+    pair.compare_batches();
+    pair.compare_stretch();
+  }
+  EXPECT_GT(probe_counts()["codegen.gated_block"] - gated_before, loops);
+}
+
+TEST(NativeVectorLoops, TheGateKeepsARowOnWhichADearTestFails) {
+  TestTable rows({"k int", "x float"});
+  for (int64_t row = 0; row < 2000; ++row)
+    rows.add({row % 100, row == 1234 ? -1.0 : 2.0});
+  for (const char* test : {"math.log(t.x) > 0", "t.row // int(t.x + 1) % 3", "{2: 1}[int(t.x)]"}) {
+    TestLoop loop(
+        fmt::format("    for t in txns:\n        if {} and t.k == 0: math.ulp(t.row)", test),
+        rows.schema);
+    loop.add_sink({.fold = Fold::kSum});
+    EXPECT_EQ(EnginePair(std::move(loop), rows, host_cpu_level()).compare_prefix(), 1234) << test;
+  }
 }
 
 TEST(NativeVectorLoops, EveryPickerTakesTheRowsThatAreSet) {

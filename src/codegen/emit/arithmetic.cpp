@@ -70,7 +70,7 @@ Ref integer_binary(Flow& f, const Name& name, Ref left, Ref right) {
   if (name != Operation::kFloorDivide && name != Operation::kModulo)
     return bitwise(f, name, left, right);
   f.require(f.CreateIsNotNull(b), Failure::kZeroDivisionError);
-  f.guard(f.either(f.CreateICmpNE(a, f.word(INT64_MIN)), f.CreateICmpNE(b, f.word(-1))));
+  f.guard(f.usually(f.CreateICmpNE(b, f.word(-1)), f.CreateICmpNE(a, f.word(INT64_MIN))));
   return f.integer(name == Operation::kFloorDivide ? floor_quotient(f, a, b)
                                                    : floor_remainder(f, a, b));
 }

@@ -12,6 +12,7 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr size_t kMaxBlocks = 6000;
+constexpr const char* kUsualMark = "usual";
 
 llvm::Type* type_of_letter(llvm::LLVMContext& context, char letter) {
   llvm::Type* word = llvm::Type::getInt64Ty(context);
@@ -86,6 +87,20 @@ Wire Code::either(Wire left, Wire right) {
   const auto* constant = llvm::dyn_cast<llvm::Constant>(right);
   if (constant != nullptr && constant->isNullValue()) return left;
   return constant != nullptr && constant->isAllOnesValue() ? right : CreateOr(left, right);
+}
+
+Wire Code::usually(Wire usual, Wire otherwise) {
+  if (llvm::isa<llvm::Constant>(usual) || llvm::isa<llvm::Constant>(otherwise))
+    return either(usual, otherwise);
+  llvm::Instruction* const condition = Insert(llvm::BinaryOperator::CreateOr(usual, otherwise));
+  condition->setMetadata(kUsualMark, llvm::MDNode::get(getContext(), {}));
+  return condition;
+}
+
+Wire Code::usual_part(Wire condition) {
+  auto* const instruction = llvm::dyn_cast<llvm::Instruction>(condition);
+  return instruction != nullptr && instruction->hasMetadata(kUsualMark) ? instruction->getOperand(0)
+                                                                        : condition;
 }
 
 Wire Code::in_range(Wire value, int64_t low, int64_t high) {

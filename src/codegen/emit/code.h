@@ -39,6 +39,10 @@ class Code : public llvm::IRBuilder<> {
   // These fold a constant on either side.
   Wire both(Wire left, Wire right);
   Wire either(Wire left, Wire right);
+  // A condition for a guard. The vector loops take it to fail unless `usual` holds.
+  Wire usually(Wire usual, Wire otherwise);
+  // That `usual`, or else the whole condition.
+  static Wire usual_part(Wire condition);
   // low <= value <= high.
   Wire in_range(Wire value, int64_t low, int64_t high);
   // Whether bit `position` is set in `bits`.

@@ -8,6 +8,7 @@
 
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/fixed_lookups.h"
 #include "codegen/emit/text_uses.h"
 #include "codegen/emit/texts.h"
 #include "program/operations.h"
@@ -95,13 +96,16 @@ class RunFinder {
     return read && admit_column(column_of(*read));
   }
 
-  // Looking among a few constants is done by codes, which is quicker than a table.
+  // Looking among constants is done by codes, which is quicker than a table.
   bool is_work(const Instruction& instruction) const {
     if (instruction.op == Op::kCompare) {
-      const Register container = instruction.arguments[1];
-      const bool is_few = literals_.contains(container) ||
-                          (registers_[container] != nullptr && registers_[container]->spread);
-      return instruction.name.has(kSearches) ? !is_few : instruction.name.has(kOrders);
+      if (!instruction.name.has(kSearches)) return instruction.name.has(kOrders);
+      const Ref key = registers_[instruction.arguments[0]];
+      const Ref container = registers_[instruction.arguments[1]];
+      const bool is_by_code =
+          container != nullptr &&
+          (container->spread || (key != nullptr && is_searched_by_code(container, key)));
+      return !is_by_code && !literals_.contains(instruction.arguments[1]);
     }
     return instruction.op == Op::kBinary || instruction.op == Op::kGetItem ||
            instruction.op == Op::kConcatenate || instruction.op == Op::kForEach ||

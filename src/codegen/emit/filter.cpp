@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/optimisation.h"
+#include "codegen/emit/masks.h"
 #include "codegen/emit/row_before.h"
 #include "codegen/emit/texts.h"
 
@@ -53,7 +54,7 @@ class RowSorter {
     const Wire changes = carry_may_change(lanes);
     if (finishing == lanes.none() || changes == lanes.all()) return nullptr;
     passes = f_.either(f_.either(passes, lanes.in_doubt()), f_.both(finishing, changes));
-    return passes == lanes.all() ? nullptr : f_.either(passes, paths_.failing());
+    return passes == lanes.all() ? nullptr : f_.either(passes, lanes.widen(paths_.failing()));
   }
 
  private:
@@ -126,53 +127,20 @@ uint32_t lines_needed(const Program& program) {
   return std::min((bytes * kFilterLanes + 63) / 64, kMostLinesPerGroup);
 }
 
-// The instructions of a vector loop that will be left once dead code is gone.
-std::vector<llvm::Instruction*> live_instructions(BasicBlock& turn) {
-  std::vector<llvm::Instruction*> live;
-  for (llvm::Instruction& instruction : turn) {
-    if (instruction.mayHaveSideEffects()) live.push_back(&instruction);
-  }
-  llvm::SmallPtrSet<llvm::Value*, 32> seen(live.begin(), live.end());
-  for (size_t next = 0; next < live.size(); ++next) {
-    for (const Wire operand : live[next]->operands()) {
-      auto* const source = llvm::dyn_cast<llvm::Instruction>(operand);
-      if (source != nullptr && source->getParent() == &turn && seen.insert(source).second)
-        live.push_back(source);
-    }
-  }
-  return live;
-}
-
 std::vector<ColumnIndex> columns_read(const RowReads& reads,
                                       std::span<llvm::Instruction* const> live) {
   std::set<ColumnIndex> columns;
-  for (const auto& [place, array] : reads.arrays) {
+  const auto note = [&](ColumnIndex column, Wire array) {
     const auto reads_it = [&](const llvm::Instruction* instruction) {
       return llvm::is_contained(instruction->operands(), array);
     };
-    if (std::ranges::any_of(live, reads_it)) columns.insert(place.first);
-  }
+    if (std::ranges::any_of(live, reads_it)) columns.insert(column);
+  };
+  for (const auto& [place, array] : reads.arrays)
+    note(place.first, array);
+  for (const auto& [column, array] : reads.prepared)
+    note(column, array);
   return {columns.begin(), columns.end()};
-}
-
-// Calls of libm count for about half their cost, since only some rows may get to them.
-uint32_t cost_of(std::span<llvm::Instruction* const> live) {
-  constexpr uint32_t kCostOfGather = 12;
-  constexpr uint32_t kCostOfCalls = 200;
-  uint32_t cost = 0;
-  for (const llvm::Instruction* instruction : live) {
-    const bool is_free =
-        llvm::isa<llvm::FreezeInst, llvm::GetElementPtrInst, llvm::InsertElementInst,
-                  llvm::ShuffleVectorInst, llvm::BitCastInst, llvm::LoadInst>(instruction);
-    const bool is_dear =
-        instruction->getOpcode() == llvm::Instruction::FDiv ||
-        (llvm::isa<llvm::CallInst>(instruction) && instruction->mayReadFromMemory());
-    const bool calls = llvm::isa<llvm::CallInst>(instruction) &&
-                       !llvm::isa<llvm::IntrinsicInst>(instruction) &&
-                       instruction->mayWriteToMemory();
-    cost += is_free ? 0 : calls ? kCostOfCalls : is_dear ? kCostOfGather : 1;
-  }
-  return cost;
 }
 
 // A loop that asks for lines faster than memory gives them is slower than one that asks for none.
@@ -190,11 +158,18 @@ void emit_prefetch(Flow& f, Wire place) {
                     {line, f.getInt32(0), f.getInt32(2), f.getInt32(1)});
 }
 
+// Without its dear tests, a filter passes more rows. One that has few is not worth a second loop.
+bool is_worth_a_gate(const VectorLoopPlan& filter, const VectorLoopPlan& gate) {
+  constexpr uint32_t kLeastSaving = 20;
+  return filter.cost >= 2 * gate.cost + kLeastSaving || filter.lookups > 0;
+}
+
 // A loop over as many groups of rows as the frame's member says, which sets the frame's
 // filter_bits to what `turn` returns, and then returns. If `turn` returns null, nothing leads
 // to its blocks, and they are removed.
 bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
                       llvm::function_ref<Wire(VectorLoop, Wire group)> turn) {
+  const bool is_gate = groups_member == offsetof(Frame, gate_groups);
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
   BasicBlock* test = f.new_block();
   BasicBlock* preheader = f.new_block();
@@ -211,13 +186,26 @@ bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
   f.SetInsertPoint(scan);
   llvm::PHINode* group = f.CreatePHI(f.getInt64Ty(), 2);
   const Wire row = f.CreateAdd(base, f.CreateMul(group, f.word(kFilterLanes)));
+  f.reads.prepared.clear();
   const Wire passes = turn({preheader, row}, group);
-  if (passes != nullptr)
-    store_bits(f, passes, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
+  bool spares = passes != nullptr;
+  if (spares) {
+    auto* const result = llvm::cast<llvm::Instruction>(f.CreateFreeze(passes));
+    store_bits(f, result, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
+    share_repeats(*preheader);
+    share_repeats(*scan);
+    spares = !is_gate || drop_dear_tests(result->getOperandUse(0));
+    simplify_masks(*scan);
+  }
   const std::vector<llvm::Instruction*> live = live_instructions(*scan);
   plan = {columns_read(f.reads, live), cost_of(live)};
+  plan.lookups = llvm::count_if(live, [](const llvm::Instruction* each) {
+    return each->hasMetadata(kDearMark) ||
+           (llvm::isa<llvm::IntrinsicInst>(each) && each->mayReadFromMemory());
+  });
+  spares = spares && (!is_gate || is_worth_a_gate(f.manifest.filter, plan));
   const uint32_t lines = plan.lines =
-      passes == nullptr ? 0 : std::min(lines_needed(f.program), lines_affordable(plan.cost));
+      spares ? std::min(lines_needed(f.program), lines_affordable(plan.cost)) : 0;
   const Wire first_line = f.CreateMul(group, f.word(lines));
   for (uint32_t line = 0; line < lines; ++line)
     emit_prefetch(f, f.CreateAdd(first_line, f.word(line)));
@@ -228,8 +216,10 @@ bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
 
   f.SetInsertPoint(done);
   f.CreateRet(f.word(0));
-  if (passes != nullptr) f.prologue()->getTerminator()->setSuccessor(0, test);
-  return passes != nullptr;
+  erase_dead_code(*scan);
+  erase_dead_code(*preheader);
+  if (spares) f.prologue()->getTerminator()->setSuccessor(0, test);
+  return spares;
 }
 
 // Writes down, for each call, the rows that make it and its words in every row.
@@ -321,6 +311,13 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
   const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
   return sorter.could_spare() && CW_OPTIMISE("filter") &&
          emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter, turn);
+}
+
+bool emit_gate(Flow& f, const RowLoop& loop) {
+  if (!is_worth_a_gate(f.manifest.filter, {}) || !CW_OPTIMISE("gate")) return false;
+  RowSorter sorter(f, loop);
+  const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
+  return emit_vector_loop(f, offsetof(Frame, gate_groups), f.manifest.gate, turn);
 }
 
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines) {

@@ -5,6 +5,9 @@
 // free of effects and leaves the carry as it was. The body still runs in full on the others, so the
 // filter is free to pass too many.
 //
+// The gate is the filter without its dear tests. Where it passes few rows, the other loops see only
+// those.
+//
 // The tally loop does the same with the calls of most sinks counted as no effect. It writes down
 // their words, for machine/sinks/tallies.h to deal with.
 #pragma once
@@ -23,6 +26,7 @@ struct RowLoop {
 // Each puts its loop between the prologue and the body's. False, with nothing emitted, if it could
 // spare the body no row.
 bool emit_filter(Flow& f, const RowLoop& loop);
+bool emit_gate(Flow& f, const RowLoop& loop);  // After the filter.
 bool emit_tally_loop(Flow& f, const RowLoop& loop);
 // The filter alone, with no body.
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines);

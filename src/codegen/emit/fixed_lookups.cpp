@@ -1,85 +1,133 @@
 #include "codegen/emit/fixed_lookups.h"
 
 #include "base/optimisation.h"
+#include "codegen/emit/text_uses.h"
+#include "codegen/emit/texts.h"
+#include "codegen/machine/text_sets.h"
 #include "codegen/machine/word_indexes.h"
 
 namespace chunkwise::codegen {
 namespace {
 
-using Entry = WordIndex::Entry;
-
-bool suits(Ref container, Ref key) {
+bool suits(Ref container, Ref key, Tags kinds) {
   const Tags words = key->tags() - Tag::kNone;
   return container->root()->invariant && !container->root()->spread && !key->invariant &&
-         (words == Tag::kInt || words == Tag::kDate) && CW_OPTIMISE("fixed_lookups");
+         words.count() == 1 && words.within(kinds) && CW_OPTIMISE("fixed_lookups");
+}
+
+// In the prologue.
+Wire tag_before_loop(Ref root) {
+  return root->unchecked_tag != nullptr ? root->unchecked_tag : root->tag;
 }
 
 class Lookup {
  public:
-  Lookup(Flow& f, Ref container, Ref key) : f_(f) {
+  Lookup(Flow& f, Ref container, Ref key) : f_(f), is_none_(f.has_tag(key, Tag::kNone)) {
     const Ref root = container->root();
-    const Wire index = f.hoist([&] {
-      const Wire tag = root->unchecked_tag != nullptr ? root->unchecked_tag : root->tag;
-      return f.call("word_index",
-                    {f.frame(), tag, f.as_word(root), f.word((key->tags() - Tag::kNone).first())});
+    index_ = f.hoist([&] {
+      return f.call("word_index", {f.frame(), tag_before_loop(root), f.as_word(root),
+                                   f.word((key->tags() - Tag::kNone).first())});
     });
-    const auto member = [&](size_t offset) {
-      return f.hoist([&] { return f.load_word(index, offset); });
-    };
-    const auto array = [&](size_t offset) {
-      return f.hoist([&] { return f.load_pointer(index, offset); });
-    };
-    entries_ = array(offsetof(WordIndex, entries));
-
-    const Wire hash = f.CreateMul(key->payload, member(offsetof(WordIndex, multiplier)));
-    const Wire slot = gather(f.getInt32Ty(), array(offsetof(WordIndex, slots)),
-                             f.CreateLShr(hash, member(offsetof(WordIndex, shift))));
-    const Wire is_none = f.has_tag(key, Tag::kNone);
-    const Wire first = f.CreateSelect(is_none, member(offsetof(WordIndex, none)),
-                                      f.CreateZExt(slot, f.getInt64Ty()));
     const auto compare = [&] {
-      const Wire same = f.CreateICmpEQ(word_of(first, offsetof(Entry, key)), key->payload);
-      return f.integer(f.CreateSelect(f.either(same, is_none), first, f.word(WordIndex::kAbsent)));
+      Wire slot = f.word(WordIndex::kAbsent);
+      const Wire word = f.CreateFreeze(key->payload);
+      for (const size_t choice : {0, 1}) {
+        const Wire multiplier = member(offsetof(WordIndex, multipliers) + choice * sizeof(uint64_t));
+        const Wire own =
+            f.CreateLShr(f.CreateMul(word, multiplier), member(offsetof(WordIndex, shift)));
+        slot = f.CreateSelect(f.CreateICmpEQ(gather(offsetof(WordIndex, keys), own), word), own, slot);
+      }
+      if (is_none_ == f.getFalse()) return f.integer(slot);
+      return f.integer(f.CreateSelect(is_none_, member(offsetof(WordIndex, none)), slot));
     };
     const auto ask = [&] {
-      return f.integer(f.call_checked("find_word", {f.frame(), index, container->tag,
-                                                    container->payload, key->tag, key->payload}));
+      return f.integer(f.call_checked("find_word", {f.frame(), container->tag, container->payload,
+                                                    key->tag, key->payload}));
     };
-    entry_ = f.choose(f.CreateICmpNE(first, f.word(WordIndex::kAsk)), compare, ask, Odds::kLikely)
-                 ->payload;
+    const Wire is_whole = f.CreateIsNotNull(member(offsetof(WordIndex, is_whole)));
+    slot_ = f.choose(is_whole, compare, ask, Odds::kLikely)->payload;
   }
 
-  Wire found() { return f_.CreateIsNotNull(entry_); }
+  // The first half is redundant, but cheap enough for the gate.
+  Wire found() {
+    const Wire may_have_none = is_slot(member(offsetof(WordIndex, none)));
+    return f_.both(f_.either(f_.CreateNot(is_none_), may_have_none), is_slot(slot_));
+  }
+
   Ref value(StaticType type) {
-    const Wire tag = word_of(entry_, offsetof(Entry, value));
-    return f_.from_cell(tag, word_of(entry_, offsetof(Entry, value) + offsetof(Cell, word)), type);
+    const Wire slot = f_.CreateSelect(is_slot(slot_), slot_, f_.word(0));
+    const Wire tag = gather(offsetof(WordIndex, tags), slot);
+    return f_.from_cell(tag, gather(offsetof(WordIndex, words), slot), type);
   }
 
  private:
-  Wire gather(llvm::Type* type, Wire array, Wire position) {
-    return f_.gather(type, array, position, /*is_small=*/true);
+  Wire is_slot(Wire slot) { return f_.CreateICmpNE(slot, f_.word(WordIndex::kAbsent)); }
+  Wire member(size_t offset) {
+    return f_.hoist([&] { return f_.load_word(index_, offset); });
   }
-
-  Wire word_of(Wire entry, size_t offset) {
-    const Wire start = f_.CreateMul(entry, f_.word(sizeof(Entry) / sizeof(int64_t)));
-    return gather(f_.getInt64Ty(), entries_,
-                  f_.CreateAdd(start, f_.getInt64(offset / sizeof(int64_t))));
+  Wire gather(size_t offset, Wire slot) {
+    const Wire array = f_.hoist([&] { return f_.load_pointer(index_, offset); });
+    return f_.gather(f_.getInt64Ty(), array, slot, /*is_small=*/true);
   }
 
   Flow& f_;
-  Wire entries_ = nullptr;
-  Wire entry_ = nullptr;
+  const Wire is_none_;
+  Wire index_ = nullptr;
+  Wire slot_ = nullptr;
 };
+
+Ref text_is_member(Flow& f, Ref container, Ref text) {
+  const Ref root = container->root();
+  const Wire set = f.hoist(
+      [&] { return f.call("text_set", {f.frame(), tag_before_loop(root), f.as_word(root)}); });
+  const auto flag = [&](size_t offset) {
+    return f.hoist([&] { return f.CreateIsNotNull(f.load_word(set, offset)); });
+  };
+  const std::optional<TextRead> read = as_text_read(text->payload);
+  const auto by_code = [&] {
+    const Wire table = f.hoist([&] { return f.call("members", {f.frame(), read->column, set}); });
+    const Wire byte = f.CreateLoad(f.getInt8Ty(), f.element(table, read->code, 1));
+    f.reads.entry_bytes[byte] = {table, column_of(*read)};
+    return f.select(f.has_tag(text, Tag::kNone), f.boolean(flag(offsetof(TextSet, has_none))),
+                    f.boolean(f.CreateIsNotNull(byte)));
+  };
+  // The str need not be interned for this.
+  const auto by_bytes = [&](Ref one) {
+    if (one->is(Tag::kNone)) return f.boolean(flag(offsetof(TextSet, has_none)));
+    const OnlyReading reading(f);
+    return f.boolean(f.call("has_text", {set, one->payload}));
+  };
+  const auto otherwise = [&] {
+    const OnlyReading reading(f);
+    return f.boolean(f.call_checked("has_item", {f.frame(), container->tag, container->payload,
+                                                 text->tag, text->payload}));
+  };
+  const auto search = [&] { return read ? by_code() : f.split(text, {Tag::kNone}, by_bytes); };
+  return f.choose(flag(offsetof(TextSet, is_whole)), search, otherwise, Odds::kLikely);
+}
+
+bool is_text_set(Ref container, Ref key) {
+  return container->is(kDicts | kSets | kIndexables) && suits(container, key, Tag::kStr) &&
+         CW_OPTIMISE("text_sets");
+}
 
 }  // namespace
 
+bool is_searched_by_code(Ref container, Ref key) {
+  return as_text_read(key->payload) && is_text_set(container, key);
+}
+
 Ref emit_fixed_membership(Flow& f, Ref container, Ref key) {
-  if (!container->is(kDicts | kSets | kIndexables) || !suits(container, key)) return nullptr;
+  if (is_text_set(container, key)) {
+    return text_is_member(f, container, key);
+  }
+  if (!container->is(kDicts | kSets | kIndexables) || !suits(container, key, Tag::kInt | Tag::kDate))
+    return nullptr;
   return f.boolean(Lookup(f, container, key).found());
 }
 
 Ref emit_fixed_lookup(Flow& f, Ref dict, Ref key, Flow::Path missing) {
-  if (!suits(dict, key)) return nullptr;
+  if (!suits(dict, key, Tag::kInt | Tag::kDate)) return nullptr;
   Lookup lookup(f, dict, key);
   return f.choose(
       lookup.found(), [&] { return lookup.value(f.types.load(dict->type.node, kLoose)); }, missing);

@@ -79,6 +79,10 @@ struct RowReads {
   std::set<Wire> leading_keys;   // Those of the first key column.
   // A load by a dictionary code: the array, and the index.
   std::map<Wire, std::pair<Wire, Wire>> gathers;
+  // A load from a table of bytes by a text field's code: the table, and the column.
+  std::map<Wire, std::pair<Wire, ColumnIndex>> entry_bytes;
+  // The arrays that the machine makes of a column for the current vector loop.
+  std::vector<std::pair<ColumnIndex, Wire>> prepared;
   // The word of an invariant that a text field is compared with, and its tag in the prologue.
   std::map<Wire, Wire> texts;
   // A load from the frame for which an old value only passes more rows, and its offset.

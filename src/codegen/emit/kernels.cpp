@@ -5,6 +5,7 @@
 
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/filter.h"
+#include "codegen/emit/groups_ahead.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/rewrite/rewrite.h"
@@ -114,11 +115,13 @@ void emit_body(Flow& f, const RewrittenProgram& rewritten, bool with_vector_loop
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = with_vector_loops && emit_filter(f, loop);
+  f.manifest.has_gate = f.manifest.has_filter && !rewritten.scout && emit_gate(f, loop);
   const bool tallies = with_vector_loops && emit_tally_loop(f, loop);
   if (!tallies && !f.manifest.has_filter && !rewritten.scout) {
     loop.selected->replaceAllUsesWith(loop.position);
     emit_body_prefetch(f, loop, loop.position);
   }
+  if (with_vector_loops) emit_group_prefetches(f, loop, loop.position);
   expand_text_reads(f);
 }
 

@@ -1,8 +1,10 @@
 #include "codegen/emit/lanes.h"
 
 #include <llvm/IR/IntrinsicInst.h>
+#include <llvm/IR/PatternMatch.h>
 
 #include "base/optimisation.h"
+#include "codegen/emit/masks.h"
 #include "codegen/emit/texts.h"
 #include "codegen/small_gathers.h"
 
@@ -33,11 +35,13 @@ Wire Lanes::widen(Wire value) {
   if (const auto known = widened_.find(value); known != widened_.end()) return known->second;
   if (value->getType()->getScalarSizeInBits() > 64) return nullptr;
   if (value->getType()->isPointerTy() || depth_ >= kMaxDepth) return nullptr;
-  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) {
-    return widened_[value] =
-               value->getType()->isStructTy() ? nullptr : f_.CreateVectorSplat(kFilterLanes, value);
+  if (const Wire same = value->getType()->isStructTy() ? nullptr : invariant(value)) {
+    const auto spread = [&] { return f_.CreateVectorSplat(kFilterLanes, same); };
+    // LLVM hoists the others itself, or takes them from memory.
+    return widened_[value] = same->getType()->isIntegerTy(1) ? before_loop(spread) : spread();
   }
+  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
+  if (instruction == nullptr || !paths_.in_loop(instruction->getParent())) return nullptr;
   ++depth_;
   const Wire lanes = widen_instruction(*instruction);
   --depth_;
@@ -52,12 +56,27 @@ Wire Lanes::gather(llvm::Type* type, Wire array, Wire indexes, bool is_small) {
   return lanes;
 }
 
+llvm::LoadInst* Lanes::load_rows(llvm::Type* type, Wire array) {
+  llvm::LoadInst* const rows = f_.CreateAlignedLoad(
+      lanes_of(type), f_.CreateGEP(type, array, loop_.first_row), llvm::Align(1));
+  rows->setMetadata(kRowsMark, llvm::MDNode::get(f_.getContext(), {}));
+  return rows;
+}
+
 Wire Lanes::widen_load(llvm::LoadInst& load) {
   llvm::Type* type = load.getType();
   const RowReads& reads = f_.reads;
   if (const auto column = reads.columns.find(&load); column != reads.columns.end()) {
-    return f_.CreateAlignedLoad(lanes_of(type), f_.CreateGEP(type, column->second, loop_.first_row),
-                                llvm::Align(1));
+    return load_rows(type, column->second);
+  }
+  if (const auto read = reads.entry_bytes.find(&load); read != reads.entry_bytes.end()) {
+    const auto [table, column] = read->second;
+    const Wire bytes = before_loop(
+        [&] { return f_.at(f_.call("bytes_by_row", {f_.frame(), f_.word(column), table}), 0); });
+    f_.reads.prepared.emplace_back(column, bytes);
+    llvm::LoadInst* const rows = load_rows(type, bytes);
+    rows->setMetadata(kDearMark, llvm::MDNode::get(f_.getContext(), {}));
+    return rows;
   }
   if (const auto read = reads.gathers.find(&load); read != reads.gathers.end()) {
     const auto& [array, index] = read->second;
@@ -131,8 +150,7 @@ Wire Lanes::widen_atoms(llvm::Instruction& user, const TextRead& read) {
   return atoms;
 }
 
-// A text field is compared with a constant by its code. If the dictionary repeats that text, the
-// codes from its second place to its last are in doubt. Two fields are compared by their atoms.
+// A text field is compared with a constant by its code, and two fields by their atoms.
 Wire Lanes::widen_text_equality(llvm::CmpInst& compare) {
   const std::optional<TextRead> left = as_text_read(compare.getOperand(0));
   const std::optional<TextRead> right = as_text_read(compare.getOperand(1));
@@ -145,17 +163,14 @@ Wire Lanes::widen_text_equality(llvm::CmpInst& compare) {
     auto* wanted = llvm::dyn_cast<llvm::Instruction>(compare.getOperand(1 - side));
     const auto tag = f_.reads.texts.find(wanted);
     if (!read || !compare.isEquality() || tag == f_.reads.texts.end()) continue;
-    const Wire codes = f_.hoist(
-        [&] { return f_.call("codes_of", {f_.frame(), read->column, tag->second, wanted}); });
-    const Wire repeats = f_.CreateExtractValue(codes, 1);
-    const Wire code = f_.CreateTrunc(widen(read->code), lanes_of(f_.getInt32Ty()));
-    const auto splat_code = [&](Wire word) {
-      return f_.CreateVectorSplat(kFilterLanes, f_.CreateTrunc(word, f_.getInt32Ty()));
-    };
-    const Wire second = splat_code(repeats);
-    const Wire last = splat_code(f_.CreateLShr(repeats, 32));
-    doubt_unless(compare, f_.CreateICmpUGT(f_.CreateSub(code, second), f_.CreateSub(last, second)));
-    const Wire same = f_.CreateICmpEQ(code, splat_code(f_.CreateExtractValue(codes, 0)));
+    const auto [code, codes] = before_loop([&] {
+      const Wire found = f_.call("find_code", {f_.frame(), read->column, tag->second, wanted});
+      return std::pair(f_.CreateTrunc(f_.CreateExtractValue(found, 0), f_.getInt32Ty()),
+                       f_.at(f_.CreateExtractValue(found, 1), 0));
+    });
+    f_.reads.prepared.emplace_back(column_of(*read), codes);
+    const Wire same = f_.CreateICmpEQ(load_rows(f_.getInt32Ty(), codes),
+                                      f_.CreateVectorSplat(kFilterLanes, code));
     return compare.getPredicate() == llvm::CmpInst::ICMP_EQ ? same : f_.CreateNot(same);
   }
   return nullptr;
@@ -200,6 +215,12 @@ Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
   }
   if (call != nullptr) return widen_call(*call, operands);
   if (const auto* compare = llvm::dyn_cast<llvm::CmpInst>(&instruction)) {
+    // As in rounding a quotient down. A negative dividend is in doubt.
+    using namespace llvm::PatternMatch;  // NOLINT(google-build-using-namespace)
+    if (compare->getPredicate() == llvm::CmpInst::ICMP_SLT && compare->getOperand(1) == f_.word(0) &&
+        match(compare->getOperand(0), m_SRem(m_Value(), m_Value()))) {
+      return none_;
+    }
     return f_.CreateCmp(compare->getPredicate(), operands[0], operands[1]);
   }
   if (const auto* cast = llvm::dyn_cast<llvm::CastInst>(&instruction)) {

@@ -74,6 +74,7 @@ class Lanes {
 
   Wire widen_instruction(llvm::Instruction& instruction);
   Wire gather(llvm::Type* type, Wire array, Wire indexes, bool is_small);
+  llvm::LoadInst* load_rows(llvm::Type* type, Wire array);
   Wire widen_load(llvm::LoadInst& load);
   Wire widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
   Wire call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
@@ -110,6 +111,7 @@ class Lanes {
   Wire none_;
   Wire doubt_;
   std::map<Wire, Wire> widened_;
+  std::map<Wire, Wire> invariants_;
   std::map<Wire, Bounds> bounded_;
   std::set<Wire> known_finite_;
   int depth_ = 0;

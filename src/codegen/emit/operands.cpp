@@ -154,8 +154,40 @@ Wire Operands::as_word(Ref value) {
   return convert(value->payload, getInt64Ty());
 }
 
-Wire Operands::as_double(Ref value) {
+Wire Operands::as_exact_double(Ref value) {
   if (value->is(Tag::kFloat)) return value->payload;
+  auto* const tags = llvm::dyn_cast<llvm::PHINode>(value->tag);
+  auto* const words = llvm::dyn_cast<llvm::PHINode>(value->payload);
+  // The phi of a loop's head has one value until the loop is closed.
+  if (tags == nullptr || words == nullptr || tags->getParent() != words->getParent() ||
+      tags->getNumIncomingValues() < 2) {
+    return nullptr;
+  }
+  llvm::SmallVector<Wire> doubles;
+  for (llvm::BasicBlock* from : tags->blocks()) {
+    const Wire tag = tags->getIncomingValueForBlock(from);
+    const Wire bits = words->getIncomingValueForBlock(from);
+    const auto* const literal = llvm::dyn_cast<llvm::ConstantInt>(bits);
+    const auto* const cast = llvm::dyn_cast<llvm::BitCastInst>(bits);
+    if (tag == word(Tag::kInt) && literal != nullptr && literal->getValue().isSignedIntN(53)) {
+      doubles.push_back(CreateSIToFP(bits, getDoubleTy()));
+    } else if (tag == word(Tag::kFloat) && literal != nullptr) {
+      doubles.push_back(CreateBitCast(bits, getDoubleTy()));
+    } else if (tag == word(Tag::kFloat) && cast != nullptr && cast->getSrcTy()->isDoubleTy()) {
+      doubles.push_back(cast->getOperand(0));
+    } else {
+      return nullptr;
+    }
+  }
+  auto* const merged =
+      llvm::PHINode::Create(getDoubleTy(), doubles.size(), "", tags->getIterator());
+  for (const auto [each, from] : llvm::zip(doubles, tags->blocks()))
+    merged->addIncoming(each, from);
+  return merged;
+}
+
+Wire Operands::as_double(Ref value) {
+  if (const Wire exact = as_exact_double(value)) return exact;
   const Wire converted = CreateSIToFP(as_word(value), getDoubleTy());
   if (value->is(kIntegers)) return converted;
   return CreateSelect(has_tag(value, Tag::kFloat), convert(value->payload, getDoubleTy()),

@@ -75,6 +75,8 @@ class Operands : public Code {
   Wire as_word(Ref value);
   // float(value), for a number.
   Wire as_double(Ref value);
+  // The same if it is a float but for some small literals, as `x or 0` is. Otherwise null.
+  Wire as_exact_double(Ref value);
   Wire size_of(Ref value);
   // The address of a sequence's item.
   Wire item_address(Ref sequence, Wire position);

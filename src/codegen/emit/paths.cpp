@@ -13,7 +13,7 @@ using llvm::BasicBlock;
 
 Paths::Paths(Flow& f, const RowLoop& loop)
     : f_(f),
-      failing_(llvm::Constant::getNullValue(lanes_of(f.getInt1Ty()))),
+      failing_(f.getFalse()),
       head_(loop.head),
       start_(loop.start),
       in_loop_({loop.head}) {
@@ -46,15 +46,6 @@ Reach Paths::enter(Lanes& lanes, BasicBlock& block) {
   return blocks_[&block] = reach;
 }
 
-bool Paths::is_invariant(Wire value, int depth) const {
-  auto* instruction = llvm::dyn_cast<llvm::Instruction>(value);
-  if (instruction == nullptr || !in_loop(instruction->getParent())) return true;
-  return depth < 4 && (llvm::isa<llvm::CmpInst>(instruction) || instruction->isBinaryOp()) &&
-         llvm::all_of(
-             instruction->operands(),
-             [&](Wire operand) { return is_invariant(operand, depth + 1); });
-}
-
 Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(BasicBlock*)> followed) {
   const Reach reach = of(&block);
   auto* branch = llvm::dyn_cast<llvm::BranchInst>(block.getTerminator());
@@ -62,7 +53,10 @@ Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(Basic
       llvm::none_of(successors(&block), followed)) {
     return reach.rows;
   }
-  if (branch->isUnconditional()) {
+  const bool guards = branch->isConditional() && branch->hasMetadata(llvm::LLVMContext::MD_prof) &&
+                      succ_empty(branch->getSuccessor(1));
+  // One who follows a guard's failure asks what rows leave behind, and no row comes after that one.
+  if (branch->isUnconditional() || (guards && followed(branch->getSuccessor(1)))) {
     edges_[{&block, branch->getSuccessor(0)}] = reach;
     return lanes.none();
   }
@@ -81,15 +75,18 @@ Wire Paths::leave(Lanes& lanes, BasicBlock& block, llvm::function_ref<bool(Basic
     return lanes.none();
   }
   const unsigned way_out = followed(branch->getSuccessor(0)) ? 1 : 0;
-  const Wire stays = lanes.surely(branch->getCondition(), way_out == 1);
+  const bool passes_guard = guards && way_out == 1;
+  const Wire condition =
+      passes_guard ? Code::usual_part(branch->getCondition()) : branch->getCondition();
+  if (const Wire holds = passes_guard ? lanes.invariant(condition) : nullptr) {
+    failing_ = lanes.before_loop([&] { return f_.either(failing_, f_.CreateNot(holds)); });
+    edges_[{&block, branch->getSuccessor(0)}] = reach;
+    return lanes.none();
+  }
+  const Wire stays = lanes.surely(condition, way_out == 1);
   if (stays == lanes.none()) return reach.rows;
   edges_[{&block, branch->getSuccessor(1 - way_out)}] = reach;
-  const bool guards = way_out == 1 && branch->hasMetadata(llvm::LLVMContext::MD_prof) &&
-                      succ_empty(branch->getSuccessor(1));
-  if (!guards || !is_invariant(branch->getCondition()))
-    return f_.both(reach.rows, f_.CreateNot(stays));
-  failing_ = f_.either(failing_, f_.CreateNot(stays));
-  return lanes.none();
+  return f_.both(reach.rows, f_.CreateNot(stays));
 }
 
 }  // namespace chunkwise::codegen

@@ -38,7 +38,7 @@ class Paths {
   Wire leave(Lanes& lanes, llvm::BasicBlock& block,
              llvm::function_ref<bool(llvm::BasicBlock*)> followed);
 
-  // All rows if a guard on constants fails, and otherwise none. leave() does not count those.
+  // Whether a guard on constants fails. leave() does not count those.
   Wire failing() const { return failing_; }
 
   Reach of(llvm::BasicBlock* block) const { return blocks_.at(block); }
@@ -47,8 +47,6 @@ class Paths {
   }
 
  private:
-  bool is_invariant(Wire value, int depth = 0) const;
-
   Flow& f_;
   Wire failing_;
   llvm::BasicBlock* head_;

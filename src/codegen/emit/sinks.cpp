@@ -3,6 +3,7 @@
 
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
+#include "codegen/emit/groups_ahead.h"
 #include "codegen/emit/texts.h"
 #include "codegen/emit/unsupported.h"
 #include "codegen/machine/objects.h"
@@ -243,10 +244,7 @@ class SinkEmitter {
   Wire probe(size_t index, const std::vector<Wire>& words,
              llvm::function_ref<Wire(Wire entry)> miss) {
     const Wire state = f_.at(f_.frame(), offsetof(Frame, indexes) + index * sizeof(KeyIndexState));
-    Wire hash = f_.word(0);
-    for (const Wire word : words)
-      hash = f_.CreateMul(f_.CreateAdd(hash, word), f_.getInt64(kHashMultiplier));
-    const Wire first = f_.CreateLShr(hash, f_.load_word(state, offsetof(KeyIndexState, shift)));
+    const Wire first = emit_first_slot(f_, index, words);
     const Wire entries = f_.load_pointer(state, offsetof(KeyIndexState, entries));
     llvm::BasicBlock* before = f_.GetInsertBlock();
     llvm::BasicBlock* head = f_.new_block();

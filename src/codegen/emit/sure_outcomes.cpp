@@ -1,5 +1,7 @@
 // The rows in which a condition is sure to have one outcome. For "is this score below the
 // threshold?" one end of the score's bounds will do.
+#include <llvm/Analysis/ValueTracking.h>
+
 #include <cmath>
 
 #include "codegen/emit/lanes.h"
@@ -16,18 +18,25 @@ Wire Lanes::invariant(Wire value, int depth) {
       sources_.thresholds && threshold != f_.reads.thresholds.end()) {
     return f_.hoist([&] { return f_.load_word(f_.frame(), threshold->second); });
   }
-  const bool computes =
-      instruction->isBinaryOp() || instruction->isUnaryOp() || instruction->isCast();
-  if (!computes || !value->getType()->isDoubleTy() || depth > 4) return nullptr;
+  if (instruction->mayReadOrWriteMemory() || llvm::isa<llvm::PHINode>(instruction) ||
+      !llvm::isSafeToSpeculativelyExecute(instruction) || depth > kMaxDepth) {
+    return nullptr;
+  }
+  const auto [known, is_new] = invariants_.try_emplace(value, nullptr);
+  if (!is_new) return known->second;
   llvm::SmallVector<Wire> operands;
   for (const Wire operand : instruction->operands()) {
     if (operands.emplace_back(invariant(operand, depth + 1)) == nullptr) return nullptr;
   }
   Instruction* const copy = instruction->clone();
+  copy->dropUnknownNonDebugMetadata();
   for (unsigned i = 0; i < operands.size(); ++i)
     copy->setOperand(i, operands[i]);
   copy->insertBefore(loop_.preheader->getTerminator());
-  return copy;
+  // The body may never get to it.
+  return known->second = llvm::canCreatePoison(llvm::cast<llvm::Operator>(copy))
+                             ? before_loop([&] { return f_.CreateFreeze(copy); })
+                             : copy;
 }
 
 // Strictly below `high`, so that with infinite ends the value is finite.

@@ -8,9 +8,16 @@
 namespace chunkwise::codegen {
 namespace {
 
-Wire has_key(Flow& f, Ref table, Wire row, Ref key) {
-  const Wire same = f.both(f.CreateICmpEQ(f.load_word(row), key->tag),
-                           f.CreateICmpEQ(f.load_word(row, offsetof(Cell, word)), key->payload));
+constexpr uint64_t kHashTurn = 23;
+
+Wire holds(Flow& f, Wire cell, Ref value) {
+  const Wire same = f.CreateICmpEQ(f.load_word(cell, offsetof(Cell, word)), f.as_word(value));
+  return f.both(f.CreateICmpEQ(f.load_word(cell), value->tag),
+                f.either(f.has_tag(value, Tag::kNone), same));
+}
+
+// `same`, if the row's value can be used.
+Wire unless_sealed(Flow& f, Ref table, Wire row, Wire same) {
   if (!table->tags().has(kDicts) ||
       std::ranges::none_of(f.program.variables, &Variable::is_read_by_key)) {
     return same;
@@ -19,20 +26,78 @@ Wire has_key(Flow& f, Ref table, Wire row, Ref key) {
   return f.both(same, f.CreateICmpNE(f.load_word(row, sizeof(Cell)), f.word(Tag::kFailed)));
 }
 
-// Most keys are at the first slot that their hash leads to. `search` is for the rest, and for a
+bool stays_spread(Ref key) {
+  return key->is_spread(kTuples) && !key->items.empty() && key->whole == nullptr &&
+         CW_OPTIMISE("spread_keys");
+}
+
+bool is_plain(Ref key) {
+  return key->is(kPlainKeys);
+}
+
+// As in machine/table.cpp.
+Wire hash_of(Flow& f, Ref key) {
+  const Wire multiplier = f.getInt64(kHashMultiplier);
+  if (is_plain(key)) {
+    const Wire none = f.has_tag(key, Tag::kNone);
+    return f.CreateMul(
+        none == f.getFalse() ? f.as_word(key) : f.CreateSelect(none, f.word(-1), f.as_word(key)),
+        multiplier);
+  }
+  Wire hash = f.word(1);
+  for (const Ref item : key->items) {
+    const Wire turned = f.CreateOr(f.CreateShl(hash, kHashTurn), f.CreateLShr(hash, 64 - kHashTurn));
+    hash = f.CreateMul(f.CreateAdd(turned, hash_of(f, item)), multiplier);
+  }
+  return hash;
+}
+
+// Emits `found` for a row that plainly has the key.
+void when_key_is(Flow& f, Ref table, Wire row, Ref key, llvm::function_ref<void()> found) {
+  if (is_plain(key))
+    return f.when(unless_sealed(f, table, row, holds(f, row, key)), found, Odds::kLikely);
+  const Wire tuple = f.load_word(row, offsetof(Cell, word));
+  const auto compare_items = [&] {
+    const Wire items = f.load_pointer(tuple, offsetof(Sequence, items));
+    Wire same = f.getTrue();
+    for (size_t i = 0; i < key->items.size(); ++i)
+      same = f.both(same, holds(f, f.at(items, i * sizeof(Cell)), key->items[i]));
+    f.when(same, found, Odds::kLikely);
+  };
+  const auto compare_lengths = [&] {
+    const Wire size = f.load_word(tuple, offsetof(Object, size));
+    f.when(f.CreateICmpEQ(size, f.getInt64(key->items.size())), compare_items, Odds::kLikely);
+  };
+  f.when(unless_sealed(f, table, row, f.CreateICmpEQ(f.load_word(row), key->tag)), compare_lengths,
+         Odds::kLikely);
+}
+
+// Most keys are in the first two slots that their hash leads to. `search` is for the rest, and for a
 // free slot too if it `adds` the key.
-Wire at_first_slot(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wire()> search) {
+Wire at_first_slots(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wire()> search) {
   constexpr size_t kMostBlocks = 400;
-  if (!key->is(kExactWords) || !(table->is(kSets) || table->is(kDicts)) ||
-      f.function().size() > kMostBlocks || !CW_OPTIMISE("inline_probes")) {
+  constexpr size_t kMostItems = 5;
+  const bool suits = is_plain(key) || (stays_spread(key) && key->items.size() <= kMostItems &&
+                                       std::ranges::all_of(key->items, is_plain));
+  if (!suits || !(table->is(kSets) || table->is(kDicts)) || f.function().size() > kMostBlocks ||
+      !CW_OPTIMISE("inline_probes")) {
     return search();
   }
   const int64_t width = table->is(kSets) ? 1 : 2;
   const Wire shift = f.CreateZExt(
       f.CreateLoad(f.getInt8Ty(), f.at(table->payload, offsetof(Table, shift))), f.getInt64Ty());
-  const Wire first = f.CreateLShr(f.CreateMul(key->payload, f.getInt64(kHashMultiplier)), shift);
-  const Wire slot = f.load_word(
-      f.element(f.load_pointer(table->payload, offsetof(Table, slots)), first, sizeof(uint64_t)));
+  const Wire slots = f.load_pointer(table->payload, offsetof(Table, slots));
+  const auto slot_for = [&](Wire bits) {
+    return f.load_word(f.element(slots, f.CreateLShr(bits, shift), sizeof(uint64_t)));
+  };
+  const Wire hash = hash_of(f, key);
+  const Wire first = slot_for(hash);
+  const Wire second = slot_for(f.CreateAdd(hash, f.CreateShl(f.word(1), shift)));
+  const Wire is_another = f.both(f.CreateIsNotNull(first),
+                                 f.CreateICmpUGT(f.CreateXor(first, hash), f.word(UINT32_MAX)));
+  const Wire slot = f.CreateSelect(is_another, second, first);
+  llvm::cast<llvm::Instruction>(slot)->setMetadata(llvm::LLVMContext::MD_unpredictable,
+                                                   llvm::MDNode::get(f.getContext(), {}));
   Join found(f);
   const auto give = [&](Wire address) {
     found.arrive(f.integer(address));
@@ -43,9 +108,8 @@ Wire at_first_slot(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wi
     const Wire place = f.CreateSub(f.CreateAnd(slot, UINT32_MAX), f.word(1));
     const Wire row = f.CreateAdd(f.load_word(table->payload, offsetof(Table, rows)),
                                  f.CreateMul(place, f.getInt64(width * sizeof(Cell))));
-    f.when(
-        has_key(f, table, row, key),
-        [&] { give(f.CreateAdd(row, f.getInt64((width - 1) * sizeof(Cell)))); }, Odds::kLikely);
+    when_key_is(f, table, row, key,
+                [&] { give(f.CreateAdd(row, f.getInt64((width - 1) * sizeof(Cell)))); });
   });
   found.take([&] { return f.integer(search()); });
   return found.finish()->payload;
@@ -60,7 +124,7 @@ Wire at_last_place(Flow& f, Ref table, Ref name, llvm::function_ref<Wire(Wire pl
   const Wire safe = f.CreateSelect(f.CreateICmpULT(last, f.size_of(table)), last, f.word(0));
   const Wire row = f.CreateAdd(f.load_word(table->payload, offsetof(Table, rows)),
                                f.CreateMul(safe, f.word(2 * sizeof(Cell))));
-  const Wire same = has_key(f, table, row, name);
+  const Wire same = unless_sealed(f, table, row, holds(f, row, name));
   const auto found = [&] { return f.integer(f.CreateNUWAdd(row, f.word(sizeof(Cell)))); };
   return f.choose(same, found, [&] { return f.integer(search(place)); }, Odds::kLikely)->payload;
 }
@@ -69,24 +133,21 @@ bool is_name_in(Ref table, Ref key) {
   return key->constant.kind() == Kind::kStr && !table->tags().has(kSets);
 }
 
-bool stays_spread(Ref key) {
-  return key->is_spread(kTuples) && !key->items.empty() && key->whole == nullptr &&
-         CW_OPTIMISE("spread_keys");
-}
-
 // `helper` takes the key as a cell, and its twin as items.
 Wire add_key(Flow& f, const std::string& helper, Ref table, const std::string& part, Ref key) {
   const Site site = std::exchange(f.site, subsite(f.site, 1));
   Wire result = nullptr;
   if (stays_spread(key)) {
     f.types.store(table->type.node, part, f.types.boxed(layout_of(key), f.site));
-    result = f.call_checked(helper + "_spread",
+    result = at_first_slots(f, table, key, true, [&] {
+      return f.call_checked(helper + "_spread",
                             {f.frame(), table->payload, f.spill(key->items),
                              f.getInt64(key->items.size()), key->tag, f.word(key->spread->number)});
+    });
   } else {
     key = f.boxed(key);
     f.types.store(table->type.node, part, key->type);
-    result = at_first_slot(f, table, key, true, [&] {
+    result = at_first_slots(f, table, key, true, [&] {
       return f.call_checked(helper, {f.frame(), table->payload, key->tag, f.as_word(key)});
     });
   }
@@ -103,13 +164,15 @@ Wire emit_lookup(Flow& f, Ref table, Ref key) {
     });
   }
   if (key->is(kPlainKeys)) {
-    return at_first_slot(f, table, key, false, [&] {
+    return at_first_slots(f, table, key, false, [&] {
       return f.call("lookup", {f.frame(), table->payload, key->tag, f.as_word(key)});
     });
   }
   if (stays_spread(key)) {
-    return f.call_checked("lookup_spread", {f.frame(), table->payload, f.spill(key->items),
-                                            f.getInt64(key->items.size())});
+    return at_first_slots(f, table, key, false, [&] {
+      return f.call_checked("lookup_spread", {f.frame(), table->payload, f.spill(key->items),
+                                              f.getInt64(key->items.size())});
+    });
   }
   key = f.boxed(key);
   return f.call_checked("lookup_any", {f.frame(), table->payload, key->tag, f.as_word(key)});

@@ -6,6 +6,7 @@ namespace {
 // In the instructions of a vector loop, for a group of rows.
 constexpr size_t kCostOfMoving = 20;   // A column.
 constexpr size_t kCostOfPicking = 15;  // A tally's calls.
+constexpr size_t kCostOfLookup = 15;
 
 template <class T>
 void gather_as(const void* array, std::span<const uint16_t> rows, void* out) {
@@ -20,6 +21,13 @@ bool DenseRows::pays(const Manifest& manifest, size_t passed, size_t rows) {
   const size_t tally = manifest.tally_loop.cost + kCostOfPicking * manifest.tallies.size();
   const size_t moving = kCostOfMoving * (manifest.tally_loop.columns.size() + 1);
   return manifest.filter.cost * rows + (moving + tally) * passed < tally * rows;
+}
+
+bool DenseRows::gate_pays(const Manifest& manifest, size_t passed, size_t rows) {
+  const VectorLoopPlan& filter = manifest.filter;
+  const size_t cost = filter.cost + kCostOfLookup * filter.lookups;
+  const size_t moving = kCostOfMoving * (filter.columns.size() + 1);
+  return passed == 0 || manifest.gate.cost * rows + (moving + cost) * passed < cost * rows;
 }
 
 void DenseRows::choose(std::span<const uint16_t> rows) {

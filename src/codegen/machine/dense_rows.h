@@ -1,6 +1,6 @@
-// The rows that the filter has passed, moved together, so that a dear tally loop works on no
-// others. The rows between have no effect and leave the carry as it is, so no code can tell that
-// they are gone.
+// The rows that a vector loop has passed, moved together, so that a dearer one works on no others.
+// The rows between have no effect and leave the carry as it is, so no code can tell that they are
+// gone.
 #pragma once
 
 #include <span>
@@ -14,6 +14,8 @@ class DenseRows {
  public:
   // Whether filtering and moving would cost less than the tally loop does on all the `rows`.
   static bool pays(const Manifest& manifest, size_t passed, size_t rows);
+  // The same of the rows that the gate has passed, and the filter.
+  static bool gate_pays(const Manifest& manifest, size_t passed, size_t rows);
 
   // With no rows, none are moved.
   void choose(std::span<const uint16_t> rows);

@@ -1,7 +1,6 @@
 #include "codegen/machine/dictionaries.h"
 
 #include <algorithm>
-#include <cstring>
 #include <numeric>
 
 #include "base/decimal_word.h"
@@ -22,40 +21,12 @@ constexpr size_t kRowsPerRead = 5;
 constexpr size_t kLongBytes = 1024;
 constexpr uint64_t kBlocksBetweenTrials = 32;
 
-CW_VECTOR_CLONES bool has_empty_entry(const uint32_t* offsets, size_t entries) {
-  uint32_t least = 1;
-  for (size_t code = 0; code < entries; ++code)
-    least = std::min(least, offsets[code + 1] - offsets[code]);
-  return least == 0;
-}
-
 CW_VECTOR_CLONES size_t count_nones(const uint8_t* nulls, size_t rows) {
   uint32_t nones = 0;
   for (size_t row = 0; row < rows; ++row)
     nones += nulls[row];
   return nones;
 }
-
-// The last eight bytes of a text, or all of a shorter one. Ids tend to differ there.
-class Ending {
- public:
-  explicit Ending(std::string_view text) {
-    for (const char byte : text.substr(text.size() - std::min(text.size(), sizeof bytes_))) {
-      bytes_ = bytes_ >> 8 | uint64_t{static_cast<uint8_t>(byte)} << 56;
-      mask_ = mask_ >> 8 | uint64_t{UINT8_MAX} << 56;
-    }
-  }
-
-  bool may_end_at(const char* text, size_t end) const {
-    uint64_t others = bytes_;
-    if (end >= sizeof others) std::memcpy(&others, text + end - sizeof others, sizeof others);
-    return (others & mask_) == bytes_;
-  }
-
- private:
-  uint64_t bytes_ = 0;
-  uint64_t mask_ = 0;
-};
 
 bool has_repeats(const ColumnView& view, size_t rows) {
   if (view.dictionary_size <= kSmallDictionary) return true;
@@ -84,10 +55,6 @@ Dictionaries::Dictionaries(Machine& machine, const Manifest& manifest, Frame& fr
   frame.columns = views_.data();
   frame.texts = word_arrays_.data();
   frame.decimals = decimal_arrays_.data();
-}
-
-Tag Dictionaries::tag_of_column(ColumnIndex column) const {
-  return dictionaries_[column].tag;
 }
 
 bool Dictionaries::is_padded(ColumnIndex column, uint32_t code) const {
@@ -119,7 +86,6 @@ void Dictionaries::reset(ColumnIndex column, size_t entries) {
   dictionary.words.clear();
   dictionary.words.reserve(kSmallTableSize);
   dictionary.words.resize(entries);
-  dictionary.searches.clear();
   word_arrays_[column] = dictionary.words.data();
   for (size_t i = 0; i < tables_.size(); ++i) {
     if (manifest_.entry_tables[i] != column) continue;
@@ -229,7 +195,6 @@ void Dictionaries::read_decimals(ColumnIndex column, size_t begin, size_t end) {
 void Dictionaries::prepare_sweep() {
   for (const ColumnIndex column : text_columns_) {
     machine_.heap().mark(tag_of_column(column), dictionaries_[column].words);
-    dictionaries_[column].searches.clear();
   }
   for (const std::vector<Cell>& table : tables_)
     machine_.heap().mark(table);
@@ -311,28 +276,6 @@ void Dictionaries::intern_if_few(ColumnIndex column) {
     return;
   for (uint32_t code = 0; code < dictionaries_[column].words.size(); ++code)
     read(column, code);
-}
-
-Codes Dictionaries::codes_of(ColumnIndex column, Cell text) {
-  Codes codes;
-  // The prologue asks for each vector loop, also for one that is not to run.
-  if (text.tag != tag_of_column(column) || dictionaries_[column].is_unread) return codes;
-  auto& searches = dictionaries_[column].searches;
-  for (const auto& [sought, found] : searches) {
-    if (sought == text) return found;
-  }
-  const ColumnView& view = frame_.columns[column];
-  const std::string_view wanted = text_of(text);
-  if (wanted.empty() && !has_empty_entry(view.offsets, view.dictionary_size))
-    return searches.emplace_back(text, codes).second;
-  const Ending ending(wanted);
-  for (uint32_t code = 0; code < view.dictionary_size; ++code) {
-    if (!ending.may_end_at(view.text, view.offsets[code + 1]) || view.entry(code) != wanted)
-      continue;
-    codes = codes.first == Codes::kNoCode ? Codes{code}
-                                          : Codes{codes.first, std::min(codes.second, code), code};
-  }
-  return searches.emplace_back(text, codes).second;
 }
 
 Cell Dictionaries::lasting(ColumnIndex column, Cell result) {

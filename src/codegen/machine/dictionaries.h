@@ -10,15 +10,6 @@
 
 namespace chunkwise::codegen {
 
-// Where a dictionary holds some text. A place that it lacks is kNoCode.
-struct Codes {
-  static constexpr uint32_t kNoCode = UINT32_MAX;
-
-  uint64_t first = kNoCode;
-  uint32_t second = kNoCode;
-  uint32_t last_repeat = kNoCode;
-};
-
 class Dictionaries {
  public:
   Dictionaries(Machine& machine, const Manifest& manifest, Frame& frame);
@@ -39,6 +30,8 @@ class Dictionaries {
 
   // Rises whenever the column's codes come to mean other text.
   uint64_t changes(ColumnIndex column) const { return dictionaries_[column].changes; }
+  Tag tag_of_column(ColumnIndex column) const { return dictionaries_[column].tag; }
+  bool is_unread(ColumnIndex column) const { return dictionaries_[column].is_unread; }
 
   Cell read(ColumnIndex column, uint32_t code);
   // The same, but loose if the entries are too many to be likely to repeat.
@@ -47,7 +40,6 @@ class Dictionaries {
   std::string_view padded_entry(ColumnIndex column, uint32_t code);
   // Reads every entry, unless that would cost much beside a batch.
   void intern_if_few(ColumnIndex column);
-  Codes codes_of(ColumnIndex column, Cell text);
   // What an entry table should hold for this result. Unbound if interning it would be wasted.
   Cell lasting(ColumnIndex column, Cell result);
 
@@ -64,7 +56,6 @@ class Dictionaries {
     uint64_t changes = 0;
     std::vector<int64_t> words;
     std::vector<int64_t> row_words;  // Of Decimals that come as text.
-    std::vector<std::pair<Cell, Codes>> searches;
   };
 
   bool take(ColumnIndex column, const ColumnView& view);
@@ -75,7 +66,6 @@ class Dictionaries {
   void intern(ColumnIndex column, std::span<const uint32_t> codes);
   void reset(ColumnIndex column, size_t entries);
   void read_decimals(ColumnIndex column, size_t begin, size_t end);
-  Tag tag_of_column(ColumnIndex column) const;
   bool is_padded(ColumnIndex column, uint32_t code) const;
   std::string_view entry(ColumnIndex column, uint32_t code) const;
 

@@ -229,10 +229,9 @@ const WordIndex* word_index(Frame* frame, Tag tag, int64_t word, Tag key) {
   return index;
 }
 
-int64_t find_word(Frame* frame, const WordIndex* index, Tag tag, int64_t word, Tag key_tag,
-                  int64_t key) {
-  return guarded_word(
-      frame, [&](Session& s) { return s.word_indexes.find(*index, {tag, word}, {key_tag, key}); });
+int64_t find_word(Frame* frame, Tag tag, int64_t word, Tag key_tag, int64_t key) {
+  return guarded_word(frame,
+                      [&](Session& s) { return s.word_indexes.find({tag, word}, {key_tag, key}); });
 }
 
 int64_t rounding_of(Frame* frame, Tag tag, int64_t word) {
@@ -271,8 +270,47 @@ int64_t view_text(Frame* frame, uint64_t column, uint64_t code) {
   return guarded_word(frame, [&](Session& s) { return s.dictionaries.view(column, code).word; });
 }
 
-Codes codes_of(Frame* frame, uint64_t column, Tag tag, int64_t word) {
-  return frame->session->dictionaries.codes_of(column, {tag, word});
+// A vector loop cannot give up. After a failure it reads what is `harmless`, and its work is dropped.
+template <class Result, class Search>
+Result search_or(Frame* frame, Result harmless, Search search) noexcept {
+  try {
+    return search(frame->session->searches);
+  } catch (const std::bad_alloc&) {
+    frame->session->fold_failure = std::current_exception();
+    frame->end = 0;
+    return harmless;
+  }
+}
+
+SoughtCode find_code(Frame* frame, uint64_t column, Tag tag, int64_t word) {
+  const SoughtCode nowhere{.codes = reinterpret_cast<uintptr_t>(frame->columns[column].values)};
+  return search_or(frame, nowhere, [&](Searches& s) { return s.find_code(column, {tag, word}); });
+}
+
+const TextSet* text_set(Frame* frame, Tag tag, int64_t word) {
+  static const TextSet kBlank;
+  return search_or(frame, &kBlank, [&](Searches& s) { return &s.text_set({tag, word}); });
+}
+
+int64_t has_text(const TextSet* set, const Atom* text) {
+  return set->has(text->text) ? 1 : 0;
+}
+
+// The item may be loose.
+int64_t has_item(Frame* frame, Tag tag, int64_t word, Tag item_tag, int64_t item) {
+  return guarded_word(frame, [&](Session& s) {
+    return contains(s.machine, {tag, word}, s.machine.heap().kept({item_tag, item})) ? 1 : 0;
+  });
+}
+
+const uint8_t* members(Frame* frame, uint64_t column, const TextSet* set) {
+  return search_or<const uint8_t*>(frame, nullptr,
+                                   [&](Searches& s) { return s.members(column, *set); });
+}
+
+uintptr_t bytes_by_row(Frame* frame, uint64_t column, const uint8_t* members) {
+  return members != nullptr ? frame->session->searches.by_row(column, members)
+                            : reinterpret_cast<uintptr_t>(frame->columns[column].values);
 }
 
 int64_t keep_for_entry(Frame* frame, uint64_t column, Cell* entry, Tag tag, int64_t word) {
@@ -329,7 +367,7 @@ double decide(const Atom* table, double start, const double* features, size_t co
 
 template <class T>
 constexpr char letter() {
-  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, Codes> || std::is_same_v<T, Extent>) {
+  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, SoughtCode> || std::is_same_v<T, Extent>) {
     return 'c';
   } else {
     static_assert(sizeof(T) == 8);
@@ -393,7 +431,12 @@ std::vector<Helper> all_helpers() {
       helper("advance", advance),
       helper("snapshot", snapshot),
       helper("read_text", read_text),
-      helper("codes_of", codes_of),
+      helper("find_code", find_code, Effects::kReads),
+      helper("text_set", text_set),
+      helper("has_text", has_text, Effects::kReads),
+      helper("has_item", has_item),
+      helper("members", members),
+      helper("bytes_by_row", bytes_by_row, Effects::kReads),
       helper("keep_for_entry", keep_for_entry),
       helper("open_only_group", open_only_group),
       helper("open_group", open_group),

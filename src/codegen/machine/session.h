@@ -11,6 +11,7 @@
 #include "codegen/machine/machine.h"
 #include "codegen/machine/memos.h"
 #include "codegen/machine/period_tables.h"
+#include "codegen/machine/searches.h"
 #include "codegen/machine/selection.h"
 #include "codegen/machine/sinks/key_index.h"
 #include "codegen/machine/sinks/sink.h"
@@ -34,6 +35,7 @@ struct Session {
   Frame frame;
   Machine machine;
   Dictionaries dictionaries;
+  Searches searches{dictionaries, frame};
   PeriodTables periods{machine};
   WordIndexes word_indexes{machine};
   Selection selection;
@@ -45,7 +47,8 @@ struct Session {
   std::deque<KeyIndex> indexes;
   std::deque<MemoTable> memos;
   std::optional<Tallies> tallies;
-  std::exception_ptr fold_failure;  // Why the code stopped, if a sink threw FoldFailed.
+  // To throw once the kernel has returned: a sink's FoldFailed, or a search's lack of memory.
+  std::exception_ptr fold_failure;
 };
 
 }  // namespace chunkwise::codegen

@@ -1,6 +1,7 @@
 #include "codegen/machine/word_indexes.h"
 
 #include <bit>
+#include <random>
 
 #include "codegen/machine/builtins.h"
 #include "codegen/machine/table.h"
@@ -9,50 +10,83 @@ namespace chunkwise::codegen {
 namespace {
 
 constexpr int64_t kMostKeys = 1 << 21;
-// Up to here a table is sparse, and several multipliers are tried.
-constexpr size_t kFewKeys = 1 << 12;
-constexpr int kTries = 8;
-constexpr size_t kEntryWords = sizeof(WordIndex::Entry) / sizeof(int64_t);
-// With no more than these, both arrays are small tables (small_gathers.h).
-constexpr size_t kMostSmallEntries = kSmallTableSize / kEntryWords;
-constexpr int kTriesForSmall = 64;
+constexpr uint32_t kFree = UINT32_MAX;
 
 // These may equal an int without being one.
 constexpr Tags kLookalikes = Tag::kBool | Tag::kFloat | Tag::kDecimal | Tag::kBuilt | Tag::kObject;
 
+// Gives each slot the number of its key. False if these multipliers will not do.
+bool place(const WordIndex& index, std::span<const int64_t> keys, std::vector<uint32_t>& slots) {
+  constexpr int kMostEvictions = 200;
+  slots.assign((UINT64_MAX >> index.shift) + 1, kFree);
+  const auto slot_of = [&](size_t number, int choice) {
+    return keys[number] * index.multipliers[choice] >> index.shift;
+  };
+  for (uint32_t number = 0; number < keys.size(); ++number) {
+    const auto has_it = [&](int choice) {
+      const uint32_t other = slots[slot_of(number, choice)];
+      return other != kFree && keys[other] == keys[number];
+    };
+    if (has_it(0) || has_it(1)) continue;  // A list may repeat it.
+    size_t slot = slot_of(number, slots[slot_of(number, 0)] == kFree ? 0 : 1);
+    uint32_t homeless = std::exchange(slots[slot], number);
+    for (int evictions = 0; homeless != kFree; ++evictions) {
+      if (evictions == kMostEvictions) return false;
+      slot ^= slot_of(homeless, 0) ^ slot_of(homeless, 1);
+      std::swap(homeless, slots[slot]);
+    }
+  }
+  return true;
+}
+
+// Sets the multipliers and the shift. Empty if none were found.
+std::vector<uint32_t> arrange(WordIndex& index, std::span<const int64_t> keys) {
+  constexpr int kMostDoublings = 2;
+  // A small table is read by permuting (small_gathers.h), so it is worth many tries.
+  constexpr size_t kMostSmallKeys = kSmallTableSize * 3 / 4;
+  const bool is_small = keys.size() <= kMostSmallKeys;
+  index.shift =
+      std::countl_zero(is_small ? kSmallTableSize : std::bit_ceil(keys.size() * 9 / 4)) + 1;
+  std::mt19937_64 random;  // NOLINT(cert-msc51-cpp, cert-msc32-c): any odd numbers will do.
+  std::vector<uint32_t> slots;
+  for (int doublings = 0; doublings <= kMostDoublings; ++doublings, --index.shift) {
+    for (int tries = is_small ? 32 : 4; tries > 0; --tries) {
+      index.multipliers = {random() | 1, random() | 1};
+      if (place(index, keys, slots)) return slots;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-WordIndexes::Arrays::Arrays() : slots(2, WordIndex::kAsk), entries(2) {
-  slots.reserve(kSmallTableSize);
-  entries.reserve(kMostSmallEntries + 1);
-  index.slots = slots.data();
-  index.entries = entries.data();
+// With the first multipliers and shift, no key is led to itself.
+WordIndexes::Arrays::Arrays() {
+  resize(0, 0);
+  keys[0] = -1;
 }
 
-// Returns how many keys found their slots taken.
-size_t WordIndexes::place(Arrays& arrays) {
-  std::ranges::fill(arrays.slots, WordIndex::kAbsent);
-  arrays.crowded.clear();
-  for (uint32_t entry = 2; entry < arrays.entries.size(); ++entry) {
-    const int64_t key = arrays.entries[entry].key;
-    if (entry == arrays.index.none) continue;
-    uint32_t& slot = arrays.slots[key * arrays.index.multiplier >> arrays.index.shift];
-    if (slot > WordIndex::kAsk) arrays.crowded.emplace(arrays.entries[slot].key, slot);
-    if (slot != WordIndex::kAbsent) arrays.crowded.emplace(key, entry);
-    slot = slot == WordIndex::kAbsent ? entry : WordIndex::kAsk;
-  }
-  return arrays.crowded.size();
+void WordIndexes::Arrays::resize(size_t slots, size_t values) {
+  keys.resize(std::max(slots, kSmallTableSize));
+  tags.resize(std::max(values, kSmallTableSize));
+  words.resize(tags.size());
+  index.keys = keys.data();
+  index.tags = tags.data();
+  index.words = words.data();
 }
 
-void WordIndexes::fill(Arrays& arrays, Cell container, Tag key) {
-  std::vector<WordIndex::Entry> entries(2);
-  entries.reserve(kMostSmallEntries + 1);
-  uint64_t none = WordIndex::kAbsent;
+bool WordIndexes::Arrays::fill(Cell container, Tag key) {
+  const bool is_dict = is(container, kDicts);
+  std::vector<int64_t> own_keys;
+  std::vector<Cell> values;
+  Cell at_none;
   bool is_whole = true;
   const auto add = [&](Cell each, Cell value) {
     is_whole &= !is(each, kLookalikes) && value.tag != Tag::kFailed;
-    if (each.tag == Tag::kNone && none == WordIndex::kAbsent) none = entries.size();
-    if (each.tag == key || none == entries.size()) entries.push_back({each.word, value});
+    if (each.tag == Tag::kNone) at_none = value;
+    if (each.tag != key) return;
+    own_keys.push_back(each.word);
+    if (is_dict) values.push_back(value);
   };
   if (is(container, kTables)) {
     for_each_entry(table_of(container), add);
@@ -60,52 +94,42 @@ void WordIndexes::fill(Arrays& arrays, Cell container, Tag key) {
     for (const Cell item : sequence_of(container).cells())
       add(item, Cell::none());
   }
-  if (!is_whole) return;
+  if (!is_whole) return false;
+  const auto slots = own_keys.empty() ? std::vector<uint32_t>() : arrange(index, own_keys);
+  if (slots.empty() != own_keys.empty()) return false;
 
-  const bool is_small = entries.size() <= kMostSmallEntries;
-  const bool is_sparse = entries.size() <= kFewKeys;
-  const int most_tries = is_small ? kTriesForSmall : is_sparse ? kTries : 1;
-  arrays.slots.resize(is_small ? kSmallTableSize
-                               : std::bit_ceil(entries.size() * (is_sparse ? 16 : 4)));
-  arrays.entries = std::move(entries);
-  arrays.index = {.slots = arrays.slots.data(),
-                  .entries = arrays.entries.data(),
-                  .shift = static_cast<uint64_t>(std::countl_zero(arrays.slots.size()) + 1),
-                  .none = none};
-  arrays.is_whole = true;
-  std::pair best(place(arrays), arrays.index.multiplier);
-  for (int tries = 1; best.first > 0 && tries < most_tries; ++tries) {
-    arrays.index.multiplier *= kHashMultiplier;
-    best = std::min(best, {place(arrays), arrays.index.multiplier});
+  resize(slots.size(), is_dict ? slots.size() + 1 : 0);
+  const auto set_value = [&](size_t slot, Cell value) {
+    tags[slot] = static_cast<int64_t>(value.tag);
+    words[slot] = value.word;
+  };
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    const uint32_t number = slots[slot] == kFree ? 0 : slots[slot];
+    keys[slot] = own_keys[number];
+    if (is_dict) set_value(slot, values[number]);
   }
-  if (std::exchange(arrays.index.multiplier, best.second) != best.second) place(arrays);
+  if (is_dict) set_value(slots.size(), at_none);
+  index.none = at_none.bound() ? std::ssize(slots) : WordIndex::kAbsent;
+  index.is_whole = 1;
+  return true;
 }
 
 const WordIndex& WordIndexes::of(Cell container, Tag key) {
   if (!is(container, kDicts | kSets | kIndexables) || object_of(container).size > kMostKeys)
     return blank();
-  std::unique_ptr<Arrays>& arrays = arrays_[{container.word, key}];
-  if (!arrays) {
-    auto made = std::make_unique<Arrays>();
-    fill(*made, container, key);
-    arrays = std::move(made);
-  }
-  return arrays->index;
+  const auto [known, is_new] = arrays_.try_emplace({container.word, key});
+  if (auto made = is_new ? std::make_unique<Arrays>() : nullptr; made && made->fill(container, key))
+    known->second = std::move(made);
+  return known->second ? known->second->index : blank();
 }
 
-uint32_t WordIndexes::find(const WordIndex& index, Cell container, Cell key) {
-  // An index is the first member of its arrays.
-  const auto& arrays = reinterpret_cast<const Arrays&>(index);
-  if (arrays.is_whole) {
-    const auto found = arrays.crowded.find(key.word);
-    return found == arrays.crowded.end() ? WordIndex::kAbsent : found->second;
-  }
-  if (!is(container, kTables))
-    return contains(machine_, container, key) ? WordIndex::kAsk : WordIndex::kAbsent;
+int64_t WordIndexes::find(Cell container, Cell key) {
+  if (!is(container, kTables)) return contains(machine_, container, key) ? 0 : WordIndex::kAbsent;
   const Cell* const value = codegen::find(machine_, table_of(container), key);
   if (value == nullptr) return WordIndex::kAbsent;
-  index.entries[WordIndex::kAsk].value = *value;
-  return WordIndex::kAsk;
+  blank_.tags[0] = static_cast<int64_t>(value->tag);
+  blank_.words[0] = value->word;
+  return 0;
 }
 
 }  // namespace chunkwise::codegen

@@ -1,8 +1,7 @@
-// For a dict, set, list or tuple that never changes, and keys that are ints or dates: arrays from
-// which compiled code, and its vector loops, find a key with two reads. One thread.
+// For a dict, set, list or tuple that never changes, and keys that are ints or dates: a cuckoo
+// table, in which compiled code and its vector loops find a key with two reads and no branch. One
+// thread.
 #pragma once
-
-#include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <vector>
@@ -13,19 +12,17 @@ namespace chunkwise::codegen {
 
 // What compiled code reads.
 struct WordIndex {
-  struct Entry {
-    int64_t key = 0;
-    Cell value;
-  };
-  static constexpr uint32_t kAbsent = 0;
-  // In a slot: ask find(). As an entry: the one in which find() may put its answer.
-  static constexpr uint32_t kAsk = 1;
+  static constexpr int64_t kAbsent = -1;  // In place of a slot.
 
-  const uint32_t* slots = nullptr;  // The numbers of entries.
-  Entry* entries = nullptr;
-  uint64_t multiplier = kHashMultiplier;
+  // A key is in one of two slots: its product with a multiplier, shifted right. A free slot repeats
+  // some other.
+  std::array<uint64_t, 2> multipliers = {1, 1};
   uint64_t shift = 63;
-  uint64_t none = kAsk;  // In place of a slot, for the key None.
+  const int64_t* keys = nullptr;
+  const int64_t* tags = nullptr;  // Of a dict's values.
+  const int64_t* words = nullptr;
+  int64_t none = 0;       // The slot of the key None.
+  uint64_t is_whole = 0;  // Otherwise find() must be asked.
 };
 
 class WordIndexes {
@@ -34,29 +31,29 @@ class WordIndexes {
 
   // The container must last as long as this does.
   const WordIndex& of(Cell container, Tag key);
-  // One that has every key asked for.
+  // The one that is not whole.
   const WordIndex& blank() const { return blank_.index; }
-  // The number of the key's entry.
-  uint32_t find(const WordIndex& index, Cell container, Cell key);
+  // A slot of that one, which has the key's value until the next call.
+  int64_t find(Cell container, Cell key);
 
  private:
   struct Arrays {
     Arrays();
     Arrays(const Arrays&) = delete;
 
-    WordIndex index;
-    std::vector<uint32_t> slots;
-    std::vector<WordIndex::Entry> entries;
-    absl::flat_hash_map<int64_t, uint32_t> crowded;  // The keys that share a slot.
-    bool is_whole = false;
-  };
+    // False if words do not settle what it holds.
+    bool fill(Cell container, Tag key);
+    void resize(size_t slots, size_t values);
 
-  static void fill(Arrays& arrays, Cell container, Tag key);
-  static size_t place(Arrays& arrays);
+    WordIndex index;
+    std::vector<int64_t> keys;
+    std::vector<int64_t> tags;
+    std::vector<int64_t> words;
+  };
 
   Machine& machine_;
   Arrays blank_;
-  std::map<std::pair<int64_t, Tag>, std::unique_ptr<Arrays>> arrays_;
+  std::map<std::pair<int64_t, Tag>, std::unique_ptr<Arrays>> arrays_;  // Null unless whole.
 };
 
 }  // namespace chunkwise::codegen

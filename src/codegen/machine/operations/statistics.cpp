@@ -84,10 +84,17 @@ Cell exact_sum(const Call& call) {
   };
   double total = 0;
   double errors = 0;
-  for (const Cell addend : sequence_of(call[0]).cells()) {
-    if (!is_moderate(addend) || add_to(errors, add_to(total, to_float(addend))) != 0)
+  double sizes = 0;
+  double lost = 0;
+  for (const Cell item : sequence_of(call[0]).cells()) {
+    const bool is_float = item.tag == Tag::kFloat;
+    if (!is_float && !is_moderate(item)) [[unlikely]]
       return kDeclined;
+    const double addend = is_float ? item.as_float() : to_float(item);
+    sizes += std::fabs(addend);
+    lost += std::fabs(add_to(errors, add_to(total, addend)));
   }
+  if (!(sizes < 1e100) || lost != 0) return kDeclined;
   total += errors;
   if (total == 0) return kDeclined;  // Its sign has rules of its own.
   return Cell::real(call.operation.name == "math.fsum"

@@ -22,6 +22,15 @@ size_t slots_for(size_t keys) {
 
 // `Words` is their number, as a constant for the usual ones.
 template <class Words>
+[[gnu::always_inline]] inline size_t first_slot(KeyIndexState index, Words words,
+                                                const PickedWords* keys, size_t position) {
+  uint64_t hash = 0;
+  for (size_t i = 0; i < words; ++i)
+    hash = (hash + keys[i][position]) * kHashMultiplier;
+  return hash >> index.shift;
+}
+
+template <class Words>
 [[gnu::always_inline]] inline uint32_t probe(KeyIndexState index, Words words,
                                              const PickedWords* keys, size_t position) {
   const auto entry_at = [&](size_t slot) { return index.entries + slot * (1 + words); };
@@ -31,10 +40,7 @@ template <class Words>
       difference |= entry[1 + i] ^ keys[i][position];
     return difference == 0;
   };
-  uint64_t hash = 0;
-  for (size_t i = 0; i < words; ++i)
-    hash = (hash + keys[i][position]) * kHashMultiplier;
-  size_t slot = hash >> index.shift;
+  size_t slot = first_slot(index, words, keys, position);
   // A free entry may seem to hold the key, and then rightly gives kMissing.
   while (!holds_key(entry_at(slot)) && *entry_at(slot) != 0) [[unlikely]]
     slot = (slot + 1) & index.mask;
@@ -45,8 +51,16 @@ template <class Words>
 [[gnu::always_inline]] inline void probe_all(KeyIndexState index, Words words,
                                              const PickedWords* keys, size_t count,
                                              uint32_t* __restrict groups) {
+  constexpr size_t kAhead = 24;
+  size_t position = 0;
+  for (size_t next = 0; index.mask + 1 >= kLeastLargeSlots && next < count; ++next) {
+    __builtin_prefetch(index.entries + first_slot(index, words, keys, next) * (1 + words));
+    if (next < kAhead) continue;
+    groups[position] = probe(index, words, keys, position);
+    ++position;
+  }
 #pragma unroll 4
-  for (size_t position = 0; position < count; ++position)
+  for (; position < count; ++position)
     groups[position] = probe(index, words, keys, position);
 }
 

@@ -5,6 +5,7 @@
 
 #include <charconv>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "codegen/machine/text/utf8.h"
@@ -33,9 +34,15 @@ struct Part {
   bool may_be_empty = false;
   bool captures_inside = false;
   bool is_capture = false;
+  Clue clue;
 
   bool captures() const { return captures_inside || is_capture; }
 };
+
+// Such as `^`, which takes no character.
+Part condition() {
+  return {.may_be_empty = true, .clue = Clue::of_nothing()};
+}
 
 class Translator {
  public:
@@ -43,7 +50,7 @@ class Translator {
       : rest_(pattern), flags_(flags), last_code_(is_wide ? 0x10ffff : 0x7f) {}
 
   Translation run() {
-    alternatives(0);
+    result_.clue = alternatives(0).clue;
     require(rest_.empty());
     return std::move(result_);
   }
@@ -83,7 +90,17 @@ class Translator {
     }
   }
 
+  // One of those that have been written since the last.
+  Part character(bool may_be_any = false) {
+    const AsciiSet named = std::exchange(named_, {});
+    return {.clue = Clue::of_character(may_be_any ? ~AsciiSet() : named)};
+  }
+
   void write_range(Range range) {
+    for (char32_t code = range.first; code <= range.last && code < named_.size(); ++code) {
+      named_.set(code);
+      if (has(kIgnoreCase) && absl::ascii_isalpha(code)) named_.set(code ^ 0x20);
+    }
     fmt::format_to(std::back_inserter(result_.source), "\\x{{{:x}}}", uint32_t{range.first});
     if (range.last == range.first) return;
     fmt::format_to(std::back_inserter(result_.source), "-\\x{{{:x}}}", uint32_t{range.last});
@@ -117,6 +134,9 @@ class Translator {
     for (const std::string_view name : {"\\d", "\\D", "\\w", "\\W"}) {
       if (!skip(name)) continue;
       write(name);
+      for (size_t code = 0; code < named_.size(); ++code) {
+        if (name != "\\d" || absl::ascii_isdigit(code)) named_.set(code);
+      }
       return result_.has_classes = true;
     }
     const bool opposite = skip("\\S");
@@ -141,8 +161,9 @@ class Translator {
     return number;
   }
 
-  void set() {
-    write(skip("^") ? "[^" : "[");
+  Part set() {
+    const bool is_opposite = skip("^");
+    write(is_opposite ? "[^" : "[");
     do {
       if (skip_class()) continue;
       const char32_t first = take_literal();
@@ -150,17 +171,18 @@ class Translator {
       write_named({first, is_range ? take_literal() : first});
     } while (!skip("]"));
     write("]");
+    return character(is_opposite);
   }
 
   Part escape() {
-    if (skip("\\A")) return write("\\A"), Part{.may_be_empty = true};
-    if (skip("\\Z")) return write("\\z"), Part{.may_be_empty = true};
+    if (skip("\\A")) return write("\\A"), condition();
+    if (skip("\\Z")) return write("\\z"), condition();
     for (const std::string_view boundary : {"\\b", "\\B"}) {
       if (!skip(boundary)) continue;
       write(boundary);
       result_.has_classes = true;
       result_.has_non_boundary |= boundary == "\\B";
-      return {.may_be_empty = true};
+      return condition();
     }
     require(rest_.size() > 1);
     if (absl::ascii_isdigit(rest_[1])) {
@@ -177,7 +199,7 @@ class Translator {
       write_named({code, code});
     }
     write("]");
-    return {};
+    return character();
   }
 
   Part group(int depth) {
@@ -185,10 +207,10 @@ class Translator {
       if (!skip(kind)) continue;
       write("(");
       write(kind);
-      const Part inner = enclosed(depth);
+      Part inner = enclosed(depth);
       if (kind == "?:") return inner;
       require(!inner.captures());
-      return {.may_be_empty = true};
+      return condition();
     }
     if (skip("?P<")) {
       const std::string_view name = rest_.substr(0, rest_.find('>'));
@@ -197,18 +219,18 @@ class Translator {
     } else if (skip("?")) {
       // These apply to the whole pattern, and are already among its flags.
       require(!take_while_in("aimsux").empty() && skip(")"));
-      return {.may_be_empty = true};
+      return condition();
     }
     const uint32_t index = result_.groups++;
     groups_may_be_empty_.push_back(true);
     write("(");
     const Part inner = enclosed(depth);
     groups_may_be_empty_[index] = inner.may_be_empty;
-    return {inner.may_be_empty, inner.captures(), true};
+    return {inner.may_be_empty, inner.captures(), true, inner.clue};
   }
 
   Part enclosed(int depth) {
-    const Part inner = alternatives(depth + 1);
+    Part inner = alternatives(depth + 1);
     require(skip(")"));
     write(")");
     return inner;
@@ -216,14 +238,14 @@ class Translator {
 
   Part item(int depth) {
     if (skip("(")) return group(depth);
-    if (skip("[")) return set(), Part();
-    if (skip(".")) return write("."), Part();
-    if (skip("^")) return write("^"), Part{.may_be_empty = true};
-    if (skip("$")) return write("$"), Part{.may_be_empty = true};
+    if (skip("[")) return set();
+    if (skip(".")) return write("."), character(/*may_be_any=*/true);
+    if (skip("^")) return write("^"), condition();
+    if (skip("$")) return write("$"), condition();
     if (rest_.starts_with('\\')) return escape();
     const char32_t code = take();
     write_named({code, code});
-    return {};
+    return character();
   }
 
   // The least and the most.
@@ -242,12 +264,14 @@ class Translator {
     return {{least, most}};
   }
 
-  Part repeated_item(int depth) {
-    const Part part = item(depth);
+  // Its clues are added to those of its `sequence`.
+  Part repeated_item(int depth, std::vector<Clue>& sequence) {
+    Part part = item(depth);
     skip_layout();
     const auto counts = take_counts();
+    const auto [least, most] = counts.value_or(std::pair(1U, 1U));
+    add_repeats(sequence, part.clue, least, most);
     if (!counts) return part;
-    const auto [least, most] = *counts;
     // The two differ on empty turns, and on what an earlier turn has captured. CPython 3.11 has
     // faults of its own in possessive counts.
     require(!part.may_be_empty && (most == 1 || !part.captures_inside) && !skip("+"));
@@ -260,23 +284,29 @@ class Translator {
   Part alternatives(int depth) {
     require(depth < kMaxDepth);
     Part all;
+    std::vector<Clue> choices;
     while (true) {
+      std::vector<Clue> sequence;
       bool may_be_empty = true;
       while (skip_layout(), !rest_.empty() && rest_[0] != '|' && rest_[0] != ')') {
-        const Part part = repeated_item(depth);
+        const Part part = repeated_item(depth, sequence);
         may_be_empty &= part.may_be_empty;
         all.captures_inside |= part.captures();
       }
       all.may_be_empty |= may_be_empty;
-      if (!skip("|")) return all;
+      choices.push_back(Clue::of_sequence(sequence));
+      if (!skip("|")) break;
       write("|");
     }
+    all.clue = Clue::of_choice(choices);
+    return all;
   }
 
   std::string_view rest_;
   const int64_t flags_;
   const char32_t last_code_;
   std::vector<bool> groups_may_be_empty_;
+  AsciiSet named_;
   Translation result_;
 };
 

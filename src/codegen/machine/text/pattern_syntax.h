@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "codegen/machine/text/clues.h"
+
 namespace chunkwise::codegen {
 
 // The flags of `re`.
@@ -25,6 +27,7 @@ struct Translation {
   std::u32string beyond_ascii;  // The characters that it names, also in ranges if it ignores case.
   bool has_classes = false;     // \w, \d, \b or their opposites.
   bool has_non_boundary = false;
+  Clue clue;
 };
 
 // `re.compile` has accepted the pattern, and reports these flags for it. Unless `is_wide`, the

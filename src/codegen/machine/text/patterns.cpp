@@ -53,6 +53,8 @@ Matcher::Matcher(const Translation& translation, int64_t flags, Anchor anchor, b
   if (code_ == nullptr || pcre2_jit_compile(code_, PCRE2_JIT_COMPLETE) != 0) return;
   data_ = pcre2_match_data_create_from_pattern(code_, nullptr);
   if (data_ != nullptr) spans_ = pcre2_get_ovector_pointer(data_);
+  if (!is_wide && anchor == Anchor::kNone && CW_OPTIMISE("pattern_clues"))
+    clue_ = std::make_unique<ClueFinder>(translation.clue);
 }
 
 Matcher::~Matcher() {
@@ -61,6 +63,7 @@ Matcher::~Matcher() {
 }
 
 bool Matcher::find(std::string_view text, size_t from, bool must_advance) {
+  if (clue_ && clue_->rules_out(text.substr(from))) return false;
   const int result = pcre2_jit_match(code_, bytes_of(text), text.size(), from,
                                      must_advance ? PCRE2_NOTEMPTY_ATSTART : 0, data_, nullptr);
   if (result < PCRE2_ERROR_NOMATCH) throw TooHard();  // It has run out of stack or of steps.

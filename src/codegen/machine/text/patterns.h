@@ -39,6 +39,7 @@ class Matcher {
   pcre2_real_code_8* code_ = nullptr;
   pcre2_real_match_data_8* data_ = nullptr;
   const size_t* spans_ = nullptr;
+  std::unique_ptr<ClueFinder> clue_;
 };
 
 class Pattern {
