@@ -256,8 +256,8 @@ struct Manifest {
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, leads, filter, gate, tally_loop, scout, has_filter, has_gate,
-            computes_decimals)
+            entry_tables, text_uses, memos, tallies, leads, filter, gate, tally_loop, scout,
+            has_filter, has_gate, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

@@ -134,7 +134,10 @@ def countdown(n):
 @pytest.mark.parametrize(
     "items",
     [
-        *([n % 99 * size - size for n in range(9000)] for size in (1, 300, 2**24, 2**56, 2**64)),
+        *(
+            [n % 99 * size - size for n in range(9000)]
+            for size in (1, 300, 2**24, 2**56, 2**64)
+        ),
         [*range(10**6, 10**6 + 9000), True],
         *([n / 7 for n in range(9000)] + [last] for last in (-0.0, 5e-324, 1e999, 1)),
         [f"card {n}" for n in range(9000)],

@@ -29,7 +29,7 @@ Decisions::Node Decisions::choose(Node condition, Node then, Node otherwise) {
   spend(1);
   const uint32_t first =
       std::min({tests_[condition].variable, tests_[then].variable, tests_[otherwise].variable});
-  const auto given = [&](Node Test::*side) {
+  const auto given = [&](Node Test::* side) {
     const auto rest = [&](Node node) {
       return tests_[node].variable == first ? tests_[node].*side : node;
     };

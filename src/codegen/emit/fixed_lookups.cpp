@@ -32,17 +32,19 @@ class Lookup {
       Wire slot = f.word(WordIndex::kAbsent);
       const Wire word = f.CreateFreeze(key->payload);
       for (const size_t choice : {0, 1}) {
-        const Wire multiplier = member(offsetof(WordIndex, multipliers) + choice * sizeof(uint64_t));
+        const Wire multiplier =
+            member(offsetof(WordIndex, multipliers) + choice * sizeof(uint64_t));
         const Wire own =
             f.CreateLShr(f.CreateMul(word, multiplier), member(offsetof(WordIndex, shift)));
-        slot = f.CreateSelect(f.CreateICmpEQ(gather(offsetof(WordIndex, keys), own), word), own, slot);
+        slot =
+            f.CreateSelect(f.CreateICmpEQ(gather(offsetof(WordIndex, keys), own), word), own, slot);
       }
       if (is_none_ == f.getFalse()) return f.integer(slot);
       return f.integer(f.CreateSelect(is_none_, member(offsetof(WordIndex, none)), slot));
     };
     const auto ask = [&] {
-      return f.integer(f.call_checked("find_word", {f.frame(), container->tag, container->payload,
-                                                    key->tag, key->payload}));
+      return f.integer(f.call_checked(
+          "find_word", {f.frame(), container->tag, container->payload, key->tag, key->payload}));
     };
     const Wire is_whole = f.CreateIsNotNull(member(offsetof(WordIndex, is_whole)));
     slot_ = f.choose(is_whole, compare, ask, Odds::kLikely)->payload;
@@ -99,8 +101,8 @@ Ref text_is_member(Flow& f, Ref container, Ref text) {
   };
   const auto otherwise = [&] {
     const OnlyReading reading(f);
-    return f.boolean(f.call_checked("has_item", {f.frame(), container->tag, container->payload,
-                                                 text->tag, text->payload}));
+    return f.boolean(f.call_checked(
+        "has_item", {f.frame(), container->tag, container->payload, text->tag, text->payload}));
   };
   const auto search = [&] { return read ? by_code() : f.split(text, {Tag::kNone}, by_bytes); };
   return f.choose(flag(offsetof(TextSet, is_whole)), search, otherwise, Odds::kLikely);
@@ -121,7 +123,8 @@ Ref emit_fixed_membership(Flow& f, Ref container, Ref key) {
   if (is_text_set(container, key)) {
     return text_is_member(f, container, key);
   }
-  if (!container->is(kDicts | kSets | kIndexables) || !suits(container, key, Tag::kInt | Tag::kDate))
+  if (!container->is(kDicts | kSets | kIndexables) ||
+      !suits(container, key, Tag::kInt | Tag::kDate))
     return nullptr;
   return f.boolean(Lookup(f, container, key).found());
 }

@@ -96,9 +96,9 @@ void emit_group_prefetches(Flow& f, const RowLoop& loop, Wire position) {
       words.push_back(row.compute(word));
     if (llvm::is_contained(words, nullptr)) continue;
     indexes.insert(index);
-    const Wire entry =
-        f.element(load_member(f, index, offsetof(KeyIndexState, entries)),
-                  f.CreateFreeze(emit_first_slot(f, index, words)), (1 + words.size()) * sizeof(uint64_t));
+    const Wire entry = f.element(load_member(f, index, offsetof(KeyIndexState, entries)),
+                                 f.CreateFreeze(emit_first_slot(f, index, words)),
+                                 (1 + words.size()) * sizeof(uint64_t));
     // For reading, into every cache, as data.
     f.CreateIntrinsic(llvm::Intrinsic::prefetch, {f.getPtrTy()},
                       {entry, f.getInt32(0), f.getInt32(3), f.getInt32(1)});

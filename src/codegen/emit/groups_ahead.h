@@ -1,6 +1,6 @@
-// A large key index is not in the cache, and the body would wait for each probe in turn. So it works
-// out the keys of a later row, if they follow from that row's fields alone, and prefetches their
-// entries.
+// A large key index is not in the cache, and the body would wait for each probe in turn. So it
+// works out the keys of a later row, if they follow from that row's fields alone, and prefetches
+// their entries.
 #pragma once
 
 #include "codegen/emit/filter.h"

@@ -217,7 +217,8 @@ Wire Lanes::widen_instruction(llvm::Instruction& instruction) {
   if (const auto* compare = llvm::dyn_cast<llvm::CmpInst>(&instruction)) {
     // As in rounding a quotient down. A negative dividend is in doubt.
     using namespace llvm::PatternMatch;  // NOLINT(google-build-using-namespace)
-    if (compare->getPredicate() == llvm::CmpInst::ICMP_SLT && compare->getOperand(1) == f_.word(0) &&
+    if (compare->getPredicate() == llvm::CmpInst::ICMP_SLT &&
+        compare->getOperand(1) == f_.word(0) &&
         match(compare->getOperand(0), m_SRem(m_Value(), m_Value()))) {
       return none_;
     }

@@ -273,7 +273,7 @@ void simplify_masks(BasicBlock& turn) {
   if (!CW_OPTIMISE("short_masks")) return;
   const std::vector<Rewriting> all = find_rewritings(turn);
   const auto cost = [&] { return cost_of(live_instructions(turn)); };
-  const auto use_all = [&](Wire Rewriting::*which) {
+  const auto use_all = [&](Wire Rewriting::* which) {
     for (const Rewriting& each : all)
       each.use(each.*which);
     return cost();

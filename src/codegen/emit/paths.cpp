@@ -12,11 +12,7 @@ namespace chunkwise::codegen {
 using llvm::BasicBlock;
 
 Paths::Paths(Flow& f, const RowLoop& loop)
-    : f_(f),
-      failing_(f.getFalse()),
-      head_(loop.head),
-      start_(loop.start),
-      in_loop_({loop.head}) {
+    : f_(f), failing_(f.getFalse()), head_(loop.head), start_(loop.start), in_loop_({loop.head}) {
   std::set<BasicBlock*> later = {loop.head};
   for (BasicBlock* block : llvm::post_order_ext(loop.start, in_loop_)) {
     order_.push_back(block);

@@ -46,7 +46,8 @@ Wire hash_of(Flow& f, Ref key) {
   }
   Wire hash = f.word(1);
   for (const Ref item : key->items) {
-    const Wire turned = f.CreateOr(f.CreateShl(hash, kHashTurn), f.CreateLShr(hash, 64 - kHashTurn));
+    const Wire turned =
+        f.CreateOr(f.CreateShl(hash, kHashTurn), f.CreateLShr(hash, 64 - kHashTurn));
     hash = f.CreateMul(f.CreateAdd(turned, hash_of(f, item)), multiplier);
   }
   return hash;
@@ -72,8 +73,8 @@ void when_key_is(Flow& f, Ref table, Wire row, Ref key, llvm::function_ref<void(
          Odds::kLikely);
 }
 
-// Most keys are in the first two slots that their hash leads to. `search` is for the rest, and for a
-// free slot too if it `adds` the key.
+// Most keys are in the first two slots that their hash leads to. `search` is for the rest, and for
+// a free slot too if it `adds` the key.
 Wire at_first_slots(Flow& f, Ref table, Ref key, bool adds, llvm::function_ref<Wire()> search) {
   constexpr size_t kMostBlocks = 400;
   constexpr size_t kMostItems = 5;

@@ -270,7 +270,8 @@ int64_t view_text(Frame* frame, uint64_t column, uint64_t code) {
   return guarded_word(frame, [&](Session& s) { return s.dictionaries.view(column, code).word; });
 }
 
-// A vector loop cannot give up. After a failure it reads what is `harmless`, and its work is dropped.
+// A vector loop cannot give up. After a failure it reads what is `harmless`, and its work is
+// dropped.
 template <class Result, class Search>
 Result search_or(Frame* frame, Result harmless, Search search) noexcept {
   try {
@@ -367,7 +368,8 @@ double decide(const Atom* table, double start, const double* features, size_t co
 
 template <class T>
 constexpr char letter() {
-  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, SoughtCode> || std::is_same_v<T, Extent>) {
+  if constexpr (std::is_same_v<T, Cell> || std::is_same_v<T, SoughtCode> ||
+                std::is_same_v<T, Extent>) {
     return 'c';
   } else {
     static_assert(sizeof(T) == 8);

@@ -46,8 +46,9 @@ SoughtCode Searches::find_code(ColumnIndex column, Cell text) {
     is_it[code] = 1;
   sought->rows.resize(kBlockRows);
   // The code of a None means nothing.
-  std::ranges::transform(codes_in_loop(column), sought->rows.begin(),
-                         [&](uint32_t code) { return is_it[std::min(code, view.dictionary_size)]; });
+  std::ranges::transform(codes_in_loop(column), sought->rows.begin(), [&](uint32_t code) {
+    return is_it[std::min(code, view.dictionary_size)];
+  });
   return {1, reinterpret_cast<uintptr_t>(sought->rows.data()) - frame_.base * sizeof(uint32_t)};
 }
 

@@ -1,5 +1,6 @@
 // Looks for constants in the dictionaries of the current batch, once for each dictionary, so that
-// compiled code tests text fields by their codes. An answer lasts until the kernel returns. One thread.
+// compiled code tests text fields by their codes. An answer lasts until the kernel returns. One
+// thread.
 #pragma once
 
 #include <map>

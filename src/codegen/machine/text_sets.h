@@ -36,6 +36,7 @@ class TextSet {
 };
 
 // The codes of the entries that are this text, in order.
-void find_entries(const ColumnView& dictionary, std::string_view text, std::vector<uint32_t>& codes);
+void find_entries(const ColumnView& dictionary, std::string_view text,
+                  std::vector<uint32_t>& codes);
 
 }  // namespace chunkwise::codegen

@@ -232,7 +232,10 @@ def labels_of(value: Any) -> dict[str, Any]:
 
 
 def describe(
-    definitions: list[Any], variables: Iterable[tuple[str, Any]], parameters: Mapping[str, Any], **options: Any
+    definitions: list[Any],
+    variables: Iterable[tuple[str, Any]],
+    parameters: Mapping[str, Any],
+    **options: Any,
 ) -> Description:
     description = Description(definitions, **options)
     for definition in definitions:
