@@ -3,8 +3,8 @@
 // A call that is strictly worse than `limit` earlier ones is worse than the true best so far too,
 // so dropping it changes nothing. A call that was among the best and is later displaced may have
 // met others in the true run. It is dropped only while all keys are *plain*: of one shape, totally
-// ordered, and identical whenever they are equal. Otherwise the replay sees it, and raises or
-// breaks the tie as CPython would.
+// ordered, and identical whenever they are equal, unless the sink bears ties. Otherwise the replay
+// sees it, and raises or breaks the tie as CPython would.
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -33,7 +33,8 @@ class BestFolder : public SinkFolder {
     const uint32_t id = group_of(arguments);
     if (id == states_.size()) states_.push_back({.first_tick = tick, .model = key});
     Group& group = states_[id];
-    group.plain = group.plain && is_plain_like(key, group.model);
+    const bool may_tie = bears_ties(sink_, options_, !key.items().empty());
+    group.plain = group.plain && (may_tie ? is_ordered_like : is_plain_like)(key, group.model);
 
     const bool full = group.best.size() >= options_.limit;
     if (full && !beats(key, tick, group.best.front())) return;
@@ -50,19 +51,21 @@ class BestFolder : public SinkFolder {
   }
 
   void absorb(const CallTable& table, uint64_t tick_offset) override {
-    if (sink_.keys > 0 || sink_.keep_displaced || !states_.empty())
-      return SinkFolder::absorb(table, tick_offset);
+    if (pending_.size() > next_fold_) fold_pending();
+    if (!states_.empty()) return SinkFolder::absorb(table, tick_offset);
+    pending_.keys.resize(sink_.keys);
     pending_.operands.resize(sink_.operands);
     append_calls(pending_, table, row_range(0, table.size()), tick_offset);
+    std::ranges::copy(groups_.insert_all(table), std::back_inserter(pending_groups_));
   }
 
   CallTable take() override {
-    if (const auto rows = pending_.size() > 0
-                              ? best_rows(pending_.operands[0], sink_, options_.limit)
-                              : std::nullopt) {
-      CallTable best = pick(pending_, *rows);
-      best.ticks[0] = std::exchange(pending_, {}).ticks[0];
-      return best;
+    if (pending_.size() > 0) {
+      if (std::optional<CallTable> best = best_calls(pending_, pending_groups_, sink_, options_)) {
+        take_pending();
+        table_ = std::move(*best);
+        return take_table();
+      }
     }
     emit_pending();
     std::vector<Call> calls;
@@ -104,8 +107,23 @@ class BestFolder : public SinkFolder {
     std::vector<Call> displaced;
   };
 
+  static constexpr size_t kLeastBetweenFolds = 1 << 14;
+
+  CallTable take_pending() {
+    pending_groups_.clear();
+    return std::exchange(pending_, {});
+  }
+
   void emit_pending() {
-    if (pending_.size() > 0) SinkFolder::absorb(std::exchange(pending_, {}), 0);
+    if (pending_.size() > 0) SinkFolder::absorb(take_pending(), 0);
+  }
+
+  void fold_pending() {
+    std::optional<CallTable> best = best_calls(pending_, pending_groups_, sink_, options_);
+    if (!best) return emit_pending();
+    pending_ = std::move(*best);
+    pending_groups_ = groups_.insert_all(pending_);
+    next_fold_ = 4 * pending_.size() + kLeastBetweenFolds;
   }
 
   const Value& key_of(const Call& call) const { return call.arguments[sink_.keys]; }
@@ -121,6 +139,8 @@ class BestFolder : public SinkFolder {
 
   std::vector<Group> states_;
   CallTable pending_;  // Absorbed, while there are no states.
+  std::vector<uint32_t> pending_groups_;
+  size_t next_fold_ = kLeastBetweenFolds;
 };
 
 }  // namespace

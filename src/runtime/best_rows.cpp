@@ -2,9 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
+
+#include "base/decimal_word.h"
+#include "base/optimisation.h"
+#include "program/compare.h"
 
 namespace chunkwise {
 namespace {
+
+constexpr uint32_t kNoRow = UINT32_MAX;
 
 // One scalar of each score: text, or else words that compare as it does.
 struct Leaf {
@@ -12,30 +20,86 @@ struct Leaf {
   std::vector<int64_t> words;
 };
 
-// None unless it is plain (program/compare.h).
-std::optional<int64_t> ordered_word(const ScalarsView& view, size_t row) {
-  const int64_t word = view.word(row);
-  if (view.kind == Kind::kDecimal) return std::nullopt;
-  if (view.kind != Kind::kFloat) return word;
-  if (std::isnan(std::bit_cast<double>(word)) || word == INT64_MIN) return std::nullopt;
-  return word < 0 ? word ^ INT64_MAX : word;
+// Gives them all one exponent, and leaves their coefficients. False if one overflows.
+bool align_decimals(std::span<int64_t> words) {
+  const int least = exponent_of(std::ranges::min(words, {}, exponent_of));
+  for (int64_t& word : words) {
+    int exponent = exponent_of(word);
+    for (word = coefficient_of(word); exponent > least; --exponent) {
+      if (__builtin_mul_overflow(word, 10, &word)) return false;
+    }
+  }
+  return true;
 }
 
-bool add_leaves(const ValueColumn& scores, std::vector<Leaf>& leaves) {
+bool order_floats(std::span<int64_t> words, bool may_tie) {
+  constexpr int64_t kNegativeZero = INT64_MIN;
+  for (int64_t& word : words) {
+    if (std::isnan(std::bit_cast<double>(word)) || (word == kNegativeZero && !may_tie)) return false;
+    word = word < 0 ? kNegativeZero - word : word;
+  }
+  return true;
+}
+
+bool add_leaves(const ValueColumn& scores, bool may_tie, std::vector<Leaf>& leaves) {
   if (!scores.items().empty()) {
     return scores.whole().kind == Kind::kTuple &&
            std::ranges::all_of(scores.items(),
-                               [&](auto& part) { return add_leaves(part, leaves); });
+                               [&](auto& part) { return add_leaves(part, may_tie, leaves); });
   }
   const std::optional<ScalarsView> view = scores.scalars();
-  if (!view) return false;
-  Leaf& leaf = leaves.emplace_back(*view);
-  for (size_t row = 0; row < view->size; ++row) {
-    const std::optional<int64_t> word = ordered_word(*view, row);
-    if (!word || view->is_none(row)) return false;
-    if (!has_entries(view->kind)) leaf.words.push_back(*word);
+  if (!view || (view->nones != nullptr && std::memchr(view->nones, 1, view->size) != nullptr))
+    return false;
+  std::vector<int64_t>& words = leaves.emplace_back(*view).words;
+  if (has_entries(view->kind)) return true;
+  words.resize(view->size);
+  std::memcpy(words.data(), view->words, view->size * sizeof(int64_t));
+  if (view->kind == Kind::kDecimal) return may_tie && align_decimals(words);
+  return view->kind != Kind::kFloat || order_floats(words, may_tie);
+}
+
+// The rows of each group in turn, and where each group's end.
+std::pair<std::vector<uint32_t>, std::vector<uint32_t>> by_group(std::span<const uint32_t> groups) {
+  std::vector<uint32_t> ends(std::ranges::max(groups) + 1);
+  for (const uint32_t group : groups) {
+    ++ends[group];
   }
-  return true;
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
+  std::vector<uint32_t> rows(groups.size());
+  for (uint32_t row = 0; row < groups.size(); ++row) {
+    rows[ends[groups[row]]++] = row;
+  }
+  return {std::move(rows), std::move(ends)};
+}
+
+// Moves those to the front that are among the `limit` best when they come, and returns them.
+template <class Beats>
+std::span<uint32_t> once_among_best(std::span<uint32_t> rows, size_t limit, const Beats& beats) {
+  const std::span<uint32_t> heap = rows.first(limit);
+  std::ranges::make_heap(heap, beats);
+  size_t kept = limit;
+  for (const uint32_t row : rows.subspan(limit)) {
+    if (!beats(row, heap.front())) continue;
+    std::ranges::pop_heap(heap, beats);
+    rows[kept++] = std::exchange(heap.back(), row);
+    std::ranges::push_heap(heap, beats);
+  }
+  return rows.first(kept);
+}
+
+// `sources` has the row whose operands take each row's tick and keys, if any.
+CallTable with_operands_of(const CallTable& calls, std::vector<uint32_t> sources) {
+  std::vector<uint32_t> places = row_range(0, sources.size());
+  std::erase_if(places, [&](uint32_t place) { return sources[place] == kNoRow; });
+  std::erase(sources, kNoRow);
+  CallTable kept{pick(calls.ticks, places)};
+  for (const ValueColumn& column : calls.keys) {
+    kept.keys.push_back(pick(column, places));
+  }
+  for (const ValueColumn& column : calls.operands) {
+    kept.operands.push_back(pick(column, sources));
+  }
+  return kept;
 }
 
 // None unless all are tuples of one length, or records with the same columns.
@@ -74,12 +138,21 @@ ValueColumn in_columns(std::vector<Value> values) {
   return columns ? std::move(*columns) : ValueColumn(std::move(values));
 }
 
-std::optional<std::vector<uint32_t>> best_rows(const ValueColumn& scores, const Sink& sink,
-                                               uint64_t limit) {
+bool is_ordered_like(const Value& score, const Value& model) {
+  if (score.kind() != model.kind()) return false;
+  if (score.kind() == Kind::kTuple)
+    return std::ranges::equal(score.items(), model.items(), is_ordered_like);
+  if (score.kind() == Kind::kFloat || score.kind() == Kind::kDecimal) return !holds_nan(score);
+  return is_plain_like(score, model);
+}
+
+std::optional<CallTable> best_calls(const CallTable& calls, std::span<const uint32_t> groups,
+                                    const Sink& sink, const SinkOptions& options) {
+  const ValueColumn& scores = calls.operands[0];
   std::vector<Leaf> leaves;
-  if (!add_leaves(scores, leaves)) return std::nullopt;
-  std::vector<uint32_t> rows = row_range(0, scores.size());
-  if (rows.size() <= limit) return rows;
+  if (!add_leaves(scores, bears_ties(sink, options, !scores.items().empty()), leaves) ||
+      !CW_OPTIMISE("best_by_columns"))
+    return std::nullopt;
   const auto beats = [&](uint32_t a, uint32_t b) {
     for (const auto& [view, words] : leaves) {
       const auto order =
@@ -88,10 +161,24 @@ std::optional<std::vector<uint32_t>> best_rows(const ValueColumn& scores, const 
     }
     return sink.later_wins ? a > b : a < b;
   };
-  std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(limit), beats);
-  rows.resize(limit);
-  std::ranges::sort(rows);
-  return rows;
+  auto [all, ends] = by_group(groups);
+  std::vector<uint32_t> sources(all.size(), kNoRow);
+  for (uint32_t begin = 0; const uint32_t end : ends) {
+    std::span rows(all.data() + std::exchange(begin, end), all.data() + end);
+    const uint32_t first = rows.front();
+    if (rows.size() > options.limit && sink.keep_displaced) {
+      rows = once_among_best(rows, options.limit, beats);
+    } else if (rows.size() > options.limit) {
+      std::ranges::nth_element(rows, rows.begin() + static_cast<ptrdiff_t>(options.limit), beats);
+      rows = rows.first(options.limit);
+    }
+    // The earliest that is left stands where the group began.
+    const uint32_t earliest = std::ranges::min(rows);
+    for (const uint32_t row : rows) {
+      sources[row == earliest ? first : row] = row;
+    }
+  }
+  return with_operands_of(calls, std::move(sources));
 }
 
 }  // namespace chunkwise

@@ -26,13 +26,15 @@ struct SinkOptions {
   // (runtime/group_forecast.h).
   uint64_t all_records = 0;
   SummaryRequest summary;  // For kSummary.
+  // kBest: a stable sort follows, so no displaced call can decide between equal scores.
+  bool is_stable = false;
 
   bool is_too_many(uint64_t rows, uint64_t records) const {
     return rows > most_rows ||
            (rows > trial_rows && double(rows) > most_per_record * double(records));
   }
 
-  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records, summary)
+  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records, summary, is_stable)
 };
 
 class SinkFolder;

@@ -1,5 +1,7 @@
 #include "codegen/machine/machine.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
@@ -205,6 +207,12 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   if (is_immutable(cell)) return cell;
   if (cell.tag == Tag::kList && has_immutable_items(cell)) {
     return heap_.sequence(Tag::kList, sequence_of(cell).cells());
+  }
+  if (cell.tag == Tag::kDict && table_of(cell).sealed == nullptr) {
+    absl::InlinedVector<Cell, 32> items;
+    for_each_entry(table_of(cell), [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
+    if (std::ranges::all_of(items, [](Cell item) { return is_immutable(item); }))
+      return make_table(*this, Tag::kDict, 0, items);
   }
   return to_cell(must_be_tree ? to_tree(cell) : to_value(cell));
 }

@@ -5,28 +5,13 @@
 
 #include "program/compare.h"
 #include "program/operations.h"
+#include "runtime/best_rows.h"
 
 namespace chunkwise {
 namespace {
 
 bool holds_decimal(const Value& key) {
   return key.kind() == Kind::kDecimal || std::ranges::any_of(key.items(), holds_decimal);
-}
-
-// As is_plain_like, but a zero may have either sign.
-bool is_ordered_like(const Value& key, const Value& model) {
-  if (key.kind() != model.kind()) return false;
-  return key.kind() == Kind::kTuple
-             ? std::ranges::equal(key.items(), model.items(), is_ordered_like)
-             : key == Value::real(-0.0) || is_plain_like(key, model);
-}
-
-// Then a stable sort follows, in which a displaced call cannot decide between equal ones.
-bool only_appends(const Function& handler) {
-  return std::ranges::all_of(handler.body, [](const Instruction& step) {
-    return step.op == Op::kLoad || step.op == Op::kMove || step.op == Op::kMakeTuple ||
-           (step.op == Op::kCallMethod && step.name == Operation::kAppend);
-  });
 }
 
 // Looks for a tuple of another shape than the keys' among all that a handler can start from.
@@ -77,6 +62,15 @@ class StrangerSearch {
 
 }  // namespace
 
+bool is_stably_sorted(const Program& program, const Sink& sink) {
+  const auto only_appends = [](const Instruction& step) {
+    return step.op == Op::kLoad || step.op == Op::kMove || step.op == Op::kMakeTuple ||
+           (step.op == Op::kCallMethod && step.name == Operation::kAppend);
+  };
+  return sink.fold == Fold::kBest &&
+         std::ranges::all_of(program.functions[sink.handler].body, only_appends);
+}
+
 bool displaced_may_matter(const Program& program, const Sink& sink, const CallTable& kept,
                           std::span<const py::object> variables, Definitions& definitions) {
   if (kept.size() == 0) return false;
@@ -84,8 +78,8 @@ bool displaced_may_matter(const Program& program, const Sink& sink, const CallTa
   const Value model = keys.at(0);
   // Keys without parts either compare or do not, whichever two meet.
   if (model.items().empty()) return false;
-  const auto is_alike =
-      only_appends(program.functions[sink.handler]) ? is_ordered_like : is_plain_like;
+  const bool is_stable = is_stably_sorted(program, sink);
+  const auto is_alike = is_stable ? is_ordered_like : is_plain_like;
   bool are_alike = true;
   bool all_hold_decimals = true;
   for (size_t row = 0; row < keys.size(); ++row) {
@@ -93,9 +87,9 @@ bool displaced_may_matter(const Program& program, const Sink& sink, const CallTa
     are_alike &= is_alike(key, model);
     all_hold_decimals &= holds_decimal(key);
   }
-  // Neither engine drops a displaced key with a Decimal. One that has dropped other keys keeps one
+  // Otherwise neither engine drops a displaced key with a Decimal. One that has dropped other keys keeps one
   // like them once it meets such a key.
-  if (!are_alike) return !all_hold_decimals;
+  if (!are_alike) return is_stable || !all_hold_decimals;
   return StrangerSearch(program, model, variables, definitions).in_function(sink.handler);
 }
 

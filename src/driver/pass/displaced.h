@@ -9,6 +9,9 @@
 
 namespace chunkwise {
 
+// As SinkOptions::is_stable.
+bool is_stably_sorted(const Program& program, const Sink& sink);
+
 // Whether a dropped call could have tied with another tuple and then failed to compare. `kept` is
 // the whole pass's table, and `variables` are as they were at loop entry.
 bool displaced_may_matter(const Program& program, const Sink& sink, const CallTable& kept,

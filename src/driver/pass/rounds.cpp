@@ -101,6 +101,7 @@ Rounds::Rounds(const Program& program, const std::vector<Value>& values, Caution
   }
   for (const Sink& sink : program.sinks) {
     arguments_.inputs.sinks.push_back({limit_of(sink), caution >= Caution::kOrderAddends});
+    arguments_.inputs.sinks.back().is_stable = is_stably_sorted(program, sink);
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/decimal_word.h"
 #include "codegen/machine/order.h"
+#include "codegen/machine/sinks/column_builder.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -33,17 +34,20 @@ bool is_better_lead(const Sink& sink, Cell lead, Cell other) {
   return floats ? lead.as_float() > other.as_float() : lead.word > other.word;
 }
 
-bool plainly_alike(Cell left, Cell right, bool strictly) {
+bool are_alike(Cell left, Cell right, Likeness likeness) {
   const auto is_plain = [&](Cell number) {
     return number.tag != Tag::kFloat ||
-           (!std::isnan(number.as_float()) && !(strictly && number == Cell::real(-0.0)));
+           (!std::isnan(number.as_float()) && (likeness != Likeness::kPlain || number != Cell::real(-0.0)));
   };
-  if (left.tag != right.tag && (strictly || !is(left, kNumbers) || !is(right, kNumbers)))
-    return false;
-  if (is(left, kNumbers)) return is_plain(left) && is_plain(right);
+  if (is(left, kNumbers) && is(right, kNumbers)) {
+    return (left.tag == right.tag || likeness == Likeness::kComparable) && is_plain(left) && is_plain(right);
+  }
+  if (left.tag != right.tag) return false;
+  if (left.tag == Tag::kDecimal)
+    return likeness == Likeness::kOrdered && !is_object(left) && !is_object(right);
   if (left.tag != Tag::kTuple) return is(left, kExactWords);
   return std::ranges::equal(sequence_of(left).cells(), sequence_of(right).cells(),
-                            [&](Cell a, Cell b) { return plainly_alike(a, b, strictly); });
+                            [&](Cell a, Cell b) { return are_alike(a, b, likeness); });
 }
 
 Cell Contenders::threshold(uint32_t group) const {
@@ -51,7 +55,7 @@ Cell Contenders::threshold(uint32_t group) const {
 }
 
 void Contenders::note_lead(uint32_t group, Cell lead) {
-  std::vector<Cell>& best = leads_[group];
+  auto& best = leads_[group];
   if (!lead.bound() || (!best.empty() && best[0].tag != lead.tag)) return;
   const auto better = [&](Cell a, Cell b) { return is_better_lead(sink_, a, b); };
   best.push_back(lead);
@@ -65,7 +69,7 @@ Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
                        std::span<const Cell> arguments) {
   const Cell operand = arguments[sink_.keys];
   const Cell model = waiting_.empty() ? operand : arguments_[sink_.keys];
-  if (!direct_ && (sink_.keep_displaced || !plainly_alike(operand, model, true))) {
+  if (!direct_ && !are_alike(operand, model, likeness_)) {
     flush(collector);
     direct_ = true;
   }
@@ -73,12 +77,19 @@ Cell Contenders::offer(Collector& collector, uint64_t tick, uint32_t group,
   // A group's first call gives it its position and its keys.
   const bool first = group >= leads_.size();
   if (first) leads_.resize(group + 1);
-  waiting_.push_back({tick, group, first || direct_ ? Cell() : lead_of(operand)});
+  note_lead(group, lead_of(operand));
+  if (direct_) {
+    values_.clear();
+    for (const Cell argument : arguments)
+      values_.push_back(machine_.to_value(machine_.snapshot(argument)));
+    collector.emit(tick, values_);
+    return threshold(group);
+  }
+  waiting_.push_back({tick, group, first ? Cell() : lead_of(operand)});
   for (const Cell argument : arguments)
     arguments_.push_back(machine_.snapshot(argument));
-  if (direct_) flush(collector);
-  note_lead(group, lead_of(operand));
-  if (waiting_.size() > next_drop_) drop_displaced();
+  if (!sink_.keep_displaced && waiting_.size() > next_drop_) drop_displaced();
+  if (sink_.keep_displaced && waiting_.size() > kLeastBetweenDrops) flush(collector);
   return threshold(group);
 }
 
@@ -123,14 +134,17 @@ void Contenders::drop_displaced() {
 }
 
 void Contenders::flush(Collector& collector) {
-  drop_displaced();
-  auto argument = arguments_.begin();
-  for (const Waiting& call : waiting_) {
-    values_.clear();
-    while (values_.size() < sink_.keys + sink_.operands)
-      values_.push_back(machine_.to_value(*argument++));
-    collector.emit(call.tick, values_);
+  if (!sink_.keep_displaced) drop_displaced();
+  CallTable calls;
+  std::ranges::transform(waiting_, std::back_inserter(calls.ticks), &Waiting::tick);
+  const size_t width = sink_.keys + sink_.operands;
+  for (size_t i = 0; i < width; ++i) {
+    ColumnBuilder column;
+    for (size_t call = 0; call < waiting_.size(); ++call)
+      column.push_back(machine_, arguments_[call * width + i]);
+    (i < sink_.keys ? calls.keys : calls.operands).push_back(column.take());
   }
+  collector.absorb(calls, 0);
   bar_.reset();
   waiting_.clear();
   arguments_.clear();

@@ -1,9 +1,11 @@
 // The calls of a top-k sink that may still be among the best, on their way to its Collector.
 //
 // Most calls that beat the threshold are displaced later. They wait here as cells, and only those
-// that are left become Values. The collector alone decides ties, and sees every call from the first
+// that are left go on, as columns. The collector alone decides ties, and sees every call from the first
 // whose operand is not plain.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <optional>
 #include <span>
@@ -19,14 +21,17 @@ Cell lead_of(Cell operand);
 // False unless both are of one kind.
 bool is_better_lead(const Sink& sink, Cell lead, Cell other);
 
-// Whether the two are totally ordered, and whatever one compares with, so does the other. With
-// `strictly`, they must also be identical if they are equal.
-bool plainly_alike(Cell left, Cell right, bool strictly);
+enum class Likeness : uint8_t {
+  kComparable,  // They are totally ordered, and whatever one compares with, so does the other.
+  kOrdered,     // As is_ordered_like.
+  kPlain,       // As is_plain_like.
+};
+bool are_alike(Cell left, Cell right, Likeness likeness);
 
 class Contenders {
  public:
-  Contenders(Machine& machine, const Sink& sink, uint64_t limit)
-      : machine_(machine), sink_(sink), limit_(limit) {}
+  Contenders(Machine& machine, const Sink& sink, const SinkOptions& options)
+      : machine_(machine), sink_(sink), limit_(options.limit), likeness_(options.is_stable ? Likeness::kOrdered : Likeness::kPlain) {}
 
   // Returns the lead that `limit` calls of the group have reached, or an unbound cell.
   Cell offer(Collector& collector, uint64_t tick, uint32_t group, std::span<const Cell> arguments);
@@ -53,11 +58,13 @@ class Contenders {
   Machine& machine_;
   const Sink& sink_;
   const uint64_t limit_;
+  const Likeness likeness_;
   bool direct_ = false;
   size_t next_drop_ = 0;
   // With one group: a waiting call that is no better than `limit` of them. Many leads may tie.
   std::optional<size_t> bar_;
-  std::vector<std::vector<Cell>> leads_;  // Each group's best, as a heap with the worst on top.
+  // Each group's best, as a heap with the worst on top.
+  std::vector<absl::InlinedVector<Cell, 3>> leads_;
   std::vector<Waiting> waiting_;
   std::vector<Cell> arguments_;  // Theirs, one after another.
   std::vector<Value> values_;

@@ -43,7 +43,7 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
       columns_(count_cells(forms_)),
       addends_(machine, state_, Tags::of_bits(manifest.addend_tags[index]),
                options.ordered || sink_.fold == Fold::kSummary),
-      contenders_(machine, sink_, options.limit) {
+      contenders_(machine, sink_, options) {
   if (sink_.keys > 0 && !has_distinct_words(manifest, index)) {
     groups_.emplace(sink_.keys, machine.program().classes);
   }
@@ -219,7 +219,9 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
     return;
   }
   const bool first = !state[1].bound();
-  const bool plain = plainly_alike(operands[0], first ? operands[0] : state[1], false);
+  // The driver trusts that no displaced tuple with a Decimal is dropped.
+  const Likeness likeness = operands[0].tag == Tag::kDecimal ? Likeness::kOrdered : Likeness::kComparable;
+  const bool plain = are_alike(operands[0], first ? operands[0] : state[1], likeness);
   if (!plain && !collector_) hand_over_to_collector();
   if (collector_) collect(arguments);
   if (!first) {

@@ -36,7 +36,7 @@ class NativeSink {
   // Keeps alive the atoms whose addresses a key index holds. False if the keys cannot be indexed.
   bool pin(std::span<const Cell> keys);
 
-  uint64_t least_calls() const { return collector_ ? collector_->least_size() : ticks_.size(); }
+  uint64_t least_calls() const { return ticks_.size(); }
   CallTable take();
   void clear();
   void prepare_sweep();
