@@ -1,6 +1,8 @@
 #include "base/write_batch.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <numeric>
 #include <ranges>
 
@@ -75,6 +77,36 @@ void check_expanded_size(size_t bytes) {
               bytes, kMaxExpandedWriteBytes);
 }
 
+// The last row with each key, in key order. Keys are read only where their heads tie, which are the
+// eight bytes after those that all share.
+std::vector<uint32_t> last_rows_by_key(const WriteBatch& batch) {
+  struct Headed {
+    uint64_t head;
+    uint32_t row;
+  };
+  std::string_view stem = batch.key(0);
+  for (size_t row = 1; row < batch.size() && !stem.empty(); ++row) {
+    stem = {stem.begin(), std::ranges::mismatch(stem, batch.key(row)).in1};
+  }
+  std::vector<Headed> all(batch.size());
+  for (uint32_t row = 0; row < all.size(); ++row) {
+    std::array<char, sizeof(uint64_t)> head{};
+    batch.key(row).copy(head.data(), head.size(), stem.size());
+    all[row] = {__builtin_bswap64(std::bit_cast<uint64_t>(head)), row};
+  }
+  // On one key later operations go first, so that the one that `unique` keeps is the last.
+  std::ranges::sort(all, [&](Headed a, Headed b) {
+    if (a.head != b.head) return a.head < b.head;
+    return std::pair(batch.key(a.row), b.row) < std::pair(batch.key(b.row), a.row);
+  });
+  const auto repeats = std::ranges::unique(all, [&](Headed a, Headed b) {
+    return a.head == b.head && batch.key(a.row) == batch.key(b.row);
+  });
+  std::vector<uint32_t> rows(all.size() - repeats.size());
+  std::ranges::transform(all.begin(), repeats.begin(), rows.begin(), &Headed::row);
+  return rows;
+}
+
 }  // namespace
 
 WriteBatch WriteBatch::make(const Schema& schema, RecordBatch records, std::string_view deletes) {
@@ -125,10 +157,7 @@ WriteBatch WriteBatch::sort(const Schema& schema, RecordBatch records, Bytes del
     // A dictionary may have entries that no record uses.
     return batch.byte_size() <= expanded ? std::move(batch) : batch.select(rows);
   }
-  // On one key later operations go first, so that the one that `unique` keeps is the last.
-  std::ranges::sort(rows, {}, [&](uint32_t row) { return std::pair(key_of(row), ~row); });
-  rows.erase(std::ranges::unique(rows, {}, key_of).begin(), rows.end());
-  return batch.select(rows);
+  return batch.select(last_rows_by_key(batch));
 }
 
 WriteBatch WriteBatch::make_deletes(const Schema& schema, RecordBatch keys) {

@@ -15,6 +15,7 @@
 #include "program/built_times.h"
 #include "program/decimal.h"
 #include "program/packages.h"
+#include "program/word_identity.h"
 
 namespace chunkwise {
 namespace {
@@ -346,19 +347,9 @@ std::optional<uint64_t> hash_key(const Value& key, Classes classes) {
 
 namespace {
 
-// The tag of a number also says how many bytes follow, and is no Kind.
-constexpr size_t number_tag(Kind kind, size_t bytes) {
-  constexpr size_t kFirstTag = 32;
-  return kFirstTag + static_cast<size_t>(kind) * (sizeof(uint64_t) + 1) + bytes;
-}
-
-// Short identities are quicker to move and to sort, and leading zeros tell nothing.
 void append_tagged(Bytes& out, Kind kind, uint64_t number) {
-  const size_t bytes = (std::bit_width(number) + 7) / 8;
-  const uint64_t big_endian = __builtin_bswap64(std::rotr(number, static_cast<int>(8 * bytes)));
-  std::array<char, 1 + sizeof number> tagged{static_cast<char>(number_tag(kind, bytes))};
-  std::memcpy(&tagged[1], &big_endian, sizeof big_endian);
-  out.append(tagged.data(), 1 + bytes);
+  std::array<char, kMostWordIdentityBytes> tagged{};
+  out.append(tagged.data(), write_word_identity(tagged.data(), kind, number) - tagged.data());
 }
 
 // No text that is written here holds the byte that ends it.

@@ -41,7 +41,7 @@ void append_text(Bytes& out, std::string_view text) {
     out += byte;
     if (byte == '\0') out += '\xff';
   }
-  out += {'\0', '\0'};
+  (out += '\0') += '\0';
 }
 
 // The sign, then the power of ten of the first digit, then the digits without trailing zeros.
@@ -89,17 +89,37 @@ bool are_ordered(const std::vector<const Type*>& types) {
   return true;
 }
 
-// As append_sort_key on what unpack() gives, without making tuples.
+// How many bytes it has, and those bytes.
+void append_short_int(Bytes& out, int64_t value) {
+  const int bytes = (static_cast<int>(std::bit_width<uint64_t>(value < 0 ? ~value : value)) + 7) / 8;
+  out += static_cast<char>(value < 0 ? 0x7f - bytes : 0x80 + bytes);
+  for (int byte = bytes - 1; byte >= 0; --byte) {
+    out += static_cast<char>(value >> 8 * byte);
+  }
+}
+
+// Compares as append_sort_key on what unpack() gives would. It is shorter, since all rows have one
+// shape, and a typed column one kind.
 bool append_packed(Bytes& out, const Packing& packing, const Schema& schema,
                    const ColumnBatch& batch, size_t row) {
-  if (packing.column || packing.whole.is_union())
-    return append_sort_key(out, unpack(packing, schema, batch, row));
-  for (const Packing& item : packing.items) {
-    out += '\1';
-    if (!append_packed(out, item, schema, batch, row)) return false;
+  if (!packing.column && !packing.whole.is_union()) {
+    return std::ranges::all_of(packing.items, [&](const Packing& item) {
+      return append_packed(out, item, schema, batch, row);
+    });
   }
-  out += '\0';
-  return true;
+  if (packing.column && !packing.boxed && !schema.columns[*packing.column].nullable) {
+    const ColumnType type = schema.columns[*packing.column].type;
+    const ColumnView& view = batch.columns[*packing.column];
+    if (is_word(type)) return append_short_int(out, static_cast<const int64_t*>(view.values)[row]), true;
+    if (type == ColumnType::kBool) return out += static_cast<const char*>(view.values)[row], true;
+    if (type == ColumnType::kStr)
+      return append_text(out, view.entry(static_cast<const uint32_t*>(view.values)[row])), true;
+    if (type == ColumnType::kFloat) {
+      const double real = static_cast<const double*>(view.values)[row];
+      return append_int(out, sort_key_of(real)), !std::isnan(real);
+    }
+  }
+  return append_sort_key(out, unpack(packing, schema, batch, row));
 }
 
 bool fill_from_words(const SortColumn& order, RecordBatch& rows) {

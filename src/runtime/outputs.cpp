@@ -247,7 +247,7 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
 }
 
 void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {
-  std::optional<RecordBatch> made = make_rows(program_, output, calls, run.written.boxes);
+  std::optional<RecordBatch> made = make_rows(program_, output, calls, run.written.boxes, RowUse::kPacked);
   if (!made) throw Misfit{{sighting_of(output.sink, calls)}};
   if (run.ends || run.rows.batches.empty()) {
     const ColumnBatch view = made->view(output.schema);
@@ -275,7 +275,7 @@ RecordBatch rows_in_order(const Program& program, std::span<const Output> output
     const CallTable& table = calls[output.sink];
     if (table.size() == 0) continue;
     std::map<ColumnIndex, Type> boxes;
-    std::optional<RecordBatch> rows = make_rows(program, output, table, boxes);
+    std::optional<RecordBatch> rows = make_rows(program, output, table, boxes, RowUse::kRead);
     if (!rows) throw Misfit{{sighting_of(output.sink, table)}};
     if (outputs.size() == 1) return std::move(*rows);
     all.append(rows->view(output.schema), 0, rows->size);

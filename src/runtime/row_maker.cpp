@@ -4,7 +4,9 @@
 #include <array>
 
 #include "base/decimal_word.h"
+#include "base/optimisation.h"
 #include "program/compare.h"
+#include "program/word_identity.h"
 
 namespace chunkwise {
 namespace {
@@ -29,21 +31,41 @@ std::span<T> make_values(ColumnData& column, size_t rows) {
   return {reinterpret_cast<T*>(column.values.data()), rows};
 }
 
-void fill_decimals(ColumnData& column, const ScalarsView& from) {
-  // str() writes smaller ones with an exponent.
+// str() may write the others with an exponent.
+bool is_plain_decimal(int64_t word) {
   constexpr int kLeastPlainExponent = -6;
+  return exponent_of(word) <= 0 && exponent_of(word) >= kLeastPlainExponent;
+}
+
+// Makes it a column of ints, as pack_evenly allows. False, with nothing changed, if it cannot.
+bool fill_decimal_words(ColumnData& column, const ScalarsView& from) {
+  ColumnData filled{column.index, ColumnType::kInt, column.nullable};
+  const std::span<int64_t> words = make_values<int64_t>(filled, from.size);
+  // A None takes its neighbour's, which packs well.
+  int64_t word = decimal_word(0, 0);
+  for (size_t row = 0; row < from.size; ++row) {
+    words[row] = word = from.is_none(row) ? word : from.word(row);
+    if (!is_plain_decimal(word)) return false;
+  }
+  if (!CW_OPTIMISE("rows_with_decimal_words")) return false;
+  filled.nulls = std::move(column.nulls);
+  column = std::move(filled);
+  return true;
+}
+
+void fill_decimals(ColumnData& column, const ScalarsView& from) {
   const std::span<uint32_t> codes = make_values<uint32_t>(column, from.size);
   std::array<char, kMaxPlainDecimalBytes> text{};
   for (size_t row = 0; row < from.size; ++row) {
     const int64_t word = from.is_none(row) ? decimal_word(0, 0) : from.word(row);
-    codes[row] = exponent_of(word) <= 0 && exponent_of(word) >= kLeastPlainExponent
+    codes[row] = is_plain_decimal(word)
                      ? add_entry(column, {text.data(), write_plain_decimal(word, text.data())})
                      : add_entry(column, from.at(row).text());
   }
 }
 
 // False unless they are of the column's type.
-bool fill_flat(ColumnData& column, const ScalarsView& from) {
+bool fill_flat(ColumnData& column, const ScalarsView& from, RowUse use = RowUse::kRead) {
   const bool has_none = from.nones != nullptr && std::memchr(from.nones, 1, from.size) != nullptr;
   if (has_none && !column.nullable) return false;
   if (from.kind == Kind::kNone) return true;
@@ -56,7 +78,7 @@ bool fill_flat(ColumnData& column, const ScalarsView& from) {
     }
   };
   if (from.kind == Kind::kDecimal) {
-    fill_decimals(column, from);
+    if (use == RowUse::kRead || !fill_decimal_words(column, from)) fill_decimals(column, from);
   } else if (has_entries(from.kind)) {
     narrow(make_values<uint32_t>(column, from.size));
     column.offsets.assign(from.offsets.begin(), from.offsets.end());
@@ -97,44 +119,80 @@ bool fill_union(const Packing& packing, const ScalarsView& from, RecordBatch& ro
   return filled == from.size;
 }
 
-// Writes the append_identity of a column's rows, without making Values of tuples and texts.
+// Writes the append_identity of a column's rows, without making Values of tuples, words and texts.
 class IdentityWriter {
  public:
-  explicit IdentityWriter(const ValueColumn& column) : column_(column), flat_(column.scalars()) {
-    if (column.whole().kind != Kind::kTuple) return;
-    for (const ValueColumn& item : column.items()) {
-      items_.emplace_back(item);
-    }
+  IdentityWriter(const ValueColumn& column, std::span<const Class> classes) : classes_(classes) {
+    add_steps(column);
   }
 
-  bool append(Bytes& out, size_t row, std::span<const Class> classes) const {
-    if (flat_ && has_entries(flat_->kind) && !flat_->is_none(row)) {
-      return append_text_identity(out, flat_->kind, flat_->text_at(row)), true;
+  // False if the row has none.
+  bool append(size_t row) {
+    for (const auto& [column, flat, mark] : steps_) {
+      const Kind kind = flat ? flat->kind_at(row) : Kind::kUnbound;
+      if (column == nullptr) {
+        *make_room(1) = mark;
+        ++size_;
+      } else if (kind == Kind::kInt || kind == Kind::kDate || kind == Kind::kTimestamp) {
+        char* const out = make_room(kMostWordIdentityBytes);
+        size_ += write_word_identity(out, kind, flat->word(row)) - out;
+      } else {
+        part_.clear();
+        if (has_entries(kind)) {
+          append_text_identity(part_, kind, flat->text_at(row));
+        } else if (!append_identity(part_, flat ? flat->at(row) : column->at(row), classes_)) {
+          return false;
+        }
+        size_ += part_.copy(make_room(part_.size()), part_.size());
+      }
     }
-    if (items_.empty())
-      return append_identity(out, flat_ ? flat_->at(row) : column_.at(row), classes);
-    out += kTupleIdentityBegin;
-    for (const IdentityWriter& item : items_) {
-      if (!item.append(out, row, classes)) return false;
-    }
-    out += kTupleIdentityEnd;
     return true;
   }
 
+  size_t size() const { return size_; }
+  Bytes take() && {
+    text_.resize(size_);
+    return std::move(text_);
+  }
+
  private:
-  const ValueColumn& column_;
-  std::optional<ScalarsView> flat_;
-  std::vector<IdentityWriter> items_;
+  struct Step {
+    const ValueColumn* column = nullptr;
+    std::optional<ScalarsView> flat;
+    char mark = 0;  // In place of a column.
+  };
+
+  void add_steps(const ValueColumn& column) {
+    if (column.whole().kind != Kind::kTuple || column.items().empty())
+      return steps_.push_back({&column, column.any_scalars()});
+    steps_.push_back({.mark = kTupleIdentityBegin});
+    for (const ValueColumn& item : column.items()) {
+      add_steps(item);
+    }
+    steps_.push_back({.mark = kTupleIdentityEnd});
+  }
+
+  char* make_room(size_t more) {
+    if (size_ + more > text_.size()) text_.resize(2 * (size_ + more));
+    return text_.data() + size_;
+  }
+
+  std::span<const Class> classes_;
+  std::vector<Step> steps_;
+  Bytes text_;
+  size_t size_ = 0;
+  Bytes part_;
 };
 
 class RowMaker {
  public:
   RowMaker(const Program& program, const Output& output, const CallTable& calls,
-           std::map<ColumnIndex, Type>& boxes)
+           std::map<ColumnIndex, Type>& boxes, RowUse use)
       : program_(program),
         output_(output),
         calls_(calls),
         boxes_(boxes),
+        use_(output.order ? RowUse::kRead : use),
         rows_(RecordBatch::with_all_columns(output.schema)) {
     rows_.size = calls.size();
   }
@@ -176,7 +234,9 @@ class RowMaker {
     if (packing.column && !packing.boxed) {
       ColumnData& column = rows_.columns.at(*packing.column);
       if (!column.values.empty()) return true;  // Another argument is the same field.
-      if (const std::optional<ScalarsView> flat = values.scalars()) return fill_flat(column, *flat);
+      const bool is_key = std::ranges::count(output_.schema.key, column.index) > 0;
+      if (const std::optional<ScalarsView> flat = values.scalars())
+        return fill_flat(column, *flat, is_key ? RowUse::kRead : use_);
     }
     if (const std::optional<ScalarsView> flat = values.any_scalars();
         flat && packing.whole.is_union()) {
@@ -208,6 +268,7 @@ class RowMaker {
   bool fill_each(Packing packing, const ValueColumn& values) {
     for_each_leaf(packing, [&](Packing& leaf) {
       rows_.columns.at(*leaf.column).clear();
+      rows_.columns[*leaf.column].type = output_.schema.columns[*leaf.column].type;
       if (leaf.boxed) leaf.boxed = Type();
     });
     for (size_t row = 0; row < rows_.size; ++row) {
@@ -239,21 +300,23 @@ class RowMaker {
   }
 
   void fill_identities(ColumnData& column, const ValueColumn& keys) const {
-    const IdentityWriter writer(keys);
+    IdentityWriter writer(keys, program_.classes);
     const std::span<uint32_t> codes = make_values<uint32_t>(column, rows_.size);
     column.offsets.resize(rows_.size + 1);
     for (uint32_t row = 0; row < rows_.size; ++row) {
-      if (!writer.append(column.text, row, program_.classes)) refuse_keys();
-      if (column.text.size() > UINT32_MAX) throw std::bad_alloc();
-      column.offsets[row + 1] = column.text.size();
+      if (!writer.append(row)) refuse_keys();
+      if (writer.size() > UINT32_MAX) throw std::bad_alloc();
+      column.offsets[row + 1] = writer.size();
       codes[row] = row;
     }
+    column.text = std::move(writer).take();
   }
 
   const Program& program_;
   const Output& output_;
   const CallTable& calls_;
   std::map<ColumnIndex, Type>& boxes_;
+  const RowUse use_;
   RecordBatch rows_;
 };
 
@@ -265,8 +328,8 @@ const ValueColumn& argument_of(const CallTable& calls, size_t index) {
 }
 
 std::optional<RecordBatch> make_rows(const Program& program, const Output& output,
-                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes) {
-  return RowMaker(program, output, calls, boxes).make();
+                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes, RowUse use) {
+  return RowMaker(program, output, calls, boxes, use).make();
 }
 
 }  // namespace chunkwise

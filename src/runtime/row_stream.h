@@ -1,7 +1,7 @@
 // Takes the calls that will be rows out of a running engine, a portion at a time. Its sinks' tables
 // then stay in the processor's cache, however many groups the stretch has.
 //
-// A group that comes again in a later portion makes another row. So where many do, portions grow.
+// A group that comes again in a later portion makes another row. So where many do, that output's portions grow.
 #pragma once
 
 #include <optional>
@@ -26,14 +26,20 @@ class RowStream {
   std::vector<WrittenRun> finish(std::span<CallTable> calls, RunWriter& writer);
 
  private:
-  void adapt_portions(std::span<const CallTable> calls);
+  struct Portions {
+    uint64_t calls = 0;
+    uint64_t settled = 0;           // The portions since that last grew.
+    std::vector<uint64_t> sampled;  // Sorted hashes of some of the last portion's groups.
+  };
+
+  uint64_t waiting(const Engine& engine, const Output& output) const;
+  bool take(Engine& engine, uint64_t most_portion, std::span<CallTable> calls);
+  void adapt(Portions& portions, const Output& output, const CallTable& table) const;
 
   const Program& program_;
   std::span<const Output> outputs_;
   std::optional<RunMaker> maker_;
-  uint64_t portion_;
-  uint64_t settled_ = 0;           // The portions since that last grew.
-  std::vector<uint64_t> sampled_;  // Sorted hashes of some of the last portion's groups.
+  std::vector<Portions> portions_;  // By output.
 };
 
 }  // namespace chunkwise

@@ -136,3 +136,25 @@ def test_decimals_in_rows_keep_their_spelling(odd):
         """
     )
     assert run.probes["optimisation.rows_with_decimal_words"]
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+@pytest.mark.parametrize(
+    "key",
+    [
+        "(r.big, r.flag)",
+        "(r.flag, r.small * 128, r.x)",
+        "((r.seq % 2 - 0.5) * 0.0, (-1) ** r.k * 2 ** (r.seq % 62) - r.flag)",
+        "(r.tag + chr(0) * (r.seq % 3), (r.at.date(), r.blob), r.price)",
+        "(r.small if r.flag else r.small / 2, r.at)",
+    ],
+)
+def test_a_held_list_sorts_by_keys_of_many_parts(key, reverse):
+    run = run_body(
+        f"""
+        pairs = [({key}, r.seq) for r in rows]
+        pairs.sort(key=lambda pair: pair[0], reverse={reverse})
+        return [seq for _, seq in pairs]
+        """
+    )
+    assert run.modes == {"parallel"}

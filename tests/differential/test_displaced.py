@@ -1,7 +1,9 @@
 """An entry that is later displaced from the best may have met one that it cannot compare with."""
 
 import pytest
+import random_rankings
 from harness import check
+from seeds import outcomes_of
 from tables import Table
 
 
@@ -36,3 +38,32 @@ def test_it_meets_the_start_value():
     """
     assert check(source, table([(0, 1), (1, 1), (2, 1)])).exception[0].endswith("TypeError")
     assert check(source, table([(3, 1), (1, 1), (4, 1)])).modes == {"parallel"}
+
+
+@pytest.mark.parametrize("lead", ["Decimal(t.a)", "-0.0 * (t.a - 6) + (t.a > 6)"])
+@pytest.mark.parametrize("seed", range(0, 24, 6))
+def test_the_losers_of_a_sort_meet_too(seed, lead):
+    source = f"""
+        from decimal import Decimal
+        def job(txns): return sorted((({lead}, t.b) for t in txns), reverse=True)[:1]
+    """
+    run = check(source, table([(6, None), (6, 2), (7, 3)]), seed=seed, cuts=(1, 2, 3))
+    assert run.exception[0].endswith("TypeError")
+
+
+@pytest.mark.parametrize(
+    "ranking",
+    [
+        "max(Decimal(t.a) for t in txns)",
+        "sorted(((Decimal(t.a) / 4, t.id) for t in txns), reverse=True)[:3]",
+        "sorted((-float(t.a), t.id) for t in txns)[:3]",
+    ],
+)
+def test_displaced_calls_are_dropped_where_no_tie_needs_them(ranking):
+    source = f"from decimal import Decimal\ndef job(txns): return {ranking}"
+    run = check(source, table([(n, n) for n in range(3000)]), cuts=(1000,))
+    assert 0 < sum(each["result_bytes"] for each in run.passes) < 3000
+
+
+def test_scores_that_tie_give_cpythons_answer():
+    assert outcomes_of(random_rankings, 150).count("by columns") >= 40

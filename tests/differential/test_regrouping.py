@@ -53,6 +53,14 @@ def last_before(txns):
     return found
 def counts(txns):
     return list(Counter(t.amount_cents % 900 for t in txns).items())
+def profiles(txns):
+    seen = {}
+    for t in txns:
+        own = seen.setdefault(t.amount_cents % 900, {"count": 0, "most": 0, "times": set()})
+        own["count"] += 1
+        own["most"] = max(own["most"], t.amount_cents)
+        own["times"].add(t.ts)
+    return [(key, own["count"], own["most"], len(own["times"])) for key, own in seen.items()]
 def distinct_times(txns):
     return len({t.ts for t in txns})
 """
@@ -65,6 +73,7 @@ def distinct_times(txns):
         ("last_before", 40, "optimisation.fields_once_a_row"),
         ("last_before", 40, "rows were made of a portion of calls"),
         ("counts", 800, "groups came again in the next portion"),
+        ("profiles", 800, "an output's groups outlasted another's portion"),
         ("distinct_times", 1200, "a log was foretold to be too large"),
     ],
 )

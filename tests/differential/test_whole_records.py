@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 import tables
-from harness import check
+from harness import check, split
 
 TABLE = tables.transactions(600)
 PRELUDE = """\
@@ -87,6 +87,15 @@ def test_records_that_an_earlier_loop_kept():
             return sum(v == t[k] for t in txns for k, v in first[t.merchant].items())
     """
     assert_native(check(source, TABLE, cuts=(90,)))
+
+
+@pytest.mark.parametrize("step, is_dense", [(1, True), (2, True), (5, False)])
+def test_the_other_columns_of_many_records_are_read_in_pages_if_they_lie_close(step, is_dense):
+    probe, table = "optimisation.dense_records_in_pages", tables.transactions(8000)
+    before = split("def job(txns): pass", table).probes.get(probe, 0)
+    source = f"def job(txns): return [t for t in txns if t.txn_id % {step} == 0]"
+    run = check(source, table, cuts=(2000,), thresholds=(10**6,))
+    assert (run.probes.get(probe, 0) > before) == is_dense
 
 
 def test_none_in_place_of_a_record_raises_as_it_would():

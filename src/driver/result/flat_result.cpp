@@ -19,7 +19,7 @@ void for_each_page(const HeldRows& rows, std::vector<ColumnIndex> columns, uint6
   for (KeySet unread = rows.keys; !unread.empty();) {
     const Page page = table.read_page({unread, columns, size});
     unread = page.resume ? unread.intersect(KeyInterval{*page.resume}) : KeySet();
-    if (page.records.size > 0) visit(page.records.view(table.schema()));
+    if (page.records.size > 0 && !visit(page.records.view(table.schema()))) return;
   }
 }
 
@@ -80,7 +80,7 @@ void FlatResult::read(std::span<const size_t> places, const Take& take) const {
   for_each_page(rows_, wanted, kPageRows, [&](const ColumnBatch& batch) {
     std::vector<ColumnView> views(wanted.size());
     std::ranges::transform(wanted, views.begin(), [&](auto index) { return batch.columns[index]; });
-    take(views, batch.size);
+    return take(views, batch.size);
   });
 }
 
@@ -97,7 +97,7 @@ void FlatResult::read_records(const std::vector<ColumnIndex>& columns, const Tak
     const RecordBatch own = fetched->batch.select(fetched->rows);
     std::vector<ColumnView> views(own.columns.size());
     std::ranges::transform(own.columns, views.begin(), &ColumnData::view);
-    take(views, batch.size);
+    return take(views, batch.size);
   });
 }
 

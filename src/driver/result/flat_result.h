@@ -17,8 +17,9 @@ class FlatResult {
   // Those of its key's fields, and then those of its value's.
   std::vector<Column> columns() const;
 
-  // Takes the columns at some of those places, in that order, and how many rows they have.
-  using Take = std::function<void(std::span<const ColumnView>, size_t rows)>;
+  // Takes the columns at some of those places, in that order, and how many rows they have. It
+  // returns whether it wants more.
+  using Take = std::function<bool(std::span<const ColumnView>, size_t rows)>;
   void read(std::span<const size_t> places, const Take& take) const;
 
  private:

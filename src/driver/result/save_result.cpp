@@ -245,7 +245,8 @@ class Saver {
     }
   }
 
-  // Its first entry names the columns. Only those that may hold None must be read.
+  // Its first entry names the columns. Only those that may hold None must be read, until each has
+  // shown both a None and a value.
   void learn_types(const FlatResult& flat) {
     for_each_record([&](const ResultEntries::Take& take) { take(flat.first_entry()); },
                     [&](auto fields) { learn_types(fields); });
@@ -262,6 +263,7 @@ class Saver {
         seen[places[i]].nullable |= values < rows;
         if (values > 0) seen[places[i]].type = columns[places[i]].type;
       }
+      return std::ranges::any_of(places, [&](size_t i) { return !seen[i].nullable || !seen[i].type; });
     });
   }
 
@@ -289,6 +291,7 @@ class Saver {
         columns[first + i].append(view, 0, rows);
       }
       count_added(rows);
+      return true;
     });
   }
 

@@ -1,0 +1,29 @@
+// The identity (compare.h) of a scalar that is one word, for those who write many. Pure.
+#pragma once
+
+#include <bit>
+#include <cstring>
+
+#include "program/value.h"
+
+namespace chunkwise {
+
+inline constexpr size_t kMostWordIdentityBytes = 1 + sizeof(uint64_t);
+
+// The tag of a number also says how many bytes follow, and is no Kind.
+constexpr size_t number_tag(Kind kind, size_t bytes) {
+  constexpr size_t kFirstTag = 32;
+  return kFirstTag + static_cast<size_t>(kind) * kMostWordIdentityBytes + bytes;
+}
+
+// Returns its end, and may spoil the rest of kMostWordIdentityBytes. Short identities are quicker
+// to move and to sort, and leading zeros tell nothing.
+inline char* write_word_identity(char* out, Kind kind, uint64_t word) {
+  const size_t bytes = (std::bit_width(word) + 7) / 8;
+  const uint64_t big_endian = __builtin_bswap64(std::rotr(word, static_cast<int>(8 * bytes)));
+  *out = static_cast<char>(number_tag(kind, bytes));
+  std::memcpy(out + 1, &big_endian, sizeof big_endian);
+  return out + 1 + bytes;
+}
+
+}  // namespace chunkwise
