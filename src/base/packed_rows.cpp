@@ -67,7 +67,8 @@ class RowPacker {
     const auto nulls = gather(view.nulls, column.nullable ? rows : rows.first(0), nulls_);
     // Its maker has left Decimals as their words.
     if (column.type == ColumnType::kInt && schema_.columns[index].type == ColumnType::kDecimal) {
-      return writer_.add_decimals(gather(static_cast<const uint64_t*>(view.values), rows, words_), nulls);
+      return writer_.add_decimals(gather(static_cast<const uint64_t*>(view.values), rows, words_),
+                                  nulls);
     }
     if (column.type == ColumnType::kDecimal && gather_decimals(view, rows)) {
       return writer_.add_decimals(words_, nulls);

@@ -91,7 +91,8 @@ bool are_ordered(const std::vector<const Type*>& types) {
 
 // How many bytes it has, and those bytes.
 void append_short_int(Bytes& out, int64_t value) {
-  const int bytes = (static_cast<int>(std::bit_width<uint64_t>(value < 0 ? ~value : value)) + 7) / 8;
+  const int bytes =
+      (static_cast<int>(std::bit_width<uint64_t>(value < 0 ? ~value : value)) + 7) / 8;
   out += static_cast<char>(value < 0 ? 0x7f - bytes : 0x80 + bytes);
   for (int byte = bytes - 1; byte >= 0; --byte) {
     out += static_cast<char>(value >> 8 * byte);
@@ -110,7 +111,8 @@ bool append_packed(Bytes& out, const Packing& packing, const Schema& schema,
   if (packing.column && !packing.boxed && !schema.columns[*packing.column].nullable) {
     const ColumnType type = schema.columns[*packing.column].type;
     const ColumnView& view = batch.columns[*packing.column];
-    if (is_word(type)) return append_short_int(out, static_cast<const int64_t*>(view.values)[row]), true;
+    if (is_word(type))
+      return append_short_int(out, static_cast<const int64_t*>(view.values)[row]), true;
     if (type == ColumnType::kBool) return out += static_cast<const char*>(view.values)[row], true;
     if (type == ColumnType::kStr)
       return append_text(out, view.entry(static_cast<const uint32_t*>(view.values)[row])), true;

@@ -35,7 +35,8 @@ bool align_decimals(std::span<int64_t> words) {
 bool order_floats(std::span<int64_t> words, bool may_tie) {
   constexpr int64_t kNegativeZero = INT64_MIN;
   for (int64_t& word : words) {
-    if (std::isnan(std::bit_cast<double>(word)) || (word == kNegativeZero && !may_tie)) return false;
+    if (std::isnan(std::bit_cast<double>(word)) || (word == kNegativeZero && !may_tie))
+      return false;
     word = word < 0 ? kNegativeZero - word : word;
   }
   return true;

@@ -34,7 +34,8 @@ struct SinkOptions {
            (rows > trial_rows && double(rows) > most_per_record * double(records));
   }
 
-  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records, summary, is_stable)
+  CW_FIELDS(limit, ordered, most_rows, leaders, trial_rows, most_per_record, all_records, summary,
+            is_stable)
 };
 
 class SinkFolder;

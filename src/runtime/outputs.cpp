@@ -247,7 +247,8 @@ CallTable RunMaker::take_rows(size_t index, CallTable& table, bool are_last) {
 }
 
 void RunMaker::add_rows(const Output& output, const CallTable& calls, Run& run) const {
-  std::optional<RecordBatch> made = make_rows(program_, output, calls, run.written.boxes, RowUse::kPacked);
+  std::optional<RecordBatch> made =
+      make_rows(program_, output, calls, run.written.boxes, RowUse::kPacked);
   if (!made) throw Misfit{{sighting_of(output.sink, calls)}};
   if (run.ends || run.rows.batches.empty()) {
     const ColumnBatch view = made->view(output.schema);

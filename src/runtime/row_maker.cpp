@@ -328,7 +328,8 @@ const ValueColumn& argument_of(const CallTable& calls, size_t index) {
 }
 
 std::optional<RecordBatch> make_rows(const Program& program, const Output& output,
-                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes, RowUse use) {
+                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes,
+                                     RowUse use) {
   return RowMaker(program, output, calls, boxes, use).make();
 }
 

@@ -16,6 +16,7 @@ const ValueColumn& argument_of(const CallTable& calls, size_t index);
 
 // None if a call does not fit its columns. Adds what the boxes hold to `boxes`. Throws FoldFailed.
 std::optional<RecordBatch> make_rows(const Program& program, const Output& output,
-                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes, RowUse use);
+                                     const CallTable& calls, std::map<ColumnIndex, Type>& boxes,
+                                     RowUse use);
 
 }  // namespace chunkwise

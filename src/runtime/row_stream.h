@@ -1,7 +1,8 @@
 // Takes the calls that will be rows out of a running engine, a portion at a time. Its sinks' tables
 // then stay in the processor's cache, however many groups the stretch has.
 //
-// A group that comes again in a later portion makes another row. So where many do, that output's portions grow.
+// A group that comes again in a later portion makes another row. So where many do, that output's
+// portions grow.
 #pragma once
 
 #include <optional>

@@ -26,7 +26,13 @@ NUMBERS = [
     "str(t.seq * 37 % 11)",
 ]
 SECONDS = ["t.seq", "t.seq % 3", "str(t.seq % 4)", "(None if t.seq % 97 == 50 else t.seq)"]
-KEYS = ["t.k", "t.seq % 13", "str(t.seq % 40)", "(t.seq % 5, t.flag)", "t.seq % 6 * [1, 1.0][t.flag]"]
+KEYS = [
+    "t.k",
+    "t.seq % 13",
+    "str(t.seq % 40)",
+    "(t.seq % 5, t.flag)",
+    "t.seq % 6 * [1, 1.0][t.flag]",
+]
 ITEMS = ["t.seq", "{'seq': t.seq, 'tag': t.tag}", "[t.seq] * (t.seq % 3)", "(t.tag, {t.seq: []})"]
 BODIES = [
     "return sorted((SCORE for t in rows), reverse=FLAG)[:COUNT]",

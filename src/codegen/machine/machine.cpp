@@ -210,7 +210,8 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   }
   if (cell.tag == Tag::kDict && table_of(cell).sealed == nullptr) {
     absl::InlinedVector<Cell, 32> items;
-    for_each_entry(table_of(cell), [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
+    for_each_entry(table_of(cell),
+                   [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
     if (std::ranges::all_of(items, [](Cell item) { return is_immutable(item); }))
       return make_table(*this, Tag::kDict, 0, items);
   }

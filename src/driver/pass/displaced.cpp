@@ -87,8 +87,8 @@ bool displaced_may_matter(const Program& program, const Sink& sink, const CallTa
     are_alike &= is_alike(key, model);
     all_hold_decimals &= holds_decimal(key);
   }
-  // Otherwise neither engine drops a displaced key with a Decimal. One that has dropped other keys keeps one
-  // like them once it meets such a key.
+  // Otherwise neither engine drops a displaced key with a Decimal. One that has dropped other keys
+  // keeps one like them once it meets such a key.
   if (!are_alike) return is_stable || !all_hold_decimals;
   return StrangerSearch(program, model, variables, definitions).in_function(sink.handler);
 }

@@ -263,7 +263,8 @@ class Saver {
         seen[places[i]].nullable |= values < rows;
         if (values > 0) seen[places[i]].type = columns[places[i]].type;
       }
-      return std::ranges::any_of(places, [&](size_t i) { return !seen[i].nullable || !seen[i].type; });
+      return std::ranges::any_of(places,
+                                 [&](size_t i) { return !seen[i].nullable || !seen[i].type; });
     });
   }
 

@@ -37,10 +37,12 @@ bool is_better_lead(const Sink& sink, Cell lead, Cell other) {
 bool are_alike(Cell left, Cell right, Likeness likeness) {
   const auto is_plain = [&](Cell number) {
     return number.tag != Tag::kFloat ||
-           (!std::isnan(number.as_float()) && (likeness != Likeness::kPlain || number != Cell::real(-0.0)));
+           (!std::isnan(number.as_float()) &&
+            (likeness != Likeness::kPlain || number != Cell::real(-0.0)));
   };
   if (is(left, kNumbers) && is(right, kNumbers)) {
-    return (left.tag == right.tag || likeness == Likeness::kComparable) && is_plain(left) && is_plain(right);
+    return (left.tag == right.tag || likeness == Likeness::kComparable) && is_plain(left) &&
+           is_plain(right);
   }
   if (left.tag != right.tag) return false;
   if (left.tag == Tag::kDecimal)

@@ -1,8 +1,8 @@
 // The calls of a top-k sink that may still be among the best, on their way to its Collector.
 //
 // Most calls that beat the threshold are displaced later. They wait here as cells, and only those
-// that are left go on, as columns. The collector alone decides ties, and sees every call from the first
-// whose operand is not plain.
+// that are left go on, as columns. The collector alone decides ties, and sees every call from the
+// first whose operand is not plain.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -31,7 +31,10 @@ bool are_alike(Cell left, Cell right, Likeness likeness);
 class Contenders {
  public:
   Contenders(Machine& machine, const Sink& sink, const SinkOptions& options)
-      : machine_(machine), sink_(sink), limit_(options.limit), likeness_(options.is_stable ? Likeness::kOrdered : Likeness::kPlain) {}
+      : machine_(machine),
+        sink_(sink),
+        limit_(options.limit),
+        likeness_(options.is_stable ? Likeness::kOrdered : Likeness::kPlain) {}
 
   // Returns the lead that `limit` calls of the group have reached, or an unbound cell.
   Cell offer(Collector& collector, uint64_t tick, uint32_t group, std::span<const Cell> arguments);

@@ -220,7 +220,8 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
   }
   const bool first = !state[1].bound();
   // The driver trusts that no displaced tuple with a Decimal is dropped.
-  const Likeness likeness = operands[0].tag == Tag::kDecimal ? Likeness::kOrdered : Likeness::kComparable;
+  const Likeness likeness =
+      operands[0].tag == Tag::kDecimal ? Likeness::kOrdered : Likeness::kComparable;
   const bool plain = are_alike(operands[0], first ? operands[0] : state[1], likeness);
   if (!plain && !collector_) hand_over_to_collector();
   if (collector_) collect(arguments);
