@@ -44,10 +44,28 @@ The trees' test found an older fault. Holders that waited for a paused mirror we
 
 **News of ended jobs** spreads quickly only once a head or a driver's node has it. Seven rounds left most of 150 nodes untold, and forty told all. On an idle cluster nodes still ask.
 
+**Programs' names** were random. A driver's node that had missed a program compiled it and drew a new one. Its heads knew the program, so they sent their holders only that name, and all of them asked again: 3,918 messages for a round of 1,994. The name is now a hash.
+
+## A large set that was decoded for every piece
+
+On 498 machines `shares_a_device_with` timed out 9 times in 44, on the hot account, at 5,000 to 16,000 ns a record. Its set of devices takes a worker about 0.2 s to load, and with many users a worker is reset between pieces.
+The load was counted as the records' own time, so the next round had smaller pieces, and each of those loaded it again.
+
+Workers now report that time apart. With `few_loads_of_arguments`, it is also predicted from the broadcast's size: a piece is to do three times as much, and the round goes to few holders if loading is more than any could have to scan.
+
+| | before | after |
+|---|--:|--:|
+| 500,000 texts and 1.25 million records on one worker, beside three other users: pieces in four runs | 4, 14, 29, 1 | 1, 1, 1, 1 |
+| their processor time, ms, on a busy machine | 773, 3,200, 836, 296 | 326, 215, 300, 324 |
+| the switch alone, on 12 simulated nodes of two workers: loads in three runs | 25, 36, 36 | 14, 14, 14 |
+
+The price is a piece of a few tenths of a second, which other jobs wait for or go round. Loading is still 340 ns a text, nearly all of it cache misses in interning and in filling the set. Each further round of the pass pays it again.
+
 ## Not built
 
 | idea | why |
 |---|---|
+| joining that set, in place of sending it | every record with a device would move: some 15 MB from each node, in two hops, or about 1 s of its core. The copy costs about 0.3. A Bloom filter before a join would beat both |
 | a lower limit for arguments on orders | a broadcast costs every node a call and three trips to a thread: about 0.7 s of cores, to spare one node 30 ms |
 | no replies to deliveries | a shuffle of 50 million rows costs a node 2.7 ms in messages, and 20 in bytes. Sending straight to 92 owners would save 10 of those, and add 34 |
 | shorter load reports | they are most of a small order's bytes, but cost an eighth of what its message does |

@@ -30,9 +30,9 @@ double usual_backlog(std::span<const Quotas::Load> loads) {
 // It is greedy weighted set cover. A holder's price for each record is its backlog, how much longer
 // than the usual holder it would take, and its fee.
 bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load> loads,
-                 std::optional<size_t> nearest, double most) {
+                 std::optional<size_t> nearest, double most, double entry_cost) {
   const double usual = usual_backlog(loads);
-  if (usual <= 0) return false;
+  if (loads.empty() || (usual <= 0 && entry_cost <= 0)) return false;
   std::vector<double> offers(loads.size());  // What each holds of the groups that are left.
   for (const Quotas::Demand& group : groups) {
     for (const size_t holder : group.holders) {
@@ -40,10 +40,10 @@ bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load>
     }
   }
   const double largest = std::ranges::max(offers);
-  if (largest > std::min(most, kRunPerWait * usual)) return false;
+  if (largest > std::max(entry_cost, std::min(most, kRunPerWait * usual))) return false;
   if (!CW_OPTIMISE("few_holders")) return false;
 
-  const double fee = kFee * usual * largest;
+  const double fee = (kFee * usual + entry_cost) * largest;
   const double usual_speed = median(loads, &Quotas::Load::speed);
   std::vector<Quotas::Demand*> left;
   for (Quotas::Demand& group : groups) {

@@ -140,7 +140,7 @@ class Dealer {
       if (holder == nearest_) nearest = loads.size();
       loads.push_back(policy.load_of ? policy.load_of(holder) : Quotas::Load());
     }
-    if (!give_to_few(demands_, loads, nearest, policy.most_for_few)) {
+    if (!give_to_few(demands_, loads, nearest, policy.most_for_few, policy.entry_cost)) {
       give_each_busy_group_to_one(demands_, loads, policy.most_for_few);
       // One round does not try to level queues that are far longer than its shares.
       const double most = std::max(kLevelledShares * fair_share, policy.most_for_few);

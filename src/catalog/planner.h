@@ -35,6 +35,8 @@ struct CoverPolicy {
   double least_share = 0;
   // If holders are busy and none could be given more than this, few are used (few_holders.h).
   double most_for_few = 0;
+  // What each holder must do before its share. Few are used if no share could be more.
+  double entry_cost = 0;
   // The holder that is cheapest to ask.
   std::optional<Holder> nearest;
   // Never cut a chunk that somebody can serve, however big it is or however little is needed.

@@ -160,18 +160,27 @@ class PieceWorker::Cache {
 PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
 PieceWorker::~PieceWorker() = default;
 
-PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
-                               RecordSource& source, RunWriter* writer, Keeping keeping,
-                               std::string_view broadcast) {
+auto PieceWorker::with_program(const PieceCode& code, std::string_view object, std::string_view broadcast, auto use) {
   const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   try {
-    return cache_->load(code, object, broadcast.empty() ? code.arguments : broadcast)
-        .run(piece, source, writer, keeping);
+    return use(cache_->load(code, object, broadcast.empty() ? code.arguments : broadcast));
   } catch (const std::bad_alloc&) {
     cache_->clear();
     throw Error(ErrorCode::kOutOfMemory,
                 "a piece of the job ran out of memory; keep less state, or raise job_memory_bytes");
   }
+}
+
+PartialResult PieceWorker::run(const PieceCode& code, std::string_view object, const Piece& piece,
+                               RecordSource& source, RunWriter* writer, Keeping keeping,
+                               std::string_view broadcast) {
+  return with_program(code, object, broadcast, [&](LoadedProgram& program) {
+    return program.run(piece, source, writer, keeping);
+  });
+}
+
+void PieceWorker::load(const PieceCode& code, std::string_view object, std::string_view broadcast) {
+  with_program(code, object, broadcast, [](const LoadedProgram&) {});
 }
 
 }  // namespace chunkwise

@@ -21,9 +21,14 @@ class PieceWorker {
   PartialResult run(const PieceCode& code, std::string_view object, const Piece& piece,
                     RecordSource& source, RunWriter* writer = nullptr, Keeping keeping = {},
                     std::string_view broadcast = {});
+  // Does now what `run` would before its first record.
+  void load(const PieceCode& code, std::string_view object, std::string_view broadcast);
 
  private:
   class Cache;
+
+  auto with_program(const PieceCode& code, std::string_view object, std::string_view broadcast, auto use);
+
   std::unique_ptr<Cache> cache_;
 };
 

@@ -97,11 +97,13 @@ struct Order {
   double concentration = 1;
 };
 
+using ProgramName = std::array<uint8_t, 16>;  // As in programs.h. Zeros if it has none.
+
 // An Order between nodes, whose clocks differ.
 struct SentOrder {
   Order order;
   int64_t nanoseconds_left = 0;
-  uint64_t program_name = 0;  // As in programs.h; 0 if it has none.
+  ProgramName program_name{};
   Bytes packed_program;       // Empty if the name should do. The round travels without it.
   uint64_t name = 0;          // Random, for HasOrder.
   LoadReports loads;

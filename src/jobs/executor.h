@@ -110,8 +110,9 @@ struct PieceResult {
   // Spent on the piece itself, without waits for a core or for messages. Only a hint.
   uint64_t nanoseconds = 0;
   std::vector<RunRows> runs;
+  uint64_t loading_nanoseconds = 0;  // The part of them that went on a broadcast.
 
-  CW_FIELDS(partial, nanoseconds, runs)
+  CW_FIELDS(partial, nanoseconds, runs, loading_nanoseconds)
 };
 
 class Executor {

@@ -193,6 +193,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   }
   const CellLoad& load = context_.load;
   const double seconds_per_record = context_.programs.seconds_per_record(round);
+  const double loading_seconds = Programs::loading_seconds(round);
   // Backlogs and speeds are in the records that this node would get through.
   const double own_pace = load.pace(context_.view.self());
   const auto slots = static_cast<double>(context_.executor.slots());
@@ -207,6 +208,7 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
       },
       .least_share = to_seconds(context_.settings.least_piece_time) / seconds_per_record,
       .most_for_few = queues ? kMostSecondsOnFew * slots / seconds_per_record : 0,
+      .entry_cost = loading_seconds / seconds_per_record,
       .nearest = context_.view.self().value,
       .keep_whole = round.keep_cuts};
   const KeySet keys = order.share.keys.intersect(KeySet(runs));
@@ -236,8 +238,12 @@ Assignments HeadRole::plan(const Order& order, const std::vector<KeyInterval>& r
   } else {
     cover = plan_cover(catalog_of(round.table)->get(!unwanted.failed.empty()), keys, policy);
   }
-  return assign(
+  Assignments assignments = assign(
       cover, runs, keys, [](catalog::Holder holder) { return NodeId{holder}; }, seconds_per_record);
+  for (auto& [node, assignment] : assignments) {
+    assignment.predicted_seconds += loading_seconds;
+  }
+  return assignments;
 }
 
 catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& holders,

@@ -326,6 +326,7 @@ PieceCount HolderRole::piece_count(const Work& work) const {
           .seconds_per_record = context_.programs.seconds_per_record(round),
           .cautious_seconds_per_record = context_.programs.cautious_seconds_per_record(round),
           .repeated_seconds = context_.programs.repeated_seconds(round),
+          .loading_seconds = Programs::loading_seconds(round),
           .bytes_per_record = work.record_bytes,
           .settings = context_.settings};
 }
@@ -545,7 +546,9 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     const bool is_cut_short = context_.executor.voids_round(result.partial.body) ||
                               context_.ends_round(work.round, result.partial);
     const auto read = static_cast<double>(result.partial.records);
-    context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took);
+    // If loading counted, pieces would get ever smaller, and each would load again.
+    const Duration loading(std::min<uint64_t>(result.loading_nanoseconds, took.count()));
+    context_.programs.observe(work.round, is_cut_short ? read : planned.cost, took - loading);
     work.is_cut_short |= is_cut_short;
   }
   work.worker_time += Duration(most);

@@ -9,7 +9,9 @@ namespace {
 constexpr double kMostPieces = 4096;
 // A piece does at least this many times the work that it repeats of its neighbours'.
 constexpr double kWorkPerRepeat = 10;
-// Of that repeated work, one part in this many is the merge.
+// Or this many times that of loading its arguments, where a worker has several pieces.
+constexpr double kWorkPerLoad = 3;
+// Of the repeated work, one part in this many is the merge.
 constexpr double kRepeatedPerMerged = 3;
 // On an idle node each worker gets a few pieces of this length, so that all finish together.
 constexpr double kEvenPieceSeconds = 3e-3;
@@ -23,14 +25,17 @@ double count_for_time(const PieceCount& rule, double cost) {
   const double seconds = cost * rule.seconds_per_record;
   const double most = seconds / to_seconds(rule.settings.least_piece_time);
   // Fewer would hold up other jobs.
-  const double least =
-      cost * rule.cautious_seconds_per_record / to_seconds(rule.settings.longest_piece_time);
+  const double cautious = cost * rule.cautious_seconds_per_record;
+  double least = cautious / to_seconds(rule.settings.longest_piece_time);
+  if (rule.loading_seconds > 0) {
+    least = std::min(least, std::max(rule.slots, cautious / (kWorkPerLoad * rule.loading_seconds)));
+  }
   // On a busy node, more would only add their fixed costs.
   if (rule.is_busy && !rule.is_late_round) return std::min(most, std::ceil(least));
   // Pieces share the work, but what they repeat is merged in one place.
   const double repeated = std::max(rule.repeated_seconds, 1e-9);
   const double width = std::min(rule.slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
-  const double wanted = std::max(kEvenPieceSeconds, kWorkPerRepeat * repeated);
+  const double wanted = std::max({kEvenPieceSeconds, kWorkPerRepeat * repeated, kWorkPerLoad * rule.loading_seconds});
   if (rule.is_busy) {
     return std::min(most, std::ceil(std::max(least, std::min(width, seconds / kLatePieceSeconds))));
   }

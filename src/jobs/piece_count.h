@@ -14,6 +14,7 @@ struct PieceCount {
   double seconds_per_record = 0;
   double cautious_seconds_per_record = 0;
   double repeated_seconds = 0;
+  double loading_seconds = 0;
   double bytes_per_record = 0;
   JobSettings settings;
 

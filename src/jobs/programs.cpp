@@ -1,5 +1,7 @@
 #include "jobs/programs.h"
 
+#include <openssl/sha.h>
+
 #include <cmath>
 
 #include "base/brief_programs.h"
@@ -12,7 +14,6 @@ namespace chunkwise::jobs {
 namespace {
 
 constexpr size_t kMostPrograms = 1024;
-constexpr size_t kMostNames = 16 * kMostPrograms;
 constexpr size_t kMostProgramBytes = size_t{64} << 20;
 constexpr size_t kLargestProgram = size_t{8} << 20;
 constexpr size_t kMostUnpackedBytes = size_t{256} << 20;
@@ -29,6 +30,17 @@ constexpr Duration kTellingTime = 10ms;
 constexpr Duration kMostBriefTime = 10ms;  // About what compiling it well would have added.
 // To build, send, decode and merge a table of groups.
 constexpr double kSecondsPerRepeatedByte = 10e-9;
+// As for a set of short texts. Far larger arguments are more likely arrays, which load at once.
+constexpr double kSecondsPerArgumentByte = 20e-9;
+constexpr double kMostLoadingSeconds = 0.25;
+
+ProgramName name_of_program(std::string_view program) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(program.data()), program.size(), digest.data());
+  ProgramName name{};
+  std::copy_n(digest.begin(), name.size(), name.begin());
+  return name;
+}
 
 }  // namespace
 
@@ -64,8 +76,8 @@ Future<MachineCode> Programs::begin_compiling(const Bytes& program) {
   return code;
 }
 
-void Programs::adopt(const Round& round, uint64_t name, Bytes packed) {
-  if (name == 0) return;
+void Programs::adopt(const Round& round, ProgramName name, Bytes packed) {
+  if (name == ProgramName()) return;
   const bool suits = round.machine_code.cpu_level == executor_.cpu_level();
   auto entry = compiled_.find(round.code.program);
   if (entry == compiled_.end()) {
@@ -81,8 +93,7 @@ void Programs::adopt(const Round& round, uint64_t name, Bytes packed) {
   evict();
 }
 
-void Programs::give_name(Entries::iterator entry, uint64_t name) {
-  if (named_.size() >= kMostNames) named_.clear();
+void Programs::give_name(Entries::iterator entry, ProgramName name) {
   named_[name] = entry;
   entry->second.name = name;
 }
@@ -91,7 +102,7 @@ Programs::Introduction Programs::introduce(const Round& round, NodeId peer) {
   const auto entry = compiled_.find(round.code.program);
   if (entry == compiled_.end()) return {};
   Compiled& compiled = entry->second;
-  if (compiled.name == 0) give_name(entry, env_.random().nonzero());
+  if (compiled.name == ProgramName()) give_name(entry, name_of_program(entry->first));
   const bool was_told = !compiled.told.insert(peer).second;
   // A head has heard of this job's program before its holders have.
   const bool was_heard = compiled.first_job && compiled.first_job != round.source.inventory.space;
@@ -109,7 +120,7 @@ Bytes Programs::pack(const Round& round) {
   return packed;
 }
 
-std::shared_ptr<Round> Programs::complete(const Round& round, uint64_t name, Bytes packed) {
+std::shared_ptr<Round> Programs::complete(const Round& round, ProgramName name, Bytes packed) {
   auto whole = std::make_shared<Round>(round);
   if (!packed.empty()) {
     std::tie(whole->code.program, whole->machine_code) =
@@ -163,6 +174,11 @@ double Programs::seconds_per_record(const Round& round) const {
 double Programs::cautious_seconds_per_record(const Round& round) const {
   const Pace pace = pace_of(round);
   return std::max(pace.seconds_per_record, pace.has_run ? 0 : kSlowNativeSecondsPerRecord);
+}
+
+double Programs::loading_seconds(const Round& round) {
+  if (!round.broadcast || !CW_OPTIMISE("few_loads_of_arguments")) return 0;
+  return std::min(kMostLoadingSeconds, double(round.broadcast->bytes) * kSecondsPerArgumentByte);
 }
 
 double Programs::repeated_seconds(const Round& round) const {

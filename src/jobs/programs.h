@@ -23,24 +23,27 @@ class Programs {
   void note_round(std::string_view program, Duration piece_time);
 
   // A program and its machine code are most of an order, so each peer is sent them once, with a
-  // name that stands for them from then on. Names are random, so that no user can choose one. A
-  // node takes over the name that it last heard, which its peers have likely heard too.
+  // name that stands for them from then on. The name is part of its SHA-256, so all nodes
+  // give the same, and no user can make a program with another's.
   struct Introduction {
-    uint64_t name = 0;
+    ProgramName name{};
     bool is_known = false;  // A guess.
   };
   Introduction introduce(const Round& round, NodeId peer);
   Bytes pack(const Round& round);
   // The round with the packed program, or else with the one of that name; null if there is none.
-  std::shared_ptr<Round> complete(const Round& round, uint64_t name, Bytes packed);
+  std::shared_ptr<Round> complete(const Round& round, ProgramName name, Bytes packed);
 
   // The predicted time of one unit of a chunk's cost.
   double seconds_per_record(const Round& round) const;
   // The same, but higher for a program that has not run here.
   double cautious_seconds_per_record(const Round& round) const;
   Duration predict(const Round& round, double cost) const {
-    return from_seconds(cost * seconds_per_record(round));
+    return from_seconds(cost * seconds_per_record(round) + (cost > 0 ? loading_seconds(round) : 0));
   }
+  // What a worker may spend on large arguments before its first record. It has to again whenever
+  // another user has had it in between.
+  static double loading_seconds(const Round& round);
   void observe(const Round& round, double cost, Duration time);
 
   // The predicted time that one more piece spends on groups that its neighbours also have.
@@ -62,7 +65,7 @@ class Programs {
     Promise<MachineCode> code;
     std::optional<MachineCode> ready;  // The same, once it is there.
     uint64_t last_use = 0;
-    uint64_t name = 0;
+    ProgramName name{};
     std::optional<exchange::SpaceId> first_job;  // Whose order brought it here, if any has.
     std::set<NodeId> told;
     Bytes packed;
@@ -78,8 +81,8 @@ class Programs {
   };
 
   // Keeps what another node has compiled, so that a job sent here need not wait for the compiler.
-  void adopt(const Round& round, uint64_t name, Bytes packed);
-  void give_name(Entries::iterator entry, uint64_t name);
+  void adopt(const Round& round, ProgramName name, Bytes packed);
+  void give_name(Entries::iterator entry, ProgramName name);
   Pace pace_of(const Round& round) const;
   void remember(const Round& round, Pace pace);
   Future<MachineCode> begin_compiling(const Bytes& program);
@@ -90,7 +93,7 @@ class Programs {
   const Executor& executor_;
   // By the whole program, since another user could choose one with the same hash.
   Entries compiled_;
-  std::map<uint64_t, Entries::iterator> named_;
+  std::map<ProgramName, Entries::iterator> named_;
   size_t program_bytes_ = 0;
   uint64_t uses_ = 0;
   std::map<uint64_t, Pace> paces_;

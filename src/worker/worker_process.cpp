@@ -169,11 +169,16 @@ class WorkerProcess {
         round_.broadcast_id != 0 ? mapped_.at(round_.broadcast_id).image->bytes() : "";
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
+    uint64_t loading = 0;
+    if (!broadcast.empty()) {
+      pieces_.load(round_.code, round_.object, broadcast);
+      loading = processor_nanoseconds() - began;
+    }
     PartialResult result = pieces_.run(round_.code, round_.object, request.piece, *source, &writer,
                                        keeping, broadcast);
     // It goes through the node's own memory, which is still held to the job's limit.
     if (is_paged_) result.body = packed_body(std::move(result.body));
-    return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs)};
+    return {std::move(result), processor_nanoseconds() - began, std::move(writer.runs), loading};
   }
 
   Pipe& node_;

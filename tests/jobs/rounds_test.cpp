@@ -270,6 +270,43 @@ TEST(Rounds, AHolderUsesTheNameThatItHeardForJobsOfItsOwn) {
   EXPECT_EQ(sent(), 0);
 }
 
+TEST(Rounds, ANodeThatCompilesAProgramAgainGivesItTheSameName) {
+  JobCluster cluster({.nodes = 12, .cell_size = 4, .ranges = 24});
+  cluster.set_time_per_record(100us);
+  for (int scans = 0; scans < 3; ++scans) {
+    cluster.scan(0);
+  }
+  cluster.machine(5).kill();
+  cluster.machine(5).start();
+  cluster.simulator.run_for(15s);
+  const ProbeCount asked_again("jobs.program_asked_again");
+  cluster.scan(5);
+  EXPECT_EQ(cluster.node(5).executor.compilations, 1);
+  EXPECT_EQ(asked_again(), 0);
+}
+
+// As on a cluster with many users, where a worker has been reset before each piece.
+TEST(Rounds, LargeArgumentsAreLoadedOnceByFewHolders) {
+  JobCluster cluster({.nodes = 12, .ranges = 36, .accounts = 2000});
+  cluster.set_time_per_record(1us);
+  cluster.scan(0);
+  cluster.scan(0);
+  uint64_t loads = 0;
+  for (size_t i = 0; i < cluster.size; ++i) {
+    cluster.node(i).executor.instead = [&, i](PieceTask) -> Task<PieceResult> {
+      ++loads;
+      co_await cluster.machine(i).env().sleep(210ms);
+      co_return {.nanoseconds = Duration(210ms).count(), .loading_nanoseconds = Duration(200ms).count()};
+    };
+  }
+  RoundRequest round = JobCluster::round();
+  round.code.arguments.assign(10'000'000, 'a');
+  for (int jobs = 0; jobs < 3; ++jobs) {
+    EXPECT_FALSE(cluster.wait(cluster.start(0, {round})).report.outcome.failure);
+    EXPECT_LE(std::exchange(loads, 0), cluster.size * cluster.node(0).executor.slots() * 2 / 3);
+  }
+}
+
 TEST(Rounds, ALookUpIsCompiledInAHurryUntilItTakesLong) {
   JobCluster cluster({});
   const KeySet account({KeyInterval::with_prefix(cluster.key(3))});
