@@ -10,7 +10,8 @@ namespace chunkwise::catalog {
 double usual_backlog(std::span<const Quotas::Load> loads);
 
 // Leaves each of the `groups` one holder. It does nothing, and says so, if any holder could be
-// given over `most`, or much more than the usual backlog, unless that is under the `entry_cost` of each. Asking `nearest` takes no message.
+// given over `most`, or much more than the usual backlog, unless that is under the `entry_cost` of
+// each. Asking `nearest` takes no message.
 bool give_to_few(std::span<Quotas::Demand> groups, std::span<const Quotas::Load> loads,
                  std::optional<size_t> nearest, double most, double entry_cost);
 

@@ -160,7 +160,8 @@ class PieceWorker::Cache {
 PieceWorker::PieceWorker() : cache_(std::make_unique<Cache>()) {}
 PieceWorker::~PieceWorker() = default;
 
-auto PieceWorker::with_program(const PieceCode& code, std::string_view object, std::string_view broadcast, auto use) {
+auto PieceWorker::with_program(const PieceCode& code, std::string_view object,
+                               std::string_view broadcast, auto use) {
   const Scoped leaving(on_new_character, OnNewCharacter::kRaise);
   try {
     return use(cache_->load(code, object, broadcast.empty() ? code.arguments : broadcast));

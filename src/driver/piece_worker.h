@@ -27,7 +27,8 @@ class PieceWorker {
  private:
   class Cache;
 
-  auto with_program(const PieceCode& code, std::string_view object, std::string_view broadcast, auto use);
+  auto with_program(const PieceCode& code, std::string_view object, std::string_view broadcast,
+                    auto use);
 
   std::unique_ptr<Cache> cache_;
 };

@@ -104,8 +104,8 @@ struct SentOrder {
   Order order;
   int64_t nanoseconds_left = 0;
   ProgramName program_name{};
-  Bytes packed_program;       // Empty if the name should do. The round travels without it.
-  uint64_t name = 0;          // Random, for HasOrder.
+  Bytes packed_program;  // Empty if the name should do. The round travels without it.
+  uint64_t name = 0;     // Random, for HasOrder.
   LoadReports loads;
   exchange::PlacedSource source;         // What the share needs of the round's.
   Bytes packed_share;                    // If not empty, it stands for the order's.

@@ -35,7 +35,8 @@ double count_for_time(const PieceCount& rule, double cost) {
   // Pieces share the work, but what they repeat is merged in one place.
   const double repeated = std::max(rule.repeated_seconds, 1e-9);
   const double width = std::min(rule.slots, std::sqrt(kRepeatedPerMerged * seconds / repeated));
-  const double wanted = std::max({kEvenPieceSeconds, kWorkPerRepeat * repeated, kWorkPerLoad * rule.loading_seconds});
+  const double wanted =
+      std::max({kEvenPieceSeconds, kWorkPerRepeat * repeated, kWorkPerLoad * rule.loading_seconds});
   if (rule.is_busy) {
     return std::min(most, std::ceil(std::max(least, std::min(width, seconds / kLatePieceSeconds))));
   }

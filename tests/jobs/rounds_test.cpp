@@ -296,7 +296,8 @@ TEST(Rounds, LargeArgumentsAreLoadedOnceByFewHolders) {
     cluster.node(i).executor.instead = [&, i](PieceTask) -> Task<PieceResult> {
       ++loads;
       co_await cluster.machine(i).env().sleep(210ms);
-      co_return {.nanoseconds = Duration(210ms).count(), .loading_nanoseconds = Duration(200ms).count()};
+      co_return {.nanoseconds = Duration(210ms).count(),
+                 .loading_nanoseconds = Duration(200ms).count()};
     };
   }
   RoundRequest round = JobCluster::round();
