@@ -7,6 +7,7 @@
 #include "driver/loop_runner.h"
 #include "driver/picker.h"
 #include "driver/reached_record.h"
+#include "base/loop_place.h"
 #include "frontend/hooks/positions.h"
 
 namespace chunkwise {
@@ -120,6 +121,7 @@ class TableStream : public KeyedStream {
       runner_.report_sequential(reason);
     }
     why_in_order_ = std::move(reason);
+    current_loop = {runner_.receipt().filename, runner_.receipt().line};
     state_ = picks != nullptr ? State::kPicked : State::kReading;
     reader_ = std::make_unique<TableReader>(context_.table, context_.records, keys_, picks);
     reading_since_ = Clock::now();

@@ -12,6 +12,7 @@
 #include "io/clock.h"
 #include "io/task.h"
 #include "jobs/needs.h"
+#include "base/loop_place.h"
 #include "jobs/view_source.h"
 
 namespace chunkwise {
@@ -62,6 +63,7 @@ class JobLink {
   virtual JobNeeds needs() const { return {}; }
   // The driver must fit something whole, so page files may help if it runs out.
   virtual void note_uncut_state() {}
+  virtual void note_loop(const LoopPlace& /*loop*/) {}  // The calls that follow are for it.
   // Told now and then how much processor time the driver has used since the last call. Says
   // whether it should be paused until the next.
   virtual bool should_pause(Duration /*computed*/) { return false; }

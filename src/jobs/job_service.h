@@ -54,6 +54,16 @@ struct ReadPoint {
 // Throws kInvalidInput if the table is newer than the snapshot.
 void require_table_at(const TableInfo& table, Epoch snapshot);
 
+// The last loop that a job's driver has asked anything for.
+struct LastLoop {
+  LoopPlace place;
+  double seconds = 0;       // Since it began.
+  double idle_seconds = 0;  // Since its last round or page came, unless it waits for another.
+  Costs costs;
+
+  CW_FIELDS(place, seconds, idle_seconds, costs)
+};
+
 // A job's outcome, with the parts of its receipt that only the node knows.
 struct JobReport {
   JobOutcome outcome;
@@ -64,7 +74,9 @@ struct JobReport {
   // The record that its exception names, if any: all of it, or only the key if it is large.
   Schema record_schema;
   RecordBatch record;
-  Costs sampled_costs;  // If its driver gave no outcome.
+  // If its driver gave no outcome:
+  Costs sampled_costs;
+  LastLoop last_loop;
 };
 
 class JobService {

@@ -187,6 +187,7 @@ Task<RoundResult> Reader::run_round(RoundRequest request) {
   plan_seconds_ += result.statistics.plan_seconds;
   compile_seconds_ += compile_seconds;
   costs_.add(result.statistics.costs);
+  loop_.costs.add(result.statistics.costs);
   last_ended_round_ = rounds_;
   co_return result;
 }
@@ -206,8 +207,18 @@ bool Reader::replace_lost_runs(std::vector<RowRun>& runs) const {
   return found == runs.size();
 }
 
-Costs Reader::costs_so_far() const {
-  Costs costs = costs_;
+void Reader::note_loop(const LoopPlace& loop) {
+  loop_ = {loop};
+  answered_ = loop_began_ = context_.env.now();
+}
+
+LastLoop Reader::last_loop() const {
+  const Time now = context_.env.now();
+  return {loop_.place, to_seconds(now - loop_began_), to_seconds(now - answered_.value_or(now)),
+          with_open_round(loop_.costs)};
+}
+
+Costs Reader::with_open_round(Costs costs) const {
   if (!point_.progress->job) return costs;  // Its shares cannot be told from others without an id.
   for (const ShareTrace* share : context_.traces.of(point_.progress->job)) {
     if (share->round > last_ended_round_) costs.add(share->costs);
@@ -356,7 +367,9 @@ Task<Answer> Reader::gather_all(Order& order, Route route, const Source& source)
   };
   while (true) {
     const uint64_t moves = space_->moves();
+    answered_.reset();
     Result<Answer> answer = co_await attempt(gather_once(order, route));
+    answered_ = context_.env.now();
     if (answer.ok() || answer.error().code() != ErrorCode::kScratchLost) co_return answer.take();
     co_await outlive(answer.error(), moves);
   }

@@ -56,6 +56,7 @@ class Reader final : public JobLink {
   }
   JobNeeds needs() const override { return point_.needs; }
   void note_uncut_state() override { has_uncut_state_ = true; }
+  void note_loop(const LoopPlace& loop) override;
   bool should_pause(Duration computed) override;
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
@@ -100,10 +101,12 @@ class Reader final : public JobLink {
 
   double plan_seconds() const { return plan_seconds_; }
   // Of the rounds that have ended, and of this node's pieces of any that has not.
-  Costs costs_so_far() const;
+  Costs costs_so_far() const { return with_open_round(costs_); }
+  LastLoop last_loop() const;
   double compile_seconds() const { return compile_seconds_; }
 
  private:
+  Costs with_open_round(Costs costs) const;
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
   KeyInterval first_holding(TableId table, const exchange::PlacedSource& source,
                             const KeySet& keys) const;
@@ -138,6 +141,7 @@ class Reader final : public JobLink {
   std::string shortage_;
   std::optional<JobOrder::Claim> claim_;
   Time asked_;  // For the latest round or page.
+  std::optional<Time> answered_;
   bool is_paused_ = false;
   Thrift thrift_ = Thrift::kNone;
   bool has_uncut_state_ = false;  // A piece of a scratch table, or a set, must fit one process.
@@ -147,6 +151,8 @@ class Reader final : public JobLink {
   double plan_seconds_ = 0;
   double compile_seconds_ = 0;
   Costs costs_;
+  LastLoop loop_;
+  Time loop_began_;
   uint64_t last_ended_round_ = 0;
 };
 

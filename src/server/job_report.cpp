@@ -67,6 +67,15 @@ Json describe_pass(const PassReceipt& pass) {
           {"chunks", pass.statistics.chunks}};
 }
 
+Json describe_last_loop(const LastLoop& loop) {
+  if (loop.place.line == 0) return nullptr;
+  return {{"filename", loop.place.filename},
+          {"line", loop.place.line},
+          {"seconds", loop.seconds - loop.idle_seconds},
+          {"idle_seconds", loop.idle_seconds},
+          {"costs", describe_costs(loop.costs)}};
+}
+
 // The inside of a JSON string. It goes piece by piece, so that a long text is never held twice.
 Rope escape(Rope text) {
   constexpr uint64_t kPieceBytes = 256 << 10;
@@ -196,6 +205,7 @@ Json describe_receipt(const JobReport& report, Epoch snapshot) {
           {"costs", describe_costs(costs)},
           {"serial", describe_serial_work(report.outcome)},
           {"passes", passes},
+          {"last_loop", describe_last_loop(report.last_loop)},
           {"collections", collections}};
 }
 

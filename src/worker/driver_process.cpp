@@ -61,6 +61,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
  private:
   template <class Reply>
   Reply ask(const FromDriver& request) {
+    if (told_loop_ != current_loop) node_.send_now(encode(FromDriver(told_loop_ = current_loop)));
     node_.send_now(encode(request));
     auto reply = decode<ToDriver>(receive());
     if (const auto* failure = std::get_if<JobFailure>(&reply)) {
@@ -82,6 +83,7 @@ class NodeLink final : public TableLink, public ScratchSpace {
   Schema schema_;
   uint64_t size_;
   std::set<ScratchId> small_tables_;
+  LoopPlace told_loop_;
 };
 
 long peak_kibibytes() {
@@ -104,6 +106,7 @@ void serve_one_job(Pipe& node, StartJob start, size_t untouched) {
   const ImagePtr attachment = start.has_attachment ? map_image(node.take_descriptor()) : nullptr;
   job_attachment = attachment ? attachment->bytes() : "";
   if (!start.is_guarded) stop_seeing_jobs();
+  current_loop = {};
   NodeLink link(node, std::move(start.schema), start.rough_size);
   const auto send = [&](const ResultPart& part) { link.send(part); };
   const Restarts restarts{std::move(start.lessons),

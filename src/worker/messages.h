@@ -108,7 +108,7 @@ struct UncutState {
 };
 
 using FromDriver = std::variant<RoundRequest, PageRequest, RunRows, GatherRequest, Drop, ResultPart,
-                                JobOutcome, Compile, StartElsewhere, UncutState>;
+                                JobOutcome, Compile, StartElsewhere, UncutState, LoopPlace>;
 using ToDriver =
     std::variant<RoundResult, Page, RowRun, ScratchTable, std::monostate, JobFailure, MachineCode>;
 

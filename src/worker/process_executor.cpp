@@ -103,6 +103,9 @@ Task<Ending> serve(Nursery::Child& driver, StartJob start, JobLink& link, Suppor
     } else if (std::holds_alternative<UncutState>(message)) {
       link.note_uncut_state();
       continue;
+    } else if (const auto* loop = std::get_if<LoopPlace>(&message)) {
+      link.note_loop(*loop);
+      continue;
     } else if (auto* elsewhere = std::get_if<StartElsewhere>(&message)) {
       co_return std::move(*elsewhere);
     } else {

@@ -79,11 +79,54 @@ def test_a_timeout_tells_the_last_round_from_the_average(ids):
         ids.submit(cheap_then_costly, timeout=5).result()
 
 
-@pytest.mark.known_issue("timeout-line", raises=AssertionError)
 def test_a_job_that_timed_out_names_the_loop_that_it_was_in(ids):
     line = cheap_then_costly.__code__.co_firstlineno + 3
     with pytest.raises(chunkwise.Error, match=rf"timeout of 2 s.*line {line}\b"):
         ids.submit(cheap_then_costly, timeout=2).result()
+
+
+STUCK_JOBS = """
+def again_and_again(records):
+    total = sum(r.id for r in records)
+    while True:
+        for r in records:
+            total += r.id % 7
+
+def afterwards(records):
+    total = sum(r.id for r in records)
+    while True:
+        total += 1
+
+def in_order(records):
+    total = sum(r.id for r in records)
+    for r in records:
+        print(end="")
+        total = int(str(total * 3 + r.id)[-6:])
+        while repr(globals()):
+            pass
+"""
+
+
+@pytest.mark.parametrize(
+    "function, line, text",
+    [
+        ("again_and_again", 5, r"line 5 of \S+, which had taken \S+ s at \d+ ns a record"),
+        ("afterwards", 9, "last loop was at line 9 .* read nothing for"),
+        ("in_order", 15, "line 15 .* records in order"),
+    ],
+)
+def test_it_gives_that_loop_s_cost_in_the_error_and_the_receipt(ids, function, line, text):
+    job = ids.submit(chunkwise.Source(STUCK_JOBS, function), timeout=3)
+    with pytest.raises(chunkwise.Error, match=text):
+        job.result()
+    assert job.receipt["last_loop"]["line"] == line
+
+
+def test_the_command_line_names_that_loop_too(shared_cluster, ids, tmp_path):
+    (tmp_path / "stuck.py").write_text(STUCK_JOBS)
+    line = ["run", f"{tmp_path}/stuck.py:again_and_again", "--table", ids.name, "--timeout", 3]
+    said = shared_cluster.command(*line, check=False).stderr
+    assert re.search(r"line 5 of \S*stuck.py, which had taken .* ns a record", said)
 
 
 def test_the_command_line_gives_the_time_of_passes_and_of_the_driver(shared_cluster, ids, tmp_path):

@@ -8,6 +8,7 @@
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
 #include "driver/guard/client_python.h"
+#include "base/loop_place.h"
 #include "driver/pass/displaced.h"
 
 namespace chunkwise {
@@ -282,6 +283,7 @@ std::vector<Link> Rounds::run_round(RoundRequest request) {
 
 std::vector<Link> links_of_round(const Program& program, const RoundRequest& request,
                                  TableLink& table, PassReceipt& receipt) {
+  if (receipt.line != 0) current_loop = {receipt.filename, receipt.line};
   const RoundResult result = request.keys.empty() ? RoundResult() : table.run_round(request);
   add_to(receipt.statistics, result.statistics, receipt.rounds++ == 0);
   std::vector<Link> links;

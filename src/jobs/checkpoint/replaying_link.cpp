@@ -42,7 +42,14 @@ auto with_encoding(Env& env, T value, uint64_t bytes, Function function) {
 
 void ReplayingLink::activate() {
   is_active_ = true;
+  reader_.note_loop(loop_);
   activated_.set();
+}
+
+void ReplayingLink::note_loop(const LoopPlace& loop) {
+  constexpr size_t kLongestFilename = 1024;  // A driver's word is not trusted.
+  loop_ = {loop.filename.size() <= kLongestFilename ? loop.filename : "", loop.line};
+  if (is_active_) reader_.note_loop(loop_);
 }
 
 bool ReplayingLink::rereads_pages() const {

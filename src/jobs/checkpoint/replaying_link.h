@@ -43,6 +43,7 @@ class ReplayingLink final : public JobLink {
   JobMemory memory() override;
   JobNeeds needs() const override { return reader_.needs(); }
   void note_uncut_state() override { reader_.note_uncut_state(); }
+  void note_loop(const LoopPlace& loop) override;
   bool should_pause(Duration computed) override {
     return is_live_ && reader_.should_pause(computed);
   }
@@ -65,6 +66,7 @@ class ReplayingLink final : public JobLink {
   bool is_active_ = false;
   bool is_live_ = false;
   bool has_diverged_ = false;
+  LoopPlace loop_;
   uint64_t replayed_ = 0;
   uint64_t page_bytes_ = 0;  // Of stored tables.
   std::optional<uint64_t> rough_size_;

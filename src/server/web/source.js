@@ -41,6 +41,11 @@ function exceptionNotes({ type, message, traceback }) {
   return frames.slice(-1).map(([, filename, line]) => note({ filename, line }, "failed", name, message));
 }
 
+function lastLoopNote(loop) {
+  const facts = [duration(loop.seconds), pace([loop.costs]), loop.idle_seconds >= 0.1 && `then nothing was read for ${duration(loop.idle_seconds)}`];
+  return note(loop, "failed", "its last loop", facts.filter(Boolean).join(", "));
+}
+
 // `lastLines` are the costly lines of a stopped job's last round.
 function notesOf({ receipt, exception }, lastLines) {
   if (!receipt) return [];
@@ -51,6 +56,7 @@ function notesOf({ receipt, exception }, lastLines) {
     ...[...alike.values()].map(passNote),
     ...[...costly.values()].map((same) => note(same[0], "slow", "costly", same.at(-1).text)),
     ...receipt.serial.parts.map((part) => note(part, "slow", "serial", part.text)),
+    ...(receipt.last_loop ? [lastLoopNote(receipt.last_loop)] : []),
     ...(exception ? exceptionNotes(exception) : []),
   ];
 }
