@@ -72,6 +72,12 @@ bool WorkerImages::should_save_more() const {
   return saved_.size() < kMostSaved && waste_ > kCostOfWorker + 4 * saved_.size();
 }
 
+bool SentImages::note(TableId table, const ImagePtr& image) {
+  if (table == TableId()) return false;
+  sent_[{table, image->id()}] = image;
+  return true;
+}
+
 std::vector<ImagePtr> SentImages::of(TableId table) const {
   std::vector<ImagePtr> images;
   for (auto next = sent_.lower_bound({table, 0}); next != sent_.end() && next->first.first == table;

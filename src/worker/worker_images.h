@@ -55,7 +55,8 @@ class WorkerImages {
 // saves them all, since pieces fall differently from one job to the next.
 class SentImages {
  public:
-  void note(TableId table, const ImagePtr& image) { sent_[{table, image->id()}] = image; }
+  // Whether it may be saved. One of no table is a job's own, which the next user must not see.
+  bool note(TableId table, const ImagePtr& image);
   std::vector<ImagePtr> of(TableId table) const;
   void remove_dead();
 

@@ -64,10 +64,7 @@ class WorkerPool::Worker {
 
   // `images` are of its table.
   Task<> take_checkpoint(std::vector<ImagePtr> images) {
-    for (const ImagePtr& image : images) {
-      pool_.sent_.note(table_, image);
-    }
-    std::erase_if(images, [&](const ImagePtr& image) { return !images_.save(image); });
+    std::erase_if(images, [&](const ImagePtr& image) { return !pool_.sent_.note(table_, image) || !images_.save(image); });
     co_await send_images(images);
     co_await child->send(encode(ToWorker(TakeCheckpoint{})));
     co_await child->reach_checkpoint();
@@ -111,7 +108,7 @@ class WorkerPool::Worker {
       request.images.push_back(image->id());
       if (!images_.add(image, is_of_table(view))) return;
       unsent.push_back(image);
-      if (is_of_table(view)) pool_.sent_.note(table_, image);
+      pool_.sent_.note(view.table, image);
     });
     const ImagePtr& broadcast = task.round->broadcast;
     if (broadcast && images_.add(broadcast, /*is_of_table=*/false)) unsent.push_back(broadcast);

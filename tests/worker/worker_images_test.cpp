@@ -52,6 +52,16 @@ TEST(SentImages, ASuccessorSavesTheLiveOnesOfItsOwnTable) {
   EXPECT_THAT(sent.of(TableId()), ElementsAre());
 }
 
+TEST(SentImages, AJobsOwnAreNeverSaved) {
+  SentImages sent;
+  const ImagePtr stored = image_of();
+  const ImagePtr own = image_of();
+  EXPECT_TRUE(sent.note(TableId(1), stored));
+  EXPECT_FALSE(sent.note(TableId(), own));
+  EXPECT_THAT(sent.of(TableId(1)), ElementsAre(stored));
+  EXPECT_THAT(sent.of(TableId()), ElementsAre());
+}
+
 TEST(WorkerImages, SendingALiveOneAgainAndAgainCallsForANewWorker) {
   WorkerImages images;
   for (int turn = 0; turn < 1000; ++turn) {
