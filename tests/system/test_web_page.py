@@ -56,7 +56,7 @@ def raises(rows, label):
 def cheap_then_costly(rows):
     total = sum(r.usd for r in rows)
     found = 0
-    for r in rows:
+    for r in rows:  # stuck
         n = total + r.usd
         while n >= 0:
             n = (n * 31 + 7) % 1000003
@@ -302,6 +302,7 @@ def test_a_job_shows_where_its_time_went_and_how_it_ended(start_cluster, page):
     costly, cheap = page.rows("Rounds")
     assert (costly["round"], costly["cost"]) == ("2", "unknown")
     assert cheap["their records"] == "5,000" and cheap["cost"].endswith("ns a record")
+    assert re.match(r"its last loop: [\d.]+ m?s", page.note_under("stuck"))
     page.photograph("stopped")
 
 
