@@ -89,7 +89,10 @@ bool ChunkSpreader::send_to_another() {
     const bool adds_no_domain = shares_domain || !info.takes_data();
     const bool is_unwanted =
         wants_relay ? !view_.is_relay(node) : view_.is_spared(info) && node != view_.self();
-    return std::tuple(!view_.can_store(node), adds_no_domain, health_.state(node),
+    // Even a shunned one will do. Without its offers every relay must fetch the chunk, which makes
+    // them all late, and so gets more of them shunned.
+    const bool makes_offers = wants_relay && !is_unwanted && info.takes_data() && health_.state(node) < PeerState::kSilent;
+    return std::tuple(!view_.can_store(node), adds_no_domain, !makes_offers, health_.state(node),
                       !info.takes_data(), is_unwanted, wants_relay && info.address != home);
   };
   // A further copy goes where it will be quick.

@@ -170,6 +170,18 @@ TEST_F(BackPressure, EitherRelayMayStopAtTheCostOfAFewTicks) {
   EXPECT_LT(std::ranges::max(read_waits) / 1ms, 200);
 }
 
+TEST_F(BackPressure, AChunkIsOfferedEvenIfBothRelaysHaveBeenLate) {
+  start(12);
+  create_table();
+  simulator.run_for(2s);
+  const uint64_t taken = probe_counts()["ingest.offer_taken"];
+  node(1).health().shun(id_of(10));
+  node(1).health().shun(id_of(11));
+  write(1, {{1, 1}});
+  simulator.run_for(1s);
+  EXPECT_EQ(probe_counts()["ingest.offer_taken"], taken + 2);
+}
+
 TEST_F(BackPressure, ARelayThatComesBackFarBehindKeepsNoReaderWaiting) {
   settings.cluster.direct_nodes = 0;
   keys_written = 5;
