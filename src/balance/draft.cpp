@@ -49,6 +49,19 @@ void weigh_reading(DraftTable& table, size_t nodes) {
   }
 }
 
+// Every round waits for a node that is copying. And each copy must then fetch its slice of every
+// chunk that was written meanwhile, from all over the cluster. So beside jobs, few ranges move.
+size_t most_moves(const Survey& survey, size_t nodes) {
+  constexpr double kCoresOfBusyNode = 0.01;
+  constexpr size_t kNodesPerMove = 128;
+  double cores = 0;
+  for (const auto& [id, range] : survey.ranges) {
+    cores += range.read_load;
+  }
+  if (cores <= kCoresOfBusyNode * static_cast<double>(nodes)) return kMaxActions;
+  return std::max<size_t>(2, nodes / kNodesPerMove);
+}
+
 Nodes sorted(Nodes nodes) {
   std::ranges::sort(nodes);
   return nodes;
@@ -104,6 +117,8 @@ Draft::Draft(const Layout& layout, const Survey& survey, std::span<const Action>
   for (const auto& [id, info] : layout.tables()) {
     add_table(info, by_range);
   }
+  if (!usable_.empty()) mean_load_ = loads_.mean(usable_);
+  most_moves_ = most_moves(survey, usable_.size());
 }
 
 // Nodes that are only silent count, so that a restart regroups nothing.
@@ -259,6 +274,11 @@ bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
 }
 
 bool Draft::move(DraftTable& table, DraftRange& range, const Nodes& target) {
+  const auto is_nearly_empty = [&](NodeId node) { return loads_.at(node) < mean_load_ / 2; };
+  if (action_count_ >= most_moves_ &&
+      std::ranges::none_of(without(target, range.holders), is_nearly_empty)) {
+    return false;
+  }
   return add(table, range, {.swaps = swaps(range, target)});
 }
 

@@ -92,6 +92,7 @@ class Draft {
   bool is_full() const;
   // Adds the action, unless there are too many or a node is busy with other copies.
   bool add(DraftTable& table, DraftRange& range, Action action);
+  // For convenience. While jobs are running, that mostly waits for other actions to end.
   bool move(DraftTable& table, DraftRange& range, const Nodes& target);
   std::vector<Action> take_actions() { return std::move(actions_); }
 
@@ -109,6 +110,8 @@ class Draft {
   std::map<NodeId, size_t> pool_index_;
   std::vector<DraftTable> tables_;
   Loads loads_;
+  double mean_load_ = 0;
+  size_t most_moves_ = 0;
   size_t commands_left_;
   size_t action_count_ = 0;
   std::map<NodeId, uint32_t> incoming_;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kFeedWait = 500ms;
 constexpr Duration kLongestUsualWait = 300ms;
+constexpr Duration kTimeToCatchUpEpoch = 3ms;
 // Without relays, each pull costs the log's leader two messages.
 constexpr Duration kDirectGapPerNode = 400us;
 
@@ -320,7 +321,13 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
   // A wait also lets other tasks run, which a holder that opens many ranges must do now and then.
   constexpr uint64_t kReadsInOneTurn = 16;
   const bool waits = ++reads_ % kReadsInOneTurn == 0 || !is_complete(table, keys, snapshot);
-  if (waits && !co_await until(deadline, wait_until_complete(table, keys, snapshot))) {
+  // A fresh copy lacks all that was written while it was made, and its reader has other holders.
+  const auto is_too_far_behind = [&](const ReplicaPtr& replica) {
+    const auto epochs = static_cast<int64_t>(std::min(snapshot, node_.view.epoch()).value - replica->complete().value);
+    return epochs > std::max<int64_t>((deadline - env_.now()) / kTimeToCatchUpEpoch, 0);
+  };
+  if (waits && (std::ranges::any_of(node_.host.replicas_in(table, keys), is_too_far_behind) ||
+      !co_await until(deadline, wait_until_complete(table, keys, snapshot)))) {
     throw lag_error(table, keys, snapshot);
   }
   const bool direct = direct_deliveries_ != direct_before;

@@ -276,6 +276,36 @@ TEST(Plan, EvenScansMoveNothingAndAMuchReadRangeIsSplit) {
   EXPECT_TRUE(actions.front().split);
 }
 
+TEST(Plan, BesideJobsFewRangesMoveAtOnceUnlessToEmptyNodesOrAsRepairs) {
+  World world(48, 0, 12);
+  const auto plan_beside_jobs = [&] {
+    Survey survey = world.survey();
+    for (auto& [id, range] : survey.ranges) {
+      range.read_load = 0.05;
+    }
+    return plan(world.layout, survey, {}, world.settings);
+  };
+  const TableId table = world.create(30 * kGiB, 288);
+  ASSERT_TRUE(world.settle());
+  for (size_t i = 0; i < 288; i += 24) {
+    const std::vector<const Range*> ranges = world.layout.ranges_in(table);
+    const Swap to_another_cell{ranges[i]->nodes()[0], ranges[(i + 145) % 288]->nodes()[0]};
+    world.perform({.range = {ranges[i]->id, ranges[i]->version}, .swaps = {to_another_cell}});
+  }
+  EXPECT_GT(world.plan().size(), 6);
+  EXPECT_EQ(plan_beside_jobs().size(), 2);
+
+  ASSERT_TRUE(world.settle());
+  world.conditions[NodeId{1}].health = Health::kLost;
+  EXPECT_GT(plan_beside_jobs().size(), 4);
+
+  world.conditions.clear();
+  for (int i = 0; i < 12; ++i) {
+    world.join();
+  }
+  EXPECT_GT(plan_beside_jobs().size(), 4);
+}
+
 TEST(Plan, NewRangesDoNotMakeTheOthersSeemMuchRead) {
   World world(8);
   world.create(8 * kGiB, 64);

@@ -58,6 +58,30 @@ TEST_F(Replicas, AMoveToAnotherCellMissesNoWrite) {
   EXPECT_EQ(error_of([&] { read(index_of(old), last); }).code(), ErrorCode::kStale);
 }
 
+TEST_F(Replicas, AFreshCopyThatIsFarBehindRefusesAHurriedReaderAtOnce) {
+  settings.cluster.flush_interval = 1h;
+  start(4);
+  create_table();
+  const Range range = range_of(1);
+  const size_t fresh = outsider(range);
+  const ReplicaTicket ticket = prepare(fresh, range);
+  for (int64_t value = 1; value <= 200; ++value) {
+    write(0, {{1, value}});
+  }
+  const MoveRange move{range.id, range.version, {range.holders[1].node}, {ticket}};
+  simulator.spawn_on(machine(0), [&]() -> Task<> {
+    co_await node(0).client().submit(move, machine(0).env().now() + 1s);
+  });
+  const auto has_moved = [&] { return node(fresh).view().layout().count_on(id_of(fresh)) > 0; };
+  ASSERT_TRUE(simulator.run_until(has_moved, 1s));
+  const Epoch epoch = node(fresh).view().epoch();
+  const Time asked = simulator.now();
+  const auto hurried = [&](StoreNode& store, Time end) { return store.read(table, {}, epoch, end); };
+  EXPECT_EQ(error_of([&] { on(fresh, hurried, 300ms); }).code(), ErrorCode::kTimeout);
+  EXPECT_LT(simulator.now() - asked, 10ms);
+  EXPECT_EQ(read(fresh, epoch), (Pairs{{1, 200}}));
+}
+
 TEST_F(Replicas, ATicketDiesWithItsNodeOrWithTheTrim) {
   start(4);
   create_table();
