@@ -2,12 +2,12 @@
 
 #include <chrono>
 
+#include "base/loop_place.h"
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "driver/loop_runner.h"
 #include "driver/picker.h"
 #include "driver/reached_record.h"
-#include "base/loop_place.h"
 #include "frontend/hooks/positions.h"
 
 namespace chunkwise {

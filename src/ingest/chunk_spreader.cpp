@@ -91,7 +91,8 @@ bool ChunkSpreader::send_to_another() {
         wants_relay ? !view_.is_relay(node) : view_.is_spared(info) && node != view_.self();
     // Even a shunned one will do. Without its offers every relay must fetch the chunk, which makes
     // them all late, and so gets more of them shunned.
-    const bool makes_offers = wants_relay && !is_unwanted && info.takes_data() && health_.state(node) < PeerState::kSilent;
+    const bool makes_offers = wants_relay && !is_unwanted && info.takes_data() &&
+                              health_.state(node) < PeerState::kSilent;
     return std::tuple(!view_.can_store(node), adds_no_domain, !makes_offers, health_.state(node),
                       !info.takes_data(), is_unwanted, wants_relay && info.address != home);
   };

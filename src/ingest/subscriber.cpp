@@ -323,11 +323,12 @@ Task<LocalRead> Subscriber::read(TableId table, KeyInterval keys, Epoch snapshot
   const bool waits = ++reads_ % kReadsInOneTurn == 0 || !is_complete(table, keys, snapshot);
   // A fresh copy lacks all that was written while it was made, and its reader has other holders.
   const auto is_too_far_behind = [&](const ReplicaPtr& replica) {
-    const auto epochs = static_cast<int64_t>(std::min(snapshot, node_.view.epoch()).value - replica->complete().value);
+    const auto epochs = static_cast<int64_t>(std::min(snapshot, node_.view.epoch()).value -
+                                             replica->complete().value);
     return epochs > std::max<int64_t>((deadline - env_.now()) / kTimeToCatchUpEpoch, 0);
   };
   if (waits && (std::ranges::any_of(node_.host.replicas_in(table, keys), is_too_far_behind) ||
-      !co_await until(deadline, wait_until_complete(table, keys, snapshot)))) {
+                !co_await until(deadline, wait_until_complete(table, keys, snapshot)))) {
     throw lag_error(table, keys, snapshot);
   }
   const bool direct = direct_deliveries_ != direct_before;

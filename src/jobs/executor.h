@@ -8,11 +8,11 @@
 #include <span>
 
 #include "base/job.h"
+#include "base/loop_place.h"
 #include "exchange/placement.h"
 #include "io/clock.h"
 #include "io/task.h"
 #include "jobs/needs.h"
-#include "base/loop_place.h"
 #include "jobs/view_source.h"
 
 namespace chunkwise {

@@ -63,12 +63,14 @@ std::string describe(const LastLoop& loop) {
   constexpr double kNotableSeconds = 0.1;
   if (loop.place.line == 0) return "";
   const bool is_idle = loop.idle_seconds >= kNotableSeconds;
-  std::string text = fmt::format(". {} at line {} of {}, which had taken {:.3g} s",
-                                 is_idle ? "Its last loop was" : "It was in the loop", loop.place.line,
-                                 loop.place.filename, loop.seconds - loop.idle_seconds);
+  std::string text =
+      fmt::format(". {} at line {} of {}, which had taken {:.3g} s",
+                  is_idle ? "Its last loop was" : "It was in the loop", loop.place.line,
+                  loop.place.filename, loop.seconds - loop.idle_seconds);
   if (loop.costs.records > 0)
     text += fmt::format(" at {} ns a record", loop.costs.nanoseconds / loop.costs.records);
-  if (is_idle) text += fmt::format(", and it had read nothing for {:.3g} s since", loop.idle_seconds);
+  if (is_idle)
+    text += fmt::format(", and it had read nothing for {:.3g} s since", loop.idle_seconds);
   return text;
 }
 
@@ -116,7 +118,10 @@ Error timeout_error(const ClusterView& view, const ReadPoint& point, const jobs:
         ErrorCode::kLimitExceeded,
         "the job on table {} did not finish within its timeout of {}{}. It had run out of memory, "
         "and begun again in a slower way: {}",
-        point.table.name, describe_timeout(point), pace, cause};
+        point.table.name,
+        describe_timeout(point),
+        pace,
+        cause};
   }
   if (!point.progress->started) {
     return {ErrorCode::kLimitExceeded,
@@ -408,9 +413,11 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
     report.sampled_costs = reader.costs_so_far();
     report.last_loop = reader.last_loop();
     report.outcome.failure = failure_of(
-        outcome.ok() ? timeout_error(parts_->context.view, point, reader, result,
-                                     describe(report.last_loop) + describe_pace(*point.progress, report.sampled_costs, traces()))
-                     : outcome.error());
+        outcome.ok()
+            ? timeout_error(parts_->context.view, point, reader, result,
+                            describe(report.last_loop) +
+                                describe_pace(*point.progress, report.sampled_costs, traces()))
+            : outcome.error());
   }
   co_await result.settle(report.outcome);
   if (report.outcome.exception)

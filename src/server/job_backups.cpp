@@ -41,8 +41,8 @@ struct CopyJob {
             age_nanoseconds, timeout_nanoseconds, tables, request, has_packages,
             origin.needs.python, origin.needs.packages, origin.attempt, origin.token,
             origin.second_samples, attachment, report.outcome, report.queue_seconds,
-            report.plan_seconds, report.compile_seconds, report.total_seconds, report.sampled_costs, report.last_loop,
-            reply, is_unclaimed, should_be_retried)
+            report.plan_seconds, report.compile_seconds, report.total_seconds, report.sampled_costs,
+            report.last_loop, reply, is_unclaimed, should_be_retried)
 };
 
 namespace {

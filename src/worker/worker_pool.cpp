@@ -64,7 +64,9 @@ class WorkerPool::Worker {
 
   // `images` are of its table.
   Task<> take_checkpoint(std::vector<ImagePtr> images) {
-    std::erase_if(images, [&](const ImagePtr& image) { return !pool_.sent_.note(table_, image) || !images_.save(image); });
+    std::erase_if(images, [&](const ImagePtr& image) {
+      return !pool_.sent_.note(table_, image) || !images_.save(image);
+    });
     co_await send_images(images);
     co_await child->send(encode(ToWorker(TakeCheckpoint{})));
     co_await child->reach_checkpoint();

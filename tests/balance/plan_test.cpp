@@ -303,6 +303,7 @@ TEST(Plan, BesideJobsFewRangesMoveAtOnceUnlessToEmptyNodesOrAsRepairs) {
   for (int i = 0; i < 12; ++i) {
     world.join();
   }
+  world.perform(world.plan().front());  // A new cell's run begins with one range.
   EXPECT_GT(plan_beside_jobs().size(), 4);
 }
 

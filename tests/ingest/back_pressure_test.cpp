@@ -1,6 +1,7 @@
 // Writers must feel it when delivery falls behind the log, and only then.
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "ingest/test_cluster.h"
 
 namespace chunkwise {

@@ -76,7 +76,9 @@ TEST_F(Replicas, AFreshCopyThatIsFarBehindRefusesAHurriedReaderAtOnce) {
   ASSERT_TRUE(simulator.run_until(has_moved, 1s));
   const Epoch epoch = node(fresh).view().epoch();
   const Time asked = simulator.now();
-  const auto hurried = [&](StoreNode& store, Time end) { return store.read(table, {}, epoch, end); };
+  const auto hurried = [&](StoreNode& store, Time end) {
+    return store.read(table, {}, epoch, end);
+  };
   EXPECT_EQ(error_of([&] { on(fresh, hurried, 300ms); }).code(), ErrorCode::kTimeout);
   EXPECT_LT(simulator.now() - asked, 10ms);
   EXPECT_EQ(read(fresh, epoch), (Pairs{{1, 200}}));

@@ -4,11 +4,11 @@
 #include <cmath>
 
 #include "base/codec.h"
+#include "base/loop_place.h"
 #include "base/probe.h"
 #include "cpython/decimal_context.h"
 #include "cpython/objects.h"
 #include "driver/guard/client_python.h"
-#include "base/loop_place.h"
 #include "driver/pass/displaced.h"
 
 namespace chunkwise {
