@@ -302,8 +302,13 @@ def test_a_job_shows_where_its_time_went_and_how_it_ended(start_cluster, page):
     costly, cheap = page.rows("Rounds")
     assert (costly["round"], costly["cost"]) == ("2", "unknown")
     assert cheap["their records"] == "5,000" and cheap["cost"].endswith("ns a record")
-    assert re.match(r"its last loop: [\d.]+ m?s", page.note_under("stuck"))
     page.photograph("stopped")
+
+    late = submit(payments, "cheap_then_costly", timeout=3)
+    with pytest.raises(chunkwise.Error, match="timeout of 3 s"):
+        late.result()
+    page.show(late.id)
+    assert re.match(r"its last loop: [\d.]+ m?s", page.note_under("stuck"))
 
 
 def holds(rows):
