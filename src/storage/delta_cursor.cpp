@@ -145,7 +145,7 @@ class DeltaCursor final : public LateCursor, BytesAhead {
               std::span<const ColumnIndex> columns, std::span<const ColumnBounds> bounds,
               size_t batch_records, uint64_t last_id)
       : delta_(*delta.segment),
-        bottom_(&delta - delta_.delta_shape().bottom_layers),
+        base_(&delta - delta_.delta_shape().base_layers),
         image_(delta_.image()->bytes()),
         keys_(std::move(keys)),
         remaining_(keys_.intervals()),
@@ -228,7 +228,7 @@ class DeltaCursor final : public LateCursor, BytesAhead {
     }
     segment_ = nullptr;
     if (leaf_.leaf->layer == kNoLayer) return;
-    segment_ = bottom_[leaf_.leaf->layer].segment.get();
+    segment_ = base_[leaf_.leaf->layer].segment.get();
     block_.open(*segment_, leaf_.leaf->block);
     segment_->prefetch_next_blocks(block_.number());
     for (const ColumnBounds& bounds : bounds_) {
@@ -290,7 +290,7 @@ class DeltaCursor final : public LateCursor, BytesAhead {
   }
 
   const Segment& delta_;
-  const Layer* bottom_;
+  const Layer* base_;
   std::string_view image_;
   KeySet keys_;
   std::span<const KeyInterval> remaining_;

@@ -1,13 +1,15 @@
-// The layout of a delta: all that a replica has above its bottom layers, in the columns that jobs
-// read, with each record's place among the bottom's rows already found. It lives in shared memory
-// and is only ever appended to, so workers read it at any snapshot while the node adds writes.
+// The layout of a delta: where each of a replica's records goes in a scan, with a copy of those
+// that are scattered among others, in the columns that jobs read. The rest are read from its
+// *base*: the bottom layers, and any above them that have solid blocks (held_layer.h). It lives in
+// shared memory and is only ever appended to, so workers read it at any snapshot while the node
+// adds writes.
 //
 //   head | roots, leaves, rows and text, as they were made | unused | footer | trailer
 //
-// A leaf is one batch of a scan: some rows of one bottom block, and rows of its own between them. A
-// write appends its fields to the leaf's rows, then a new version of the leaf, then a root that
-// lists every leaf at its epoch. The footer is a segment's, so a delta is opened, handed to workers
-// and planned over as any layer is. It is never stored or sent.
+// A leaf is one batch of a scan: some rows of one block of the base, and rows of its own between
+// them. A write appends its fields to the leaf's rows, then a new version of the leaf, then a root
+// that lists every leaf at its epoch. The footer is a segment's, so a delta is opened, handed to
+// workers and planned over as any layer is. It is never stored or sent.
 //
 // Each root, leaf and text has a checksum, and a leaf has one for each column of its rows. What
 // reads them throws kCorrupt. These are views; all is thread-safe.

@@ -25,6 +25,11 @@ constexpr size_t kMostUpperLayers = 64;
 constexpr size_t kRoomBytes = 1 << 20;
 // Each new delta must be sent to every worker, and ends those that keep it across their resets.
 constexpr size_t kRoomPerRecord = 24;
+// One that runs out of room sooner leaves its successor more, up to this part of the memory.
+constexpr Duration kShortLife = 10s;
+constexpr uint64_t kMemoryPerRoomByte = 64;
+// A scan reads these several times faster from their files than from a delta's own rows.
+constexpr uint64_t kManySolidRecords = 16'384;
 // Wider text is kept only while there is little. Its scans take so long that splicing adds little.
 constexpr uint64_t kWidestText = 64;
 // What a field takes in a delta of middling age, besides its text.
@@ -113,7 +118,9 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
   const std::vector<Change>& batches = replica.recent_.batches();
   if (replica.updates_in(replica.keys(), replica.complete())) return;
   const size_t bottom = count_bottom_layers(layers);
-  const uint64_t below = total_extent(layers.first(bottom)).records;
+  const SolidBlocks solid = find_solid_blocks(layers);
+  const size_t base = solid.layers;
+  const uint64_t below = total_extent(layers.first(bottom)).records + solid.records;
   const uint64_t above = replica.records() - below;
   // Loads that overlap are soon compacted, and their splices last until then.
   if (above == 0 || (batches.empty() && above > below / 2)) return;
@@ -141,6 +148,9 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
   if (!CW_OPTIMISE("deltas")) return;
   const auto delta = std::make_shared<KeptDelta>(KeptDelta{.columns = columns,
                                                            .last_expiry = last_of(expiries),
+                                                           .solid_records = solid.records,
+                                                           .room = room_to_grow(replica),
+                                                           .made_at = env_.now(),
                                                            .bytes = bytes_.charge(bytes),
                                                            .read_at = env_.now()});
   replicas_.insert(replica.weak_from_this());
@@ -148,9 +158,9 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
 
   const auto later = batches.begin() + first_to_replay(batches, snapshot, last_of(expiries));
   DeltaSource source{
-      replica.merge_rules(bottom),    later == batches.begin() ? Epoch() : std::prev(later)->epoch,
-      replica.layers_in({0, bottom}), replica.layers_in({bottom, layers.size()}),
-      {batches.begin(), later},       {later, batches.end()}};
+      replica.merge_rules(base),    later == batches.begin() ? Epoch() : std::prev(later)->epoch,
+      replica.layers_in({0, base}), replica.layers_in({base, layers.size()}),
+      {batches.begin(), later},     {later, batches.end()}};
   for (const HeldLayer& held : layers) {
     source.last_write = std::max(source.last_write, held.layer.through);
   }
@@ -159,9 +169,28 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
   source.rules.expiries = expiries;
   source.rules.tags.clear();
   delta->since = source.last_write;
-  delta->layers = source.bottom;
+  delta->layers = source.base;
   tasks_.spawn(make(replica.shared_from_this(), delta, std::move(source)));
   if (!std::exchange(is_dropping_, true)) tasks_.spawn(drop_unread());
+}
+
+// A range's holders take the same writes, so with the same room all would be slow at once.
+size_t DeltaKeeper::room_to_grow(const Replica& replica) const {
+  const size_t least = kRoomBytes + kRoomPerRecord * replica.records();
+  auto room = static_cast<size_t>(static_cast<double>(least) / (replica.rewrite_share_ ?: 1));
+  for (const KeptDeltaPtr& older : replica.deltas_) {
+    if (!older->writer || env_.now() - older->made_at > kShortLife) continue;
+    const size_t wanted = older->room * (older->is_out_of_room ? 3 : 1);
+    room = std::max(room, std::min(wanted, env_.memory().limit() / kMemoryPerRoomByte));
+  }
+  return room;
+}
+
+void DeltaKeeper::note_new_layer(Replica& replica) {
+  if (replica.deltas_.empty()) return;
+  KeptDelta& newest = *replica.deltas_.back();
+  newest.is_worn |=
+      find_solid_blocks(replica.layers_).records >= newest.solid_records + kManySolidRecords;
 }
 
 bool DeltaKeeper::has_room_for(uint64_t bytes) const {
@@ -169,7 +198,7 @@ bool DeltaKeeper::has_room_for(uint64_t bytes) const {
 }
 
 Task<> DeltaKeeper::make(ReplicaPtr replica, KeptDeltaPtr delta, DeltaSource source) {
-  const size_t room = kRoomBytes + kRoomPerRecord * replica->records();
+  const size_t room = delta->room;
   auto made = co_await attempt(env_.offload(
       [source = std::move(source), room] { return std::make_shared<DeltaWriter>(source, room); }));
   delta->is_being_made = false;
@@ -264,7 +293,8 @@ Task<> DeltaKeeper::add_to(std::vector<KeptDeltaPtr> deltas) {
     const auto end = delta.pending.begin() + static_cast<ptrdiff_t>(added[i]);
     delta.layers.back().through = std::prev(end)->epoch;
     delta.pending.erase(delta.pending.begin(), end);
-    delta.is_worn |= delta.writer->is_worn();
+    delta.is_out_of_room = delta.writer->is_worn();
+    delta.is_worn |= delta.is_out_of_room;
     delta.bytes->set(delta.writer->bytes());
     if (!delta.pending.empty()) lagging_.push_back(deltas[i]);
   }

@@ -20,14 +20,18 @@ struct DeltaSource;
 
 struct KeptDelta {
   std::shared_ptr<DeltaWriter> writer;  // Null until it has been made.
-  std::vector<Layer> layers;            // The bottom ones, and then itself.
+  std::vector<Layer> layers;            // Its base, and then itself.
   ColumnSet columns;
   Epoch last_expiry;
   Epoch since;
   std::optional<Epoch> until;  // It takes no writes from this epoch on.
   std::deque<Change> pending;  // Those that it has yet to be given.
   uint64_t pending_records = 0;
+  uint64_t solid_records = 0;  // Of the replica, when it was made.
+  size_t room = 0;
+  Time made_at;
   bool is_worn = false;  // The next job's read sets off another.
+  bool is_out_of_room = false;
   bool is_being_made = true;
   std::shared_ptr<ByteCount::Charge> bytes;
   Time read_at;
@@ -55,12 +59,15 @@ class DeltaKeeper {
 
   // Tell it of every change that touches the replica, and how many of its records.
   void feed(Replica& replica, const Change& change, size_t records);
+  // After a flush or a compaction.
+  static void note_new_layer(Replica& replica);
 
  private:
   // Returns all that jobs have lately read of the table.
   ColumnSet note_read(TableId table, const ColumnSet& columns);
   void consider_making(Replica& replica, Epoch snapshot, ColumnSet columns,
                        const ColumnSet& earlier, const Expiries& expiries);
+  size_t room_to_grow(const Replica& replica) const;
   bool has_room_for(uint64_t bytes) const;
   Task<> make(ReplicaPtr replica, KeptDeltaPtr delta, DeltaSource source);
   void set_adding(const KeptDeltaPtr& delta);

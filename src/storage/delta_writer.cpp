@@ -1,6 +1,7 @@
 #include "storage/delta_writer.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -24,6 +25,7 @@ constexpr size_t kMostTextBytes = 64 << 10;
 constexpr size_t kMostTextBytesInLeaf = 4 << 20;
 constexpr uint32_t kRecordsInBlock = 4096;
 constexpr size_t kMostEditsAtOnce = 1024;
+static_assert(kMostEditsAtOnce <= kBatchRecords, "a full leaf is cut in two");
 // A leaf with fewer entries of its own than this does not repeat them.
 constexpr uint32_t kFewEntries = 64;
 
@@ -76,12 +78,12 @@ void DeltaWriter::Draft::insert(uint32_t place, uint32_t row) {
 DeltaWriter::DeltaWriter(const DeltaSource& source, size_t room)
     : schema_(source.rules.schema),
       keys_(source.rules.keys),
-      bottom_(source.bottom),
+      base_(source.base),
       image_(make_growing_image(kMostBytes)),
       data_(image_->data()),
       capacity_(kMostBytes / 2) {
   lay_out(source.rules);
-  cover_bottom(source.rules);
+  cover_base(source.rules);
   add_upper(source);
   publish(source.last_write);
   add(source.later);
@@ -91,7 +93,7 @@ DeltaWriter::DeltaWriter(const DeltaSource& source, size_t room)
 void DeltaWriter::lay_out(const MergeRules& rules) {
   const size_t count = schema_.columns.size();
   new (data_ + allocate(sizeof(Head), alignof(Head))) Head{};
-  shape_ = {static_cast<uint32_t>(bottom_.size()),
+  shape_ = {static_cast<uint32_t>(base_.size()),
             rules.expiries.empty() ? Epoch() : rules.expiries.back().epoch,
             std::vector<DeltaColumn>(count)};
   row_bytes_ = sizeof(Text);
@@ -116,28 +118,86 @@ DeltaWriter::Draft DeltaWriter::empty_draft() const {
           .filling = {std::vector<uint16_t>(kept_.size())}};
 }
 
-// Makes leaves of the bottom's live rows.
-void DeltaWriter::cover_bottom(const MergeRules& rules) {
-  const View view{rules.table, schema_, keys_, rules.horizon, bottom_, rules.expiries};
+// Makes leaves of the base's live rows.
+void DeltaWriter::cover_base(const MergeRules& rules) {
+  const View view{rules.table, schema_, keys_, rules.horizon, base_, rules.expiries};
+  std::vector<DecodedBlock> decoded(base_.size());
+  std::vector<Run> taken;
   for (StripeWalker walker(view, KeySet(keys_), {}); walker.next();) {
-    CW_CHECK(walker.stack().size() == 1);
-    const StackedBlock& block = walker.stack().front();
-    draft_ = empty_draft();
-    draft_.leaf.layer = block.layer;
-    draft_.leaf.block = block.index->number();
+    uint64_t records = 0;
     for (const Run& run : walker.runs()) {
-      draft_.moves.push_back({run.begin, draft_.leaf.records, run.size()});
-      draft_.leaf.records += run.size();
+      records += run.size();
     }
-    open_block();
-    if (!leaves_.empty()) view_of(draft_).read_key(block_, 0, key_);
-    draft_.leaf.first_key = store(leaves_.empty() ? keys_.begin.bytes : key_);
-    close(leaves_.size(), 0);
+    const uint64_t leaves = (records + kBatchRecords - 1) / kBatchRecords;
+    const auto share = static_cast<uint32_t>((records + leaves - 1) / leaves);
+    uint32_t room = share;
+    for (Run rest : walker.runs()) {
+      while (rest.size() > 0) {
+        const uint32_t count = std::min(room, rest.size());
+        taken.push_back({rest.depth, rest.begin, rest.begin + count});
+        rest.begin += count;
+        records -= count;
+        room -= count;
+        if (room > 0 && records > 0) continue;
+        add_leaf(walker.stack(), taken, decoded);
+        taken.clear();
+        room = share;
+      }
+    }
   }
   if (!leaves_.empty()) return;
   draft_ = empty_draft();
   draft_.leaf.first_key = store(keys_.begin.bytes);
-  close(0, 0);
+  leaves_.push_back(store(draft_));
+  fillings_.push_back(std::move(draft_.filling));
+}
+
+// It names the block that gives most of the runs, and copies the others' rows.
+void DeltaWriter::add_leaf(BlockStack stack, std::span<const Run> runs,
+                           std::span<DecodedBlock> decoded) {
+  std::vector<uint32_t> given(stack.size());
+  for (const Run& run : runs) {
+    given[run.depth] += run.size();
+  }
+  const auto main = static_cast<uint32_t>(std::ranges::max_element(given) - given.begin());
+  draft_ = empty_draft();
+  Leaf& leaf = draft_.leaf;
+  leaf.layer = stack[main].layer;
+  leaf.block = stack[main].index->number();
+  leaf.begin = std::ranges::find(runs, main, &Run::depth)->begin;
+  open_block();
+  if (!leaves_.empty()) stack[runs[0].depth].index->read_key(runs[0].begin, key_);
+  leaf.first_key = store(leaves_.empty() ? keys_.begin.bytes : key_);
+  move_rows(draft_, (std::reduce(given.begin(), given.end(), size_t{0}) - given[main]) * 5 / 4);
+  for (const Run& run : runs) {
+    if (run.depth == main) {
+      draft_.moves.push_back({run.begin - leaf.begin, leaf.records, run.size()});
+      leaf.records += run.size();
+      continue;
+    }
+    CW_PROBE("storage.delta_leaf_of_several_layers");
+    BlockIndex& block = *stack[run.depth].index;
+    const ColumnBatch& batch = decode_block(block, decoded[stack[run.depth].layer]);
+    for (uint32_t row = run.begin; row < run.end; ++row) {
+      block.read_key(row, key_);
+      draft_.insert(leaf.records, leaf.used);
+      append_row(batch, {key_, row});
+    }
+  }
+  leaves_.push_back(store(draft_));
+  fillings_.push_back(std::move(draft_.filling));
+}
+
+const ColumnBatch& DeltaWriter::decode_block(const BlockIndex& block, DecodedBlock& decoded) const {
+  if (std::exchange(decoded.block, &block.block()) == &block.block()) return decoded.batch;
+  decoded.readers.resize(kept_.size());
+  decoded.batch.columns.resize(schema_.columns.size());
+  for (size_t i = 0; i < kept_.size(); ++i) {
+    const ColumnIndex column = kept_[i].index;
+    decoded.readers[i].open(block.segment(), block.number(), column, schema_.columns[column]);
+    decoded.batch.columns[column] = decoded.readers[i].read(0, block.size());
+  }
+  return decoded.batch;
 }
 
 void DeltaWriter::add_upper(const DeltaSource& source) {
@@ -146,25 +206,19 @@ void DeltaWriter::add_upper(const DeltaSource& source) {
   rules.options.compress = false;
   rules.bottom = false;
   const SegmentPtr newest = merge_versions(rules, source.upper, source.batches).in_memory().segment;
-  ColumnBatch batch{.columns = std::vector<ColumnView>(schema_.columns.size())};
-  std::vector<ColumnReader> readers(kept_.size());
+  DecodedBlock decoded;
   std::vector<Bytes> keys;
   std::vector<Edit> edits;
   BlockIndex index;
   for (size_t number = 0; number < newest->blocks().size(); ++number) {
     index.open(*newest, number);
-    for (size_t i = 0; i < kept_.size(); ++i) {
-      const ColumnIndex column = kept_[i].index;
-      readers[i].open(*newest, number, column, schema_.columns[column]);
-      batch.columns[column] = readers[i].read(0, index.size());
-    }
     keys.resize(std::max<size_t>(keys.size(), index.size()));
     edits.clear();
     for (uint32_t row = 0; row < index.size(); ++row) {
       index.read_key(row, keys[row]);
       edits.push_back({keys[row], row, index.is_delete(row)});
     }
-    apply(batch, edits);
+    apply(decode_block(index, decoded), edits);
   }
 }
 
@@ -259,7 +313,7 @@ void DeltaWriter::apply(const ColumnBatch& batch, std::span<const Edit> edits) {
     for (const Edit& each : edits.first(count)) {
       edit(batch, each);
     }
-    close(number, 1);
+    close(number);
     edits = edits.subspan(count);
   }
 }
@@ -277,7 +331,7 @@ void DeltaWriter::open(size_t number) {
 
 void DeltaWriter::open_block() {
   const Leaf& leaf = draft_.leaf;
-  if (leaf.layer != kNoLayer) block_.open(*bottom_[leaf.layer].segment, leaf.block);
+  if (leaf.layer != kNoLayer) block_.open(*base_[leaf.layer].segment, leaf.block);
 }
 
 void DeltaWriter::edit(const ColumnBatch& batch, const Edit& edit) {
@@ -289,22 +343,44 @@ void DeltaWriter::edit(const ColumnBatch& batch, const Edit& edit) {
   append_row(batch, edit);
 }
 
-void DeltaWriter::close(size_t number, size_t count) {
-  const uint64_t records = draft_.leaf.records;
-  if (count == 1 && records <= kBatchRecords) {
+void DeltaWriter::close(size_t number) {
+  const uint32_t records = draft_.leaf.records;
+  if (records <= kBatchRecords) {
     leaves_[number] = store(draft_);
     fillings_[number] = std::move(draft_.filling);
     return;
   }
-  const auto at = static_cast<ptrdiff_t>(number);
-  const size_t parts = (records + kBatchRecords - 1) / kBatchRecords + (records == 0 ? 1 : 0);
-  leaves_.insert(leaves_.begin() + at, parts - count, 0);
-  fillings_.insert(fillings_.begin() + at, parts - count, {});
-  for (size_t i = 0; i < parts; ++i) {
-    Draft part = part_of_draft(records * i / parts, records * (i + 1) / parts);
-    leaves_[number + i] = store(part);
-    fillings_[number + i] = std::move(part.filling);
+  const std::optional<uint32_t> growing = growing_place();
+  const uint32_t cut = growing.value_or(records / 2);
+  Draft left = part_of_draft(0, cut);
+  Draft right = part_of_draft(cut, records);
+  CW_PROBE("storage.delta_leaf_split");
+  if (growing) {
+    // The left one keeps the rows, and the right one will fill up as it did.
+    CW_PROBE("storage.delta_leaf_cut_where_it_grows");
+    move_rows(right, right.own.size() * 2 + kBatchRecords - right.leaf.records);
+  } else {
+    move_rows(left, left.own.size() * 3 / 2);
+    move_rows(right, right.own.size() * 3 / 2);
   }
+  const auto next = static_cast<ptrdiff_t>(number + 1);
+  leaves_[number] = store(left);
+  fillings_[number] = std::move(left.filling);
+  leaves_.insert(leaves_.begin() + next, store(right));
+  fillings_.insert(fillings_.begin() + next, std::move(right.filling));
+}
+
+std::optional<uint32_t> DeltaWriter::growing_place() const {
+  // The rest is for writes that come a little out of order.
+  constexpr uint32_t kFullLeaf = kBatchRecords / 8 * 7;
+  const auto first_new = std::ranges::find_if(
+      draft_.own, [&](OwnRow row) { return row.row >= draft_.summed || row.to >= kFullLeaf; });
+  const auto older = static_cast<size_t>(first_new - draft_.own.begin());
+  if (first_new == draft_.own.end() || older < kBatchRecords / 4 || older < draft_.leaf.used / 2)
+    return std::nullopt;
+  const uint32_t place = first_new->to;
+  if (std::max(place, draft_.leaf.records - place) > kBatchRecords) return std::nullopt;
+  return place;
 }
 
 DeltaWriter::Draft DeltaWriter::part_of_draft(uint32_t begin, uint32_t end) {
@@ -325,8 +401,6 @@ DeltaWriter::Draft DeltaWriter::part_of_draft(uint32_t begin, uint32_t end) {
     if (row.to < begin || row.to >= end) continue;
     part.own.push_back({row.row, static_cast<uint16_t>(row.to - begin)});
   }
-  if (!part.own.empty()) CW_PROBE("storage.delta_leaf_split");
-  move_rows(part, part.own.size() * 3 / 2);
   return part;
 }
 
@@ -430,18 +504,36 @@ void DeltaWriter::append_row(const ColumnBatch& batch, const Edit& edit) {
   }
 }
 
-// The block's own code if that is quickly found, so that scans need not extend its dictionary.
+// Only if that is quickly found.
+std::optional<uint32_t> DeltaWriter::code_in_block(ColumnIndex index, std::string_view entry) {
+  if (draft_.leaf.layer == kNoLayer || index >= block_.segment().label().schema.columns.size()) {
+    return std::nullopt;
+  }
+  const ColumnBlock& described = block_.block().columns[index];
+  if (!described.sorted_dictionary || described.compressed_bytes != 0 ||
+      described.text_bytes > kSmallDictionaryBytes) {
+    return std::nullopt;
+  }
+  Dictionary& copy = dictionaries_[&described];
+  if (copy.offsets.empty()) {
+    ColumnReader reader;
+    reader.open(block_.segment(), block_.number(), index, schema_.columns[index]);
+    const ColumnView stored = reader.read(0, 0);
+    copy.text.assign(stored.text, stored.offsets[stored.dictionary_size]);
+    copy.offsets.assign(stored.offsets, stored.offsets + stored.dictionary_size + 1);
+    dictionary_bytes_ += copy.text.size() + std::span(copy.offsets).size_bytes();
+  }
+  return find_in_sorted({.offsets = copy.offsets.data(),
+                         .text = copy.text.data(),
+                         .dictionary_size = static_cast<uint32_t>(copy.offsets.size() - 1)},
+                        entry);
+}
+
+// The block's own code if it can be had, so that scans need not extend its dictionary.
 uint32_t DeltaWriter::code_of(size_t column, std::string_view entry) {
   const Leaf& leaf = draft_.leaf;
-  Kept& kept = kept_[column];
-  if (leaf.layer != kNoLayer && kept.index < block_.segment().label().schema.columns.size()) {
-    const ColumnBlock& described = block_.block().columns[kept.index];
-    if (described.sorted_dictionary && described.compressed_bytes == 0 &&
-        described.text_bytes <= kSmallDictionaryBytes) {
-      kept.block.open(block_.segment(), leaf.block, kept.index, schema_.columns[kept.index]);
-      if (const auto code = find_in_sorted(kept.block.read(0, 0), entry)) return *code;
-    }
-  }
+  const Kept& kept = kept_[column];
+  if (const auto code = code_in_block(kept.index, entry)) return *code;
   Text* const entries = array<Text>(leaf, kept.places.entries);
   const uint32_t sum = checksum_of(entry);
   uint16_t& count = draft_.filling.entries[column];

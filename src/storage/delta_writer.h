@@ -1,20 +1,23 @@
-// Makes a delta (delta_format.h), and adds writes to it. It may read the bottom layers' files, so
+// Makes a delta (delta_format.h), and adds writes to it. It may read its base's files, so
 // it runs off the node's thread, on one thread at a time. After it has thrown it takes no more, but
 // the epochs that it had before can still be read.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "io/growing_image.h"
 #include "storage/delta_format.h"
+#include "storage/splice.h"
 #include "storage/version_merge.h"
 
 namespace chunkwise {
 
 // All that a replica holds.
 struct DeltaSource {
-  MergeRules rules;           // Its horizon is at or past the last write.
-  Epoch last_write;           // Of all but `later`.
-  std::vector<Layer> bottom;  // They lie side by side.
-  std::vector<Layer> upper;
+  MergeRules rules;  // Its horizon is at or past the last write.
+  Epoch last_write;  // Of all but `later`.
+  std::vector<Layer> base;
+  std::vector<Layer> upper;  // Their records are all copied.
   std::vector<Change> batches;
   std::vector<Change> later;  // It can be read at the epoch of each of these batches too.
 };
@@ -25,13 +28,13 @@ class DeltaWriter {
   // kDiskFailure.
   DeltaWriter(const DeltaSource& source, size_t room);
 
-  // The top layer of a view of the source's bottom layers, at `last_write` or any later epoch.
+  // The top layer of a view of the source's base, at `last_write` or any later epoch.
   const Layer& layer() const { return layer_; }
 
   // Batches in commit order, with all of each epoch's. Throws kCorrupt, and kLimitExceeded if full.
   void add(std::span<const Change> batches);
 
-  size_t bytes() const { return used_; }
+  size_t bytes() const { return used_ + dictionary_bytes_; }
   // Whether it should be made afresh: much of it is old versions of leaves, or its footer has
   // fallen far behind it.
   bool is_worn() const { return used_ > worn_at_ || written_ > most_written_; }
@@ -63,12 +66,23 @@ class DeltaWriter {
   struct Kept {
     ColumnIndex index = 0;
     DeltaColumn places;
-    ColumnReader block;
     uint64_t text_bytes = 0;  // Of all rows that have been written.
+  };
+  struct DecodedBlock {
+    const Block* block = nullptr;
+    std::vector<ColumnReader> readers;
+    ColumnBatch batch;
+  };
+  struct Dictionary {
+    std::vector<uint32_t> offsets;
+    Bytes text;
   };
 
   void lay_out(const MergeRules& rules);
-  void cover_bottom(const MergeRules& rules);
+  void cover_base(const MergeRules& rules);
+  // `decoded` has an entry for each layer of the base.
+  void add_leaf(BlockStack stack, std::span<const Run> runs, std::span<DecodedBlock> decoded);
+  const ColumnBatch& decode_block(const BlockIndex& block, DecodedBlock& decoded) const;
   void add_upper(const DeltaSource& source);
   std::vector<Block> describe_own_rows() const;
   void write_footer(TableId table, size_t room);
@@ -79,8 +93,11 @@ class DeltaWriter {
   void open(size_t number);
   void open_block();
   void edit(const ColumnBatch& batch, const Edit& edit);
-  // Puts the draft, in as many leaves as it needs, in place of `count` leaves from `number` on.
-  void close(size_t number, size_t count);
+  // Puts the draft, as one leaf or two, in place of leaf `number`.
+  void close(size_t number);
+  // Where the draft's newest rows begin, if most of its own came before them, as rising keys do.
+  std::optional<uint32_t> growing_place() const;
+  // It has the same rows.
   Draft part_of_draft(uint32_t begin, uint32_t end);
   delta::Offset store(Draft& draft);
   void sum_new_rows(Draft& draft) const;
@@ -88,6 +105,7 @@ class DeltaWriter {
   // Gives the draft rows of this capacity, with only its live ones.
   void move_rows(Draft& draft, size_t capacity);
   void append_row(const ColumnBatch& batch, const Edit& edit);
+  std::optional<uint32_t> code_in_block(ColumnIndex index, std::string_view entry);
   uint32_t code_of(size_t column, std::string_view entry);
 
   std::string_view image() const { return {data_, used_}; }
@@ -103,7 +121,7 @@ class DeltaWriter {
 
   Schema schema_;
   KeyInterval keys_;
-  std::vector<Layer> bottom_;
+  std::vector<Layer> base_;
   std::shared_ptr<GrowingImage> image_;
   char* data_;
   size_t used_ = 0;
@@ -120,6 +138,10 @@ class DeltaWriter {
   std::vector<Filling> fillings_;
   delta::Offset root_ = 0;
   Epoch newest_;
+
+  // Checked copies, since a look at the file's own would check the whole column at each write.
+  absl::flat_hash_map<const ColumnBlock*, Dictionary> dictionaries_;
+  size_t dictionary_bytes_ = 0;
 
   Draft draft_;
   BlockIndex block_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "storage/block_index.h"
 
@@ -13,6 +14,8 @@ constexpr uint64_t kTrivialRecords = 8;  // Merging this many costs no more than
 constexpr size_t kMaxBottomLayers = 32;
 constexpr size_t kMaxUpperLayers = 6;
 constexpr size_t kMaxMergedLayers = 256;
+// More are the parts of a load, which is merged in any case.
+constexpr size_t kMaxLayersWithSolidBlocks = 32;
 // A file is rewritten when a replica uses less than one part in this many of it.
 constexpr uint64_t kWastefulShare = 8;
 constexpr uint64_t kCutSamples = 256;
@@ -146,8 +149,57 @@ size_t count_bottom_layers(std::span<const HeldLayer> layers) {
   return layers.size();
 }
 
+SolidBlocks find_solid_blocks(std::span<const HeldLayer> layers) {
+  const size_t bottom = count_bottom_layers(layers);
+  SolidBlocks solid{.layers = bottom};
+  const std::span upper(layers.begin() + static_cast<ptrdiff_t>(bottom),
+                        std::ranges::find_if(layers.subspan(bottom), &HeldLayer::is_unflushed));
+  const auto has_two = [](const HeldLayer& held) {
+    return held.layer.segment->blocks().size() > 1;
+  };
+  const auto is_unmeasured = [](const HeldLayer& held) { return held.extent.records == 0; };
+  if (upper.size() > kMaxLayersWithSolidBlocks || std::ranges::none_of(upper, has_two) ||
+      std::ranges::any_of(upper, is_unmeasured) || !CW_OPTIMISE("solid_blocks")) {
+    return solid;
+  }
+  struct Start {
+    const Block* block;
+    size_t layer;
+  };
+  std::vector<Start> starts;
+  for (size_t index = 0; index < bottom + upper.size(); ++index) {
+    const Layer& layer = layers[index].layer;
+    for (const Block& block : layer.segment->blocks()) {
+      if (layer.keys.contains(block.first_key)) starts.push_back({&block, index});
+    }
+  }
+  std::ranges::sort(
+      starts, {}, [](const Start& start) { return std::tie(start.block->first_key, start.layer); });
+  for (size_t i = 0; i + 1 < starts.size(); ++i) {
+    const auto& [block, layer] = starts[i];
+    if (layer < bottom || starts[i + 1].layer != layer) continue;
+    if (block->marked > block->records / kWastefulShare) continue;
+    solid = {solid.records + block->records, std::max(solid.layers, layer + 1)};
+  }
+  return solid;
+}
+
+Extent scattered_extent(std::span<const HeldLayer> layers) {
+  const Extent above = total_extent(layers.subspan(count_bottom_layers(layers)));
+  const uint64_t solid = find_solid_blocks(layers).records;
+  return solid == 0 ? above : above - Extent{solid, above.bytes / above.records * solid};
+}
+
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, double percent,
                                           DeadVersions dead) {
+  const uint64_t below = total_extent(layers.first(count_bottom_layers(layers))).records;
+  const uint64_t solid = find_solid_blocks(layers).records;
+  const uint64_t scattered = total_extent(layers).records - below - solid;
+  if (solid > scattered &&
+      static_cast<double>(scattered) * 100 < static_cast<double>(below + solid) * percent) {
+    CW_PROBE("storage.solid_layers_spared");
+    return plan_least_compaction(layers, dead);
+  }
   return plan(layers, {.percent = percent, .growth = 4}, dead);
 }
 

@@ -50,6 +50,17 @@ Extent total_extent(std::span<const HeldLayer> layers);
 // The first layers, as long as they lie side by side: a load's segments, or merged ranges' bottoms.
 size_t count_bottom_layers(std::span<const HeldLayer> layers);
 
+// The blocks of upper files in whose keys no other layer has a block of its own. A busy account
+// fills such blocks, as do rising keys. Scans read them as they are, so a merge gains little.
+struct SolidBlocks {
+  uint64_t records = 0;
+  size_t layers = 0;  // Up to the last that has one, and at least the bottom ones.
+};
+SolidBlocks find_solid_blocks(std::span<const HeldLayer> layers);
+
+// What lies above the bottom layers, less the share of it that is in solid blocks.
+Extent scattered_extent(std::span<const HeldLayer> layers);
+
 // How many of the top layers, given their `sizes`, to merge with `records` newer ones, so that each
 // layer stays `growth` times the size of all those above it. That bounds their number and the
 // rewriting.
@@ -61,8 +72,9 @@ struct DeadVersions {
   Epoch tagged;   // but not in layers through this one, where tags need all that are left.
 };
 
-// The layers in files to compact next, if any. The bottom is rewritten once the layers above it
-// reach `percent` of its size, or when that frees much space.
+// The layers in files to compact next, if any. The bottom is rewritten once the scattered records
+// above it reach `percent` of its size, or when that frees much space. Upper layers that are mostly
+// solid get only the least compaction.
 std::optional<LayerRange> plan_compaction(std::span<const HeldLayer> layers, double percent,
                                           DeadVersions dead);
 // The least horizon above this one at which that plan may be another for the same layers.

@@ -356,14 +356,16 @@ void Replica::replace(std::span<const Layer> inputs, size_t batches, const Layer
   if (!inputs.empty()) {
     const auto found = std::ranges::search(layers_, inputs, is_same);
     CW_CHECK(!found.empty());
-    // They hold on to bottom layers that it no longer needs.
+    // They hold on to layers that it no longer needs.
     for (const KeptDeltaPtr& delta : deltas_) {
-      delta->is_worn |= found.begin() == layers_.begin();
+      delta->is_worn |= found.begin() == layers_.begin() ||
+                        std::ranges::count(delta->layers, inputs[0].segment, &Layer::segment) > 0;
     }
     place = layers_.erase(found.begin(), found.end());
   }
   if (merged.extent.records > 0) layers_.insert(place, std::move(merged));
   oldest_snapshot_ = std::max(oldest_snapshot_, horizon);
+  DeltaKeeper::note_new_layer(*this);
   if (batches == 0) return;
 
   ++seals_;

@@ -8,6 +8,7 @@
 // footer. All versions of one key are in one block.
 #pragma once
 
+#include <memory_resource>
 #include <optional>
 #include <vector>
 
@@ -67,7 +68,8 @@ struct Block {
   uint32_t marked = 0;       // Deletes and older versions.
   uint64_t plain_bytes = 0;  // Before encoding.
   Epoch newest;
-  std::vector<ColumnBlock> columns;  // The schema's, then the epochs, then the marks.
+  // The schema's, then the epochs, then the marks. A shared worker keeps them in read-only memory.
+  std::pmr::vector<ColumnBlock> columns;
 
   // False if the statistics show that no record here is inside all of `bounds`.
   bool may_match(std::span<const ColumnBounds> bounds) const;
@@ -115,11 +117,11 @@ struct DeltaColumn {
 };
 
 struct DeltaShape {
-  uint32_t bottom_layers = 0;  // They come just before it in a view.
-  Epoch last_expiry;           // The records that expiries through this one delete are left out.
+  uint32_t base_layers = 0;  // They come just before it in a view.
+  Epoch last_expiry;         // The records that expiries through this one delete are left out.
   std::vector<DeltaColumn> columns;
 
-  CW_FIELDS(bottom_layers, last_expiry, columns)
+  CW_FIELDS(base_layers, last_expiry, columns)
 };
 
 struct DeltaFooter {

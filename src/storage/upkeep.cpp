@@ -58,9 +58,9 @@ Error too_old_to_update_error() {
 bool is_far_behind(std::span<const HeldLayer> layers, uint32_t percent) {
   constexpr size_t kManyLayers = 12;
   const size_t bottom = count_bottom_layers(layers);
+  const uint64_t scattered = scattered_extent(layers).bytes;
   return layers.size() > bottom + kManyLayers ||
-         total_extent(layers.subspan(bottom)).bytes * 100 >
-             total_extent(layers.first(bottom)).bytes * 2 * percent;
+         scattered * 100 > (total_extent(layers).bytes - scattered) * 2 * percent;
 }
 
 // An update makes a record newer, and so may spare it from a later expiry.
@@ -124,7 +124,11 @@ Task<> Upkeep::repeat(Signal& wanted, Task<> (Upkeep::*pass)()) {
 Task<> Upkeep::tend_memory() {
   if (store_.memory_bytes() >= store_.settings_.memory_bytes) co_await store_.sync();
   const auto is_full = [&](const Replica* replica) {
-    return replica->flush_wanted_ || replica->memory_bytes() >= store_.settings_.flush_bytes;
+    // Jobs can do without one holder of a busy range, but not while all three flush it.
+    const bool takes_turns = !replica->deltas_.empty() && replica->rewrite_share_ > 0;
+    const double share = takes_turns ? replica->rewrite_share_ : 1;
+    return replica->flush_wanted_ || static_cast<double>(replica->memory_bytes()) >=
+                                         share * static_cast<double>(store_.settings_.flush_bytes);
   };
   if (std::ranges::none_of(store_.unflushed_, is_full)) co_return;
   std::vector<Task<>> work;

@@ -44,7 +44,7 @@ View View::narrow(const KeyInterval& part) const {
   for (size_t i = 0; i < layers.size(); ++i) {
     if (!layers[i].keys.overlaps(part)) continue;
     const Segment& segment = *layers[i].segment;
-    const size_t under = segment.is_delta() ? segment.delta_shape().bottom_layers : 0;
+    const size_t under = segment.is_delta() ? segment.delta_shape().base_layers : 0;
     std::fill_n(&is_kept[i - under], under + 1, 1);
   }
   for (size_t i = 0; i < layers.size(); ++i) {

@@ -9,6 +9,7 @@
 #include "runtime/progress.h"
 #include "worker/children.h"
 #include "worker/messages.h"
+#include "worker/read_only.h"
 
 namespace chunkwise::worker {
 namespace {
@@ -113,9 +114,11 @@ class WorkerProcess {
   }
 
   void operator()(const TakeCheckpoint& /*order*/) {
-    for (auto& [id, mapped] : mapped_) {
-      std::ignore = capture([&] { mapped.segment = open_segment(mapped.image); });
-    }
+    make_read_only([&] {
+      for (auto& [id, mapped] : mapped_) {
+        std::ignore = capture([&] { mapped.segment = open_segment(mapped.image); });
+      }
+    });
     confine_();
   }
 

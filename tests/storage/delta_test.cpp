@@ -29,14 +29,14 @@ class DeltaTest : public testing::TestWithParam<uint64_t> {
     records.size = size;
     Bytes deletes;
     for (size_t row = 0; row < size; ++row) {
-      const bool is_hot = random_.chance(0.4);
+      const bool is_hot = random_.chance(hot_share_);
       const auto number = [&](uint64_t bound) {
         return static_cast<int64_t>(random_.below(bound));
       };
       const auto maybe = [&](Field field) { return random_.chance(0.2) ? Field() : field; };
       deletes += static_cast<char>(random_.chance(delete_share));
       records.columns[0].append(is_hot ? 7 : number(20));
-      records.columns[1].append(is_hot ? ++hot_ : number(400));
+      records.columns[1].append(is_hot ? ++hot_ : number(spread_));
       records.columns[2].append(maybe(number(100)));
       records.columns[3].append(fmt::to_string(number(3 + replica_->complete().value / 8)));
       records.columns[4].append(maybe(fmt::to_string(number(100'000))));
@@ -118,6 +118,8 @@ class DeltaTest : public testing::TestWithParam<uint64_t> {
   ReplicaPtr replica_;
   Expiries expiries_;
   int64_t hot_ = 0;
+  uint64_t spread_ = 400;
+  double hot_share_ = 0.4;
 };
 
 TEST_P(DeltaTest, EverySnapshotMatchesAsLeavesSplitAndRecordsExpire) {
@@ -141,6 +143,43 @@ TEST_P(DeltaTest, EverySnapshotMatchesAsLeavesSplitAndRecordsExpire) {
   }
   EXPECT_GT(from_deltas, 12);
   EXPECT_GT(probe_counts()["storage.delta_leaf_split"], splits);
+}
+
+TEST_P(DeltaTest, ABusyAccountsFilesAreReadInPlaceAmongOverwritesAndExpiries) {
+  write(40'000, 0);
+  simulator_.run_on(node_, [&] { return store().sync(); });
+  const uint64_t mixed = probe_counts()["storage.delta_leaf_of_several_layers"];
+  const uint64_t cuts = probe_counts()["storage.delta_leaf_cut_where_it_grows"];
+  hot_share_ = 0.9;
+  spread_ = 60'000;
+  uint32_t deepest = 0;
+  for (int step = 0; step < 3; ++step) {
+    write(14'000, 0.02);
+    simulator_.run_on(node_, [&] { return store().sync(); });
+    if (step == 1) expire(static_cast<int64_t>(random_.below(30)));
+    write(10, 0);
+    read(replica_->complete());
+    simulator_.run_for(50ms);
+    write(3000, 0.1);
+    const View view = read(replica_->complete());
+    ASSERT_TRUE(has_delta(view));
+    deepest = std::max(deepest, view.layers.back().segment->delta_shape().base_layers);
+    ASSERT_NO_FATAL_FAILURE(check(view));
+  }
+  EXPECT_GT(deepest, 1);
+  EXPECT_GT(probe_counts()["storage.delta_leaf_cut_where_it_grows"], cuts);
+  EXPECT_GT(probe_counts()["storage.delta_leaf_of_several_layers"], mixed);
+}
+
+TEST_P(DeltaTest, RisingKeysAreSeldomRewritten) {
+  hot_share_ = 1;
+  write(100'000, 0);
+  for (int step = 0; step < 6; ++step) {
+    simulator_.run_on(node_, [&] { return store().sync(); });
+    simulator_.run_for(10s);
+    write(13'000, 0);
+  }
+  EXPECT_EQ(store().compacted_bytes(), 0);
 }
 
 TEST_P(DeltaTest, WritesLeaveAViewsImagesAsTheyAreAndAnUnreadDeltaIsFreed) {
