@@ -31,9 +31,12 @@ Counts are from `ExchangeAtScale` on 1,000 simulated nodes, one seed each. "Off"
 | `news_of_ended_jobs` | questions and answers after a job, with 40 other rounds going on | about 4,000, on paper | 0 |
 | the mirrors' trees | 250 kB, 300 kB and 1 MB that compress to half: most from a node | 15, 8 and 8 MB, on paper | 1.0, 1.0 and 1.1 MB |
 
-**Owners by seats.** Nodes stand in a grid, and talk along their cell and their seat. Swapping the two changes no count, but spreads the owners over all cells, and the first 32 are the job's own heads. It has a bad case that the old way lacked: a hot account's rows
+**Owners by seats.** Nodes stand in a grid, and talk along their cell and their seat. Swapping the two changes no count, but spreads the owners over all cells, and the first 32 are the job's own heads. It has a bad case that the old way lacked: the rows of a narrow range of keys may
 all come from one cell, whose one forwarder would get everything. So each shuffle takes whichever way round keeps its forwarders under three owners' shares. That is the row with more messages.
 My first version failed the test of lost counterparts at once: a node that stands in for another seat forwards for two, and had been given the route of one.
+
+Spreading was not enough. A cell has about 30 sets of holders, so a dozen owners nearly always make up one, and a round waits for its worst range. `owners_apart` passes over a node that would leave a range no free holder.
+With 71 owners on 192 nodes, 135 of 384 ranges had none at first, 47 by seats, and 0 with both. With 24 on 64, it took them from 37 of 128 to 0. It changed the messages by 0.2% at most. Two jobs' owners can still make up a set between them.
 
 **Runs in answers.** The writer keeps its own, so a copy is only a hint, and one whose node is down or has restarted is not used. They are kept apart from long rounds' copies, which a shuffle does not use up. A round that is thrown away wastes up to 32 KiB a node.
 

@@ -28,6 +28,9 @@ constexpr size_t kMostScatter = 2;  // Times the nodes that a table is worth.
 // Moving less from a node costs no more than the messages of one round and one shuffle there.
 constexpr uint64_t kLeastStayingBytes = 1 << 20;
 constexpr uint64_t kFewMessages = 8;  // To one owner. They are not worth saving.
+constexpr size_t kLeastCellWithChoice = 16;
+constexpr size_t kMostOwnersKeptApart = 512;  // Choosing more would hold up the node's thread.
+constexpr size_t kMostRangesLookedAt = 32;
 constexpr size_t kMostPrecedents = 8;
 constexpr uint64_t kRowsPerNewRow = 64;
 
@@ -62,6 +65,20 @@ std::vector<NodeId> by_seats(const Router& router) {
   return nodes;
 }
 
+// Whether each of the node's ranges has that many other holders with nothing else to do.
+bool leaves_holders(const ClusterView& view, NodeId node, const std::set<NodeId>& owners, size_t count) {
+  const auto is_free = [&](NodeId other) {
+    const NodeInfo* info = view.layout().node(other);
+    return other != node && info != nullptr && !owners.contains(other) && !view.is_spared(*info);
+  };
+  const std::vector<const Range*> ranges = view.layout().ranges_on(node);
+  // However many they are, they have only a few sets of holders.
+  for (size_t i = 0; i < ranges.size(); i += 1 + ranges.size() / kMostRangesLookedAt) {
+    if (std::cmp_less(std::ranges::count_if(ranges[i]->nodes(), is_free), count)) return false;
+  }
+  return true;
+}
+
 // The same list for every table of a job, so that tables with like keys lie on like nodes. It
 // starts here, since a small table is mostly read by the driver.
 std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uint64_t wanted) {
@@ -70,9 +87,18 @@ std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uin
   if (!job.avoided.contains(self)) nodes.push_back(self);
   if (nodes.size() == wanted) return nodes;
   const bool crosses_cells = !router.is_meshed() && CW_OPTIMISE("owners_across_cells");
-  for (const NodeId node : crosses_cells ? by_seats(router) : by_cells(router, job)) {
-    if (nodes.size() == wanted) break;
-    if (node != self && router.may_keep_rows(node, job)) nodes.push_back(node);
+  const std::vector<NodeId> candidates = crosses_cells ? by_seats(router) : by_cells(router, job);
+  const bool has_choice = router.view().cell_size() >= kLeastCellWithChoice && CW_OPTIMISE("owners_apart");
+  std::set<NodeId> taken{self};
+  // Passing over many nodes of a seat would take more seats, and each costs every writer a message.
+  for (size_t spare = !has_choice ? 0 : crosses_cells ? 1 : 2; nodes.size() < wanted; --spare) {
+    for (const NodeId node : candidates) {
+      if (nodes.size() == wanted) break;
+      if (taken.contains(node) || !router.may_keep_rows(node, job)) continue;
+      if (spare > 0 && nodes.size() < kMostOwnersKeptApart && !leaves_holders(router.view(), node, taken, spare)) continue;
+      taken.insert(nodes.emplace_back(node));
+    }
+    if (spare == 0) break;
   }
   if (nodes.empty()) nodes.push_back(self);
   return nodes;

@@ -12,6 +12,7 @@ struct Counts {
   uint64_t writers = 0;
   uint64_t owners = 0;
   uint64_t most_owners_in_cell = 0;
+  uint64_t crowded_ranges = 0;  // Each of whose holders is an owner or is spared.
   uint64_t rows = 0;
   uint64_t deliveries = 0;
   uint64_t bytes = 0;
@@ -247,6 +248,12 @@ class LargeCluster {
       counts.most_owners_in_cell =
           std::max(counts.most_owners_in_cell, ++owners[cluster.layout().node(node)->cell]);
     }
+    const auto is_busy = [&](NodeId node) {
+      return std::ranges::count(placement.nodes, node) > 0 || cluster.node(0).store.view().is_spared(*cluster.layout().node(node));
+    };
+    for (const Range* range : cluster.layout().ranges_in(cluster.table)) {
+      if (std::ranges::all_of(range->nodes(), is_busy)) ++counts.crowded_ranges;
+    }
     counts.deliveries = deliveries.all().messages_sent / 2;  // Half are replies.
     counts.bytes = deliveries.all().bytes_sent;
     counts.most_bytes = deliveries.most().bytes_sent;
@@ -303,6 +310,14 @@ void expect_no_busy_node(size_t nodes, uint32_t cell_size) {
 
 TEST(ExchangeAtScale, NoNodeOfThirteenCellsDoesMuchOfAJobsSending) {
   expect_no_busy_node(150, 12);
+}
+
+TEST(ExchangeAtScale, OwnersLeaveEachRangeAHolderForOtherJobs) {
+  for (const size_t nodes : {64, 192}) {
+    const Counts counts = LargeCluster(nodes).shuffle(200'000);
+    EXPECT_GT(counts.owners, nodes / 4);
+    EXPECT_EQ(counts.crowded_ranges, 0);
+  }
 }
 
 TEST(ExchangeAtScale, MirrorsOfBroadcastsAndSidesMayFallSilent) {
