@@ -66,7 +66,8 @@ std::vector<NodeId> by_seats(const Router& router) {
 }
 
 // Whether each of the node's ranges has that many other holders with nothing else to do.
-bool leaves_holders(const ClusterView& view, NodeId node, const std::set<NodeId>& owners, size_t count) {
+bool leaves_holders(const ClusterView& view, NodeId node, const std::set<NodeId>& owners,
+                    size_t count) {
   const auto is_free = [&](NodeId other) {
     const NodeInfo* info = view.layout().node(other);
     return other != node && info != nullptr && !owners.contains(other) && !view.is_spared(*info);
@@ -88,14 +89,17 @@ std::vector<NodeId> choose_nodes(const Router& router, const Inventory& job, uin
   if (nodes.size() == wanted) return nodes;
   const bool crosses_cells = !router.is_meshed() && CW_OPTIMISE("owners_across_cells");
   const std::vector<NodeId> candidates = crosses_cells ? by_seats(router) : by_cells(router, job);
-  const bool has_choice = router.view().cell_size() >= kLeastCellWithChoice && CW_OPTIMISE("owners_apart");
+  const bool has_choice =
+      router.view().cell_size() >= kLeastCellWithChoice && CW_OPTIMISE("owners_apart");
   std::set<NodeId> taken{self};
   // Passing over many nodes of a seat would take more seats, and each costs every writer a message.
   for (size_t spare = !has_choice ? 0 : crosses_cells ? 1 : 2; nodes.size() < wanted; --spare) {
     for (const NodeId node : candidates) {
       if (nodes.size() == wanted) break;
       if (taken.contains(node) || !router.may_keep_rows(node, job)) continue;
-      if (spare > 0 && nodes.size() < kMostOwnersKeptApart && !leaves_holders(router.view(), node, taken, spare)) continue;
+      if (spare > 0 && nodes.size() < kMostOwnersKeptApart &&
+          !leaves_holders(router.view(), node, taken, spare))
+        continue;
       taken.insert(nodes.emplace_back(node));
     }
     if (spare == 0) break;

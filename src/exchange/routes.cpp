@@ -48,7 +48,8 @@ class Lines {
 };
 
 // The kind of line of which the owners take fewest, since each costs every sender a message. But
-// where most rows come from one cell, as those of a few keys do, its few forwarders would get them all.
+// where most rows come from one cell, as those of a few keys do, its few forwarders would get them
+// all.
 Lines choose_lines(const Router& router, const Placement& table,
                    const std::map<NodeId, Input>& inputs) {
   const Lines cells(router, /*are_seats=*/false);

@@ -249,7 +249,8 @@ class LargeCluster {
           std::max(counts.most_owners_in_cell, ++owners[cluster.layout().node(node)->cell]);
     }
     const auto is_busy = [&](NodeId node) {
-      return std::ranges::count(placement.nodes, node) > 0 || cluster.node(0).store.view().is_spared(*cluster.layout().node(node));
+      return std::ranges::count(placement.nodes, node) > 0 ||
+             cluster.node(0).store.view().is_spared(*cluster.layout().node(node));
     };
     for (const Range* range : cluster.layout().ranges_in(cluster.table)) {
       if (std::ranges::all_of(range->nodes(), is_busy)) ++counts.crowded_ranges;
