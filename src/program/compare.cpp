@@ -14,8 +14,8 @@
 #include "base/text.h"
 #include "program/built_times.h"
 #include "program/decimal.h"
+#include "program/flat_keys.h"
 #include "program/packages.h"
-#include "program/word_identity.h"
 
 namespace chunkwise {
 namespace {
@@ -202,21 +202,56 @@ std::partial_ordering compare_items(std::span<const Value> left, std::span<const
   return left.size() <=> right.size();
 }
 
+bool is_int(double real) {
+  return real >= -0x1p63 && real < 0x1p63 &&
+         real == static_cast<double>(static_cast<int64_t>(real));
+}
+
+std::optional<uint64_t> hash_real(double real) {
+  if (std::isnan(real)) return std::nullopt;
+  return is_int(real) ? hash_integer(static_cast<int64_t>(real))
+                      : mix_hash(1, std::bit_cast<uint64_t>(real));
+}
+
+// In its lowest terms, both of which are exact as floats.
+struct ShortRatio {
+  int64_t above = 0;
+  int64_t below = 1;
+
+  double nearest() const { return static_cast<double>(above) / static_cast<double>(below); }
+};
+
+std::optional<ShortRatio> ratio_of_decimal(int64_t word) {
+  constexpr int kMostPlaces = 15;
+  ShortRatio ratio{coefficient_of(word)};
+  if (word == 0 || exponent_of(word) > 0 || exponent_of(word) < -kMostPlaces ||
+      std::abs(ratio.above) > int64_t{1} << 53) {
+    return std::nullopt;
+  }
+  for (int place = exponent_of(word); place < 0; ++place) {
+    ratio.above % 2 == 0 ? ratio.above /= 2 : ratio.below *= 2;
+    ratio.above % 5 == 0 ? ratio.above /= 5 : ratio.below *= 5;
+  }
+  return ratio;
+}
+
+int64_t word_of_real(const Value& number) {
+  return number.kind() == Kind::kFloat ? number.number() : word_of(number);
+}
+
 std::optional<uint64_t> hash_number(const Value& number) {
-  double rounded = number.as_float();
-  if (number.kind() != Kind::kFloat) {
-    const auto value = exact(number);
-    if (!value) return std::nullopt;
-    if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
-      return hash_integer(numerator(*value).convert_to<int64_t>());
-    }
-    rounded = value->convert_to<double>();
+  if (const auto hash = hash_number_word(number.kind(), word_of_real(number))) return hash;
+  const auto value = exact(number);
+  if (!value) return std::nullopt;
+  if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
+    return hash_integer(numerator(*value).convert_to<int64_t>());
   }
-  if (std::isnan(rounded)) return std::nullopt;
-  if (rounded >= -0x1p63 && rounded < 0x1p63 && rounded == std::trunc(rounded)) {
-    return hash_integer(static_cast<int64_t>(rounded));
+  // It must round as a ShortRatio that it equals does.
+  if (abs(numerator(*value)) <= int64_t{1} << 53 && denominator(*value) <= int64_t{1} << 53) {
+    return hash_real(numerator(*value).convert_to<double>() /
+                     denominator(*value).convert_to<double>());
   }
-  return mix_hash(1, std::bit_cast<uint64_t>(rounded));
+  return hash_real(value->convert_to<double>());
 }
 
 std::optional<uint64_t> hash_object(const Value& object, Classes classes) {
@@ -294,6 +329,12 @@ bool holds_nan(const Value& value) {
   return value.kind() != Kind::kRecord && std::ranges::any_of(value.items(), holds_nan);
 }
 
+std::optional<uint64_t> hash_number_word(Kind kind, int64_t word) {
+  if (kind == Kind::kFloat) return hash_real(std::bit_cast<double>(word));
+  const std::optional<ShortRatio> ratio = ratio_of_decimal(word);
+  return ratio ? hash_real(ratio->nearest()) : std::nullopt;
+}
+
 uint64_t hash_text(Kind kind, std::string_view text) {
   return checksum(text, static_cast<uint64_t>(kind));
 }
@@ -359,45 +400,37 @@ void append_tagged(Bytes& out, Kind kind, std::string_view text) {
   out += '\xff';
 }
 
-// The usual price, such as 19.99, which is neither an int nor a float. False for any other.
-bool append_short_fraction(Bytes& out, std::string_view decimal) {
-  constexpr int kMostPlaces = 18;
-  const int64_t word = parse_plain_decimal(decimal);
-  if (word == 0 || exponent_of(word) >= 0 || exponent_of(word) < -kMostPlaces) return false;
-  int64_t denominator = 1;
-  for (int place = exponent_of(word); place < 0; ++place) {
-    denominator *= 10;
-  }
-  const int64_t common = std::gcd(coefficient_of(word), denominator);
-  if (denominator / common % 5 != 0) return false;
-  append_tagged(out, Kind::kDecimal,
-                fmt::format("{}/{}", coefficient_of(word) / common, denominator / common));
-  return true;
+char* write_real_identity(char* out, double real) {
+  if (std::isnan(real)) return nullptr;
+  return is_int(real) ? write_word_identity(out, Kind::kInt, static_cast<int64_t>(real))
+                      : write_word_identity(out, Kind::kFloat, std::bit_cast<uint64_t>(real));
+}
+
+char* write_fraction_identity(char* out, int64_t above, int64_t below) {
+  return write_word_identity(write_word_identity(out, Kind::kDecimal, above), Kind::kInt, below);
 }
 
 // A number is written as an int if it is one, else as a float if it is one, else as a fraction.
 bool append_number_identity(Bytes& out, const Value& number) {
-  double real = number.as_float();
-  if (number.kind() == Kind::kDecimal && append_short_fraction(out, number.text())) return true;
-  if (number.kind() != Kind::kFloat) {
-    const auto value = exact(number);
-    if (!value) return false;
-    if (denominator(*value) == 1 && *value >= INT64_MIN && *value <= INT64_MAX) {
-      append_tagged(out, Kind::kInt, numerator(*value).convert_to<int64_t>());
-      return true;
-    }
-    real = value->convert_to<double>();
-    if (!std::isfinite(real) || cpp_rational(real) != *value) {
-      append_tagged(out, Kind::kDecimal, value->str());
-      return true;
-    }
-  }
-  if (real >= -0x1p63 && real < 0x1p63 && real == std::trunc(real)) {
-    append_tagged(out, Kind::kInt, static_cast<int64_t>(real));
-  } else {
-    append_tagged(out, Kind::kFloat, std::bit_cast<uint64_t>(real));
-  }
-  return !std::isnan(real);
+  std::array<char, 2 * kMostWordIdentityBytes> room{};
+  const auto append = [&](const char* end) {
+    return out.append(room.data(), end - room.data()), true;
+  };
+  if (const char* end = write_number_identity(room.data(), number.kind(), word_of_real(number)))
+    return append(end);
+  const auto value = exact(number);
+  if (!value) return false;
+  const cpp_int above = numerator(*value);
+  const cpp_int below = denominator(*value);
+  const bool has_words = above >= INT64_MIN && above <= INT64_MAX && below <= INT64_MAX;
+  if (has_words && below == 1)
+    return append(write_word_identity(room.data(), Kind::kInt, above.convert_to<int64_t>()));
+  if (const auto real = value->convert_to<double>();
+      std::isfinite(real) && cpp_rational(real) == *value)
+    return append(write_real_identity(room.data(), real));
+  if (!has_words) return append_tagged(out, Kind::kDecimal, value->str()), true;
+  return append(write_fraction_identity(room.data(), above.convert_to<int64_t>(),
+                                        below.convert_to<int64_t>()));
 }
 
 bool append_set_identity(Bytes& out, const Value& key, Classes classes) {
@@ -415,6 +448,11 @@ bool append_set_identity(Bytes& out, const Value& key, Classes classes) {
 }
 
 // Programs number their classes differently, so a class is known by its name.
+bool append_class_identity(Bytes& out, const Class& type, Classes classes) {
+  append_tagged(out, Kind::kObject, type.qualified_name);
+  return std::ranges::count(classes, type.qualified_name, &Class::qualified_name) == 1;
+}
+
 bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
   if (const auto plain = built_in_form(object, classes)) {
     return append_identity(out, *plain, classes);
@@ -425,11 +463,11 @@ bool append_object_identity(Bytes& out, const Value& object, Classes classes) {
     append_tagged(out, Kind::kRecord, "");
     return append_identity(out, keyed_form(object, type), classes);
   }
-  if (std::ranges::count(classes, type.qualified_name, &Class::qualified_name) > 1) return false;
-  append_tagged(out, Kind::kObject, type.qualified_name);
-  return append_identity(
-      out, type.kind == ClassKind::kEnum ? attribute(object, "name") : fields_of(object, type),
-      classes);
+  return append_class_identity(out, type, classes) &&
+         append_identity(
+             out,
+             type.kind == ClassKind::kEnum ? attribute(object, "name") : fields_of(object, type),
+             classes);
 }
 
 bool append_built_identity(Bytes& out, const Value& key, Classes classes) {
@@ -453,6 +491,27 @@ bool append_tuple_identity(Bytes& out, std::span<const Value> items, Classes cla
 }
 
 }  // namespace
+
+char* write_number_identity(char* out, Kind kind, int64_t word) {
+  if (kind == Kind::kFloat) return write_real_identity(out, std::bit_cast<double>(word));
+  const std::optional<ShortRatio> ratio = ratio_of_decimal(word);
+  if (!ratio) return nullptr;
+  return std::has_single_bit<uint64_t>(ratio->below)
+             ? write_real_identity(out, ratio->nearest())
+             : write_fraction_identity(out, ratio->above, ratio->below);
+}
+
+std::optional<Bytes> identity_before_items(const Whole& whole, Classes classes) {
+  Bytes before;
+  if (whole.kind == Kind::kTuple) return before;
+  if (whole.kind != Kind::kObject) return std::nullopt;
+  const Class* const type = standard_class(Value::of_items(whole.kind, {}, whole.number), classes);
+  if (type == nullptr || type->table || type->fields != whole.names) return std::nullopt;
+  const bool is_by_items = type->kind == ClassKind::kNamedTuple ||
+                           (type->kind == ClassKind::kDataclass && type->equality && type->frozen &&
+                            append_class_identity(before, *type, classes));
+  return is_by_items ? std::optional(before) : std::nullopt;
+}
 
 std::optional<int64_t> integer_with_identity(std::string_view identity) {
   if (static_cast<uint8_t>(identity.front()) != number_tag(Kind::kInt, identity.size() - 1) ||

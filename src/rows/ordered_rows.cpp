@@ -111,7 +111,11 @@ std::vector<PackedRows> OrderedRows::pack(uint32_t most) {
     order_.resize(size_);
     std::iota(order_.begin(), order_.end(), 0);
   }
-  const auto column_at = [this](ColumnIndex index) -> auto& { return column(index); };
+  const auto column_at = [this](ColumnIndex index) -> const ColumnData& {
+    const bool is_key = std::ranges::count(schema_.key, index) > 0;
+    const ColumnData* const words = is_key ? nullptr : decimal_words(index);
+    return words != nullptr ? *words : column(index);
+  };
   return pack_evenly(schema_, column_at, order_, (size_ + uint64_t{most} - 1) / most, &keys());
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "program/compare.h"
+#include "program/flat_keys.h"
 
 namespace chunkwise {
 namespace {
@@ -20,10 +21,23 @@ uint64_t with_next_key(uint64_t hash, uint64_t part) {
   return std::rotl(hash, 23) * 3 + part;
 }
 
+bool is_keyed_by_items(const ValueColumn& column, Classes classes) {
+  return !column.items().empty() && identity_before_items(column.whole(), classes);
+}
+
+uint64_t hash_scalar(const ScalarsView& view, size_t row) {
+  const Kind kind = view.kind_at(row);
+  if (has_entries(kind)) return hash_text(kind, view.text_at(row));
+  if (kind == Kind::kFloat || kind == Kind::kDecimal) {
+    if (const std::optional<uint64_t> hash = hash_number_word(kind, view.word(row))) return *hash;
+  }
+  return checked(hash_key(view.at(row)));
+}
+
 // The hash_key of each row.
 std::vector<uint64_t> hash_column(const ValueColumn& column, Classes classes) {
   std::vector<uint64_t> hashes(column.size(), static_cast<uint64_t>(Kind::kTuple));
-  if (!column.items().empty() && column.whole().kind == Kind::kTuple) {
+  if (is_keyed_by_items(column, classes)) {
     for (const ValueColumn& item : column.items()) {
       std::ranges::transform(hashes, hash_column(item, classes), hashes.begin(), mix_hash);
     }
@@ -31,9 +45,7 @@ std::vector<uint64_t> hash_column(const ValueColumn& column, Classes classes) {
     std::ranges::transform(*integers, hashes.begin(), hash_integer);
   } else if (const std::optional<ScalarsView> view = column.scalars()) {
     for (size_t row = 0; row < hashes.size(); ++row) {
-      hashes[row] = has_entries(view->kind) && !view->is_none(row)
-                        ? hash_text(view->kind, view->text_at(row))
-                        : checked(hash_key(view->at(row)));
+      hashes[row] = hash_scalar(*view, row);
     }
   } else {
     for (size_t row = 0; row < hashes.size(); ++row) {
@@ -43,7 +55,8 @@ std::vector<uint64_t> hash_column(const ValueColumn& column, Classes classes) {
   return hashes;
 }
 
-// Compares rows of two lists of columns, without making Values where their words tell.
+// Compares rows of two lists of columns, without making Values where their words tell. They have
+// been hashed, so none is a NaN.
 class KeyComparer {
  public:
   KeyComparer(std::span<const ValueColumn> left, std::span<const ValueColumn> right,
@@ -56,10 +69,12 @@ class KeyComparer {
     for (const auto& [left, right] : flat_) {
       if (left.is_none(left_row) != right.is_none(right_row)) return false;
       if (left.is_none(left_row)) continue;
-      if (has_entries(left.kind) ? left.text_at(left_row) != right.text_at(right_row)
-                                 : left.word(left_row) != right.word(right_row)) {
-        return false;
+      if (has_entries(left.kind) ? left.text_at(left_row) == right.text_at(right_row)
+                                 : left.word(left_row) == right.word(right_row)) {
+        continue;
       }
+      const bool has_spellings = left.kind == Kind::kFloat || left.kind == Kind::kDecimal;
+      if (!has_spellings || !same_key(left.at(left_row), right.at(right_row))) return false;
     }
     return std::ranges::all_of(others_, [&](const auto& pair) {
       return same_key(pair.first->at(left_row), pair.second->at(right_row), classes_);
@@ -73,11 +88,10 @@ class KeyComparer {
       const ValueColumn& right = rights[i];
       const std::optional<ScalarsView> own = left.scalars();
       const std::optional<ScalarsView> other = right.scalars();
-      if (own && other && own->kind == other->kind && own->kind != Kind::kFloat &&
-          own->kind != Kind::kDecimal) {
+      if (own && other && own->kind == other->kind) {
         flat_.emplace_back(*own, *other);
       } else if (!left.items().empty() && left.items().size() == right.items().size() &&
-                 left.whole().kind == Kind::kTuple && right.whole().kind == Kind::kTuple) {
+                 left.whole() == right.whole() && is_keyed_by_items(left, classes_)) {
         add(left.items(), right.items());
       } else {
         others_.emplace_back(&left, &right);
@@ -100,7 +114,7 @@ std::vector<uint64_t> hash_keys(const CallTable& table, Classes classes) {
   return hashes;
 }
 
-void GroupIndex::reserve(size_t groups) {
+void GroupSlots::reserve(size_t groups) {
   if (groups * 2 <= slots_.size()) return;
   slots_.assign(std::bit_ceil(std::max<size_t>(groups * 3, 16)), 0);
   const size_t mask = slots_.size() - 1;
@@ -113,33 +127,18 @@ void GroupIndex::reserve(size_t groups) {
   }
 }
 
-template <class Matches, class Add>
-uint32_t GroupIndex::find_or_add(uint64_t hash, Matches matches, Add add) {
-  if ((size() + 1) * 2 > slots_.size()) reserve(size() + 1);
-  const size_t mask = slots_.size() - 1;
-  size_t slot = hash & mask;
-  for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
-    if (matches(slots_[slot] - 1)) return slots_[slot] - 1;
-  }
-  add();
-  hashes_.push_back(hash);
-  slots_[slot] = size();
-  return size() - 1;
-}
-
 uint32_t GroupIndex::insert(std::span<const Value> keys) {
   uint64_t hash = 0;
   for (const Value& key : keys) {
     hash = with_next_key(hash, checked(hash_key(key, classes_)));
   }
   const auto matches = [&](uint32_t group) {
-    if (hashes_[group] != hash) return false;
     for (size_t i = 0; i < keys.size(); ++i) {
       if (!same_key(keys_[i].at(group), keys[i], classes_)) return false;
     }
     return true;
   };
-  return find_or_add(hash, matches, [&] {
+  return slots_.find_or_add(hash, matches, [&] {
     for (size_t i = 0; i < keys.size(); ++i) {
       keys_[i].push_back(keys[i]);
     }
@@ -149,7 +148,7 @@ uint32_t GroupIndex::insert(std::span<const Value> keys) {
 std::vector<uint32_t> GroupIndex::insert_all(const CallTable& table) {
   std::vector<uint32_t> groups(table.size());
   if (groups.empty()) return groups;
-  reserve(std::max(size(), groups.size()));
+  slots_.reserve(std::max(size(), groups.size()));
   const std::vector<uint64_t> hashes = hash_keys(table, classes_);
   const size_t known = size();
   const KeyComparer with_known(keys_, table.keys, classes_);
@@ -157,15 +156,12 @@ std::vector<uint32_t> GroupIndex::insert_all(const CallTable& table) {
   std::vector<uint32_t> added;
   for (uint32_t row = 0; row < groups.size(); ++row) {
     constexpr size_t kRowsAhead = 8;
-    if (row + kRowsAhead < hashes.size()) {
-      __builtin_prefetch(&slots_[hashes[row + kRowsAhead] & (slots_.size() - 1)]);
-    }
+    if (row + kRowsAhead < hashes.size()) slots_.prefetch(hashes[row + kRowsAhead]);
     const auto matches = [&](uint32_t group) {
-      return hashes_[group] == hashes[row] &&
-             (group < known ? with_known.are_same(group, row)
-                            : with_added.are_same(added[group - known], row));
+      return group < known ? with_known.are_same(group, row)
+                           : with_added.are_same(added[group - known], row);
     };
-    groups[row] = find_or_add(hashes[row], matches, [&] { added.push_back(row); });
+    groups[row] = slots_.find_or_add(hashes[row], matches, [&] { added.push_back(row); });
   }
   for (size_t i = 0; i < keys_.size(); ++i) {
     keys_[i].append(table.keys[i], added);
@@ -174,7 +170,6 @@ std::vector<uint32_t> GroupIndex::insert_all(const CallTable& table) {
 }
 
 std::vector<ValueColumn> GroupIndex::take_keys() {
-  hashes_.clear();
   slots_.clear();
   return std::exchange(keys_, std::vector<ValueColumn>(keys_.size()));
 }

@@ -6,7 +6,7 @@
 #include "base/decimal_word.h"
 #include "base/optimisation.h"
 #include "program/compare.h"
-#include "program/word_identity.h"
+#include "program/flat_keys.h"
 
 namespace chunkwise {
 namespace {
@@ -130,12 +130,18 @@ class IdentityWriter {
   bool append(size_t row) {
     for (const auto& [column, flat, mark] : steps_) {
       const Kind kind = flat ? flat->kind_at(row) : Kind::kUnbound;
+      char* const out = make_room(2 * kMostWordIdentityBytes);
+      const char* end = nullptr;
       if (column == nullptr) {
-        *make_room(1) = mark;
-        ++size_;
+        *out = mark;
+        end = out + 1;
       } else if (kind == Kind::kInt || kind == Kind::kDate || kind == Kind::kTimestamp) {
-        char* const out = make_room(kMostWordIdentityBytes);
-        size_ += write_word_identity(out, kind, flat->word(row)) - out;
+        end = write_word_identity(out, kind, flat->word(row));
+      } else if (kind == Kind::kFloat || kind == Kind::kDecimal) {
+        end = write_number_identity(out, kind, flat->word(row));
+      }
+      if (end != nullptr) {
+        size_ += end - out;
       } else {
         part_.clear();
         if (has_entries(kind)) {
@@ -163,8 +169,11 @@ class IdentityWriter {
   };
 
   void add_steps(const ValueColumn& column) {
-    if (column.whole().kind != Kind::kTuple || column.items().empty())
-      return steps_.push_back({&column, column.any_scalars()});
+    const std::optional<Bytes> before = identity_before_items(column.whole(), classes_);
+    if (!before || column.items().empty()) return steps_.push_back({&column, column.any_scalars()});
+    for (const char byte : *before) {
+      steps_.push_back({.mark = byte});
+    }
     steps_.push_back({.mark = kTupleIdentityBegin});
     for (const ValueColumn& item : column.items()) {
       add_steps(item);

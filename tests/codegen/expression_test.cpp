@@ -360,8 +360,8 @@ TEST(NativeExpressions, Decimals) {
                     "3).quantize(Decimal(1).scaleb(-(m or 0)), 'ROUND_{}')",
                     rounding));
   }
-  for (const char* function :
-       {"float({})", "str({})", "abs({})", "-{}", "not {}", "round({}, m or 0)"}) {
+  for (const char* function : {"float({})", "str({})", "abs({})", "-{}", "not {}",
+                               "round({}, m or 0)", "{}.copy_negate()", "{}.copy_abs()"}) {
     check(fmt::format(fmt::runtime(function), "Decimal(i).scaleb(k * 2 - 9)"));
   }
   check_all({"int(Decimal(i).scaleb(k - 6))", "round(Decimal(i).scaleb(k - 6))"});

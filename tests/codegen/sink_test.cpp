@@ -90,6 +90,13 @@ TEST(NativeSinks, Best) {
              {.limit = 5});
 }
 
+TEST(NativeSinks, GroupsOutlastAKeyThatCellsCannotCompare) {
+  const uint64_t before = probe_counter("codegen.keys_need_values");
+  const char* const key = "(Decimal(2 ** 60) if t.row % 4000 == 3999 else t.price, t.s)";
+  check(fmt::format("math.ulp({}, t.k)", key), {.fold = Fold::kSum, .keys = 1});
+  EXPECT_GT(probe_counter("codegen.keys_need_values"), before);
+}
+
 TEST(NativeSinks, ANanKeyFailsTheFold) {
   EXPECT_THROW(check("math.ulp(t.wild, 1)", {.fold = Fold::kSum, .keys = 1}), FoldFailed);
 }

@@ -373,12 +373,14 @@ Ref emit_decimal_unary(Flow& f, const Instruction& operation, Ref value) {
         f.CreateFCmpORD(real, real), [&] { return f.real(real); },
         [&] { return by_machine(Tag::kFloat); }, Odds::kLikely);
   }
-  if (!among(operation.name, {Operation::kMinus, Operation::kAbs})) return nullptr;
+  const bool negates = among(operation.name, {Operation::kMinus, Operation::kCopyNegate});
+  if (!negates && !among(operation.name, {Operation::kAbs, Operation::kCopyAbs})) return nullptr;
   const Wire given = coefficient(f, word);
-  const Wire result = operation.name == Operation::kMinus
-                          ? f.CreateNeg(given)
-                          : f.CreateBinaryIntrinsic(llvm::Intrinsic::abs, given, f.getFalse());
-  const Wire right = f.both(is_short(f, word), has_room(f, result));
+  const Wire result = negates ? f.CreateNeg(given)
+                              : f.CreateBinaryIntrinsic(llvm::Intrinsic::abs, given, f.getFalse());
+  Wire right = f.both(is_short(f, word), has_room(f, result));
+  // That gives a negative zero, which has no word.
+  if (operation.name == Operation::kCopyNegate) right = f.both(right, f.CreateIsNotNull(given));
   return or_machine(f, {join(f, result, scale_byte(f, word)), right}, operation, {value});
 }
 

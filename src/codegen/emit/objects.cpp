@@ -237,6 +237,8 @@ Ref emit_method_call(Flow& f, const Instruction& call, const Refs& arguments) {
       all[0] = coarsened_for(f, self, all[1]);
     Ref result = emit_time_method(f, call, all);
     if (result == nullptr) result = emit_decimal_rounding(f, call, all);
+    if (all.size() == 1 && among(call.name, {Operation::kCopyNegate, Operation::kCopyAbs}))
+      result = emit_decimal_unary(f, call, self);
     if (result == nullptr) result = emit_container_method(f, call, all);
     if (result == nullptr) result = emit_keyed_call(f, call, all);
     return result != nullptr ? result : apply(f, call, all);

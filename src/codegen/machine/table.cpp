@@ -224,6 +224,16 @@ Cell* opened(Cell* value) {
 
 }  // namespace
 
+uint64_t hash_spread(const Machine& machine, std::span<const Cell> items) {
+  return hash_items(machine, items);
+}
+
+bool are_same_keys(const Machine& machine, std::span<const Cell> items,
+                   std::span<const Cell> others) {
+  return std::ranges::equal(items, others,
+                            [&](Cell a, Cell b) { return is_same_key(machine, a, b); });
+}
+
 const Cell* find_row(const Machine& machine, const Table& table, Cell key) {
   return search(machine, table, key, hash(machine, key)).row;
 }

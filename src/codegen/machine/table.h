@@ -14,6 +14,11 @@ struct SpreadKey {
   int64_t number = 0;
 };
 
+// The hash of a tuple with these items, and whether it equals another that has been hashed.
+uint64_t hash_spread(const Machine& machine, std::span<const Cell> items);
+bool are_same_keys(const Machine& machine, std::span<const Cell> items,
+                   std::span<const Cell> others);
+
 // The row, which starts with the table's own key, or null.
 const Cell* find_row(const Machine& machine, const Table& table, Cell key);
 // The value's cell, a set's own member, or null.

@@ -45,7 +45,7 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
                options.ordered || sink_.fold == Fold::kSummary),
       contenders_(machine, sink_, options) {
   if (sink_.keys > 0 && !has_distinct_words(manifest, index)) {
-    groups_.emplace(sink_.keys, machine.program().classes);
+    groups_.emplace(machine, forms_.first(sink_.keys));
   }
   if (strategy_ == Strategy::kList || strategy_ == Strategy::kFirstFew) {
     const size_t stride = 1 + columns_.size();
@@ -57,7 +57,7 @@ NativeSink::NativeSink(Machine& machine, const Dictionaries& dictionaries, const
 }
 
 void NativeSink::clear() {
-  if (groups_) groups_->take_keys();
+  if (groups_) groups_->clear();
   collector_.reset();
   if (strategy_ == Strategy::kBestFew) {
     collector_.emplace(sink_, index_, options_, machine_.program().classes);
@@ -79,6 +79,7 @@ void NativeSink::prepare_sweep() {
   std::ranges::for_each(columns_, &ColumnBuilder::forget_texts);
   machine_.heap().mark(states_);
   machine_.heap().mark(pins_);
+  if (groups_) groups_->mark();
   addends_.mark();
   contenders_.mark();
 }
@@ -95,14 +96,6 @@ bool NativeSink::pin(std::span<const Cell> keys) {
     }
   }
   return can_index;
-}
-
-Value NativeSink::make_value(const Form& form, std::span<const Cell>& cells) const {
-  if (form.items.empty()) return machine_.to_value(std::exchange(cells, cells.subspan(1)).front());
-  std::vector<Value> items;
-  for (const Form& item : form.items)
-    items.push_back(make_value(item, cells));
-  return whole_of(machine_.program(), form.tag, form.number).make(std::move(items));
 }
 
 ValueColumn NativeSink::take_column(const Form& form, std::span<ColumnBuilder>& columns) const {
@@ -142,16 +135,13 @@ inline void NativeSink::push_staged(ColumnBuilder& column, Cell cell) {
 uint32_t NativeSink::open_group(std::span<const Cell> arguments) {
   const auto group = static_cast<uint32_t>(state_.groups);
   const auto keys = arguments.first(key_cells_);
-  if (groups_) {
-    scratch_.clear();
-    for (std::span<const Cell> rest = keys; const Form& form : forms_.first(sink_.keys))
-      scratch_.push_back(make_value(form, rest));
-    try {
-      if (const uint32_t known = groups_->insert(scratch_); known != group) return known;
-    } catch (const CannotFold& why) {
-      throw FoldFailed(index_, why.what());
-    }
-  } else if (strategy_ != Strategy::kFirstFew) {
+  try {
+    if (const uint32_t known = groups_ ? groups_->insert(keys) : group; known != group)
+      return known;
+  } catch (const CannotFold& why) {
+    throw FoldFailed(index_, why.what());
+  }
+  if (strategy_ != Strategy::kFirstFew) {
     for (size_t i = 0; i < keys.size(); ++i)
       columns_[i].push_back(machine_, keys[i]);
   }
@@ -191,7 +181,7 @@ void NativeSink::keep(std::span<const Cell> arguments) {
 // Only the collector knows which displaced calls to keep when operands are not plain.
 void NativeSink::hand_over_to_collector() {
   CW_PROBE("codegen.best_needs_collector");
-  const std::vector<ValueColumn> keys = groups_ ? groups_->keys() : take_keys();
+  const std::vector<ValueColumn> keys = take_keys();
   collector_.emplace(sink_, index_, options_, machine_.program().classes);
   for (uint32_t group = 0; group < ticks_.size(); ++group) {
     if (!state_of(group)[1].bound()) continue;
@@ -241,9 +231,6 @@ void NativeSink::offer(uint32_t group, std::span<const Cell> arguments) {
 }
 
 std::vector<ValueColumn> NativeSink::take_keys() {
-  if (groups_ && strategy_ != Strategy::kList && strategy_ != Strategy::kFirstFew) {
-    return groups_->take_keys();
-  }
   std::vector<ValueColumn> keys;
   for (std::span rest(columns_); const Form& form : forms_.first(sink_.keys))
     keys.push_back(take_column(form, rest));

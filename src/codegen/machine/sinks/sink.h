@@ -10,8 +10,8 @@
 #include "codegen/machine/sinks/addends.h"
 #include "codegen/machine/sinks/column_builder.h"
 #include "codegen/machine/sinks/contenders.h"
+#include "codegen/machine/sinks/equal_keys.h"
 #include "runtime/collector.h"
-#include "runtime/group_index.h"
 
 namespace chunkwise::codegen {
 
@@ -46,8 +46,7 @@ class NativeSink {
   void hand_over_to_collector();
   std::vector<ValueColumn> take_keys();
   void push_staged(ColumnBuilder& column, Cell cell);
-  // These two use up the front of their second argument.
-  Value make_value(const Form& form, std::span<const Cell>& cells) const;
+  // Uses up the front of `columns`.
   ValueColumn take_column(const Form& form, std::span<ColumnBuilder>& columns) const;
   std::span<Cell> state_of(uint32_t group) { return {&states_[size_t{group} * width_], width_}; }
 
@@ -64,7 +63,7 @@ class NativeSink {
   const uint32_t key_cells_;
   const uint32_t width_;
 
-  std::optional<GroupIndex> groups_;  // Unless words tell keys apart.
+  std::optional<EqualKeys> groups_;  // Unless words tell keys apart.
   std::optional<Collector> collector_;
   std::vector<uint64_t> ticks_;
   std::vector<ColumnBuilder> columns_;  // By cell: keys, then operands.

@@ -1,10 +1,10 @@
-// The identity (compare.h) of a scalar that is one word, for those who write many. Pure.
+// The hashes and identities of compare.h, for keys that are in columns and have no Values. Pure.
 #pragma once
 
 #include <bit>
 #include <cstring>
 
-#include "program/value.h"
+#include "program/packing.h"
 
 namespace chunkwise {
 
@@ -25,5 +25,15 @@ inline char* write_word_identity(char* out, Kind kind, uint64_t word) {
   std::memcpy(out + 1, &big_endian, sizeof big_endian);
   return out + 1 + bytes;
 }
+
+// As write_word_identity, for a float or for a Decimal's word (base/decimal_word.h), in twice the
+// room. Null if only append_identity can tell.
+char* write_number_identity(char* out, Kind kind, int64_t word);
+// None if only hash_key can tell.
+std::optional<uint64_t> hash_number_word(Kind kind, int64_t word);
+
+// If such keys hash and compare as the tuples of their items do: what their identities have before
+// that tuple's.
+std::optional<Bytes> identity_before_items(const Whole& whole, std::span<const Class> classes);
 
 }  // namespace chunkwise
