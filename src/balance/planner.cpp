@@ -70,6 +70,10 @@ RangeCondition Planner::examine(const Range& range, const Layout& layout, const 
   RangeHistory& history = ranges_[range.id];
   if (std::exchange(history.version, range.version) != range.version) history.changed = now;
   measure_reads(history, range, layout, census, now);
+  // A load is no sign of growth. Only the ranges that report it first would seem to grow, and their
+  // cells would then seem twice as full as the others.
+  const Epoch load = layout.table(range.table)->last_load;
+  if (std::exchange(history.last_load, load) != load) history.bytes.reset();
   measure(history, census.bytes(layout, range), now);
   RangeCondition condition{.bytes = history.bytes,
                            .growth = history.growth,

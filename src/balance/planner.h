@@ -31,6 +31,7 @@ class Planner {
     Epoch version;
     Time changed;
     std::optional<uint64_t> bytes;
+    Epoch last_load;
     Time measured;
     double growth = 0;
     std::map<NodeId, double> read_totals;  // As last reported.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "balance/planner.h"
 #include "balance/world.h"
 #include "io/random.h"
 
@@ -305,6 +306,32 @@ TEST(Plan, BesideJobsFewRangesMoveAtOnceUnlessToEmptyNodesOrAsRepairs) {
   }
   world.perform(world.plan().front());  // A new cell's run begins with one range.
   EXPECT_GT(plan_beside_jobs().size(), 4);
+}
+
+TEST(Plan, ALoadThatSomeCellsReportFirstMovesNothing) {
+  World world(48, 0, 12);
+  const TableId table = world.create(30 * kGiB, 288);
+  ASSERT_TRUE(world.settle());
+  LayoutChange load{.epoch = world.layout.version().next(), .tables = {*world.layout.table(table)}};
+  load.tables[0].last_load = load.epoch;
+  Planner planner(world.settings);
+  Time now;
+  const auto look = [&](std::vector<LayoutChange> changes, uint32_t loaded_cells) {
+    News news{.changes = std::move(changes), .max_commands = 1000, .now = now += 500ms};
+    news.survey.nodes = world.survey().nodes;
+    for (const auto& [id, node] : world.layout.nodes()) {
+      const bool has_it = node.cell.value <= loaded_cells;
+      NodeReport report{id, node.incarnation, has_it ? load.epoch : world.layout.version()};
+      for (const Range* range : world.layout.ranges_on(id)) {
+        report.replicas.push_back({range->id, has_it ? world.bytes(*range) : 0});
+      }
+      news.census.record(std::move(report), now);
+    }
+    return planner.plan(std::move(news)).size();
+  };
+  EXPECT_EQ(look({world.layout.as_change()}, 0), 0);
+  EXPECT_EQ(look({load}, 2), 0);
+  EXPECT_EQ(look({}, 4), 0);
 }
 
 TEST(Plan, NewRangesDoNotMakeTheOthersSeemMuchRead) {
