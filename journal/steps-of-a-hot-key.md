@@ -26,7 +26,7 @@ The steps of the 305 jobs that ended went from 3,259 to 1,946 before the last tw
 | option | |
 |---|---|
 | more rules for forecasts, such as a maximum with a payload | reasoned only. The prover has them already, so the key is given to it |
-| split a bounded key straight after the first round | reasoned only. It saves a round, and costs every smoothed average a second plan. It is split once one repair has failed |
+| split a bounded key straight after the first round | [tried later](idle-pieces.md), and it lost. A key is split once one repair has failed |
 | have the store skip empty pieces of a lane | the driver knows them from the first round, so it just leaves their keys out |
 
 **Wrong guesses.** A test on nine real nodes passed without any of this: in cells of three, one holder has all of a cell's ranges. The test now counts the steps of the differential link. The generator's first bounded states were nearly all

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/optimisation.h"
 #include "base/probe.h"
 
 namespace chunkwise {
@@ -27,6 +28,10 @@ constexpr uint64_t kSerialPieces = 64;
 // One lane gets through this many records of a key in the time of the rounds that forecasts take.
 constexpr uint64_t kShortKey = 2'000'000;
 constexpr size_t kFewPieces = 6;  // Likewise. Each hand-over may wait as long as a round.
+// A filter may leave the carry alone in a hundred pieces on end. A lane goes into only this many,
+// which shows whether the rest can all start from its carry. Only the first repairs try that.
+constexpr size_t kIdlePiecesInLane = 2;
+constexpr int kRepairsOverIdleLinks = 4;
 constexpr int kMostGroupLanes = 2;
 constexpr int kRepairsOfLargeCarry = 2;  // Those that a long window takes to fill.
 
@@ -181,9 +186,10 @@ std::vector<HotKey> Chain::take_hot_keys() {
     HotKey& key = keys.emplace_back(Rerun{{begin, KeyInterval::with_prefix(prefix).end},
                                           {{carry.begin(), carry.end()}, *windows}});
     for (const Link& link : std::span(links_).subspan(index)) {
+      key.parts.push_back(link.interval);  // The last may go on past the key.
       if (!key.rerun.interval.contains(link.interval)) break;
       if (link.first_key.bound()) key.value = link.first_key;
-      if (key.cuts.empty() || (&link - 1)->end != LinkEnd::kCheckpoint)
+      if (key.cuts.empty() || seems_to_end_piece(*(&link - 1)))
         key.cuts.emplace_back(begin_of(link), key.records);
       key.records += link.records;
     }
@@ -200,7 +206,12 @@ void Chain::settle(const Rerun& rerun, SplitKey split) {
   if (split.links.empty()) return;
   const Key last = begin_of(split.links.back());
   const bool has_calls = split.make_calls && !split.links.back().empty();
+  const KeyInterval read{rerun.interval.begin, split.links.back().interval.end};
   accept({&rerun, 1}, std::move(split.links));
+  // They leave out the stretches that had no records.
+  std::erase_if(links_, [&](const Link& link) {
+    return link.end == LinkEnd::kUnread && read.contains(link.interval);
+  });
   settled_.insert(last);
   if (has_calls) late_calls_[last] = std::move(split.make_calls);
   waited_records_ = 0;
@@ -301,7 +312,7 @@ std::vector<Rerun> Chain::repair_groups(std::span<const size_t> broken) {
     for (; end < links_.size() && may_straddle(program_.schema, begin_of(links_[end])); ++end) {
       if (end > first && settled_.contains(begin_of(links_[end]))) break;
       records += links_[end].records;
-      pieces += links_[end].end != LinkEnd::kCheckpoint ? 1 : 0;
+      pieces += seems_to_end_piece(links_[end]) ? 1 : 0;
     }
     KeyInterval keys{first == 0 ? begin_of(links_[0]) : *links_[first - 1].interval.end};
     if (end < links_.size()) keys.end = begin_of(links_[end]);
@@ -359,6 +370,8 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
     // A window that is still filling makes its lanes longer by itself.
     const bool are_long = seams.window() > 0 && std::ranges::any_of(lanes, &Rerun::passes_seams);
     is_slow_ = is_slow_ || are_long;
+    if (tries_.repairs <= kRepairsOverIdleLinks && seams.window() == 0 && pass_over_idle_links(lanes))
+      return lanes;
     if (gets_on || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
     relaying_ = false;
     // The first seam is repaired from the true carry, so that one proves nothing.
@@ -374,6 +387,39 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
   }
   if (std::vector<Rerun> lanes = repair_groups(broken); !lanes.empty()) return lanes;
   return repair_in_lanes(seams);
+}
+
+// Where a link has handed on its carry as it came, so will the next ones that ended as it did in
+// an earlier run. They all start from that carry at once, and so does the first that differs.
+bool Chain::pass_over_idle_links(std::vector<Rerun>& lanes) const {
+  bool passes = false;
+  for (Rerun& lane : std::exchange(lanes, {})) {
+    if (!lanes.empty() && !ends_by(lanes.back().interval, lane.interval.begin)) continue;
+    const auto first = std::ranges::lower_bound(links_, lane.interval.begin, {}, begin_of);
+    auto end = first;
+    if (first != links_.begin() && first[-1].carry_in == first[-1].carry_out) {
+      const std::vector<CarrySample> runs = samples_of(first[-1]);
+      end = std::find_if(first, links_.end(), [&](const Link& link) {
+        return link.end >= LinkEnd::kClosed || follows(program_, lane.seed.carry, link) ||
+               std::ranges::count(runs, Value::tuple(link.carry_out), &CarrySample::out) == 0 ||
+               !(carries_across_keys(program_) || may_straddle(program_.schema, begin_of(link)));
+      });
+    }
+    if (std::cmp_less(end - first, kIdlePiecesInLane) || !CW_OPTIMISE("idle_pieces")) {
+      lanes.push_back(std::move(lane));
+      continue;
+    }
+    CW_PROBE("idle links were repaired side by side");
+    passes = true;
+    if (end != links_.end() && !follows(program_, lane.seed.carry, *end) &&
+        (carries_across_keys(program_) || may_straddle(program_.schema, begin_of(*end)))) {
+      ++end;
+    }
+    for (const Link& link : std::span(first, end)) {
+      lanes.push_back({link.interval, {.carry = lane.seed.carry}});
+    }
+  }
+  return passes;
 }
 
 bool Chain::is_hopeless(const BrokenSeams& seams) const {
@@ -409,8 +455,10 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
     lanes = seams.lanes({kLaneGrowth * (usual + 1), kSerialPieces * (usual + 1), true});
     lanes.resize(1);
   } else {
-    lanes = seams.lanes(
-        {std::max(trusted, tries_.least_lane), std::max(kLaneGrowth * trusted, tries_.least_lane)});
+    LaneReach reach{std::max(trusted, tries_.least_lane), std::max(kLaneGrowth * trusted, tries_.least_lane)};
+    if (tries_.way == Way::kLanes && seams.window() == 0 && CW_OPTIMISE("idle_pieces"))
+      reach.idle_pieces = kIdlePiecesInLane;
+    lanes = seams.lanes(reach);
   }
   // Unread keys may be most of the table, and are better run side by side.
   const auto is_unread = [](const Link& link) { return link.end == LinkEnd::kUnread; };

@@ -20,6 +20,7 @@ struct HotKey {
   uint64_t records = 0;
   std::vector<std::pair<Key, uint64_t>> cuts;  // Where its pieces begin, and the records before.
   size_t rank = 0;                             // How many have at least as many records.
+  std::vector<KeyInterval> parts;              // The rest of its keys have no records.
 };
 
 // State that outlives the leading key has to go from piece to piece, and is too large for that.
@@ -41,7 +42,7 @@ class Chain {
         std::vector<Link> links, bool apart, std::optional<Leg> leg = {}, bool is_relayed = false);
 
   // To be asked before each further round. It gives, once, the keys that the first round skipped as
-  // their state grows, or else those that one repair has not mended.
+  // their state grows, or else those that a repair is unlikely to mend.
   std::vector<HotKey> take_hot_keys();
   // As `accept`, for links that are not to be run again with all the others.
   void settle(const Rerun& rerun, SplitKey split);
@@ -98,6 +99,7 @@ class Chain {
   std::vector<Rerun> repair(std::span<const size_t> broken);
   std::vector<Rerun> repair_groups(std::span<const size_t> broken);
   std::vector<Rerun> repair_in_lanes(const BrokenSeams& seams);
+  bool pass_over_idle_links(std::vector<Rerun>& lanes) const;
   bool is_hopeless(const BrokenSeams& seams) const;
   void lengthen_lanes(const BrokenSeams& seams);
   std::vector<CarrySample> samples_of(const Link& link) const;

@@ -38,6 +38,12 @@ uint64_t BrokenSeams::usual_distance() const {
       ->records;
 }
 
+bool BrokenSeams::ends_idle_piece(size_t link) const {
+  const Link& own = links_[link];
+  return link > 0 && seems_to_end_piece(own) && own.end < LinkEnd::kStop &&
+         (own.carry_out == own.carry_in || own.carry_out == links_[link - 1].carry_out);
+}
+
 bool BrokenSeams::runs_into_next(size_t suspect, const LaneReach& reach) const {
   const Suspect& own = suspects_[suspect];
   return suspect + 1 < suspects_.size() && suspects_[suspect + 1].first == own.end &&
@@ -53,23 +59,31 @@ std::vector<Rerun> BrokenSeams::lanes(const LaneReach& reach) const {
     const std::span<const Value> carry = first == 0 ? entry_ : links_[first - 1].carry_out;
     Rerun& lane = lanes.emplace_back(links_[first].interval);
     lane.seed.carry.assign(carry.begin(), carry.end());
+    LaneReach left = reach;
     for (uint64_t length = suspects_[i].records; length < reach.lane && runs_into_next(i, reach);
          length += suspects_[++i].records) {
+      size_t idle = 0;
+      for (size_t link = suspects_[i].first; link < suspects_[i].end; ++link) {
+        idle += ends_idle_piece(link) ? 1 : 0;
+      }
+      if (idle >= left.idle_pieces) break;
+      left.idle_pieces -= idle;
       lane.passes_seams = true;
     }
-    end_in(suspects_[i], reach, lane);
+    end_in(suspects_[i], left, lane);
   }
   return lanes;
 }
 
 // The lane stops early where it finds the carry that one of these links began with.
-void BrokenSeams::end_in(const Suspect& suspect, const LaneReach& reach, Rerun& lane) const {
+void BrokenSeams::end_in(const Suspect& suspect, LaneReach reach, Rerun& lane) const {
   uint64_t covered = links_[suspect.first].records;
   const Link* last = &links_[suspect.first];
   for (const Link& link : links_.subspan(suspect.first + 1, suspect.end - suspect.first - 1)) {
     const bool is_within_reach =
         covered / 2 < reach.trusted && link.records / kLongestLink <= reach.trusted;
     if (link.end != LinkEnd::kCheckpoint && link.records > 0 && !is_within_reach) break;
+    if (ends_idle_piece(last - links_.data()) && --reach.idle_pieces == 0) break;
     // It costs a copy of the window to look, and one that had only begun to fill will not match.
     if (2 * window_in(link.carry_in) >= window_) {
       lane.seed.targets.push_back({link.interval.begin, digest_of(link.carry_in)});

@@ -10,6 +10,14 @@
 
 namespace chunkwise {
 
+// Checkpoints of a guessed carry come after 32, 1024, 32768, ... records.
+inline constexpr uint64_t kCheckpointGrowth = 32;
+
+// A guess, as links do not say where their pieces end.
+inline bool seems_to_end_piece(const Link& link) {
+  return link.end != LinkEnd::kCheckpoint || link.records % kCheckpointGrowth != 0;
+}
+
 // A stretch of keys to run again, from a seed.
 struct Rerun {
   KeyInterval interval;
@@ -23,6 +31,8 @@ struct LaneReach {
   uint64_t trusted = 0;  // Links that chain for this long are taken to end with the true carry.
   uint64_t lane = 0;     // A lane of shorter ones ends after this many.
   bool past_stops = false;
+  // It also ends after this many *idle* pieces, which left the same carry as the link before them.
+  size_t idle_pieces = SIZE_MAX;
 };
 
 class BrokenSeams {
@@ -49,8 +59,9 @@ class BrokenSeams {
     uint64_t records = 0;
   };
 
+  bool ends_idle_piece(size_t link) const;
   bool runs_into_next(size_t suspect, const LaneReach& reach) const;
-  void end_in(const Suspect& suspect, const LaneReach& reach, Rerun& lane) const;
+  void end_in(const Suspect& suspect, LaneReach reach, Rerun& lane) const;
 
   std::span<const Value> entry_;
   std::span<const Link> links_;

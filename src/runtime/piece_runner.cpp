@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/optimisation.h"
 #include "base/probe.h"
 #include "runtime/float_sum.h"
 #include "runtime/group_forecast.h"
 #include "runtime/group_index.h"
+#include "runtime/lanes.h"
 #include "runtime/leaders.h"
 #include "runtime/rough_links.h"
 #include "runtime/row_stream.h"
@@ -16,8 +18,8 @@ namespace chunkwise {
 namespace {
 
 constexpr uint64_t kUnlimited = UINT64_MAX;
-// Checkpoints of a guessed carry come after 32, 1024, 32768, ... records.
-constexpr uint64_t kCheckpointGrowth = 32;
+// A piece that reads fewer records has probably skipped most of its own.
+constexpr uint64_t kFewRecords = 32'768;
 // Native code that gives up again within this many records hands Python a longer stretch.
 constexpr uint64_t kWorthwhileStretch = 2048;
 
@@ -169,6 +171,10 @@ class PieceRunner {
       run_section(touched.end, length);
       if (!done()) links_.back().end = LinkEnd::kCheckpoint;
     }
+    // Many such pieces would merge into one link, which only one lane through them all can repair.
+    const bool is_idle = done() && records_read_ < kFewRecords && !links_.empty() &&
+                         links_.back().end == LinkEnd::kOpen && carry_ == seed_.carry;
+    if (is_idle && piece_.interval.end && CW_OPTIMISE("idle_pieces")) links_.back().end = LinkEnd::kCheckpoint;
   }
 
   void run_leg(const Leg& leg) {

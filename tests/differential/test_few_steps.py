@@ -23,7 +23,7 @@ def hot_table():
 TABLE = hot_table()
 
 
-def probes_of(body, threshold=100, scale=1):
+def probes_of(body, threshold=100, scale=1, table=TABLE, piece_records=3000):
     """The hot key spans about 50 pieces."""
     source = f"""
 import random
@@ -37,8 +37,8 @@ def job(txns):
 """
     before = harness.split("def job(txns): pass").probes
     with harness.job_module() as module:
-        expected = harness.reference(module, source, TABLE, "job", {})
-        run = harness.split(source, TABLE, threshold=threshold, piece_records=3000, scale=scale)
+        expected = harness.reference(module, source, table, "job", {})
+        run = harness.split(source, table, threshold=threshold, piece_records=piece_records, scale=scale)
         assert harness.answer_of(run) == expected and run.exception is None
     return {name: count - before.get(name, 0) for name, count in run.probes.items()}
 
@@ -87,6 +87,30 @@ BY_KEY = {
 )
 def test_a_hot_key_takes_few_steps_wherever_its_records_pass(name, when):
     assert steps_of(BY_KEY[name].replace("WHEN", when), threshold=2000) <= 10
+
+
+ACROSS_KEYS = """
+        last, rises = None, 0
+        for t in txns:
+            if WHEN:
+                rises += last is not None and t.x > last
+                last = t.x
+        out = rises"""
+FUNNEL = """
+        done = {}
+        for t in txns:
+            if WHEN and t.shop % 3 == done.get(t.k, 0):
+                done[t.k] = done.get(t.k, 0) + 1
+        out = sum(done.values())"""
+
+
+@pytest.mark.parametrize("body", [*BY_KEY.values(), ACROSS_KEYS, FUNNEL], ids=range(7))
+def test_no_lane_goes_through_many_short_pieces_in_which_no_record_passes(body):
+    """So are those that skip all their blocks, but not their fresh writes."""
+    table = Table(TABLE.columns, TABLE.key, TABLE.rows[3500:7300])
+    probes = probes_of(body.replace("WHEN", "t.ts % 7000 < 4200"), 20, table=table, piece_records=25)
+    # Of the hot key's 100 pieces, about 20 have records that pass.
+    assert probes.get("the longest lane grew", 0) <= 20 and probes["a round was run"] <= 10
 
 
 def test_a_set_that_has_grown_is_not_handed_on_until_another_dict_is_first_used():

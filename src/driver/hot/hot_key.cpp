@@ -219,8 +219,8 @@ class HotKeyRunner {
 
   // The pass's own program runs the records before `end`. True if that stops too.
   bool run_lane(Key end, std::span<const Key> cuts = {}) {
-    std::vector<Link> lane = pass_.rounds.run_lane({rest_.begin, end}, seed_, cuts);
-    KeySet unread = pass_.rounds.keys().intersect(KeyInterval{rest_.begin, end});
+    std::vector<Link> lane = pass_.rounds.run_lane({rest_.begin, end}, seed_, cuts, parts_);
+    KeySet unread = pass_.rounds.keys().intersect(KeyInterval{rest_.begin, end}).intersect(parts_);
     for (const Link& link : lane) {
       unread = unread.subtract(link.interval);
     }
@@ -239,6 +239,7 @@ class HotKeyRunner {
   const HotKey& key_;
   const Program& program_;
   const Excerpts excerpts_;
+  const KeySet parts_{key_.parts};
   KeyInterval rest_;
   Seed seed_;
   const bool closes_;

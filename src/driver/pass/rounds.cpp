@@ -169,13 +169,14 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
   });
 }
 
-std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts) {
+std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts, const KeySet& parts) {
   RoundRequest request{
-      .keys = narrowing_.keys.intersect(keys), .keep_cuts = true, .merge = false, .relay = true};
+      .keys = narrowing_.keys.intersect(keys).intersect(parts), .keep_cuts = true, .merge = false, .relay = true};
   if (code_.arguments.empty()) code_.arguments = encode(arguments_);
   for (size_t i = 0; i <= cuts.size(); ++i) {
     seed.lane = {i == 0 ? keys.begin : cuts[i - 1], i < cuts.size() ? cuts[i] : keys.end};
-    add_seed(request, seed.lane->begin, seed);
+    const KeySet own = request.keys.intersect(*seed.lane);
+    if (!own.empty()) add_seed(request, own.intervals().front().begin, seed);
   }
   std::vector<Link> links = run_round(std::move(request));
   for (Link& link : links) {
