@@ -117,6 +117,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Rounds that need not be](fewer-rounds.md)
 - [Why unseen jobs had long plans](plans-of-unseen-jobs.md)
 - [Local keys were never local at scale](shared-keys.md)
+- [Fresh writes made lanes long again](idle-pieces.md)
 
 ## The splitter: large collections
 

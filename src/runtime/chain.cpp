@@ -370,7 +370,8 @@ std::vector<Rerun> Chain::repair(std::span<const size_t> broken) {
     // A window that is still filling makes its lanes longer by itself.
     const bool are_long = seams.window() > 0 && std::ranges::any_of(lanes, &Rerun::passes_seams);
     is_slow_ = is_slow_ || are_long;
-    if (tries_.repairs <= kRepairsOverIdleLinks && seams.window() == 0 && pass_over_idle_links(lanes))
+    if (tries_.repairs <= kRepairsOverIdleLinks && seams.window() == 0 &&
+        pass_over_idle_links(lanes))
       return lanes;
     if (gets_on || (are_long && tries_.repairs <= kMostForecasts)) return lanes;
     relaying_ = false;
@@ -455,7 +456,8 @@ std::vector<Rerun> Chain::repair_in_lanes(const BrokenSeams& seams) {
     lanes = seams.lanes({kLaneGrowth * (usual + 1), kSerialPieces * (usual + 1), true});
     lanes.resize(1);
   } else {
-    LaneReach reach{std::max(trusted, tries_.least_lane), std::max(kLaneGrowth * trusted, tries_.least_lane)};
+    LaneReach reach{std::max(trusted, tries_.least_lane),
+                    std::max(kLaneGrowth * trusted, tries_.least_lane)};
     if (tries_.way == Way::kLanes && seams.window() == 0 && CW_OPTIMISE("idle_pieces"))
       reach.idle_pieces = kIdlePiecesInLane;
     lanes = seams.lanes(reach);

@@ -38,7 +38,9 @@ def job(txns):
     before = harness.split("def job(txns): pass").probes
     with harness.job_module() as module:
         expected = harness.reference(module, source, table, "job", {})
-        run = harness.split(source, table, threshold=threshold, piece_records=piece_records, scale=scale)
+        run = harness.split(
+            source, table, threshold=threshold, piece_records=piece_records, scale=scale
+        )
         assert harness.answer_of(run) == expected and run.exception is None
     return {name: count - before.get(name, 0) for name, count in run.probes.items()}
 
@@ -108,7 +110,9 @@ FUNNEL = """
 def test_no_lane_goes_through_many_short_pieces_in_which_no_record_passes(body):
     """So are those that skip all their blocks, but not their fresh writes."""
     table = Table(TABLE.columns, TABLE.key, TABLE.rows[3500:7300])
-    probes = probes_of(body.replace("WHEN", "t.ts % 7000 < 4200"), 20, table=table, piece_records=25)
+    probes = probes_of(
+        body.replace("WHEN", "t.ts % 7000 < 4200"), 20, table=table, piece_records=25
+    )
     # Of the hot key's 100 pieces, about 20 have records that pass.
     assert probes.get("the longest lane grew", 0) <= 20 and probes["a round was run"] <= 10
 

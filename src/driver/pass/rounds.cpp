@@ -169,9 +169,12 @@ Link Rounds::run_fused(const std::map<Key, Seed>& seeds) {
   });
 }
 
-std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts, const KeySet& parts) {
-  RoundRequest request{
-      .keys = narrowing_.keys.intersect(keys).intersect(parts), .keep_cuts = true, .merge = false, .relay = true};
+std::vector<Link> Rounds::run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts,
+                                   const KeySet& parts) {
+  RoundRequest request{.keys = narrowing_.keys.intersect(keys).intersect(parts),
+                       .keep_cuts = true,
+                       .merge = false,
+                       .relay = true};
   if (code_.arguments.empty()) code_.arguments = encode(arguments_);
   for (size_t i = 0; i <= cuts.size(); ++i) {
     seed.lane = {i == 0 ? keys.begin : cuts[i - 1], i < cuts.size() ? cuts[i] : keys.end};

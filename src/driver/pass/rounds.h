@@ -47,8 +47,10 @@ class Rounds {
   // The rest is for that function.
   const Program& program() const { return program_; }
   const KeySet& keys() const { return narrowing_.keys; }
-  // At each of the `cuts` another lane starts, from the same seed. They skip what is not in `parts`.
-  std::vector<Link> run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts = {}, const KeySet& parts = KeySet::all());
+  // At each of the `cuts` another lane starts, from the same seed. They skip what is not in
+  // `parts`.
+  std::vector<Link> run_lane(const KeyInterval& keys, Seed seed, std::span<const Key> cuts = {},
+                             const KeySet& parts = KeySet::all());
   // Closes the carry's open group, which has no records past `keys`.
   Link close_group(const KeyInterval& keys, const std::vector<Value>& carry);
   // One link for all of a table, from a program that has the same sinks and no carry.
