@@ -25,3 +25,18 @@ The builds did not take turns.
 **Saves were only measured.** A load took 5.4 to 5.7 s of the cluster's time, a save of three columns 6.1 to 7.8, and a save of whole records under another key **47 to 50**.
 In a profile of that, half was the driver making a dict of each record and fetching its columns by key, which it does once to learn the types and once to send them. Nodes do not yet write their own rows.
 Returning a million tuples took 0.4 s in the client and 0.9 in the cluster, and as many dicts 0.5 and 2.8.
+
+## Arrays, and no description
+
+| 200,000 of | client before | after | cluster before | after |
+|---|--:|--:|--:|--:|
+| ints in a set | 0.30-0.32 | 0.13-0.18 | 0.48-0.54 | 0.34-0.44 |
+| ints in a list | 0.24-0.32 | 0.11-0.16 | 0.36-0.48 | 0.28-0.38 |
+| floats in a dict | 0.59-0.62 | 0.31-0.35 | 0.69 | 0.39-0.44 |
+| texts in a set | 0.97-1.02 | 0.63-0.79 | 0.88-0.99 | 0.54-0.76 |
+
+These are three or more runs each, with one node of four workers on a machine with two runnable threads for each core. Long lists of numbers now travel as arrays in hex, in which no name can seem to stand. A set's slots are one int. A parameter that is only atoms
+is counted and not described, since it is written out and nothing computes it again.
+
+**The aim is still missed.** For the set, the driver takes about 0.2 s, of which evaluating the source is a quarter, narrowing the scan a fifth and lowering a seventh; each worker takes 0.03 and the node 0.1. Every pass over 200,000 scattered
+objects costs 10 to 40 ms, and there are about fifteen. Only a parameter that stays a flat array from the client to the workers would remove them.

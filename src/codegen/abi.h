@@ -139,7 +139,8 @@ struct Frame {
   // If not zero, only the filter runs, on this many groups of rows. It writes a bit for each row,
   // clear if the row can have no effect.
   int64_t filter_groups = 0;
-  int64_t gate_groups = 0;  // The same for the gate.
+  int64_t gate_groups = 0;    // The same for the gate.
+  int64_t search_groups = 0;  // And for the search.
   RowBits filter_bits;
   // If not zero, only the tally loop runs, on this many groups. It clears the `filter_bits` of the
   // rows whose only effects it has written down here.
@@ -248,16 +249,16 @@ struct Manifest {
   std::vector<TallyPlan> tallies;
   std::map<SinkIndex, LeadPlan> leads;
   VectorLoopPlan filter;  // Without a vector loop, the body prefetches its lines.
-  VectorLoopPlan gate;
+  std::optional<VectorLoopPlan> gate;
+  std::optional<VectorLoopPlan> search;
   VectorLoopPlan tally_loop;
   std::optional<ScoutPlan> scout;
   bool has_filter = false;
-  bool has_gate = false;
   bool computes_decimals = false;
 
   CW_FIELDS(machine_code, operations, constants, variable_tags, addend_tags, forms, indexes,
-            entry_tables, text_uses, memos, tallies, leads, filter, gate, tally_loop, scout,
-            has_filter, has_gate, computes_decimals)
+            entry_tables, text_uses, memos, tallies, leads, filter, gate, search, tally_loop, scout,
+            has_filter, computes_decimals)
 };
 
 }  // namespace chunkwise::codegen

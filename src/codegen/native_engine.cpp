@@ -21,7 +21,22 @@ constexpr size_t kLeastTalliedRows = 48;
 // With fewer rows than this passing the filter, the body is quicker than working out every row.
 constexpr size_t kLeastShareOfRows = 12;
 constexpr size_t kBlocksToForget = 32;
-constexpr int kLongestGatePause = 31;
+
+// When to try a step that pays on some blocks. Those often lie together, so pauses start short.
+class Trials {
+ public:
+  bool is_due() { return blocks_to_skip_-- <= 0; }
+  bool note(bool has_paid) {
+    constexpr int kLongestPause = 31;
+    blocks_to_skip_ = has_paid ? 0 : pause_ / 2;
+    pause_ = has_paid ? 0 : std::min(2 * pause_ + 1, 2 * kLongestPause);
+    return has_paid;
+  }
+
+ private:
+  int blocks_to_skip_ = 0;
+  int pause_ = 0;
+};
 
 struct Entries {
   Kernel body = nullptr;
@@ -77,7 +92,7 @@ class NativeEngine : public Engine {
     const Manifest& manifest = session_.manifest;
     if (!manifest.has_filter || manifest.scout) return {};
     const Program& program = session_.machine.program();
-    const VectorLoopPlan& first = manifest.has_gate ? manifest.gate : manifest.filter;
+    const VectorLoopPlan& first = manifest.search ? *manifest.search : manifest.gate ? *manifest.gate : manifest.filter;
     std::vector<ColumnIndex> late = program.columns();
     std::erase_if(late, [&](ColumnIndex column) {
       return column == program.schema.key.front() ||
@@ -97,10 +112,9 @@ class NativeEngine : public Engine {
       const RowBits* const scouted =
           busy_rows_ > rows / 8 ? scouting_.rows_needed(batch, base, rows) : nullptr;
       const bool is_whole_batch = begin == 0 && end <= kBlockRows;
-      const bool is_gated = session_.manifest.has_gate && is_whole_batch && rows >= kFilterLanes &&
-                            ungated_blocks_-- <= 0;
-      const int64_t reached =
-          is_gated ? run_gated_block(rows) : run_block(rows, is_whole_batch, scouted);
+      const int64_t reached = is_whole_batch && rows >= kFilterLanes && scouted == nullptr
+                                  ? run_whole_batch(rows)
+                                  : run_block(rows, is_whole_batch, scouted);
       if (reached < 0) {
         return base +
                session_.dictionaries.origin(std::min<size_t>(
@@ -163,19 +177,25 @@ class NativeEngine : public Engine {
 
  private:
   // Like a Kernel, these return ~position for one that they cannot do.
-  int64_t run_gated_block(size_t rows) {
+  int64_t run_whole_batch(size_t rows) {
     Frame& frame = session_.frame;
-    look_ahead(session_.manifest.gate.lines, rows);
-    if (const int64_t failure = run_filter(frame.gate_groups, rows); failure < 0) return failure;
-    const size_t passed = frame.filter_bits.count();
-    if (!DenseRows::gate_pays(session_.manifest, passed, rows)) {
-      // Rows that pass often lie together, so it is soon tried again at first.
-      ungated_blocks_ = gate_pause_;
-      gate_pause_ = std::min(2 * gate_pause_ + 1, kLongestGatePause);
-      return run_block(rows, /*is_whole_batch=*/true, nullptr);
+    const Manifest& manifest = session_.manifest;
+    if (manifest.search && search_trials_.is_due()) {
+      const int64_t failure = run_filter(*manifest.search, frame.search_groups, rows);
+      if (failure < 0) return failure;
+      if (search_trials_.note(frame.filter_bits.count() == 0)) {
+        CW_PROBE("codegen.block_ruled_out");
+        return 0;
+      }
     }
+    if (!manifest.gate || !gate_trials_.is_due())
+      return run_block(rows, /*is_whole_batch=*/true, nullptr);
+    const int64_t failure = run_filter(*manifest.gate, frame.gate_groups, rows);
+    if (failure < 0) return failure;
+    const size_t passed = frame.filter_bits.count();
+    if (!gate_trials_.note(DenseRows::gate_pays(manifest, passed, rows)))
+      return run_block(rows, /*is_whole_batch=*/true, nullptr);
     CW_PROBE("codegen.gated_block");
-    ungated_blocks_ = gate_pause_ = 0;
     if (passed == 0) return 0;
     session_.dictionaries.keep_only(session_.selection.narrow(frame));
     session_.selection.select_all(frame);
@@ -200,17 +220,16 @@ class NativeEngine : public Engine {
     }
     Selection& selection = session_.selection;
     RowBits& bits = session_.frame.filter_bits;
-    look_ahead(manifest.filter.lines, rows);
     busy_rows_ = passed_rows_ = rows;
     if (manifest.has_filter && rows >= kFilterLanes && selection.wants_filter()) {
-      if (!session_.dictionaries.read_late_whole(manifest.filter.columns)) return ~0;
-      const int64_t failure = run_filter(session_.frame.filter_groups, rows);
+      const int64_t failure = run_filter(manifest.filter, session_.frame.filter_groups, rows);
       if (failure < 0) return failure;
       selection.note_filtered(busy_rows_ = passed_rows_ = filtered_rows_ = bits.count(), rows);
     } else if (scouted != nullptr) {
       bits = {};
       bits.set(0, rows);
     } else {
+      if (!manifest.has_filter) look_ahead(manifest.filter.lines, rows);
       return session_.dictionaries.read_late({}) ? run_positions(0, static_cast<int64_t>(rows))
                                                  : ~0;
     }
@@ -232,7 +251,9 @@ class NativeEngine : public Engine {
   }
 
   // The rows after the last whole group are taken as the end of one more group.
-  int64_t run_filter(int64_t& request, size_t rows) {
+  int64_t run_filter(const VectorLoopPlan& plan, int64_t& request, size_t rows) {
+    if (!session_.dictionaries.read_late_whole(plan.columns)) return ~0;
+    look_ahead(plan.lines, rows);
     Frame& frame = session_.frame;
     const size_t groups = rows / kFilterLanes;
     uint64_t last_bits = 0;
@@ -325,8 +346,8 @@ class NativeEngine : public Engine {
   size_t busy_rows_ = kBlockRows;
   // What the filter last passed, which with rows in doubt may be far more. It fades.
   size_t filtered_rows_ = 0;
-  int ungated_blocks_ = 0;  // That are still to come.
-  int gate_pause_ = 0;
+  Trials search_trials_;
+  Trials gate_trials_;
 };
 
 }  // namespace

@@ -54,6 +54,7 @@ class EnginePair {
   void compare_batches();
   // As many rows as native code can finish, and returns how many that is.
   size_t compare_prefix();
+  std::vector<ColumnIndex> late_columns() const { return native_->late_columns(); }
 
  private:
   bool start(Engine& engine) const;

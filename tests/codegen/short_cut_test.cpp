@@ -104,6 +104,44 @@ TEST(NativeShortCuts, KeysOfOtherTypesThatAreEqualAreFoundInline) {
   EnginePair(loop, table, host_cpu_level()).compare_stretch();
 }
 
+TEST(NativeShortCuts, WideColumnsWaitForABlockWithTheValueThatIsSought) {
+  const TestTable table = table_with(6000, 30'000);
+  const uint64_t before = probe_counts()["codegen.block_ruled_out"];
+  for (const auto& [constant, test] :
+       {std::pair("'a1'", "t.price > 0 and t.u == C"),
+        {"{'a1', 'a 2', 'none'}", "t.s in C and t.price * 2 > 1"},
+        {"('a1', '')", "t.k > 5 and (t.s in C or t.u in C) and t.price < 9"},
+        {"'a1'", "t.u == C or t.price == 0"},
+        {"77", "t.k == C and t.price > 0"},
+        {"7", "t.k != C and t.price > 0"}}) {
+    SCOPED_TRACE(test);
+    EnginePair(counting(constant, test, table), table, host_cpu_level()).compare_batches();
+  }
+  EXPECT_GT(probe_counts()["codegen.block_ruled_out"], before + 20);
+  const EnginePair pair(counting("'a1'", "t.s == C and t.price > 0", table), table, host_cpu_level());
+  EXPECT_EQ(pair.late_columns(), std::vector<ColumnIndex>{4});
+}
+
+TEST(NativeShortCuts, ADictWithGapsIsWalkedUntilItsKeysChange) {
+  const TestTable table = table_with(9, 3000);
+  for (const std::string maker : {"{}", "Counter()", "defaultdict(int)"}) {
+    const TestLoop loop("    d, out = " + maker +
+                            ", []\n    for t in txns:\n"
+                            "        d[t.u] = t.k; d.pop(t.s, 0)\n"
+                            "        for k, v in d.items(): d[k] = v + 1\n"
+                            "        for v in d.values(): out += [v] * (v == 50)\n"
+                            "        if t.row % 500 == 0:\n"
+                            "            for pair in d.items(): out.append(pair)\n"
+                            "            for k in d.keys(): out.append(k)\n"
+                            "        if t.row == 2900: d[1] = 1\n"
+                            "        for k in d:\n"
+                            "            if t.row == 2900: d[2] = 2\n"
+                            "    return d, out",
+                        table.schema);
+    EXPECT_EQ(EnginePair(loop, table, host_cpu_level()).compare_prefix(), 2900) << maker;
+  }
+}
+
 TEST(NativeShortCuts, ManyGroupsAreFetchedAhead) {
   const TestTable table = table_with(30'000, 40'000);
   EnginePair(counting("0", "t.k > 2", table), table, host_cpu_level()).compare_batches();

@@ -172,8 +172,8 @@ TEST(NativeVectorLoops, RandomLoopsBehindAFilterReadOnlyItsRows) {
 
 TEST(NativeVectorLoops, RandomCheapAndDearTestsInAnyOrder) {
   Grammar grammar = kGrammar;
-  grammar['C'] = {9,
-                  {"t.x < 4", "t.rare", "t.k == 3", "t.s == 'é' and t.b", "(t.m or 0) > 1 and t.b",
+  grammar['C'] = {11,
+                  {"t.user == LIMIT", "t.name in TEXTS", "t.x < 4", "t.rare", "t.k == 3", "t.s == 'é' and t.b", "(t.m or 0) > 1 and t.b",
                    "(t.x or 0) > 77", "t.u in ('a', None) and t.k < 0", "t.x > LARGE",
                    "LIMIT - 2 < t.k < LIMIT + 1", "($C or $C)", "($C and $B)", "($B and $C)",
                    "($C if $B else $C)", "($E and $C)"}};
@@ -200,6 +200,14 @@ TEST(NativeVectorLoops, RandomCheapAndDearTestsInAnyOrder) {
     pair.compare_stretch();
   }
   EXPECT_GT(probe_counts()["codegen.gated_block"] - gated_before, loops);
+}
+
+TEST(NativeVectorLoops, ASearchLeavesAFloatColumnThatIsComparedUnread) {
+  const TestLoop loop =
+      loop_with_sinks("\n        if t.x > 5 and t.k == LIMIT: math.gamma(t.k)", false);
+  const EnginePair pair(loop, table(), host_cpu_level());
+  ASSERT_EQ(pair.late_columns().size(), 1);
+  EXPECT_EQ(table().schema.columns[pair.late_columns()[0]].name, "x");
 }
 
 TEST(NativeVectorLoops, TheGateKeepsARowOnWhichADearTestFails) {

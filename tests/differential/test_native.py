@@ -2,7 +2,7 @@
 
 import pytest
 import tables
-from harness import check
+from harness import check, split
 
 MORE_JOBS = (tables.ROOT / "bench" / "workload" / "more_jobs.py").read_text()
 JOB_NAMES = [line[4:].split("(")[0] for line in MORE_JOBS.splitlines() if "(txns" in line[:40]]
@@ -171,3 +171,30 @@ def test_decimals_follow_the_jobs_context(setting):
 def test_state_by_key(loop):
     source = f"{PREAMBLE}\ndef job(txns):\n    out = Counter(){loop}return out\n"
     check_native(source, tables.awkward())
+
+
+@pytest.mark.parametrize(
+    "records, key, is_key",
+    [
+        ("txns", "t.k", True),
+        ("txns", "t.k // 2", False),
+        ("(t for t in txns if t.flag)", "t.k", False),
+    ],
+)
+def test_the_filter_sees_when_the_label_of_a_group_is_the_leading_key(records, key, is_key):
+    source = f"""
+        import collections, itertools
+        def job(txns):
+            found = collections.Counter()
+            for _, group in itertools.groupby({records}, key=lambda t: {key}):
+                last = {{}}
+                for t in group:
+                    if t.x > 90:
+                        found[last.get(t.tag)] += 1
+                        last[t.tag] = t.small
+            return found
+        """
+    probe = "optimisation.label_is_key"
+    before = split("def job(txns): pass").probes.get(probe, 0)
+    run = check(source, tables.awkward(3000), cuts=[900])
+    assert run.engines == {"native"} and (run.probes.get(probe, 0) > before) == is_key

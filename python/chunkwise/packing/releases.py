@@ -116,14 +116,17 @@ _LATER_CHANGES: dict[str, tuple[str, Callable[[], bool]]] = {
 }
 _USERS = {name for users, _ in _LATER_CHANGES.values() for name in users.split()}
 _USERS.update(name for _, users, _ in _QUESTIONS for name in users.split())
-_LONG_NUMBERS = re.compile(r"\[[0-9,.e+-]{500,}\]|[:x][0-9a-f]{2000,}")
+# Each starts with a literal, which `re` finds far faster than it tries alternatives.
+_LONG_NUMBERS = r"\[[0-9,.e+-]{500,}\]", ":[0-9a-f]{2000,}", "0x[0-9a-f]{2000,}"
 _POSSESSIVE_GROUP = re.compile(r"\)([*+?]|\{[\d,]*\})\+")
 
 
 def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     """`others` is the job's text apart from the packer's: its parameters, and a Source."""
     parts = [others, *(unit["text"] for unit in packer.units.to_json())]
-    others, *units = [_LONG_NUMBERS.sub("", part) for part in parts]
+    for numbers in _LONG_NUMBERS:
+        parts = [re.sub(numbers, "", part) for part in parts]
+    others, *units = parts
     text = "\n".join([others, *units])
     if _POSSESSIVE_GROUP.search(text) and re.search(r"\bre\b", text):
         differs = _differs("re", "{}.findall('(?:ab?c)*+', 'aca')")
@@ -139,7 +142,8 @@ def compare(packer: Packer, words: frozenset[str], others: str) -> None:
     reached |= {"idna"} if "idna" in text.lower() else set()  # A codec is named in a string.
 
     # A method in a value that is sent shows only in the text.
-    reached |= {name for name in _USERS if f".{name}" in text}
+    members = "".join(set(re.findall(r"\.\w+", text)))
+    reached |= {name for name in _USERS if f".{name}" in members}
     reached |= {name for name in _USERS if name in others and re.search(rf"\b{name}\b", others)}
     if reached.isdisjoint(_USERS):
         return

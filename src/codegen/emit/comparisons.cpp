@@ -117,7 +117,15 @@ Wire relate_narrowed(Flow& f, const Relation& relation, Ref left, Ref right) {
   return order != nullptr ? order : otherwise()->payload;
 }
 
+// A literal, such as a status, is likely to be in every block.
+bool is_sought(const Flow& f, Ref value, Ref field) {
+  const Wire word = field->payload;
+  return value->invariant && !value->constant.bound() && !f.reads.leading_keys.contains(word) &&
+         (f.reads.columns.contains(word) || as_text_read(word));
+}
+
 Wire relate(Flow& f, const Relation& relation, Ref left, Ref right) {
+  f.reads.seeks |= &relation == &kEqual && (is_sought(f, left, right) || is_sought(f, right, left));
   if (&relation == &kEqual && words_decide_equality(left, right)) return same_words(f, left, right);
   const auto compare = [&](Ref a, Ref b) { return f.boolean(relate_narrowed(f, relation, a, b)); };
   if (const Ref result =

@@ -158,18 +158,28 @@ void emit_prefetch(Flow& f, Wire place) {
                     {line, f.getInt32(0), f.getInt32(2), f.getInt32(1)});
 }
 
-// Without its dear tests, a filter passes more rows. One that has few is not worth a second loop.
-bool is_worth_a_gate(const VectorLoopPlan& filter, const VectorLoopPlan& gate) {
-  constexpr uint32_t kLeastSaving = 20;
-  return filter.cost >= 2 * gate.cost + kLeastSaving || filter.lookups > 0;
+bool is_lookup(const llvm::Instruction* instruction) {
+  return instruction->hasMetadata(kDearMark) ||
+         (llvm::isa<llvm::IntrinsicInst>(instruction) && instruction->mayReadFromMemory());
 }
+
+bool is_long(std::span<llvm::Instruction* const> test) {
+  constexpr uint32_t kMostCost = 3;
+  const auto is_vector = [](llvm::Instruction* each) { return each->getType()->isVectorTy(); };
+  return cost_of(llvm::to_vector(llvm::make_filter_range(test, is_vector))) > kMostCost;
+}
+
+// For a loop that is the filter without some of its tests.
+struct Coarsening {
+  IsDear is_dear;
+  llvm::function_ref<bool(const VectorLoopPlan&)> is_worth_it;
+};
 
 // A loop over as many groups of rows as the frame's member says, which sets the frame's
 // filter_bits to what `turn` returns, and then returns. If `turn` returns null, nothing leads
 // to its blocks, and they are removed.
 bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
-                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn) {
-  const bool is_gate = groups_member == offsetof(Frame, gate_groups);
+                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn, std::optional<Coarsening> coarsening = {}) {
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
   BasicBlock* test = f.new_block();
   BasicBlock* preheader = f.new_block();
@@ -194,16 +204,13 @@ bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
     store_bits(f, result, f.at(f.frame(), offsetof(Frame, filter_bits)), group);
     share_repeats(*preheader);
     share_repeats(*scan);
-    spares = !is_gate || drop_dear_tests(result->getOperandUse(0));
+    spares = !coarsening || drop_dear_tests(result->getOperandUse(0), coarsening->is_dear);
     simplify_masks(*scan);
   }
   const std::vector<llvm::Instruction*> live = live_instructions(*scan);
   plan = {columns_read(f.reads, live), cost_of(live)};
-  plan.lookups = llvm::count_if(live, [](const llvm::Instruction* each) {
-    return each->hasMetadata(kDearMark) ||
-           (llvm::isa<llvm::IntrinsicInst>(each) && each->mayReadFromMemory());
-  });
-  spares = spares && (!is_gate || is_worth_a_gate(f.manifest.filter, plan));
+  plan.lookups = llvm::count_if(live, is_lookup);
+  spares = spares && (!coarsening || coarsening->is_worth_it(plan));
   const uint32_t lines = plan.lines =
       spares ? std::min(lines_needed(f.program), lines_affordable(plan.cost)) : 0;
   const Wire first_line = f.CreateMul(group, f.word(lines));
@@ -297,6 +304,15 @@ Wire write_tallies(Flow& f, RowSorter& sorter, VectorLoop vector_loop, Wire grou
   return passes;
 }
 
+std::optional<VectorLoopPlan> emit_coarse_filter(Flow& f, const RowLoop& loop, size_t groups_member,
+                                                 Coarsening coarsening) {
+  RowSorter sorter(f, loop);
+  const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
+  VectorLoopPlan plan;
+  if (!emit_vector_loop(f, groups_member, plan, turn, coarsening)) return std::nullopt;
+  return plan;
+}
+
 }  // namespace
 
 void emit_body_prefetch(Flow& f, const RowLoop& loop, Wire position) {
@@ -313,11 +329,31 @@ bool emit_filter(Flow& f, const RowLoop& loop) {
          emit_vector_loop(f, offsetof(Frame, filter_groups), f.manifest.filter, turn);
 }
 
-bool emit_gate(Flow& f, const RowLoop& loop) {
-  if (!is_worth_a_gate(f.manifest.filter, {}) || !CW_OPTIMISE("gate")) return false;
-  RowSorter sorter(f, loop);
-  const auto turn = [&](VectorLoop vector_loop, Wire) { return sorter.emit(vector_loop); };
-  return emit_vector_loop(f, offsetof(Frame, gate_groups), f.manifest.gate, turn);
+void emit_gate(Flow& f, const RowLoop& loop) {
+  const auto is_dear = [](std::span<llvm::Instruction* const> test) {
+    return is_long(test) || llvm::any_of(test, is_lookup);
+  };
+  const auto is_worth_it = [&](const VectorLoopPlan& gate) {
+    constexpr uint32_t kLeastSaving = 20;
+    const VectorLoopPlan& filter = f.manifest.filter;
+    return filter.cost >= 2 * gate.cost + kLeastSaving || filter.lookups > 0;
+  };
+  if (!is_worth_it({}) || !CW_OPTIMISE("gate")) return;
+  f.manifest.gate = emit_coarse_filter(f, loop, offsetof(Frame, gate_groups), {is_dear, is_worth_it});
+}
+
+void emit_search(Flow& f, const RowLoop& loop) {
+  const auto is_wide = [&](ColumnIndex column) {
+    return (kInstants | Tag::kFloat | Tag::kDecimal).has(tag_of(f.program.schema.columns[column].type));
+  };
+  const auto is_dear = [&](std::span<llvm::Instruction* const> test) {
+    return is_long(test) || llvm::any_of(columns_read(f.reads, test), is_wide);
+  };
+  const auto is_worth_it = [](const VectorLoopPlan& search) { return !search.columns.empty(); };
+  if (!f.reads.seeks || llvm::none_of(f.manifest.filter.columns, is_wide) || !CW_OPTIMISE("search_first"))
+    return;
+  f.manifest.search =
+      emit_coarse_filter(f, loop, offsetof(Frame, search_groups), {is_dear, is_worth_it});
 }
 
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines) {

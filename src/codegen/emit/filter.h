@@ -6,7 +6,8 @@
 // filter is free to pass too many.
 //
 // The gate is the filter without its dear tests. Where it passes few rows, the other loops see only
-// those.
+// those. The search is the filter without its wide columns too, for a job that looks for some value.
+// Where it passes no row, they are not read.
 //
 // The tally loop does the same with the calls of most sinks counted as no effect. It writes down
 // their words, for machine/sinks/tallies.h to deal with.
@@ -26,8 +27,10 @@ struct RowLoop {
 // Each puts its loop between the prologue and the body's. False, with nothing emitted, if it could
 // spare the body no row.
 bool emit_filter(Flow& f, const RowLoop& loop);
-bool emit_gate(Flow& f, const RowLoop& loop);  // After the filter.
 bool emit_tally_loop(Flow& f, const RowLoop& loop);
+// These follow the filter, and are in the manifest if they were worth it.
+void emit_gate(Flow& f, const RowLoop& loop);
+void emit_search(Flow& f, const RowLoop& loop);
 // The filter alone, with no body.
 bool emit_scout_loop(Flow& f, const RowLoop& loop, uint32_t& lines);
 // Without either, the body itself must prefetch what the next block needs.

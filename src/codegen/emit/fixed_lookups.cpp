@@ -89,6 +89,7 @@ Ref text_is_member(Flow& f, Ref container, Ref text) {
   const auto by_code = [&] {
     const Wire table = f.hoist([&] { return f.call("members", {f.frame(), read->column, set}); });
     const Wire byte = f.CreateLoad(f.getInt8Ty(), f.element(table, read->code, 1));
+    f.reads.seeks |= !root->constant.bound();
     f.reads.entry_bytes[byte] = {table, column_of(*read)};
     return f.select(f.has_tag(text, Tag::kNone), f.boolean(flag(offsetof(TextSet, has_none))),
                     f.boolean(f.CreateIsNotNull(byte)));

@@ -1,8 +1,9 @@
-// `for` loops. Ranges, sequences and strs are walked inline, and all else by one of the machine's
+// `for` loops. Ranges, sequences, dicts and strs are walked inline, and all else by one of the machine's
 // iterators.
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_operations.h"
-#include "codegen/machine/objects.h"
+#include "codegen/machine/iterate.h"
 
 namespace chunkwise::codegen {
 namespace {
@@ -55,6 +56,32 @@ void walk_sequence(Flow& f, Ref sequence, Wanted at_head, Join& done, Turn turn)
   });
 }
 
+void walk_dict(Flow& f, Ref dict, View view, Wanted at_head, Join& done, Turn turn) {
+  const auto version = [&] { return f.load_word(dict->payload, offsetof(Object, version)); };
+  const auto place = [&](size_t offset) {
+    return f.CreateZExt(f.CreateLoad(f.getInt32Ty(), f.at(dict->payload, offset)), f.getInt64Ty());
+  };
+  const Wire first_version = version();
+  count_from(f, place(offsetof(Table, first)), at_head, [&](Ref& counter, Join& again) {
+    const Wire position = counter->payload;
+    counter = f.integer(f.CreateAdd(position, f.word(1)));
+    f.guard(f.CreateICmpEQ(version(), first_version));
+    leave_unless(f, f.CreateICmpULT(position, place(offsetof(Table, used))), done);
+    const Wire row =
+        f.element(f.load_pointer(dict->payload, offsetof(Table, rows)), position, 2 * sizeof(Cell));
+    const auto skip = [&] {
+      again.arrive();
+      throw DeadEnd();
+    };
+    f.when(f.CreateICmpEQ(f.load_word(row), f.word(Tag::kUnbound)), skip, Odds::kUnlikely);
+    Refs parts;
+    if (view != View::kValues) parts.push_back(f.load_cell(row, f.types.items(dict->type)));
+    if (view != View::kKeys)
+      parts.push_back(f.load_cell(f.at(row, sizeof(Cell)), f.types.load(dict->type.node, kLoose)));
+    turn(view == View::kItems ? f.aggregate({}, parts) : parts[0], again);
+  });
+}
+
 void walk_text(Flow& f, Ref text, Wanted at_head, Join& done, Turn turn) {
   const auto [start, count] = emit_extent(f, text);
   const Wire end = f.CreateAdd(start, count);
@@ -102,6 +129,12 @@ void emit_for_each(Flow& f, Ref iterable, Wanted at_head, Join& done, Turn turn)
   iterable = f.narrow(iterable, kAnyValue - Tag::kNone);
   if (iterable->is_spread(Tag::kRange)) return walk_range(f, iterable->items, at_head, done, turn);
   if (iterable->is(Tag::kStr)) return walk_text(f, iterable, at_head, done, turn);
+  if (iterable->is_spread(Tag::kView)) {
+    const auto view = static_cast<View>(iterable->spread->number);
+    return walk_dict(f, iterable->items[0], view, at_head, done, turn);
+  }
+  if (iterable->is(kDicts) && CW_OPTIMISE("dicts_walked"))
+    return walk_dict(f, iterable, View::kKeys, at_head, done, turn);
   iterable = f.boxed(iterable);
   if (iterable->is(kIndexables - Tag::kDeque) || iterable->is(Tag::kDeque)) {
     return walk_sequence(f, iterable, at_head, done, turn);

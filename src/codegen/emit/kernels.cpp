@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/filter.h"
 #include "codegen/emit/groups_ahead.h"
@@ -60,6 +61,33 @@ void restate_current_key(Flow& f) {
   }
 }
 
+bool is_only_ever_key(const Flow& f, Wire word, std::set<Wire>& seen) {
+  if (f.reads.leading_keys.contains(word) || llvm::isa<llvm::Constant>(word) ||
+      !seen.insert(word).second) {
+    return true;
+  }
+  auto* const phi = llvm::dyn_cast<llvm::PHINode>(word);
+  return phi != nullptr && llvm::all_of(phi->incoming_values(), [&](Wire each) {
+           return is_only_ever_key(f, each, seen);
+         });
+}
+
+// So does the label of a group that every record opens or joins. `before` is what it was.
+void restate_label(Flow& f, Ref before) {
+  Ref& label = f.slots[f.program.closing->label];
+  const ColumnIndex leading = f.program.schema.key.front();
+  const Tag tag = tag_of(f.program.schema.columns[leading].type);
+  std::set<Wire> seen = {before->payload};
+  if (!before->tags().has(Tag::kUnbound) || !label->is(tag) || !(Tag::kInt | kTimes).has(tag) ||
+      llvm::isa<llvm::Constant>(label->payload) || !f.program.closing->at_keys ||
+      !is_only_ever_key(f, label->payload, seen) || !CW_OPTIMISE("label_is_key")) {
+    return;
+  }
+  const Ref key = emit_field(f, leading);
+  f.guard(f.CreateICmpEQ(label->payload, key->payload));
+  label = key;
+}
+
 void settle(Flow& f, std::span<const FunctionIndex> settlers) {
   f.site = subsite(kRowLoop, UINT32_MAX - 1);
   for (const FunctionIndex settler : settlers)
@@ -102,8 +130,10 @@ BodyLoop emit_row_loop(Flow& f, std::span<const FunctionIndex> settlers) {
                                  f.getInt64Ty());
     f.reads.row = f.CreateAdd(base, loop.selected);
     f.site = kRowLoop;
+    const Ref label = f.program.closing ? f.slots[f.program.closing->label] : nullptr;
     emit_function(f, f.program.body, {});
     restate_current_key(f);
+    if (label != nullptr) restate_label(f, label);
     f.slots[counter] = f.integer(f.CreateAdd(position, f.word(1)));
     again.arrive();
   });
@@ -115,7 +145,10 @@ void emit_body(Flow& f, const RewrittenProgram& rewritten, bool with_vector_loop
   if (f.types.changed) return;
   if (loop.latch == nullptr) throw Unsupported("no record can finish without CPython");
   f.manifest.has_filter = with_vector_loops && emit_filter(f, loop);
-  f.manifest.has_gate = f.manifest.has_filter && !rewritten.scout && emit_gate(f, loop);
+  if (f.manifest.has_filter && !rewritten.scout) {
+    emit_gate(f, loop);
+    emit_search(f, loop);
+  }
   const bool tallies = with_vector_loops && emit_tally_loop(f, loop);
   if (!tallies && !f.manifest.has_filter && !rewritten.scout) {
     loop.selected->replaceAllUsesWith(loop.position);

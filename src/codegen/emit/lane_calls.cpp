@@ -49,6 +49,22 @@ llvm::Function* loop_over_lanes(llvm::Function& helper) {
 
 }  // namespace
 
+void Lanes::find_needed_calls() {
+  std::vector<Wire> pending;
+  for (const TallySite& site : f_.tally_sites) {
+    llvm::append_range(pending, site.key_words);
+    if (site.addend != nullptr) pending.push_back(site.addend);
+  }
+  while (!pending.empty()) {
+    auto* const instruction = llvm::dyn_cast<llvm::Instruction>(pending.back());
+    pending.pop_back();
+    if (instruction != nullptr && !paths_.is_head(instruction->getParent()) &&
+        needed_.insert(instruction).second) {
+      llvm::append_range(pending, instruction->operand_values());
+    }
+  }
+}
+
 Wire Lanes::widen_at_any_cost(Wire value) {
   if (const Wire lanes = widen(value); lanes != nullptr || !sources_.calls) return lanes;
   std::erase_if(widened_, [](const auto& entry) { return entry.second == nullptr; });
@@ -61,7 +77,7 @@ Wire Lanes::widen_at_any_cost(Wire value) {
 // Only helpers of floats are known to take any words, as those of a row in doubt may be.
 Wire Lanes::call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
   llvm::Function& helper = *call.getCalledFunction();
-  if (!may_call_ || !helper.getName().starts_with(kHelperPrefix) || !helper.doesNotAccessMemory() ||
+  if (!(may_call_ || needed_.contains(&call)) || !helper.getName().starts_with(kHelperPrefix) || !helper.doesNotAccessMemory() ||
       !call.getType()->isDoubleTy() || !call.getArgOperand(0)->getType()->isDoubleTy() ||
       !CW_OPTIMISE("calls_in_lanes")) {
     return nullptr;

@@ -23,7 +23,9 @@ Lanes::Lanes(Flow& f, VectorLoop loop, Paths& paths, Sources sources)
       paths_(paths),
       all_(f.CreateVectorSplat(kFilterLanes, f.getTrue())),
       none_(f.CreateVectorSplat(kFilterLanes, f.getFalse())),
-      doubt_(none_) {}
+      doubt_(none_) {
+  if (sources.calls) find_needed_calls();
+}
 
 void Lanes::doubt_unless(llvm::Instruction& where, Wire holds) {
   // In a row that never gets here it may be poison.

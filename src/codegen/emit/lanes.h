@@ -77,6 +77,7 @@ class Lanes {
   llvm::LoadInst* load_rows(llvm::Type* type, Wire array);
   Wire widen_load(llvm::LoadInst& load);
   Wire widen_call(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
+  void find_needed_calls();
   Wire call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operands);
   Wire widen_division(llvm::Instruction& division, Wire dividend, Wire divisor);
   Wire intern_entries(const TextRead& read);
@@ -114,6 +115,7 @@ class Lanes {
   std::map<Wire, Wire> invariants_;
   std::map<Wire, Bounds> bounded_;
   std::set<Wire> known_finite_;
+  std::set<Wire> needed_;  // For the words of sinks' calls, so that bounds would not spare them.
   int depth_ = 0;
   bool may_call_ = false;
 };

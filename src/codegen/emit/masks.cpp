@@ -59,21 +59,15 @@ class MaskLogic {
     return nodes_[mask] = node;
   }
 
-  Node without_dear_tests(Node node) {
-    constexpr uint32_t kMostCost = 3;
-    std::vector<bool> is_dear;
+  Node without_dear_tests(Node node, IsDear is_dear) {
+    std::vector<bool> free;
     for (const Wire test : tests_) {
       auto* const instruction = llvm::dyn_cast<llvm::Instruction>(test);
       const auto all = with_sources(instruction != nullptr ? std::vector{instruction}
                                                            : std::vector<llvm::Instruction*>());
-      const auto is_vector = [](llvm::Instruction* each) { return each->getType()->isVectorTy(); };
-      const auto vectors = llvm::to_vector(llvm::make_filter_range(all, is_vector));
-      is_dear.push_back(cost_of(vectors) > kMostCost ||
-                        llvm::any_of(vectors, [](const llvm::Instruction* each) {
-                          return each->hasMetadata(kDearMark);
-                        }));
+      free.push_back(is_dear(all));
     }
-    return decisions_.for_some(node, is_dear);
+    return decisions_.for_some(node, free);
   }
 
   Wire write(Node node, llvm::Instruction& before) {
@@ -289,10 +283,10 @@ void simplify_masks(BasicBlock& turn) {
   if (together < least) use_all(&Rewriting::other);
 }
 
-bool drop_dear_tests(llvm::Use& mask) try {
+bool drop_dear_tests(llvm::Use& mask, IsDear is_dear) try {
   auto& user = *llvm::cast<llvm::Instruction>(mask.getUser());
   MaskLogic logic(*user.getParent());
-  const Node coarse = logic.without_dear_tests(logic.read(mask));
+  const Node coarse = logic.without_dear_tests(logic.read(mask), is_dear);
   mask.set(logic.write(coarse, user));
   return coarse != Decisions::kTrue;
 } catch (const Decisions::TooLarge&) {

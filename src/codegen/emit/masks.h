@@ -3,6 +3,8 @@
 // taken as a boolean function of the tests, and written again if that is shorter.
 #pragma once
 
+#include <llvm/ADT/STLFunctionalExtras.h>
+
 #include <span>
 #include <vector>
 
@@ -24,9 +26,11 @@ uint32_t cost_of(std::span<llvm::Instruction* const> live);
 // anything that the block writes.
 void share_repeats(llvm::BasicBlock& block);
 void simplify_masks(llvm::BasicBlock& turn);
-// Makes it a mask of cheap tests alone, which has all the rows that it had. False if that would be
-// every row.
-bool drop_dear_tests(llvm::Use& mask);
+// Is given the instructions of one test.
+using IsDear = llvm::function_ref<bool(std::span<llvm::Instruction* const>)>;
+// Makes it a mask of the other tests alone, which has all the rows that it had. False if that would
+// be every row.
+bool drop_dear_tests(llvm::Use& mask, IsDear is_dear);
 void erase_dead_code(llvm::BasicBlock& block);
 
 }  // namespace chunkwise::codegen

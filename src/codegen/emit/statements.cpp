@@ -6,6 +6,7 @@
 #include "codegen/emit/entry_runs.h"
 #include "codegen/emit/text_operations.h"
 #include "codegen/emit/unsupported.h"
+#include "codegen/machine/iterate.h"
 #include "program/op_traits.h"
 #include "program/operations.h"
 
@@ -124,6 +125,8 @@ class FunctionEmitter {
     const Instruction* consumer = only_consumer(code);
     if (consumer != nullptr && needs_no_list(instruction, *consumer)) {
       write(instruction.result, f_.aggregate({}, arguments));
+    } else if (const auto view = view_for_loop(instruction, arguments, consumer)) {
+      write(instruction.result, f_.aggregate({Tag::kView, static_cast<int64_t>(*view)}, arguments));
     } else if (is_left_to_concatenation(code, arguments)) {
       write(instruction.result, arguments[0]);
     } else if (consumer != nullptr && can_map_eagerly(instruction, *consumer)) {
@@ -146,6 +149,18 @@ class FunctionEmitter {
       return reads && liveness_.is_read_once(made) ? &next : nullptr;
     }
     return nullptr;
+  }
+
+  // `for ... in d.items()` need not make its view.
+  static std::optional<View> view_for_loop(const Instruction& made, const Refs& arguments,
+                                           const Instruction* consumer) {
+    if (consumer == nullptr || consumer->op != Op::kForEach || made.op != Op::kCallMethod ||
+        !among(made.name, {Operation::kKeys, Operation::kValues, Operation::kItems}) ||
+        arguments.size() != 1 || !arguments[0]->is(kDicts) || !CW_OPTIMISE("dicts_walked")) {
+      return std::nullopt;
+    }
+    if (made.name == Operation::kItems) return View::kItems;
+    return made.name == Operation::kKeys ? View::kKeys : View::kValues;
   }
 
   // An f-string writes out its plain numbers itself, so that they need not become strs first.

@@ -9,7 +9,10 @@ constexpr size_t kCostOfPicking = 15;  // A tally's calls.
 constexpr size_t kCostOfLookup = 15;
 
 template <class T>
-void gather_as(const void* array, std::span<const uint16_t> rows, void* out) {
+void gather_as(const void* array, std::span<const uint16_t> rows, std::span<const uint16_t> needed, void* out) {
+  for (const uint16_t row : needed)
+    static_cast<T*>(out)[row] = static_cast<const T*>(array)[rows[row]];
+  if (!needed.empty()) return;
 #pragma unroll 4
   for (size_t i = 0; i < rows.size(); ++i)
     static_cast<T*>(out)[i] = static_cast<const T*>(array)[rows[i]];
@@ -27,17 +30,20 @@ bool DenseRows::gate_pays(const Manifest& manifest, size_t passed, size_t rows) 
   const VectorLoopPlan& filter = manifest.filter;
   const size_t cost = filter.cost + kCostOfLookup * filter.lookups;
   const size_t moving = kCostOfMoving * (filter.columns.size() + 1);
-  return passed == 0 || manifest.gate.cost * rows + (moving + cost) * passed < cost * rows;
+  return passed == 0 || manifest.gate->cost * rows + (moving + cost) * passed < cost * rows;
 }
 
 void DenseRows::choose(std::span<const uint16_t> rows) {
   rows_.assign(rows.begin(), rows.end());
+  needed_.clear();
   used_ = 0;
 }
 
-std::span<const uint16_t> DenseRows::origins(std::span<const uint16_t> rows) {
+std::span<const uint16_t> DenseRows::narrow(std::span<const uint16_t> rows) {
+  needed_.assign(rows.begin(), rows.end());
+  if (rows.empty()) return rows_;
   origins_.resize(rows.size());
-  gather_as<uint16_t>(rows_.data(), rows, origins_.data());
+  gather_as<uint16_t>(rows_.data(), rows, {}, origins_.data());
   return origins_;
 }
 
@@ -46,7 +52,7 @@ const void* DenseRows::gather(const void* array, size_t width) {
   void* const out = arrays_[used_++]->data();
   (width == 1   ? gather_as<uint8_t>
    : width == 4 ? gather_as<uint32_t>
-                : gather_as<int64_t>)(array, rows_, out);
+                : gather_as<int64_t>)(array, rows_, needed_, out);
   return out;
 }
 

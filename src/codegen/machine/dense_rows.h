@@ -23,15 +23,16 @@ class DenseRows {
   std::span<const uint16_t> rows() const { return rows_; }
   // Where a row was. One past the end counts as the last.
   uint16_t origin(size_t row) const { return rows_[std::min(row, rows_.size() - 1)]; }
-  // Valid until the next call.
-  std::span<const uint16_t> origins(std::span<const uint16_t> rows);
+  // Later gathers need only these of the chosen rows, or with none, all. Returns where they were.
+  std::span<const uint16_t> narrow(std::span<const uint16_t> rows);
 
   // The chosen elements, valid until the next choice.
   const void* gather(const void* array, size_t width);
 
  private:
   std::vector<uint16_t> rows_;
-  std::vector<uint16_t> origins_;
+  std::vector<uint16_t> needed_;
+  std::vector<uint16_t> origins_;  // Of those.
   std::vector<std::unique_ptr<RowWords>> arrays_;
   size_t used_ = 0;
 };

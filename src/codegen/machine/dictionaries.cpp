@@ -118,7 +118,7 @@ bool Dictionaries::begin_batch(const ColumnBatch& batch, size_t begin, size_t en
 
 bool Dictionaries::read_late(std::span<const uint16_t> rows) {
   if (late_ == nullptr) return true;
-  if (dense_.is_chosen()) rows = dense_.origins(rows);
+  if (dense_.is_chosen()) rows = dense_.narrow(rows);
   const bool is_only_block = begin_ == 0 && end_ <= kBlockRows;
   return std::ranges::all_of(late_->late_columns(), [&](ColumnIndex column) {
     return !dictionaries_[column].is_unread ||

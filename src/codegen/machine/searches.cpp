@@ -19,7 +19,7 @@ CW_VECTOR_CLONES void spread_bits(uint32_t bits, const uint32_t* codes, size_t c
 }  // namespace
 
 std::span<const uint32_t> Searches::codes_in_loop(ColumnIndex column) const {
-  const size_t groups = frame_.gate_groups + frame_.filter_groups + frame_.tally_groups;
+  const size_t groups = frame_.search_groups + frame_.gate_groups + frame_.filter_groups + frame_.tally_groups;
   return {static_cast<const uint32_t*>(frame_.columns[column].values) + frame_.base,
           groups * kFilterLanes};
 }
@@ -53,7 +53,7 @@ SoughtCode Searches::find_code(ColumnIndex column, Cell text) {
 }
 
 const TextSet& Searches::text_set(Cell container) {
-  return sets_.try_emplace(is(container, kCompounds) ? container.word : 0, container).first->second;
+  return sets_.try_emplace(container.word, container).first->second;
 }
 
 const uint8_t* Searches::members(ColumnIndex column, const TextSet& set) {

@@ -71,11 +71,20 @@ void Session::clear_calls() {
   fold_failure = nullptr;
 }
 
+bool Session::pin(Cell container) {
+  constexpr size_t kMostPinned = 256;
+  if (std::ranges::find(pinned, container) != pinned.end()) return true;
+  if (!is(container, kCompounds) || pinned.size() == kMostPinned) return false;
+  pinned.push_back(container);
+  return true;
+}
+
 void Session::collect_garbage() {
   CW_PROBE("codegen.collection");
   Heap& heap = machine.heap();
   heap.mark(variables);
   heap.mark(constants);
+  heap.mark(pinned);
   for (const SealedDict& dict : sealed)
     heap.mark(dict.opened());
   for (NativeSink& sink : sinks)

@@ -28,6 +28,9 @@ struct Session {
   // Forgets all calls.
   void set_variable(VariableIndex index, const Value& value, bool may_be_encoded);
   void clear_calls();
+  // Keeps a container that is known by its address. False once there are too many, as when the
+  // prologue makes one afresh each time.
+  bool pin(Cell container);
   // Only between records.
   void collect_garbage();
 
@@ -43,6 +46,7 @@ struct Session {
   std::deque<SealedDict> sealed;
   std::vector<Cell> variables;
   std::vector<Cell> constants;
+  std::vector<Cell> pinned;
   std::deque<NativeSink> sinks;
   std::deque<KeyIndex> indexes;
   std::deque<MemoTable> memos;

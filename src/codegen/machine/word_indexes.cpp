@@ -16,18 +16,23 @@ constexpr uint32_t kFree = UINT32_MAX;
 constexpr Tags kLookalikes = Tag::kBool | Tag::kFloat | Tag::kDecimal | Tag::kBuilt | Tag::kObject;
 
 // Gives each slot the number of its key. False if these multipliers will not do.
-bool place(const WordIndex& index, std::span<const int64_t> keys, std::vector<uint32_t>& slots) {
+bool place(const WordIndex& index, std::span<const int64_t> keys, bool may_repeat, std::vector<uint32_t>& slots) {
   constexpr int kMostEvictions = 200;
+  constexpr size_t kAhead = 16;
   slots.assign((UINT64_MAX >> index.shift) + 1, kFree);
   const auto slot_of = [&](size_t number, int choice) {
     return keys[number] * index.multipliers[choice] >> index.shift;
   };
   for (uint32_t number = 0; number < keys.size(); ++number) {
+    if (number + kAhead < keys.size()) {
+      __builtin_prefetch(&slots[slot_of(number + kAhead, 0)]);
+      __builtin_prefetch(&slots[slot_of(number + kAhead, 1)]);
+    }
     const auto has_it = [&](int choice) {
       const uint32_t other = slots[slot_of(number, choice)];
       return other != kFree && keys[other] == keys[number];
     };
-    if (has_it(0) || has_it(1)) continue;  // A list may repeat it.
+    if (may_repeat && (has_it(0) || has_it(1))) continue;
     size_t slot = slot_of(number, slots[slot_of(number, 0)] == kFree ? 0 : 1);
     uint32_t homeless = std::exchange(slots[slot], number);
     for (int evictions = 0; homeless != kFree; ++evictions) {
@@ -40,7 +45,7 @@ bool place(const WordIndex& index, std::span<const int64_t> keys, std::vector<ui
 }
 
 // Sets the multipliers and the shift. Empty if none were found.
-std::vector<uint32_t> arrange(WordIndex& index, std::span<const int64_t> keys) {
+std::vector<uint32_t> arrange(WordIndex& index, std::span<const int64_t> keys, bool may_repeat) {
   constexpr int kMostDoublings = 2;
   // A small table is read by permuting (small_gathers.h), so it is worth many tries.
   constexpr size_t kMostSmallKeys = kSmallTableSize * 3 / 4;
@@ -52,7 +57,7 @@ std::vector<uint32_t> arrange(WordIndex& index, std::span<const int64_t> keys) {
   for (int doublings = 0; doublings <= kMostDoublings; ++doublings, --index.shift) {
     for (int tries = is_small ? 32 : 4; tries > 0; --tries) {
       index.multipliers = {random() | 1, random() | 1};
-      if (place(index, keys, slots)) return slots;
+      if (place(index, keys, may_repeat, slots)) return slots;
     }
   }
   return {};
@@ -95,7 +100,7 @@ bool WordIndexes::Arrays::fill(Cell container, Tag key) {
       add(item, Cell::none());
   }
   if (!is_whole) return false;
-  const auto slots = own_keys.empty() ? std::vector<uint32_t>() : arrange(index, own_keys);
+  const auto slots = own_keys.empty() ? std::vector<uint32_t>() : arrange(index, own_keys, is(container, kIndexables));
   if (slots.empty() != own_keys.empty()) return false;
 
   resize(slots.size(), is_dict ? slots.size() + 1 : 0);
