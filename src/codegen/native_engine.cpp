@@ -92,7 +92,9 @@ class NativeEngine : public Engine {
     const Manifest& manifest = session_.manifest;
     if (!manifest.has_filter || manifest.scout) return {};
     const Program& program = session_.machine.program();
-    const VectorLoopPlan& first = manifest.search ? *manifest.search : manifest.gate ? *manifest.gate : manifest.filter;
+    const VectorLoopPlan& first = manifest.search ? *manifest.search
+                                  : manifest.gate ? *manifest.gate
+                                                  : manifest.filter;
     std::vector<ColumnIndex> late = program.columns();
     std::erase_if(late, [&](ColumnIndex column) {
       return column == program.schema.key.front() ||

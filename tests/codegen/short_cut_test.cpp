@@ -118,7 +118,8 @@ TEST(NativeShortCuts, WideColumnsWaitForABlockWithTheValueThatIsSought) {
     EnginePair(counting(constant, test, table), table, host_cpu_level()).compare_batches();
   }
   EXPECT_GT(probe_counts()["codegen.block_ruled_out"], before + 20);
-  const EnginePair pair(counting("'a1'", "t.s == C and t.price > 0", table), table, host_cpu_level());
+  const EnginePair pair(counting("'a1'", "t.s == C and t.price > 0", table), table,
+                        host_cpu_level());
   EXPECT_EQ(pair.late_columns(), std::vector<ColumnIndex>{4});
 }
 

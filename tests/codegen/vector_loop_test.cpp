@@ -172,11 +172,12 @@ TEST(NativeVectorLoops, RandomLoopsBehindAFilterReadOnlyItsRows) {
 
 TEST(NativeVectorLoops, RandomCheapAndDearTestsInAnyOrder) {
   Grammar grammar = kGrammar;
-  grammar['C'] = {11,
-                  {"t.user == LIMIT", "t.name in TEXTS", "t.x < 4", "t.rare", "t.k == 3", "t.s == 'é' and t.b", "(t.m or 0) > 1 and t.b",
-                   "(t.x or 0) > 77", "t.u in ('a', None) and t.k < 0", "t.x > LARGE",
-                   "LIMIT - 2 < t.k < LIMIT + 1", "($C or $C)", "($C and $B)", "($B and $C)",
-                   "($C if $B else $C)", "($E and $C)"}};
+  grammar['C'] = {
+      11,
+      {"t.user == LIMIT", "t.name in TEXTS", "t.x < 4", "t.rare", "t.k == 3", "t.s == 'é' and t.b",
+       "(t.m or 0) > 1 and t.b", "(t.x or 0) > 77", "t.u in ('a', None) and t.k < 0", "t.x > LARGE",
+       "LIMIT - 2 < t.k < LIMIT + 1", "($C or $C)", "($C and $B)", "($B and $C)",
+       "($C if $B else $C)", "($E and $C)"}};
   grammar['E'] = {0,
                   {"t.u in TEXTS", "t.name in TEXTS", "t.s not in LISTED", "t.u in LISTED",
                    "t.m in NUMBERS", "NUMBERS.get(t.k, 0) > 1", "t.row // 7 % LIMIT > 1",

@@ -179,7 +179,8 @@ struct Coarsening {
 // filter_bits to what `turn` returns, and then returns. If `turn` returns null, nothing leads
 // to its blocks, and they are removed.
 bool emit_vector_loop(Flow& f, size_t groups_member, VectorLoopPlan& plan,
-                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn, std::optional<Coarsening> coarsening = {}) {
+                      llvm::function_ref<Wire(VectorLoop, Wire group)> turn,
+                      std::optional<Coarsening> coarsening = {}) {
   BasicBlock* rest = f.prologue()->getSingleSuccessor();
   BasicBlock* test = f.new_block();
   BasicBlock* preheader = f.new_block();
@@ -339,18 +340,21 @@ void emit_gate(Flow& f, const RowLoop& loop) {
     return filter.cost >= 2 * gate.cost + kLeastSaving || filter.lookups > 0;
   };
   if (!is_worth_it({}) || !CW_OPTIMISE("gate")) return;
-  f.manifest.gate = emit_coarse_filter(f, loop, offsetof(Frame, gate_groups), {is_dear, is_worth_it});
+  f.manifest.gate =
+      emit_coarse_filter(f, loop, offsetof(Frame, gate_groups), {is_dear, is_worth_it});
 }
 
 void emit_search(Flow& f, const RowLoop& loop) {
   const auto is_wide = [&](ColumnIndex column) {
-    return (kInstants | Tag::kFloat | Tag::kDecimal).has(tag_of(f.program.schema.columns[column].type));
+    return (kInstants | Tag::kFloat | Tag::kDecimal)
+        .has(tag_of(f.program.schema.columns[column].type));
   };
   const auto is_dear = [&](std::span<llvm::Instruction* const> test) {
     return is_long(test) || llvm::any_of(columns_read(f.reads, test), is_wide);
   };
   const auto is_worth_it = [](const VectorLoopPlan& search) { return !search.columns.empty(); };
-  if (!f.reads.seeks || llvm::none_of(f.manifest.filter.columns, is_wide) || !CW_OPTIMISE("search_first"))
+  if (!f.reads.seeks || llvm::none_of(f.manifest.filter.columns, is_wide) ||
+      !CW_OPTIMISE("search_first"))
     return;
   f.manifest.search =
       emit_coarse_filter(f, loop, offsetof(Frame, search_groups), {is_dear, is_worth_it});

@@ -6,8 +6,8 @@
 // filter is free to pass too many.
 //
 // The gate is the filter without its dear tests. Where it passes few rows, the other loops see only
-// those. The search is the filter without its wide columns too, for a job that looks for some value.
-// Where it passes no row, they are not read.
+// those. The search is the filter without its wide columns too, for a job that looks for some
+// value. Where it passes no row, they are not read.
 //
 // The tally loop does the same with the calls of most sinks counted as no effect. It writes down
 // their words, for machine/sinks/tallies.h to deal with.

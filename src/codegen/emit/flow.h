@@ -76,7 +76,7 @@ struct RowReads {
   // The arrays that are read, by column and member of ColumnView.
   std::map<std::pair<ColumnIndex, size_t>, Wire> arrays;
   std::map<Wire, Wire> columns;  // A load of the row's element, and its array.
-  bool seeks = false;  // It looks for a parameter's value in a field.
+  bool seeks = false;            // It looks for a parameter's value in a field.
   std::set<Wire> leading_keys;   // Those of the first key column.
   // A load by a dictionary code: the array, and the index.
   std::map<Wire, std::pair<Wire, Wire>> gathers;

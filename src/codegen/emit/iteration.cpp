@@ -1,5 +1,5 @@
-// `for` loops. Ranges, sequences, dicts and strs are walked inline, and all else by one of the machine's
-// iterators.
+// `for` loops. Ranges, sequences, dicts and strs are walked inline, and all else by one of the
+// machine's iterators.
 #include "base/optimisation.h"
 #include "codegen/emit/emitters.h"
 #include "codegen/emit/text_operations.h"

@@ -67,9 +67,8 @@ bool is_only_ever_key(const Flow& f, Wire word, std::set<Wire>& seen) {
     return true;
   }
   auto* const phi = llvm::dyn_cast<llvm::PHINode>(word);
-  return phi != nullptr && llvm::all_of(phi->incoming_values(), [&](Wire each) {
-           return is_only_ever_key(f, each, seen);
-         });
+  return phi != nullptr && llvm::all_of(phi->incoming_values(),
+                                        [&](Wire each) { return is_only_ever_key(f, each, seen); });
 }
 
 // So does the label of a group that every record opens or joins. `before` is what it was.

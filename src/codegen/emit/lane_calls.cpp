@@ -77,9 +77,9 @@ Wire Lanes::widen_at_any_cost(Wire value) {
 // Only helpers of floats are known to take any words, as those of a row in doubt may be.
 Wire Lanes::call_in_each_lane(llvm::CallInst& call, llvm::ArrayRef<Wire> operands) {
   llvm::Function& helper = *call.getCalledFunction();
-  if (!(may_call_ || needed_.contains(&call)) || !helper.getName().starts_with(kHelperPrefix) || !helper.doesNotAccessMemory() ||
-      !call.getType()->isDoubleTy() || !call.getArgOperand(0)->getType()->isDoubleTy() ||
-      !CW_OPTIMISE("calls_in_lanes")) {
+  if (!(may_call_ || needed_.contains(&call)) || !helper.getName().starts_with(kHelperPrefix) ||
+      !helper.doesNotAccessMemory() || !call.getType()->isDoubleTy() ||
+      !call.getArgOperand(0)->getType()->isDoubleTy() || !CW_OPTIMISE("calls_in_lanes")) {
     return nullptr;
   }
   const Wire arrays = f_.scratch(operands.size() * kFilterLanes);

@@ -9,7 +9,8 @@ constexpr size_t kCostOfPicking = 15;  // A tally's calls.
 constexpr size_t kCostOfLookup = 15;
 
 template <class T>
-void gather_as(const void* array, std::span<const uint16_t> rows, std::span<const uint16_t> needed, void* out) {
+void gather_as(const void* array, std::span<const uint16_t> rows, std::span<const uint16_t> needed,
+               void* out) {
   for (const uint16_t row : needed)
     static_cast<T*>(out)[row] = static_cast<const T*>(array)[rows[row]];
   if (!needed.empty()) return;

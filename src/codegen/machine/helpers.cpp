@@ -225,7 +225,9 @@ const PeriodEntry* period_table(Frame* frame, uint64_t operation, size_t slots) 
 
 const WordIndex* word_index(Frame* frame, Tag tag, int64_t word, Tag key) {
   const WordIndex* index = &frame->session->word_indexes.blank();
-  guarded_word(frame, [&](Session& s) { if (s.pin({tag, word})) index = &s.word_indexes.of({tag, word}, key); });
+  guarded_word(frame, [&](Session& s) {
+    if (s.pin({tag, word})) index = &s.word_indexes.of({tag, word}, key);
+  });
   return index;
 }
 
@@ -290,7 +292,9 @@ SoughtCode find_code(Frame* frame, uint64_t column, Tag tag, int64_t word) {
 
 const TextSet* text_set(Frame* frame, Tag tag, int64_t word) {
   static const TextSet kBlank;
-  return search_or(frame, &kBlank, [&](Searches& s) { return frame->session->pin({tag, word}) ? &s.text_set({tag, word}) : &kBlank; });
+  return search_or(frame, &kBlank, [&](Searches& s) {
+    return frame->session->pin({tag, word}) ? &s.text_set({tag, word}) : &kBlank;
+  });
 }
 
 int64_t has_text(const TextSet* set, const Atom* text) {

@@ -19,7 +19,8 @@ CW_VECTOR_CLONES void spread_bits(uint32_t bits, const uint32_t* codes, size_t c
 }  // namespace
 
 std::span<const uint32_t> Searches::codes_in_loop(ColumnIndex column) const {
-  const size_t groups = frame_.search_groups + frame_.gate_groups + frame_.filter_groups + frame_.tally_groups;
+  const size_t groups =
+      frame_.search_groups + frame_.gate_groups + frame_.filter_groups + frame_.tally_groups;
   return {static_cast<const uint32_t*>(frame_.columns[column].values) + frame_.base,
           groups * kFilterLanes};
 }

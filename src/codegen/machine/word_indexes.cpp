@@ -16,7 +16,8 @@ constexpr uint32_t kFree = UINT32_MAX;
 constexpr Tags kLookalikes = Tag::kBool | Tag::kFloat | Tag::kDecimal | Tag::kBuilt | Tag::kObject;
 
 // Gives each slot the number of its key. False if these multipliers will not do.
-bool place(const WordIndex& index, std::span<const int64_t> keys, bool may_repeat, std::vector<uint32_t>& slots) {
+bool place(const WordIndex& index, std::span<const int64_t> keys, bool may_repeat,
+           std::vector<uint32_t>& slots) {
   constexpr int kMostEvictions = 200;
   constexpr size_t kAhead = 16;
   slots.assign((UINT64_MAX >> index.shift) + 1, kFree);
@@ -100,7 +101,8 @@ bool WordIndexes::Arrays::fill(Cell container, Tag key) {
       add(item, Cell::none());
   }
   if (!is_whole) return false;
-  const auto slots = own_keys.empty() ? std::vector<uint32_t>() : arrange(index, own_keys, is(container, kIndexables));
+  const auto slots = own_keys.empty() ? std::vector<uint32_t>()
+                                      : arrange(index, own_keys, is(container, kIndexables));
   if (slots.empty() != own_keys.empty()) return false;
 
   resize(slots.size(), is_dict ? slots.size() + 1 : 0);
