@@ -163,6 +163,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Flat state in the machine, and objects as columns](flat-machine.md)
 - [Small gathers, and other short cuts in native code](small-gathers-and-other-short-cuts.md)
 - [A flat interpreter for the Python engine](python-engine.md)
+- [Short filters, gates and searches](short-filters-and-gates.md)
 
 ## Pythons, packages and models
 

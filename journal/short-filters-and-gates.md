@@ -6,7 +6,13 @@ Timing each call of a kernel showed that in light jobs this was nearly all the f
 **Method.** One node on four threads of an AMD EPYC VM with AVX-512, with a load of 55 to 95 on 32; 4 million payments, one user, no writes. Each job ran alone, once to compile and then with three draws,
 under `perf record`. A mix is the weighted mean, and was not itself run. All four answers of each job were compared with the earlier build's. Figures are ns for each record of the table. One run differs from the next by up to a fifth.
 
-RESULTS
+| workers, everyday / incident | before, two runs | after, one run | the whole cluster, after |
+|---|--:|--:|--:|
+| `batch5` | 8.0-8.1 / 7.6 | 6.1 / 5.7 | 10.5 / 9.8 |
+| `batch4` | 25-28 / 27-30 | 21 / 22 | 27 / 28 |
+| `batch3` | 34-35 / 29 | 27 / 23 | 34 / 30 |
+
+The later build also has other work on folding and rounds, and ran at a load of 50. **Only `batch5` meets the aim.**
 
 ## Filters
 
