@@ -131,6 +131,21 @@ TEST_P(EachFault, CostsAboutAPassHoweverOftenItComes) {
   expect_all_freed(job);
 }
 
+// It spends a fifth of its time with no checkpoint.
+TEST_P(EachFault, CostsAJobOfHalfAMinuteUnderHalfOfItsTime) {
+  const auto [fault, cell_size] = GetParam();
+  Iteration job({.nodes = 8, .cell_size = cell_size});
+  job.turns = 15;
+  job.time_per_row = 800us;
+  const Duration usual = usual_time(job);
+  job.start(0);
+  for (size_t faults = 0; job.runs_after(8s) && faults < 100; ++faults) {
+    inflict(job, fault, 1 + faults % 7);
+  }
+  job.finish();
+  EXPECT_LT(to_seconds(job.took), 1.5 * to_seconds(usual));
+}
+
 // Going back to a checkpoint would never get such a job through one round.
 TEST_P(EachFault, DoesNotRestartARoundThatIsLongerThanTheTimeBetweenTwo) {
   const auto [fault, cell_size] = GetParam();
@@ -250,6 +265,21 @@ TEST(Checkpoints, AStandbySparesASlowDriverItsReplays) {
   job.finish();
   EXPECT_GT(standbys(), 0);
   EXPECT_LT(to_seconds(job.took), 1.5 * to_seconds(usual));
+}
+
+TEST(Checkpoints, AStandbyStartsAtTheFirstLossEvenIfTheDriverOutlivesThat) {
+  Iteration job({.nodes = 8});
+  const ProbeCount again("jobs.started_again");
+  job.turns = 8;
+  job.driver_time = 4s;
+  job.start(0);
+  ASSERT_TRUE(job.cluster.simulator.run_until([&] { return job.gathers == 4; }, 1min));
+  ASSERT_TRUE(job.runs_after(2s));
+  EXPECT_EQ(job.drivers, 1);
+  job.restart(3);
+  job.finish();
+  EXPECT_EQ(again(), 0);
+  EXPECT_EQ(job.drivers, 2);
 }
 
 TEST(Checkpoints, APlannedStopCostsNoWork) {

@@ -8,6 +8,7 @@ namespace {
 
 // Of `checkpoint_interval`. A loss costs about half of that anyway.
 constexpr int kIntervalPerSlowReplay = 2;
+constexpr Duration kBetweenLooks = 250ms;
 
 uint64_t subject_of(const ReadPoint& point, const std::string& libraries) {
   uint64_t digest = checksum(encode(point.sample) + libraries, point.snapshot.epoch.value);
@@ -44,16 +45,14 @@ Task<JobOutcome> Drivers::drive() {
   }
   driver->link.activate();
   TaskGroup next;
-  if (recovery_.saved_calls() > 0) {
-    next.spawn([&]() -> Task<> {
-      const Duration slow = context_.settings.checkpoint_interval / kIntervalPerSlowReplay;
-      if (driver->link.replay_time() <= slow) co_await driver->link.caught_up();
-      if (driver->link.replay_time() > slow && !context_.env.memory().is_tight() &&
-          reader_.memory().thrift == Thrift::kNone) {
-        standby_ = std::make_unique<Driver>(*this, subject);
-      }
-    });
-  }
+  next.spawn([&]() -> Task<> {
+    const Duration slow = context_.settings.checkpoint_interval / kIntervalPerSlowReplay;
+    while (!recovery_.has_used_copies() || recovery_.saved_calls() == 0 || driver->link.replay_time() <= slow) {
+      co_await context_.env.sleep(kBetweenLooks);
+    }
+    if (!context_.env.memory().is_tight() && reader_.memory().thrift == Thrift::kNone)
+      standby_ = std::make_unique<Driver>(*this, subject);
+  });
   // What a call that was cut short has done is not in the record.
   const absl::Cleanup stop_recording = [this] { recovery_.record(std::nullopt); };
   Result<JobOutcome> outcome = (co_await driver->outcome.next()).result;

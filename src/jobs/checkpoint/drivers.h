@@ -1,5 +1,5 @@
 // The driver of each attempt at one job. A new driver must run the job's own code again as far as
-// the checkpoint. Once that has proved slow, a standby does so ahead of the next loss. For the
+// the checkpoint. If that is slow and the job has met a loss, a standby does so ahead of the next. For the
 // node's thread only.
 #pragma once
 

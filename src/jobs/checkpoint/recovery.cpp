@@ -295,6 +295,7 @@ Task<> Recovery::save() {
 
 Task<> Recovery::repair(Checkpoints::Moves moves) {
   const Semaphore::Permit turn = co_await turn_.acquire();
+  has_used_copies_ = true;
   co_await checkpoints_->repair(space(), std::move(moves));
 }
 

@@ -27,6 +27,7 @@ class Recovery final : public Reader::Guardian {
   void exclude(NodeId node, Duration least = Exclusions::kAfterLoss);
   // Since the last checkpoint.
   int count_loss() { return ++losses_; }
+  bool has_used_copies() const { return has_used_copies_; }
 
   // The rest is for the driver's link. A driver replays the first `saved_calls` of `calls`.
   const RecordedCalls& calls() const { return checkpoints_->calls(); }
@@ -78,6 +79,7 @@ class Recovery final : public Reader::Guardian {
   Exclusions exclusions_{env_, context_.view};
   std::unique_ptr<Checkpoints> checkpoints_;
   uint64_t fresh_starts_ = 0;
+  bool has_used_copies_ = false;
   int losses_ = 0;
   int repairs_ = 0;  // For losses in the present call.
 

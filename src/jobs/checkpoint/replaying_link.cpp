@@ -64,11 +64,9 @@ void ReplayingLink::diverge() {
 }
 
 Task<> ReplayingLink::reach_next_call() {
-  replay_time_ += env_.now() - replied_;
   while (!is_active_ && replayed_ >= recovery_.saved_calls()) {
     co_await within(kStandbyInterval, activated_.future());
   }
-  replied_ = env_.now();
 }
 
 std::shared_ptr<const RecordedCall> ReplayingLink::replay(uint64_t digest) {
@@ -80,7 +78,6 @@ std::shared_ptr<const RecordedCall> ReplayingLink::replay(uint64_t digest) {
   }
   if (!is_active_) diverge();
   is_live_ = true;
-  caught_up_.set();
   for (const ScratchId table : std::exchange(dropped_, {})) {
     drop(table);
   }
@@ -89,6 +86,8 @@ std::shared_ptr<const RecordedCall> ReplayingLink::replay(uint64_t digest) {
 
 template <class Reply, class Request, class Make>
 Task<Reply> ReplayingLink::call(Request request, uint64_t request_bytes, Make make) {
+  replay_time_ += env_.now() - replied_;
+  const absl::Cleanup note_reply = [this] { replied_ = env_.now(); };
   uint64_t digest = 0;
   if (!is_live_ || recovery_.has_room_for(0)) {
     const auto sum = [](const Bytes& bytes) { return checksum(bytes); };

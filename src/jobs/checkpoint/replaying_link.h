@@ -22,9 +22,8 @@ class ReplayingLink final : public JobLink {
   // Until then it is a standby, which follows the checkpoints and waits at the last.
   void activate();
   bool has_diverged() const { return has_diverged_; }
-  // How long the driver took over the calls that were replayed. Zero if it needs the cluster too.
+  // How long the driver took between its calls so far. Zero if it needs the cluster too.
   Duration replay_time() const { return rereads_pages() ? Duration() : replay_time_; }
-  Future<> caught_up() { return caught_up_.future(); }
 
   const Schema& schema() const override { return reader_.schema(); }
   Task<RoundResult> run_round(RoundRequest request) override;
@@ -74,7 +73,6 @@ class ReplayingLink final : public JobLink {
   Time replied_ = env_.now();
   Duration replay_time_{};
   Promise<> activated_;
-  Promise<> caught_up_;
 };
 
 }  // namespace chunkwise::jobs
