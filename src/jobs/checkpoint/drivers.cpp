@@ -47,7 +47,8 @@ Task<JobOutcome> Drivers::drive() {
   TaskGroup next;
   next.spawn([&]() -> Task<> {
     const Duration slow = context_.settings.checkpoint_interval / kIntervalPerSlowReplay;
-    while (!recovery_.has_used_copies() || recovery_.saved_calls() == 0 || driver->link.replay_time() <= slow) {
+    while (!recovery_.has_used_copies() || recovery_.saved_calls() == 0 ||
+           driver->link.replay_time() <= slow) {
       co_await context_.env.sleep(kBetweenLooks);
     }
     if (!context_.env.memory().is_tight() && reader_.memory().thrift == Thrift::kNone)

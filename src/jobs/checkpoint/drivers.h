@@ -1,6 +1,6 @@
 // The driver of each attempt at one job. A new driver must run the job's own code again as far as
-// the checkpoint. If that is slow and the job has met a loss, a standby does so ahead of the next. For the
-// node's thread only.
+// the checkpoint. If that is slow and the job has met a loss, a standby does so ahead of the next.
+// For the node's thread only.
 #pragma once
 
 #include "jobs/checkpoint/replaying_link.h"

@@ -9,7 +9,7 @@ namespace chunkwise::jobs {
 
 inline bool is_young(const JobSettings& settings, Duration age) {
   constexpr int kIntervalsOfYouth = 6;
-  return age < kIntervalsOfYouth * settings.checkpoint_interval;
+  return age < kIntervalsOfYouth * std::min<Duration>(settings.checkpoint_interval, 1s);
 }
 
 // Whether its job still is, that long `after` the order was sent.
