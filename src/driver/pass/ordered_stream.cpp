@@ -5,17 +5,27 @@
 
 #include "base/codec.h"
 #include "base/probe.h"
+#include "driver/held/held_remote.h"
 
 namespace chunkwise {
 namespace {
 
 // In terms of Holding::threshold, which follows the job's memory.
 constexpr uint64_t kPageBytesPerEntry = 128;
+// Each page waits for a round, so they are larger where memory allows.
+constexpr uint64_t kMostPageBytesPerEntry = 512;
+constexpr uint64_t kMemoryPerPageByte = 64;
 constexpr uint64_t kFirstPagesInThreshold = 4;
 constexpr uint64_t kFewCallsInThreshold = 512;
 
 constexpr uint64_t kPageGrowth = 16;
 constexpr size_t kMostPieces = 256;
+
+uint64_t page_bytes() {
+  return std::clamp(HeldRemote::driver_memory / kMemoryPerPageByte,
+                    Holding::threshold * kPageBytesPerEntry,
+                    Holding::threshold * kMostPageBytesPerEntry);
+}
 
 uint64_t calls_in(const auto& links) {
   uint64_t calls = 0;
@@ -100,8 +110,7 @@ void OrderedStream::turn_page() {
   std::vector<Link> links = run(asked.request);
 
   // Every page costs its pieces the decoding of the arguments.
-  const uint64_t room =
-      std::max(Holding::threshold * kPageBytesPerEntry, whole_.code.arguments.size());
+  const uint64_t room = std::max(page_bytes(), whole_.code.arguments.size());
   const uint64_t calls = calls_in(links);
   const uint64_t fitting = room * calls / (receipt_().result_bytes - bytes_before + 1);
   if (calls > 0) page_calls_ = std::clamp<uint64_t>(fitting, 1, page_calls_ * kPageGrowth);
