@@ -158,6 +158,14 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
   }
 }
 
+// A small or new cell may be the home of few ranges, or of none.
+uint64_t CellCatalog::estimate_records() {
+  const double here = get().root().cost;
+  const auto ranges = static_cast<double>(context_.view.layout().count_in(table_));
+  return static_cast<uint64_t>(order_.empty() ? kCostOfUnknownRange * ranges
+                                              : here * (ranges / static_cast<double>(order_.size())));
+}
+
 const catalog::Catalog& CellCatalog::get(bool must_be_current) {
   if (must_be_current || !is_recent()) follow_layout();
   if (catalog_) return *catalog_;

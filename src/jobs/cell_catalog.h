@@ -20,6 +20,9 @@ class CellCatalog {
   // the caller next suspends.
   const catalog::Catalog& get(bool must_be_current = false);
 
+  // Of the whole table, whose other ranges are taken to be like this cell's.
+  uint64_t estimate_records();
+
  private:
   struct Known {
     Outline outline;  // Empty if no holder has given one.

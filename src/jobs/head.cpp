@@ -168,8 +168,7 @@ Task<> HeadRole::prepare(TableId table, Epoch snapshot) {
 }
 
 uint64_t HeadRole::estimate_records(TableId table) {
-  const double here = catalog_of(table)->get().root().cost;
-  return static_cast<uint64_t>(here) * context_.view.layout().cells().size();
+  return catalog_of(table)->estimate_records();
 }
 
 Route HeadRole::route_to_holders(const Order& order) {

@@ -36,7 +36,7 @@ class HeadRole {
   // Gets the catalog ready for a job's first round.
   Task<> prepare(TableId table, Epoch snapshot);
 
-  // Takes the other cells to be like this one.
+  // As CellCatalog::estimate_records.
   uint64_t estimate_records(TableId table);
 
  private:

@@ -242,3 +242,18 @@ def test_each_job_computes_with_its_own_large_parameter(cluster):
     jobs = [table.submit(rates_by_remainder, {"rates": rates}, timeout=120) for rates in lists]
     assert [job.result() for job in jobs] == [rates_by_remainder(ENTRIES, each) for each in lists]
     assert probe(cluster, "exchange.broadcast_fetched") > before
+
+
+def draws(entries):
+    rng = random.Random(1)
+    return [rng.random() for e in entries if e.amount == 7]
+
+
+def test_a_node_whose_cell_has_none_of_a_table_does_not_take_it_for_empty(cluster):
+    columns = dict.fromkeys(Entry._fields, "int")
+    table = cluster.connect().create_table("one_range", columns, key=("account", "n"))
+    table.load(entry._asdict() for entry in ENTRIES)
+    for node in range(cluster.size):
+        job = connect_through(cluster, node).table("one_range").submit(draws, timeout=120)
+        assert job.result() == draws(ENTRIES)
+        assert job.receipt["passes"][0]["mode"] == "partly"  # Its records were picked.
