@@ -118,6 +118,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Why unseen jobs had long plans](plans-of-unseen-jobs.md)
 - [Local keys were never local at scale](shared-keys.md)
 - [Fresh writes made lanes long again](idle-pieces.md)
+- [Some nodes took every table for empty](a-table-that-seemed-empty.md)
 
 ## The splitter: large collections
 

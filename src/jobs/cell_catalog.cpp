@@ -162,8 +162,9 @@ Task<> CellCatalog::fetch(NodeId node, std::vector<RangeId> ranges, DescribeRang
 uint64_t CellCatalog::estimate_records() {
   const double here = get().root().cost;
   const auto ranges = static_cast<double>(context_.view.layout().count_in(table_));
-  return static_cast<uint64_t>(order_.empty() ? kCostOfUnknownRange * ranges
-                                              : here * (ranges / static_cast<double>(order_.size())));
+  return static_cast<uint64_t>(order_.empty()
+                                   ? kCostOfUnknownRange * ranges
+                                   : here * (ranges / static_cast<double>(order_.size())));
 }
 
 const catalog::Catalog& CellCatalog::get(bool must_be_current) {
