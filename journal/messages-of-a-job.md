@@ -63,6 +63,7 @@ Workers now report that time apart. With `few_loads_of_arguments`, it is also pr
 | the switch alone, on 12 simulated nodes of two workers: loads in three runs | 25, 36, 36 | 14, 14, 14 |
 
 The price is a piece of a few tenths of a second, which other jobs wait for or go round. Loading is still 340 ns a text, nearly all of it cache misses in interning and in filling the set. Each further round of the pass pays it again.
+The index of `text_sets` came later, and took two thirds of such a piece. Prefetching its slots took the piece from 312, 360 and 331 ms to 245, 242 and 222, as medians of twelve, in turn.
 
 ## Not built
 
@@ -70,6 +71,7 @@ The price is a piece of a few tenths of a second, which other jobs wait for or g
 |---|---|
 | joining that set, in place of sending it | every record with a device would move: some 15 MB from each node, in two hops, or about 1 s of its core. The copy costs about 0.3. A Bloom filter before a join would beat both |
 | a lower limit for arguments on orders | a broadcast costs every node a call and three trips to a thread: about 0.7 s of cores, to spare one node 30 ms |
+| compressing deliveries | tried on seven jobs: zstd saved 1 to 24% of their bytes, and mostly about a tenth, for 4 to 9 ns a byte. It would have to save a fifth |
 | no replies to deliveries | a shuffle of 50 million rows costs a node 2.7 ms in messages, and 20 in bytes. Sending straight to 92 owners would save 10 of those, and add 34 |
 | shorter load reports | they are most of a small order's bytes, but cost an eighth of what its message does |
 | warming connections | an open connection is probed after 20 s of silence, and a job's messages keep to a node's 62 usual peers |

@@ -64,18 +64,28 @@ TextSet::TextSet(Cell container) {
   shift_ = std::countl_zero(bits) + 1;
   texts_.reserve(size);
   is_whole = 1;
+  std::vector<std::string_view> texts;
+  texts.reserve(size);
   const auto add = [&](Cell member, Cell = {}) {
     if (!is(member, kPlain)) is_whole = 0;
     if (member.tag == Tag::kNone) has_none = 1;
-    if (member.tag != Tag::kStr) return;
-    texts_.insert(text_of(member));
-    const uint64_t bit = ending_of(text_of(member)) * kHashMultiplier >> shift_;
-    endings_[bit / 64] |= uint64_t{1} << bit % 64;
+    if (member.tag == Tag::kStr) texts.push_back(text_of(member));
   };
   if (is(container, kTables)) {
     for_each_entry(table_of(container), add);
   } else {
     std::ranges::for_each(sequence_of(container).cells(), add);
+  }
+  // Every worker builds a broadcast set, and would wait for the cache at each member.
+  constexpr size_t kAhead = 16;
+  for (size_t i = 0; i < texts.size(); ++i) {
+    if (i + 2 * kAhead < texts.size()) __builtin_prefetch(texts[i + 2 * kAhead].data());
+    if (i + kAhead < texts.size()) texts_.prefetch(texts[i + kAhead]);
+    texts_.insert(texts[i]);
+  }
+  for (const std::string_view text : texts) {
+    const uint64_t bit = ending_of(text) * kHashMultiplier >> shift_;
+    endings_[bit / 64] |= uint64_t{1} << bit % 64;
   }
 }
 
