@@ -17,6 +17,7 @@ constexpr Duration kUnreadLife = 1min;
 constexpr Duration kUnreadLifeWhenOld = 2s;
 // A column is kept for once or twice this long after a job has read it.
 constexpr Duration kColumnsKept = 10min;
+constexpr size_t kManyColumns = 4;
 constexpr uint64_t kMemoryPerByte = 8;
 // Each takes a descriptor and a mapping.
 constexpr size_t kMostDeltas = 4096;
@@ -131,8 +132,11 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
     columns.set(expiry.column);
   }
   uint64_t record_bytes = kFieldBytes * (1 + schema.key.size());
+  // A column that is new to the deltas stops every node while all of them are made again.
+  const size_t read = (columns | earlier).count();
+  const bool takes_all = read >= kManyColumns && 3 * read >= schema.columns.size();
   for (ColumnIndex index = 0; index < schema.columns.size(); ++index) {
-    if (!columns[index] && !earlier[index]) continue;
+    if (!columns[index] && !earlier[index] && !takes_all) continue;
     const uint64_t text = text_bytes(layers, batches, index);
     const bool is_wide = text > kWidestText && std::ranges::count(schema.key, index) == 0;
     if (is_wide && !columns[index]) continue;

@@ -213,6 +213,18 @@ TEST_P(DeltaTest, JobsThatComeTogetherShareOneDeltaAtAllTheirSnapshots) {
   check(views.back());
 }
 
+TEST_P(DeltaTest, OnceManyColumnsAreReadAnotherNeedsNoNewDelta) {
+  write(100, 0);
+  const auto delta_for = [&](ColumnSet columns) {
+    const View view = simulator_.run_on(node_, [&] {
+      return read_view(store(), replica_, replica_->complete(), {columns, /*recurring=*/true});
+    });
+    return view.layers.back().segment;
+  };
+  const SegmentPtr first = delta_for(0b001111);
+  EXPECT_EQ(delta_for(0b110000), first);
+}
+
 TEST_P(DeltaTest, NoDamagedByteChangesAnAnswer) {
   write(150, 0);
   simulator_.run_on(node_, [&] { return store().sync(); });
