@@ -62,9 +62,7 @@ constexpr long kSetThreadPointer = 0x1002;  // ARCH_SET_FS
 // One reset in this many gives up the pages that the last turn did not change. Otherwise all would
 // go through whatever the largest job had touched.
 constexpr uint64_t kResetsPerTrim = 16;
-// And one in this many gives up the saved pages that were only read, since each slows the search.
-constexpr uint64_t kResetsPerUnmapping = 32;
-// And one in this many gives up all.
+// And one in this many gives up all, so that pages which were only read do not add up either.
 constexpr uint64_t kResetsPerDiscard = 512;
 
 template <class... Arguments>
@@ -178,7 +176,7 @@ CW_BARE void restore(AddressRange range, const char* saved, bool trims) {
 
 // The runs [run, last) are those inside the region.
 CW_BARE void restore_region(const Region& region, const SavedRun* run, const SavedRun* last,
-                            bool trims, bool unmaps) {
+                            bool trims) {
   const auto restore_written = [&](AddressRange rest) CW_BARE {
     while (rest.begin < rest.end) {
       while (run != last && run->range.end <= rest.begin) {
@@ -200,13 +198,7 @@ CW_BARE void restore_region(const Region& region, const SavedRun* run, const Sav
   const uintptr_t tail = !region.is_anonymous ? region.range.end
                          : run != last        ? last[-1].range.end
                                               : region.range.begin;
-  uintptr_t unwritten = region.range.begin;
-  WrittenPages::for_each({region.range.begin, tail}, true, [&](AddressRange written) CW_BARE {
-    if (unmaps) discard({unwritten, written.begin});
-    unwritten = written.end;
-    restore_written(written);
-  });
-  if (unmaps) discard({unwritten, tail});
+  WrittenPages::for_each({region.range.begin, tail}, true, restore_written);
   WrittenPages::for_each({tail, region.range.end}, false, restore_written);
 }
 
@@ -238,7 +230,6 @@ extern "C" CW_BARE void chunkwise_copy_pages_back(uint64_t nonce) {
   const CheckpointIndex& index = chunkwise_checkpoint_index;
   require(call_kernel(SYS_arch_prctl, kSetThreadPointer, index.thread_pointer) == 0);
   const bool trims = nonce % kResetsPerTrim == 0;
-  const bool unmaps = nonce % kResetsPerUnmapping == 0;
   const SavedRun* run = index.runs;
   for (size_t i = 0; i < index.region_count; ++i) {
     const Region& region = index.regions[i];
@@ -248,7 +239,7 @@ extern "C" CW_BARE void chunkwise_copy_pages_back(uint64_t nonce) {
     }
     if ((region.protection & PROT_WRITE) == 0) continue;
     nonce % kResetsPerDiscard == 0 ? discard(region.range)
-                                   : restore_region(region, first, run, trims, unmaps);
+                                   : restore_region(region, first, run, trims);
   }
 }
 
