@@ -38,11 +38,10 @@ struct JobMemory {
 
 struct MachineCode {
   std::string cpu_level;
-  Bytes object;               // Empty if the program does not compile.
-  std::string reason;         // Then why not.
-  bool is_for_peers = false;  // Its maker's own level is higher.
+  Bytes object;        // Empty if the program does not compile.
+  std::string reason;  // Then why not.
 
-  CW_FIELDS(cpu_level, object, reason, is_for_peers)
+  CW_FIELDS(cpu_level, object, reason)
 };
 
 // One table at one snapshot, as a node offers it to a driver.
@@ -146,7 +145,7 @@ class Executor {
   virtual std::string libraries_like(std::string_view others) const = 0;
 
   // These three take a while, and any thread may call them. All throw kCorrupt for bad bytes.
-  virtual MachineCode compile(std::string_view program, const std::string& cpu_level) const = 0;
+  virtual MachineCode compile(std::string_view program) const = 0;
   virtual Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies,
                       std::vector<Withheld>* withheld) const = 0;
   virtual std::vector<PlacedSeed> divide_seed(const PieceCode& /*code*/,

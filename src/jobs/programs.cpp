@@ -19,12 +19,6 @@ constexpr size_t kLargestProgram = size_t{8} << 20;
 constexpr size_t kMostUnpackedBytes = size_t{256} << 20;
 constexpr int kPackingLevel = 1;
 
-// Where processors differ, one compilation serves both kinds. Code for still older ones is too
-// slow.
-constexpr std::string_view kAvx2Level = "x86-64-v3";
-constexpr std::string_view kAvx512Level = "x86-64-v4";
-constexpr Duration kPeerRemembered = 1h;
-
 // Until a program has run, it is taken to be typical of its engine.
 constexpr double kNativeSecondsPerRecord = 10e-9;
 constexpr double kSlowNativeSecondsPerRecord = 150e-9;
@@ -84,11 +78,7 @@ Future<MachineCode> Programs::begin_compiling(const Bytes& program) {
 
 void Programs::adopt(const Round& round, ProgramName name, Bytes packed) {
   if (name == ProgramName()) return;
-  const std::string& level = round.machine_code.cpu_level;
-  const bool is_narrower = level == kAvx2Level && executor_.cpu_level() == kAvx512Level;
-  const bool suits = is_narrower || level == executor_.cpu_level();
-  if (is_narrower && !round.machine_code.is_for_peers)
-    without_avx512_until_ = env_.now() + kPeerRemembered;
+  const bool suits = round.machine_code.cpu_level == executor_.cpu_level();
   auto entry = compiled_.find(round.code.program);
   if (entry == compiled_.end()) {
     if (!suits) return;
@@ -148,11 +138,8 @@ std::shared_ptr<Round> Programs::complete(const Round& round, ProgramName name, 
 }
 
 Task<> Programs::compile(Bytes program) {
-  const bool is_for_peers = env_.now() < without_avx512_until_;
-  const std::string level(is_for_peers ? kAvx2Level : executor_.cpu_level());
-  auto code = co_await attempt(env_.offload(
-      [&executor = executor_, program, level] { return executor.compile(program, level); }));
-  if (code.ok()) code->is_for_peers = is_for_peers;
+  auto code = co_await attempt(
+      env_.offload([&executor = executor_, program] { return executor.compile(program); }));
   Compiled& compiled = compiled_.at(program);
   if (code.ok()) {
     compiled.code.set(compiled.ready.emplace(code.take()));

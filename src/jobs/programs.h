@@ -96,7 +96,6 @@ class Programs {
   std::map<ProgramName, Entries::iterator> named_;
   size_t program_bytes_ = 0;
   uint64_t uses_ = 0;
-  Time without_avx512_until_;  // A peer lacks it, so this node compiles as that one would.
   std::map<uint64_t, Pace> paces_;
   TaskGroup tasks_;
 };

@@ -186,9 +186,9 @@ class ProcessExecutor final : public Executor {
     co_return co_await workers_.run(std::move(task), std::move(interpreter));
   }
 
-  MachineCode compile(std::string_view program, const std::string& cpu_level) const override {
-    CompiledProgram compiled = chunkwise::compile(program, cpu_level);
-    return {cpu_level, std::move(compiled.object), std::move(compiled.reason)};
+  MachineCode compile(std::string_view program) const override {
+    CompiledProgram compiled = chunkwise::compile(program, cpu_level_);
+    return {cpu_level_, std::move(compiled.object), std::move(compiled.reason)};
   }
 
   Bytes merge(const PieceCode& code, std::span<const std::string_view> bodies,

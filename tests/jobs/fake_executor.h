@@ -48,8 +48,7 @@ class FakeExecutor final : public Executor {
   }
 
   Task<PieceResult> run_piece(PieceTask task) override {
-    CW_CHECK(task.round->object == processor ||
-             (task.round->object == "x86-64-v3" && processor == "x86-64-v4"));
+    CW_CHECK(task.round->object == processor);
     ++pieces_started;
     if (is_brief(task.round->code.program)) {
       auto plain = std::make_shared<RoundCode>(*task.round);
@@ -70,9 +69,9 @@ class FakeExecutor final : public Executor {
     co_return PieceResult{std::move(result), time.count()};
   }
 
-  MachineCode compile(std::string_view /*program*/, const std::string& level) const override {
+  MachineCode compile(std::string_view /*program*/) const override {
     ++compilations;
-    return {level, level};
+    return {processor, processor};
   }
 
   Bytes merge(const PieceCode& /*code*/, std::span<const std::string_view> bodies,

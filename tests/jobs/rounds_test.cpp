@@ -91,21 +91,6 @@ TEST(Rounds, ANodeWithAnotherProcessorCompilesAndOneWithOtherLibrariesStandsAsid
   EXPECT_EQ(cluster.node(2).executor.pieces_started, 0);
 }
 
-TEST(Rounds, NodesWithAndWithoutWideVectorsShareOneCompilation) {
-  JobCluster cluster({.ranges = 20, .accounts = 1000});
-  for (size_t node = 0; node < 5; ++node) {
-    cluster.node(node).executor.processor = node < 2 ? "x86-64-v3" : "x86-64-v4";
-  }
-  for (const size_t driver : {0, 3}) {
-    RoundRequest round = JobCluster::round();
-    round.code.program += fmt::to_string(driver);
-    EXPECT_EQ(cluster.wait(cluster.start(driver, {round})).rounds.at(0).statistics.nodes.size(), 5);
-  }
-  for (size_t node = 0; node < 5; ++node) {
-    EXPECT_EQ(cluster.node(node).executor.compilations, node % 3 == 0 ? 1 : 0) << node;
-  }
-}
-
 TEST(Rounds, AJobReadsTheSnapshotThatItNames) {
   JobCluster cluster({});
   const Epoch snapshot = cluster.write(0, 100, 60);
