@@ -14,7 +14,6 @@
 #include <cstring>
 #include <span>
 
-#include "base/optimisation.h"
 #include "worker/heap.h"
 #include "worker/messages.h"
 #include "worker/page_restore.h"
@@ -141,15 +140,6 @@ void install_handler() {
   check_call(sigaction(kResetSignal, &action, nullptr), "handle the reset signal");
 }
 
-// Only a hint. See journal/huge-pages-for-turns.md.
-void prefer_huge_pages() {
-  for (const auto& [range, protection, is_anonymous] : std::span(index.regions, index.region_count)) {
-    const bool is_stack = index.saved_stack_pointer - range.begin <= kStackBytes;
-    if (!is_anonymous || is_stack || (protection & PROT_WRITE) == 0 || range.end - range.begin < (8 << 20)) continue;
-    madvise(reinterpret_cast<void*>(range.begin), range.end - range.begin, MADV_HUGEPAGE);
-  }
-}
-
 void seal(int file) {
   check_call(fcntl(file, F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL),
              "seal a checkpoint");
@@ -222,7 +212,6 @@ AtCheckpoint take_checkpoint() {
 
   const uint64_t nonce = chunkwise_save_pages(file);
   CW_CHECK(index.saved_bytes <= room);
-  if (nonce == 0 && CW_OPTIMISE("huge_pages")) prefer_huge_pages();
   nonce == 0 ? seal(file) : undo_the_rest();
   return {nonce, index.saved_bytes};
 }

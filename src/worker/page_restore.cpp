@@ -100,8 +100,6 @@ class WrittenPages {
     uint64_t categories;
   };
 
-  static constexpr uint64_t kHuge = 64;
-
   // To tell a file's page, the kernel must look beyond the page table, at a cache miss for each.
   CW_BARE static long scan(int page_map, AddressRange& rest, bool may_have_files, Found* found,
                            size_t room) {
@@ -114,8 +112,7 @@ class WrittenPages {
                     .room = room,
                     .inverted = unwanted,
                     .all_of = unwanted,
-                    .any_of = kPresent | kSwapped,
-                    .reported = kHuge};
+                    .any_of = kPresent | kSwapped};
     const long count = call_kernel(SYS_ioctl, page_map, kScanPagesRequest, &request);
     rest.begin = request.walk_end;
     return count;
@@ -132,7 +129,7 @@ class WrittenPages {
         // Some kernels say that they stopped earlier than they did.
         const AddressRange range = found[i].range;
         if (range.end <= done) continue;
-        visit(AddressRange{range.begin < done ? done : range.begin, range.end}, found[i].categories == kHuge);
+        visit(AddressRange{range.begin < done ? done : range.begin, range.end});
         done = range.end;
       }
     }
@@ -180,9 +177,7 @@ CW_BARE void restore(AddressRange range, const char* saved, bool trims) {
 // The runs [run, last) are those inside the region.
 CW_BARE void restore_region(const Region& region, const SavedRun* run, const SavedRun* last,
                             bool trims) {
-  const auto restore_written = [&](AddressRange rest, bool is_huge) CW_BARE {
-    // A new one costs little more than clearing this one, and the next turn may need none.
-    if (is_huge) return discard(rest);
+  const auto restore_written = [&](AddressRange rest) CW_BARE {
     while (rest.begin < rest.end) {
       while (run != last && run->range.end <= rest.begin) {
         ++run;
@@ -212,7 +207,7 @@ CW_BARE void restore_region(const Region& region, const SavedRun* run, const Sav
 extern "C" CW_BARE void chunkwise_move_pages_to_file(int file) {
   CheckpointIndex& index = chunkwise_checkpoint_index;
   for (size_t i = 0; i < index.region_count; ++i) {
-    WrittenPages::for_each(index.regions[i].range, true, [&](AddressRange range, bool) CW_BARE {
+    WrittenPages::for_each(index.regions[i].range, true, [&](AddressRange range) CW_BARE {
       require(index.run_count < CheckpointIndex::kMostRuns);
       index.runs[index.run_count++] = {range, index.saved_bytes, index.regions[i].protection};
       const auto size = static_cast<long>(range.end - range.begin);
