@@ -87,6 +87,8 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 - [Large parameters, results and saves](in-and-out.md)
 - [Why a lone job left the cores idle](lone-jobs.md)
+- [The holders of a busy account](busy-ranges.md)
+- [What a user's turn costs a worker, and compiling on mixed processors](what-a-turn-costs.md)
 
 ## Jobs: scheduling, memory and faults
 
