@@ -201,6 +201,13 @@ Classification classify_as_wished(const Loop& loop, const Preferences& preferenc
   return relayed;
 }
 
+bool may_unfold(const Loop& loop, const Program& split, const Preferences& preferences) {
+  return loop.depth == 0 && !loop.group && preferences.carrying == Carrying::kBounded &&
+         preferences.unfolded.empty() &&
+         std::ranges::count_if(split.sinks, [](const Sink& sink) { return sink.keys > 0; }) > 1 &&
+         std::ranges::none_of(loop.facts, [](auto& facts) { return facts.held.has_value(); });
+}
+
 Plan needs_filled(const Loop& loop, const IndexSet& variables) {
   Plan plan = sequential(
       at(loop.line, fmt::format("it needs all of {} in one place", loop.names_of(variables))));
@@ -407,6 +414,12 @@ Plan plan_normalised(const Loop& loop, const Preferences& preferences) {
   const std::string reason = logs_stop ? why_partly(classes, loop) : "";
   Basis basis{
       .arguments = plan_pieces(classes, plan), .state = classes.state, .changed = classes.changed};
+  basis.unfolded = preferences.unfolded;
+  if (may_unfold(loop, classes.split.loop.program, preferences)) {
+    basis.plan_unfolded = [loop](const IndexSet& variables) {
+      return plan_normalised(loop, {.unfolded = variables});
+    };
+  }
   const IndexSet stranded = add_logs(classes.split, std::move(basis), plan);
   if (const IndexSet held = held_among(loop, stranded); !held.empty()) {
     const bool may_prefetch =

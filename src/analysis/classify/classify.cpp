@@ -31,7 +31,7 @@ namespace {
 class Classifier {
  public:
   Classifier(const Loop& loop, const Preferences& preferences)
-      : loop_(loop), inference_(loop), preferences_(preferences) {
+      : loop_(loop), inference_(loop), preferences_(preferences), tried_(preferences.unfolded) {
     if (loop.group) carried_ = loop.group->state & inference_.written;
     for (const VariableIndex variable : loop.wanted_cells) {
       tried_.insert(variable);
@@ -94,7 +94,7 @@ class Classifier {
     }
     if (!prefix_.empty()) simplify(loop, inference_.written - moved());
     const Inference inference(loop);
-    Split split = split_off(loop, inference, inference_.written - moved());
+    Split split = split_off(loop, inference, inference_.written - moved(), preferences_.unfolded);
 
     IndexSet carry = carried_;
     for (const Cell& cell : cells) {

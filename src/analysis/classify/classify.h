@@ -29,6 +29,7 @@ struct Classification {
 struct Preferences {
   Carrying carrying = Carrying::kBounded;
   bool may_prefetch = true;
+  IndexSet unfolded;  // These are logged, though they have folds.
 };
 
 // The loop cut down to what advances `variables`. Nothing after a stop counts, so stops can go.

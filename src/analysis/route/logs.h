@@ -2,6 +2,8 @@
 // their calls hold.
 #pragma once
 
+#include <functional>
+
 #include "analysis/normalize/normalize.h"
 #include "analysis/write/sinks.h"
 
@@ -28,6 +30,9 @@ struct Basis {
   Grouping grouping;        // Of its rows, if they are not in order.
   // The piece program, whose handlers still take the parts of records for variables.
   std::optional<Loop> split;
+  // If set, plans the loop again with no folds for these variables (unfolding.h).
+  std::function<Plan(const IndexSet&)> plan_unfolded;
+  IndexSet unfolded;  // Those of a plan that was made so.
 };
 
 // It only steers plans and guesses, so it may leave out what lies very deep.

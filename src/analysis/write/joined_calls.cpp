@@ -21,8 +21,8 @@ bool is_quiet(const Instruction& step) {
 
 class CallJoiner {
  public:
-  CallJoiner(Loop& loop, SinkIndex first, const IndexSet& logged)
-      : loop_(loop), program_(loop.program), first_(first), logged_(logged) {}
+  CallJoiner(Loop& loop, SinkIndex first, const IndexSet& logged, const IndexSet& unfolded)
+      : loop_(loop), program_(loop.program), first_(first), logged_(logged), unfolded_(unfolded) {}
 
   // False if there is nothing more to join.
   bool join_one(Block& block) {
@@ -92,7 +92,17 @@ class CallJoiner {
       }
       shares_key |= logged_.contains(variable);
     }
-    return shares_key;
+    const std::optional<Register> one = unfolded_key_of(early);
+    const std::optional<Register> other = unfolded_key_of(late);
+    return shares_key || (one && other && are_same(*one, *other));
+  }
+
+  std::optional<Register> unfolded_key_of(const Instruction& emit) const {
+    for (const VariableIndex variable : unfolded_) {
+      const Access access = access_of(handler_of(emit), variable);
+      if (access.keys.size() == 1) return emit.arguments[access.keys[0]];
+    }
+    return std::nullopt;
   }
 
   // The earlier sink takes over both handlers' code.
@@ -137,12 +147,13 @@ class CallJoiner {
   Program& program_;
   const SinkIndex first_;
   const IndexSet& logged_;
+  const IndexSet& unfolded_;
 };
 
 }  // namespace
 
-void join_calls(Loop& loop, SinkIndex first, const IndexSet& logged) {
-  while (!logged.empty() && CallJoiner(loop, first, logged).join_one(loop.body().body)) {
+void join_calls(Loop& loop, SinkIndex first, const IndexSet& logged, const IndexSet& unfolded) {
+  while (!logged.empty() && CallJoiner(loop, first, logged, unfolded).join_one(loop.body().body)) {
   }
 }
 

@@ -6,7 +6,8 @@
 
 namespace chunkwise::analysis {
 
-// Only the sinks from `first` on are joined, and only at keys of the `logged` variables.
-void join_calls(Loop& loop, SinkIndex first, const IndexSet& logged);
+// Only the sinks from `first` on are joined, and only at keys of the `logged` variables. Two of
+// those that are `unfolded` count as one.
+void join_calls(Loop& loop, SinkIndex first, const IndexSet& logged, const IndexSet& unfolded);
 
 }  // namespace chunkwise::analysis

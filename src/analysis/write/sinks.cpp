@@ -266,7 +266,7 @@ void note_logged(const Regions& found, Split& split) {
 }
 
 Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
-                   const IndexSet& merged, IndexSet logged = {}) {
+                   const IndexSet& merged, IndexSet logged, const IndexSet& unfolded = {}) {
   Terms terms(loop, inference);
   RegionFinder finder(terms, driver_variables, merged);
   while (true) {
@@ -277,7 +277,7 @@ Split try_to_split(const Loop& loop, const Inference& inference, const IndexSet&
     SinkWriter writer(terms, std::move(found), conflicted);
     if (logged.merge(conflicted)) continue;
     writer.write(split);
-    join_calls(split.loop, loop.program.sinks.size(), split.logged);
+    join_calls(split.loop, loop.program.sinks.size(), split.logged, unfolded);
     return split;
   }
 }
@@ -289,14 +289,14 @@ Split split_logging(const Loop& loop, const Inference& inference, const IndexSet
   return try_to_split(loop, inference, driver_variables, {}, logged);
 }
 
-Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables) {
+Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables, const IndexSet& unfolded) {
   // Statements that have no fold one by one may have one together: a push, and then a pop.
-  Split best = try_to_split(loop, inference, driver_variables, {});
+  Split best = try_to_split(loop, inference, driver_variables, {}, unfolded, unfolded);
   IndexSet merged;
-  for (IndexSet untried = best.logged; !untried.empty();) {
+  for (IndexSet untried = best.logged - unfolded; !untried.empty();) {
     const IndexSet more = untried & best.logged_together.at(*untried.begin());
     untried = untried - more;
-    Split other = try_to_split(loop, inference, driver_variables, merged | more);
+    Split other = try_to_split(loop, inference, driver_variables, merged | more, unfolded, unfolded);
     if (other.logged != best.logged && (other.logged - best.logged).empty() &&
         (other.entangled - best.entangled).empty()) {
       merged.merge(more);

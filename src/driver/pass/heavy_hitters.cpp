@@ -30,11 +30,6 @@ Bytes lesson_about(const Sink& sink) {
   return "the keys of " + sink.name;
 }
 
-CallSighting recall_keys(const Sink& sink, const Holding& holding) {
-  const auto lesson = holding.lessons->find(lesson_about(sink));
-  return lesson != holding.lessons->end() ? lesson->second.sightings.front() : CallSighting();
-}
-
 // Those that have been seen at work, which may be only half of them.
 double count_workers(const CallSighting& seen, const PassContext& context) {
   size_t workers =
@@ -97,6 +92,11 @@ void remember_keys(const Plan& plan, std::span<const LargeLog> logs, const Holdi
       (*holding.lessons)[lesson_about(plan.program.sinks[seen.sink])] = {{seen}};
     }
   }
+}
+
+CallSighting recall_keys(const Sink& sink, const Holding& holding) {
+  const auto lesson = holding.lessons->find(lesson_about(sink));
+  return lesson != holding.lessons->end() ? lesson->second.sightings.front() : CallSighting();
 }
 
 std::optional<HeavyHitters> find_heavy_hitters(const Plan& plan, std::span<const LargeLog> logs,

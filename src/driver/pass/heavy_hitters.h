@@ -14,6 +14,9 @@ struct HeavyHitters {
 // Keeps what has been seen of these logs' keys, for any plan of the job that has such sinks.
 void remember_keys(const Plan& plan, std::span<const LargeLog> logs, const Holding& holding);
 
+// What has been remembered, or else nothing.
+CallSighting recall_keys(const Sink& sink, const Holding& holding);
+
 // None unless that pays for another scan of the `records`.
 std::optional<HeavyHitters> find_heavy_hitters(const Plan& plan, std::span<const LargeLog> logs,
                                                uint64_t records, const PassContext& context);

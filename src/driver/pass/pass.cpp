@@ -1,6 +1,7 @@
 #include "driver/pass/pass.h"
 
 #include "base/probe.h"
+#include "driver/pass/fewer_rows.h"
 #include "driver/pass/heavy_hitters.h"
 #include "driver/pass/key_check.h"
 #include "driver/pass/stage.h"
@@ -40,7 +41,7 @@ class Pass {
     if (in_place)
       attempt([&] { outcome = run(in_place->plan, strategy, keys, in_place->may_stop); });
     if (!outcome && context_.may_regroup && !strategy.traces && !strategy.stop)
-      outcome = run_around_heavy_hitters(strategy, keys);
+      outcome = run_or_plan_again(strategy, keys);
     return outcome ? *outcome : run(plan_, strategy, keys);
   }
 
@@ -66,34 +67,38 @@ class Pass {
     }
   }
 
-  // None if it has some, and they could not be set apart.
-  std::optional<PassOutcome> run_around_heavy_hitters(const Strategy& strategy,
-                                                      const KeySet& keys) {
+  // Its large logs may turn out to have heavy hitters, or folds that do not pay. None if the plan
+  // for that has failed.
+  std::optional<PassOutcome> run_or_plan_again(const Strategy& strategy, const KeySet& keys) {
     Holding& holding = context_.holding;
     if (holding.lessons == nullptr || holding.stream == nullptr) return std::nullopt;
     std::optional<HeavyHitters> heavy;
-    const auto has_none = [&, review = holding.review](std::span<const LargeLog> logs) {
+    std::optional<Plan> other;
+    const auto goes_on = [&, review = holding.review](std::span<const LargeLog> logs) {
       remember_keys(plan_, logs, holding);
       if (review && !review(logs)) return false;
       heavy = find_heavy_hitters(plan_, logs, table_.rough_size(), context_);
-      return !heavy;
+      if (!heavy) other = plan_with_fewer_rows(plan_, logs, table_.rough_size(), holding);
+      return !heavy && !other;
     };
     try {
-      const Scoped reviewing(holding.review, Holding::Review(has_none));
+      const Scoped reviewing(holding.review, Holding::Review(goes_on));
       return run(plan_, strategy, keys);
     } catch (const PassFailed&) {
-      if (!heavy) throw;
+      if (!heavy && !other) throw;
     }
     std::optional<PassOutcome> outcome;
     try {
+      // The state has folds, so carrying it is no remedy.
+      const Scoped replanning(context_.may_replan, context_.may_replan && !other);
       attempt([&] {
-        const auto rest = total_heavy_hitters(plan_, *heavy, table_, keys, variables_, context_);
-        if (rest) outcome = run(*rest, strategy, keys);
+        if (heavy) other = total_heavy_hitters(plan_, *heavy, table_, keys, variables_, context_);
+        if (other) outcome = run(*other, strategy, keys);
       });
     } catch (const NeedsTrace&) {
-      CW_PROBE("a stage stopped after its heavy hitters were set apart");
+      if (heavy) CW_PROBE("a stage stopped after its heavy hitters were set apart");
     }
-    if (outcome) note(*heavy);
+    if (outcome && heavy) note(*heavy);
     if (!outcome) holding.job->scratch()->drop_runs();
     context_.totals.clear();
     return outcome;
