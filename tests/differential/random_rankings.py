@@ -26,6 +26,8 @@ NUMBERS = [
     "str(t.seq * 37 % 11)",
 ]
 SECONDS = ["t.seq", "t.seq % 3", "str(t.seq % 4)", "(None if t.seq % 97 == 50 else t.seq)"]
+SECONDS += [f"Decimal('{odd}' if t.seq == 250 else t.seq % 9)" for odd in ("NaN", "sNaN", "Inf")]
+SECONDS += ["t.price", "(t.price if t.flag else 0)", "(None if t.seq == 250 else t.price)"]
 KEYS = [
     "t.k",
     "t.seq % 13",

@@ -56,6 +56,7 @@ def test_the_losers_of_a_sort_meet_too(seed, lead):
     [
         "max(Decimal(t.a) for t in txns)",
         "sorted(((Decimal(t.a) / 4, t.id) for t in txns), reverse=True)[:3]",
+        "sorted((t.a // 7, -Decimal(t.id)) for t in txns)[:3]",
         "sorted((-float(t.a), t.id) for t in txns)[:3]",
     ],
 )
@@ -63,6 +64,16 @@ def test_displaced_calls_are_dropped_where_no_tie_needs_them(ranking):
     source = f"from decimal import Decimal\ndef job(txns): return {ranking}"
     run = check(source, table([(n, n) for n in range(3000)]), cuts=(1000,))
     assert 0 < sum(each["result_bytes"] for each in run.passes) < 3000
+
+
+@pytest.mark.parametrize("nan", ["NaN", "sNaN"])
+def test_a_decimal_nan_raises_among_the_losers_of_a_sort(nan):
+    source = f"""
+        from decimal import Decimal
+        def job(txns): return sorted((t.a, Decimal(t.b or '{nan}')) for t in txns)[:1]
+    """
+    run = check(source, table([(1, 1), (6, 2), (6, None), (7, 3)]), cuts=(1, 2, 4))
+    assert run.exception[0].endswith("InvalidOperation")
 
 
 def test_scores_that_tie_give_cpythons_answer():

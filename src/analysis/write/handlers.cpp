@@ -200,10 +200,15 @@ bool are_ordered_alike(const Program& program, const Object& left, const Object&
   return left.index == right.index && (type.kind == ClassKind::kNamedTuple || type.order);
 }
 
-// Whether comparing two such values cannot raise, whichever of their parts tie. A Decimal NaN
-// raises, and the fold sees every value only of the part that `leads`.
-// The parts at the places in `nullable` must also not be None.
-bool always_compares(const Terms& terms, const Abstract& value, std::set<int64_t>& nullable,
+// The places of a key's parts that pieces must test.
+struct PartsToTest {
+  std::set<int64_t> for_none;
+  std::set<int64_t> for_nan;
+};
+
+// Whether comparing two such values cannot raise, whichever of their parts tie, if they pass the
+// `tests`. A Decimal NaN raises, and the fold sees every value only of the part that `leads`.
+bool always_compares(const Terms& terms, const Abstract& value, PartsToTest& tests,
                      int depth = 0, bool leads = true) {
   constexpr int kMaxDepth = 4;
   const Heap& heap = terms.heap();
@@ -220,12 +225,16 @@ bool always_compares(const Terms& terms, const Abstract& value, std::set<int64_t
     for (const uint32_t id : value.objects) {
       items.merge(heap.item(heap[id], key));
     }
-    if (depth == 0 && key != nullptr && key->kind() == Kind::kInt && (items.kinds & kNone) != 0 &&
-        !items.only(kNone)) {
-      nullable.insert(key->number());
+    const bool has_place = depth == 0 && key != nullptr && key->kind() == Kind::kInt;
+    if (has_place && (items.kinds & kNone) != 0 && !items.only(kNone)) {
+      tests.for_none.insert(key->number());
       items.kinds &= ~kNone;
     }
-    return always_compares(terms, items, nullable, depth + 1,
+    if (has_place && key->number() > 0 && (items.kinds & kDecimal) != 0 &&
+        items.only(kWhole | kDecimal) && CW_OPTIMISE("decimals_that_break_ties")) {
+      return tests.for_nan.insert(key->number()), true;
+    }
+    return always_compares(terms, items, tests, depth + 1,
                            leads && key != nullptr && *key == Value::integer(0));
   };
   return depth < kMaxDepth && value.kinds == 0 &&
@@ -261,13 +270,14 @@ void narrow_append(Terms& terms, const Update& update, Handler& handler, Draft& 
   if (facts.best_only) {
     const Value first = Value::integer(0);
     const Abstract keys = terms.heap().item(terms.heap().iterated(slot->type), &first);
-    std::set<int64_t> nullable;
-    if (facts.best_only->sorts_all && !always_compares(terms, keys, nullable)) return;
+    PartsToTest tests;
+    if (facts.best_only->sorts_all && !always_compares(terms, keys, tests)) return;
     const Term* key = terms.operation({.op = Op::kGetItem}, {item, terms.integer(0)});
-    for (const int64_t place : nullable) {
-      handler.never_none.push_back(
-          terms.operation({.op = Op::kGetItem}, {key, terms.integer(place)}));
-    }
+    const auto part_at = [&](int64_t place) {
+      return terms.operation({.op = Op::kGetItem}, {key, terms.integer(place)});
+    };
+    std::ranges::transform(tests.for_none, std::back_inserter(handler.never_none), part_at);
+    std::ranges::transform(tests.for_nan, std::back_inserter(handler.never_nan), part_at);
     handler.sink.later_wins = facts.best_only->later_wins;
     handler.sink.fold = Fold::kBest;
     handler.sink.greatest = facts.best_only->greatest;

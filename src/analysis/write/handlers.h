@@ -15,6 +15,7 @@ struct Handler {
   TermList key_slots;   // The slots on the way whose keys come first among the arguments.
   TermList arguments;   // The keys, then the operands. A sum's first operand is its first addend.
   TermList never_none;  // A piece stops unless that is so.
+  TermList never_nan;   // Likewise.
 
   bool is_like(const Handler& other) const;
 };

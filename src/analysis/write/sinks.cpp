@@ -206,6 +206,10 @@ class SinkWriter {
       const Register value = writer.value(part);
       out.branch(out.compare(value, "is", out.constant(Value::none())), [&] { out.stop(); });
     }
+    for (const Term* part : handler.never_nan) {
+      const Register value = writer.value(part);
+      out.branch(out.compare(value, "!=", value), [&] { out.stop(); });
+    }
     std::vector<Register> arguments;
     for (const Term* argument : handler.arguments) {
       arguments.push_back(writer.value(argument));

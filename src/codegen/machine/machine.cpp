@@ -56,6 +56,15 @@ bool is_immutable(Cell cell, int nesting) {
                                    nesting < kMostNesting && has_immutable_items(cell, nesting));
 }
 
+// Unbound unless it is a dict of what cannot change.
+Cell copy_of_flat_dict(Machine& machine, Cell cell) {
+  if (cell.tag != Tag::kDict || table_of(cell).sealed != nullptr) return {};
+  absl::InlinedVector<Cell, 32> items;
+  for_each_entry(table_of(cell), [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
+  const bool is_flat = std::ranges::all_of(items, [](Cell item) { return is_immutable(item); });
+  return is_flat ? make_table(machine, Tag::kDict, 0, items) : Cell();
+}
+
 Cell try_builtins(std::span<const Builtin> builtins, const Call& call) {
   for (const Builtin builtin : builtins) {
     if (const Cell result = builtin(call); result.bound()) return result;
@@ -208,12 +217,11 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   if (cell.tag == Tag::kList && has_immutable_items(cell)) {
     return heap_.sequence(Tag::kList, sequence_of(cell).cells());
   }
-  if (cell.tag == Tag::kDict && table_of(cell).sealed == nullptr) {
-    absl::InlinedVector<Cell, 32> items;
-    for_each_entry(table_of(cell),
-                   [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
-    if (std::ranges::all_of(items, [](Cell item) { return is_immutable(item); }))
-      return make_table(*this, Tag::kDict, 0, items);
+  if (const Cell copy = copy_of_flat_dict(*this, cell); copy.bound()) return copy;
+  // As a sort's key and its item come.
+  if (cell.tag == Tag::kTuple && sequence_of(cell).size == 2 && is_immutable(sequence_of(cell).items[0])) {
+    const std::array items = {sequence_of(cell).items[0], copy_of_flat_dict(*this, sequence_of(cell).items[1])};
+    if (items[1].bound()) return heap_.sequence(Tag::kTuple, items);
   }
   return to_cell(must_be_tree ? to_tree(cell) : to_value(cell));
 }
