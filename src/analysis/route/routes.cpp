@@ -303,7 +303,8 @@ std::optional<LogRoute> choose_route(const Plan& plan, const Log& log, const Mis
   LogRoute& route = choice->route;
   if (route.way != LogRoute::Way::kByKey) return std::move(route);
   // Folds have shrunk a hot key's calls already, and adding floats is quicker than guessing a sum.
-  route.whole_keys = choice->stage->whole_keys || log.is_folded || plan.basis->unfolded.contains(log.variables[0]);
+  route.whole_keys =
+      choice->stage->whole_keys || log.is_folded || plan.basis->unfolded.contains(log.variables[0]);
   if (!choice->stage->sides.empty()) route.beside = choice->stage->sides[0].variable;
   analysis::take_order_of_side(route, *plan.basis);
   return std::move(route);

@@ -54,7 +54,8 @@ Together choose(const Plan& plan, std::span<const Log* const> logs, const IndexS
   std::map<std::string, Together> by_key;
   for (const Log* const log : logs) {
     const auto has_key = [&](SinkIndex sink) { return program.sinks[sink].keys > 0; };
-    if (!log->is_folded || log->sinks.empty() || !std::ranges::all_of(log->sinks, has_key)) continue;
+    if (!log->is_folded || log->sinks.empty() || !std::ranges::all_of(log->sinks, has_key))
+      continue;
     Together& together = by_key[plan.basis->arguments[log->sinks[0]][0].name];
     together.variables.merge(IndexSet(log->variables));
     for (const SinkIndex index : log->sinks) {
@@ -68,7 +69,8 @@ Together choose(const Plan& plan, std::span<const Log* const> logs, const IndexS
   }
   Together all;
   for (const auto& [key, together] : by_key) {
-    if (together.sinks.size() < 2 || !calls_come_with_rows(program.functions[program.body].body, together))
+    if (together.sinks.size() < 2 ||
+        !calls_come_with_rows(program.functions[program.body].body, together))
       continue;
     all.variables.merge(together.variables);
     all.sinks.merge(together.sinks);
@@ -79,7 +81,8 @@ Together choose(const Plan& plan, std::span<const Log* const> logs, const IndexS
 
 }  // namespace
 
-std::optional<Plan> unfold(const Plan& plan, std::span<const Log* const> logs, const IndexSet& unshrunk) {
+std::optional<Plan> unfold(const Plan& plan, std::span<const Log* const> logs,
+                           const IndexSet& unshrunk) {
   if (!plan.basis || !plan.basis->plan_unfolded || plan.mode != Mode::kParallel ||
       !plan.program.carry().empty() || plan.restore || !plan.prefetches.empty()) {
     return std::nullopt;
@@ -96,8 +99,9 @@ std::optional<Plan> unfold(const Plan& plan, std::span<const Log* const> logs, c
     sinks += log.sinks.size();
   }
   const bool gains = unfolded.mode == Mode::kParallel && unfolded.program.carry().empty() &&
-                     !unfolded.restore && !nests_too_deeply(unfolded.program) && variables == chosen.variables &&
-                     sinks < chosen.sinks.size() && sinks <= chosen.with_rows.size();
+                     !unfolded.restore && !nests_too_deeply(unfolded.program) &&
+                     variables == chosen.variables && sinks < chosen.sinks.size() &&
+                     sinks <= chosen.with_rows.size();
   return gains && CW_OPTIMISE("unfolded_logs") ? std::optional(std::move(unfolded)) : std::nullopt;
 }
 

@@ -208,8 +208,8 @@ struct PartsToTest {
 
 // Whether comparing two such values cannot raise, whichever of their parts tie, if they pass the
 // `tests`. A Decimal NaN raises, and the fold sees every value only of the part that `leads`.
-bool always_compares(const Terms& terms, const Abstract& value, PartsToTest& tests,
-                     int depth = 0, bool leads = true) {
+bool always_compares(const Terms& terms, const Abstract& value, PartsToTest& tests, int depth = 0,
+                     bool leads = true) {
   constexpr int kMaxDepth = 4;
   const Heap& heap = terms.heap();
   if (value.objects.empty()) {

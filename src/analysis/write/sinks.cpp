@@ -293,14 +293,16 @@ Split split_logging(const Loop& loop, const Inference& inference, const IndexSet
   return try_to_split(loop, inference, driver_variables, {}, logged);
 }
 
-Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables, const IndexSet& unfolded) {
+Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
+                const IndexSet& unfolded) {
   // Statements that have no fold one by one may have one together: a push, and then a pop.
   Split best = try_to_split(loop, inference, driver_variables, {}, unfolded, unfolded);
   IndexSet merged;
   for (IndexSet untried = best.logged - unfolded; !untried.empty();) {
     const IndexSet more = untried & best.logged_together.at(*untried.begin());
     untried = untried - more;
-    Split other = try_to_split(loop, inference, driver_variables, merged | more, unfolded, unfolded);
+    Split other =
+        try_to_split(loop, inference, driver_variables, merged | more, unfolded, unfolded);
     if (other.logged != best.logged && (other.logged - best.logged).empty() &&
         (other.entangled - best.entangled).empty()) {
       merged.merge(more);

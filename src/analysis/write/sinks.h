@@ -21,7 +21,8 @@ struct Split {
   IndexSet entangled;
 };
 
-Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables, const IndexSet& unfolded = {});
+Split split_off(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,
+                const IndexSet& unfolded = {});
 
 // With no folds for the `logged` variables.
 Split split_logging(const Loop& loop, const Inference& inference, const IndexSet& driver_variables,

@@ -60,7 +60,8 @@ bool is_immutable(Cell cell, int nesting) {
 Cell copy_of_flat_dict(Machine& machine, Cell cell) {
   if (cell.tag != Tag::kDict || table_of(cell).sealed != nullptr) return {};
   absl::InlinedVector<Cell, 32> items;
-  for_each_entry(table_of(cell), [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
+  for_each_entry(table_of(cell),
+                 [&](Cell key, Cell value) { items.insert(items.end(), {key, value}); });
   const bool is_flat = std::ranges::all_of(items, [](Cell item) { return is_immutable(item); });
   return is_flat ? make_table(machine, Tag::kDict, 0, items) : Cell();
 }
@@ -219,8 +220,10 @@ Cell Machine::snapshot(Cell cell, bool must_be_tree) {
   }
   if (const Cell copy = copy_of_flat_dict(*this, cell); copy.bound()) return copy;
   // As a sort's key and its item come.
-  if (cell.tag == Tag::kTuple && sequence_of(cell).size == 2 && is_immutable(sequence_of(cell).items[0])) {
-    const std::array items = {sequence_of(cell).items[0], copy_of_flat_dict(*this, sequence_of(cell).items[1])};
+  if (cell.tag == Tag::kTuple && sequence_of(cell).size == 2 &&
+      is_immutable(sequence_of(cell).items[0])) {
+    const std::array items = {sequence_of(cell).items[0],
+                              copy_of_flat_dict(*this, sequence_of(cell).items[1])};
     if (items[1].bound()) return heap_.sequence(Tag::kTuple, items);
   }
   return to_cell(must_be_tree ? to_tree(cell) : to_value(cell));

@@ -6,9 +6,11 @@
 namespace chunkwise {
 namespace {
 
-// These are records for each entry of Holding::threshold. journal/unfolding.md has the measurements.
+// These are records for each entry of Holding::threshold. journal/unfolding.md has the
+// measurements.
 constexpr uint64_t kLeastRecords = 64;
-// A set may shrink a hot key's calls a great deal, and in a larger table those would hold up a stage.
+// A set may shrink a hot key's calls a great deal, and in a larger table those would hold up a
+// stage.
 constexpr uint64_t kMostRecordsWithMembers = 2048;
 // It may shrink the other keys' too, so unfolding must spare several lookups.
 constexpr size_t kLeastSinksWithMembers = 3;
