@@ -134,6 +134,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Jobs that return a long list](large-results.md)
 - [What still ran in the driver](drivers-share.md)
 - [State far beyond the memory limit](small-memory.md)
+- [Large state: the cliffs mattered, and the cost of a row did not](unfolding.md)
 
 ## The splitter: hot keys
 

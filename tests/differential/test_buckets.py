@@ -82,7 +82,11 @@ def test_entries_with_the_tables_own_keys_keep_its_order():
         ("{}", "state[r.flag if r.seq % 3 else r.seq % 40] = r.x", True),
         ("defaultdict(Counter)", "state[key][r.flag] += 1", True),
         ("defaultdict(set)", "state[key].add(r.seq % 3)", True),
-        ("defaultdict(lambda: [0, 0.0])", "s = state[key]; s[0] += 1\n            if r.flag: s[1] += r.x", True),
+        (
+            "defaultdict(lambda: [0, 0.0])",
+            "s = state[key]; s[0] += 1\n            if r.flag: s[1] += r.x",
+            True,
+        ),
         ("defaultdict(lambda: [0, 0.0])", "s = state[key]; s[0] += 1; s[1] += r.x", False),
         ("defaultdict(float)", "state[key] += r.x", False),
         ("defaultdict(lambda: 2.0**53)", "state[key] += r.small", False),
