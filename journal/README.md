@@ -100,6 +100,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One memory budget for each node, and heavy jobs in order](memory-budget.md)
 - [Long jobs while nodes fail](long-jobs.md)
 - [Young jobs pay nothing for recovery](young-jobs.md)
+- [What fed on itself in large clusters](feedback-at-scale.md)
 
 ## The splitter: plans
 
