@@ -1,0 +1,6 @@
+# 300 users on 1,000 machines
+
+## The first question
+
+[320 machines](two-hundred-machines.md) left one fall unexplained, and no smaller cluster can show how long a round waits for the slowest of 1,000 busy queues, or whether the log takes 250,000 records a second with default settings.
+What sets the rate and the p99 of both mixes at that size, and what do faults add? A throwaway build traces each round, and turns all that long jobs added on and off between phases, so that the same machines show whether that was the fall.
