@@ -47,9 +47,11 @@ constexpr Duration kPatiencePerArgumentByte{50};
 constexpr Duration kMostLoadingTime = 4s;
 constexpr size_t kAsidePerSlot = 4;
 
-// From 0 for a lookup to 1 for a scan.
+// From 0 for a lookup to 1 for a scan. A short share that a round is left waiting for counts as a
+// lookup, or the longest of a thousand queues would be every job's.
 double size_of(const PieceQueue::Demand& demand) {
-  return std::min(1.0, std::max(demand.records / kScanRecords,
+  const double most = demand.is_awaited && demand.total < kLongTime ? kLookupSize : 1;
+  return std::min(most, std::max(demand.records / kScanRecords,
                                 to_seconds(demand.total) / to_seconds(kScanTime)));
 }
 
@@ -60,12 +62,14 @@ bool is_lookup(const PieceQueue::Demand& demand) {
 }  // namespace
 
 PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration predicted,
-                       Duration patience, bool is_extra)
+                       Duration patience, bool is_extra, bool is_long)
     : queue_(queue),
       user_(std::move(user)),
       place_(place),
       expected_end_(queue.env_.now() + predicted),
-      is_extra_(is_extra) {
+      is_extra_(is_extra),
+      is_long_(is_long) {
+  if (is_long_) ++queue_.running_long_;
   if (is_extra_) {
     ++queue_.running_extra_;
   } else {
@@ -86,6 +90,7 @@ PieceQueue::Turn::~Turn() {
 }
 
 void PieceQueue::Turn::free_slot() {
+  if (is_long_) --queue_.running_long_;
   // It was charged what it should have taken.
   if (!is_extra_) queue_.settle(user_, queue_.env_.now() - expected_end_);
   if (is_extra_) {
@@ -184,7 +189,7 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
       *this, ticket.user, place->first, ticket.predicted,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
           std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime),
-      choice.is_extra);
+      choice.is_extra, &line == &user.long_line);
 }
 
 void PieceQueue::stir() const {
