@@ -29,3 +29,39 @@ Build 0b2e3b2f, 622 million records, 124,500 more a second, 300 users and 40 in 
 ## The second question
 
 Owners now go across cells, and there are five ways to keep one queue from holding up every round. Which of them gain, each by itself? A phase's p99 rests on a few jobs, so eight switches are set in the sixteen phases of a fractional factorial design, and each job's wait is compared with its own mean.
+
+### None of the five gained
+
+Two designs ran one after the other on 498 other machines, with phases of 20 and 15 s. The four jobs that timed out were left out, and answers were not checked. Each figure is the ratio of the geometric means of eight phases with the change and eight without.
+A phase's rate varies by about 15%, so a ratio within 8% of 1 means nothing, and for the p99 within 15%.
+
+| change | rate, first | second | p99, first | second |
+|---|--:|--:|--:|--:|
+| a short share runs beside a long job's piece | 1.04 | 0.93 | 1.03 | 1.21 |
+| a short share that has waited elsewhere passes the queue | 0.92 | 0.92 | 1.05 | 1.03 |
+| a late holder may be asked again, if the others are further behind | 0.90 | 0.87 | 0.99 | 1.07 |
+| a share is recalled again when the round's time has doubled | 0.89 | | 1.33 | |
+| relays read nothing | 0.84 | | 1.08 | |
+| **owners go across cells** | 1.05 | 1.06 | 0.93 | 0.87 |
+| a busy cell never uses few holders | 0.76 | | 1.25 | |
+| it does so for rounds four times as long | | 1.01 | | 1.05 |
+| a holder is late at 2.2 times the usual, not 1.35 | | 1.04 | | 0.91 |
+| a job's work so far does not delay its pieces | | 0.88 | | 1.22 |
+| the node's threads for jobs run at nice 3, and then 7 | 0.97 | 0.98 | 1.16 | 1.18 |
+
+The first design was shuffled at random, and that was a mistake. Its rate fell from 32 to 24 after four minutes of writes, and six of the eight phases without few holders came after that. So did five without relays.
+The second was ordered so that no change went with time. The rate had by then come back to 34, twelve minutes into the writes.
+
+In the simulator the first change took the slowest scan beside a busy range from 420 ms to 22, and I was sure of it. On machines it only moves the wait to the long jobs, and they are the p99.
+All five are in the commit "Try five ways to keep one slow queue from holding up every round", and were removed by the next but one.
+
+With owners across cells, nodes are 80% busy, and no order can help much. At 43 jobs a second, each costs a node 19 ms:
+
+| | ms |
+|---|--:|
+| workers and drivers | 8.8 |
+| the node: dealing rows, deltas, its event loop | 4.9 |
+| the tunnel, and time taken by the host | 5.0 |
+
+Shuffles send 87 kB of a node's 100 for each job. The p99 is five jobs that take 2 to 4 s even alone, in three to twenty rounds and shuffles, each of which waits 0.5 to 1.5 s for its last node.
+The last cell had 18 nodes but as many owners as the others, and was 92% busy.

@@ -68,7 +68,6 @@ class Gathering {
     uint64_t ticket = 0;
     CriticalPath waited_for;  // In a relay, the work that made its seed.
     double predicted_seconds = 0;
-    bool is_relief = false;  // Sent after some node was late.
     bool open = true;
     std::optional<Time> recalled;
     bool overdue = false;  // Its keys are being asked for elsewhere too.
@@ -144,15 +143,16 @@ class Gathering {
     Order order{order_.round,    order_.share.narrow(runs),
                 order_.deadline, view_.layout().version(),
                 peers_.silent(), order_.waited_nanoseconds + (env_.now() - began_).count()};
-    if (route_.recall) order.ticket = env_.random().next() | 1;
+    if (route_.recall && (!has_late_ || !route_.has_relief))
+      order.ticket = env_.random().next() | 1;
     order.predicted_seconds = assignment.predicted_seconds;
     if (even_seconds_ > 0) {
       order.concentration =
           std::clamp(order.predicted_seconds / even_seconds_, 1.0, kMostConcentration);
     }
     context_.load.expect(node, order.predicted_seconds);
-    requests_.push_back({node, std::move(runs), env_.now(), order.ticket, last_baton_,
-                         order.predicted_seconds, has_late_});
+    requests_.push_back(
+        {node, std::move(runs), env_.now(), order.ticket, last_baton_, order.predicted_seconds});
     replies_.add(route_.ask(node, std::move(order)));
     peers_.earn_hedge();
   }
@@ -392,6 +392,7 @@ class Gathering {
     }
   }
 
+  // What is asked again has no ticket, so that a share is not passed around.
   void note_late_requests() {
     if (!late_at_ || env_.now() < *late_at_) return;
     has_late_ = true;
@@ -400,21 +401,10 @@ class Gathering {
         requests_.size() >= kCrowd && env_.now() - *late_at_ > *late_at_ - began_;
     for (Request& request : requests_) {
       if (!request.open || request.overdue || request.recalled || request.ticket == 0) continue;
-      if (request.is_relief ? !needs_relief(request) : !is_very_late && is_keeping_up(request))
-        continue;
+      if (!is_very_late && is_keeping_up(request)) continue;
       CW_PROBE("jobs.recalled");
-      if (request.is_relief) unwanted_.late.clear();  // They may have caught up.
       recall(request);
     }
-  }
-
-  // A share moves again only once the round's time has doubled, so it is not passed around. A long
-  // one stays, as it would itself make any holder seem behind.
-  bool needs_relief(const Request& request) const {
-    const CellLoad& load = context_.load;
-    return from_seconds(even_seconds_) < kSlowMargin && env_.now() - request.sent > std::max(request.sent - began_, 2 * kSlowMargin) &&
-           load.is_behind(request.node, load.usual_backlog()) &&
-           route_.has_relief(request.node, request.runs) && CW_OPTIMISE("further_recalls");
   }
 
   void recall(Request& request) {

@@ -253,28 +253,14 @@ catalog::Holders HeadRole::usable(const Round& round, const catalog::Holders& ho
   if (up.size() < majority_of(holders.size())) return {};
   std::erase_if(up, [&](auto node) { return unwanted.failed.contains(NodeId{node}); });
   const auto is_avoided = [&](auto node) {
-    return round.source.inventory.avoided.contains(NodeId{node}) ||
-           (context_.view.layout().cells().size() > 2 &&
-            context_.view.is_spared(*context_.view.layout().node(NodeId{node})) &&
-            CW_OPTIMISE("idle_relays"));
+    return round.source.inventory.avoided.contains(NodeId{node});
   };
   if (!std::ranges::all_of(up, is_avoided)) std::erase_if(up, is_avoided);
   catalog::Holders prompt = up;
   std::erase_if(prompt, [&](auto node) {
     return peers.is_shunned(NodeId{node}) || unwanted.late.contains(NodeId{node});
   });
-  // A holder that is not late may only be so far behind that it was given nothing.
-  const CellLoad& load = context_.load;
-  catalog::Holders best = up;
-  std::erase_if(best, [&](auto node) {
-    if (peers.is_shunned(NodeId{node})) return true;
-    const auto is_further_behind = [&](auto other) {
-      return load.is_behind(NodeId{other}, load.backlog(NodeId{node})) &&
-             CW_OPTIMISE("late_holders_kept");
-    };
-    return unwanted.late.contains(NodeId{node}) && !std::ranges::all_of(prompt, is_further_behind);
-  });
-  return prompt.empty() ? up : best;
+  return prompt.empty() ? up : prompt;
 }
 
 std::shared_ptr<CellCatalog> HeadRole::catalog_of(TableId table) {

@@ -16,14 +16,11 @@
 #include "jobs/replica_reads.h"
 #include "jobs/scratch_reads.h"
 #include "jobs/small_runs.h"
-#include "jobs/share_group.h"
 
 namespace chunkwise::jobs {
 namespace {
 
 // Enough for a head to share one range evenly among its holders.
-constexpr size_t kFewCells = 2;
-constexpr Duration kLeastWaitElsewhere = 50ms;
 constexpr size_t kStepsForHeads = 48;
 // Pages of a few keys are read on the node's thread, which is quicker than a trip to another.
 constexpr uint64_t kReadInPlaceRecords = 16;
@@ -371,12 +368,6 @@ void HolderRole::update_claim(Work& work) const {
 void HolderRole::update_demand(Work& work, Duration next_piece) const {
   PieceQueue::Demand& demand = work.demand;
   demand.job_began = work.claim.began();
-  const bool has_waited = Duration(work.order.waited_nanoseconds) > kLeastWaitElsewhere;
-  // Among many cells, some node is always at work on a long job, or behind.
-  demand.is_awaited = context_.view.layout().cells().size() > kFewCells &&
-                      share_group(work.claim.jobs_of_user()) == 0 &&
-                      ((queue_.runs_long_job() && CW_OPTIMISE("short_beside_long")) ||
-                       (has_waited && CW_OPTIMISE("relief_passes")));
   demand.total = context_.programs.predict(work.round, demand.records);
   demand.job_work = work.claim.work() + work.evened(next_piece);
   demand.job_size =

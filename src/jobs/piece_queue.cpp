@@ -47,11 +47,9 @@ constexpr Duration kPatiencePerArgumentByte{50};
 constexpr Duration kMostLoadingTime = 4s;
 constexpr size_t kAsidePerSlot = 4;
 
-// From 0 for a lookup to 1 for a scan. A short share that a round is left waiting for counts as a
-// lookup, or the longest of a thousand queues would be every job's.
+// From 0 for a lookup to 1 for a scan.
 double size_of(const PieceQueue::Demand& demand) {
-  const double most = demand.is_awaited && demand.total < kLongTime ? kLookupSize : 1;
-  return std::min(most, std::max(demand.records / kScanRecords,
+  return std::min(1.0, std::max(demand.records / kScanRecords,
                                 to_seconds(demand.total) / to_seconds(kScanTime)));
 }
 
@@ -62,14 +60,12 @@ bool is_lookup(const PieceQueue::Demand& demand) {
 }  // namespace
 
 PieceQueue::Turn::Turn(PieceQueue& queue, std::string user, Place place, Duration predicted,
-                       Duration patience, bool is_extra, bool is_long)
+                       Duration patience, bool is_extra)
     : queue_(queue),
       user_(std::move(user)),
       place_(place),
       expected_end_(queue.env_.now() + predicted),
-      is_extra_(is_extra),
-      is_long_(is_long) {
-  if (is_long_) ++queue_.running_long_;
+      is_extra_(is_extra) {
   if (is_extra_) {
     ++queue_.running_extra_;
   } else {
@@ -90,7 +86,6 @@ PieceQueue::Turn::~Turn() {
 }
 
 void PieceQueue::Turn::free_slot() {
-  if (is_long_) --queue_.running_long_;
   // It was charged what it should have taken.
   if (!is_extra_) queue_.settle(user_, queue_.env_.now() - expected_end_);
   if (is_extra_) {
@@ -189,7 +184,7 @@ Task<std::unique_ptr<PieceQueue::Turn>> PieceQueue::enter(Ticket ticket) {
       *this, ticket.user, place->first, ticket.predicted,
       std::clamp<Duration>(kOverrunFactor * ticket.predicted, kLeastPatience, kMostPatience) +
           std::min<Duration>(ticket.argument_bytes * kPatiencePerArgumentByte, kMostLoadingTime),
-      choice.is_extra, &line == &user.long_line);
+      choice.is_extra);
 }
 
 void PieceQueue::stir() const {

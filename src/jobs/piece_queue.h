@@ -30,7 +30,6 @@ class PieceQueue {
     Duration job_work{};      // That it has had here, up to and including the piece that waits.
     Duration job_size{};      // That it will have had after this round.
     bool is_relayed = false;  // Other holders may be waiting for it, one after another.
-    bool is_awaited = false;  // The rest of its round will probably be done first.
   };
 
   struct Ticket {
@@ -47,7 +46,7 @@ class PieceQueue {
   class Turn {
    public:
     Turn(PieceQueue& queue, std::string user, Place place, Duration predicted, Duration patience,
-         bool is_extra, bool is_long);
+         bool is_extra);
     Turn(const Turn&) = delete;
     ~Turn();
 
@@ -60,7 +59,6 @@ class PieceQueue {
     Place place_;
     Time expected_end_;
     bool is_extra_;
-    bool is_long_;
     bool aside_ = false;
     TaskGroup timer_;
   };
@@ -75,7 +73,6 @@ class PieceQueue {
 
   // The pieces that one of this user's would wait among.
   size_t waiting_beside(const std::string& user) const;
-  bool runs_long_job() const { return running_long_ > 0; }
 
  private:
   struct Waiting {
@@ -134,7 +131,6 @@ class PieceQueue {
   size_t capacity_;
   size_t running_ = 0;
   size_t running_extra_ = 0;  // Lookups, beyond the slots.
-  size_t running_long_ = 0;
   size_t aside_ = 0;
   size_t waiting_ = 0;
   uint64_t arrivals_ = 0;

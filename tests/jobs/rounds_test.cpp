@@ -231,59 +231,6 @@ TEST(Scheduling, TheLastHolderIsRecalledSoonAfterTheOthersHaveAnswered) {
   }
 }
 
-TEST(Scheduling, AShareMovesAgainIfItsNewHolderFallsBehind) {
-  const ProbeCount recalled("jobs.recalled");
-  const ProbeCount again("optimisation.further_recalls");
-  for (uint64_t seed = 1; seed <= 4; ++seed) {
-    JobCluster cluster(
-        {.seed = seed, .nodes = 16, .ranges = 96, .accounts = 960, .records_per_account = 2});
-    std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> jobs;
-    for (size_t i = 0; i < 400; ++i) {
-      if (i % 40 == 0) {
-        cluster.set_time_per_record(100us);
-        for (int slowed = 0; slowed < 4 && i > 0; ++slowed) {
-          cluster.node(cluster.simulator.env().random().next() % 16).executor.time_per_record = 1ms;
-        }
-      }
-      jobs.push_back(cluster.start(i % 16, {JobCluster::round()}));
-      cluster.simulator.run_for(22ms);
-    }
-    for (const auto& job : jobs) {
-      cluster.check(cluster.wait(job));
-    }
-  }
-  EXPECT_GT(again(), 0);
-  EXPECT_LT(again(), recalled() / 4);
-}
-
-// Long jobs fill all three holders of one range.
-TEST(Scheduling, AmongManyCellsShortSharesRunBesideLongJobs) {
-  JobCluster cluster(
-      {.nodes = 12, .cell_size = 3, .ranges = 36, .accounts = 720, .records_per_account = 4});
-  cluster.set_time_per_record(20us);
-  for (size_t i = 0; i < cluster.size; ++i) {
-    cluster.node(i).executor.times_per_record["dear"] = 5ms;
-    cluster.scan(i);
-  }
-  RoundRequest dear = JobCluster::round();
-  dear.code.program = "dear";
-  cluster.wait(cluster.start(0, {dear, dear}));  // Every node learns what it costs.
-  dear.keys = KeySet(KeyInterval{cluster.key(0), cluster.key(20)});
-  for (size_t i = 0; i < 12; ++i) {
-    cluster.start(i, {dear, dear}, {.timeout = 60s}, fmt::format("long {}", i));
-  }
-  std::vector<std::shared_ptr<std::optional<JobCluster::Finished>>> scans;
-  for (size_t i = 0; i < 30; ++i) {
-    cluster.simulator.run_for(100ms);
-    scans.push_back(
-        cluster.start(i % 12, {JobCluster::round()}, {.timeout = 60s}, fmt::format("short {}", i)));
-  }
-  for (const auto& scan : scans) {
-    cluster.check(cluster.wait(scan));
-    EXPECT_LT(scan->value().time, 100ms);
-  }
-}
-
 TEST(Rounds, AHolderKeepsTheCodeThatAnotherNodeCompiled) {
   JobCluster cluster({});
   cluster.set_time_per_record(10us);
