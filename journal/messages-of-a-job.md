@@ -14,7 +14,7 @@ Counts on 48 processes in six cells showed little amiss: `batch5`'s everyday mix
 
 ## What was built
 
-Counts are from `ExchangeAtScale` on 1,000 simulated nodes, one seed each. "Off" had all five of its switches off together; each row's figure depends on its own, except where it says so. **None of this has been timed on separate machines.**
+Counts are from `ExchangeAtScale` on 1,000 simulated nodes, one seed each. "Off" had all five of its switches off together; each row's figure depends on its own, except where it says so. The [last section but one](#on-498-machines) has the only timings on separate machines.
 
 | switch | case | off | on |
 |---|---|--:|--:|
@@ -64,6 +64,14 @@ Workers now report that time apart. With `few_loads_of_arguments`, it is also pr
 
 The price is a piece of a few tenths of a second, which other jobs wait for or go round. Loading is still 340 ns a text, nearly all of it cache misses in interning and in filling the set. Each further round of the pass pays it again.
 The index of `text_sets` came later, and took two thirds of such a piece. Prefetching its slots took the piece from 312, 360 and 331 ms to 245, 242 and 222, as medians of twelve, in turn.
+
+## On 498 machines
+
+`owners_across_cells` gained about 5% of the everyday mix's rate and 10% of its p99, in two runs. The other switches were not tried there by themselves.
+
+- **I had overlooked the last cell.** It had 18 nodes and as many owners as any other, and ran at 95% while the rest were at 60 to 80. Small cells now come last. That has not run on machines.
+- **`shares_a_device_with` on the hot account still took 8 to 14 s, or timed out.** Its pieces were down to 200 to 300 ns a record, but the pass has four rounds or more, and its largest piece took 0.6 to 1 s. That was before the prefetching.
+- **Deliveries alone were 100 kB a node for each job**, against a goal of 50 for everything. Each row is sent twice, and only fewer or narrower rows would change that much.
 
 ## Not built
 

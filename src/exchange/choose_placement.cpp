@@ -51,17 +51,24 @@ std::vector<NodeId> by_seats(const Router& router) {
   const ClusterView& view = router.view();
   const std::vector<CellId> cells = router.cells_from(view.cell());
   const size_t first = router.seat_of(view.self());
-  size_t seats = 0;
+  std::vector<size_t> sizes;
   for (const std::vector<NodeId>& cell : std::views::values(view.layout().cells())) {
-    seats = std::max(seats, cell.size());
+    sizes.push_back(cell.size());
   }
+  std::ranges::sort(sizes);
+  const size_t seats = sizes.back();
+  // A small cell's nodes are heads for all the seats that it lacks, so they come last.
+  std::vector<NodeId> last;
   std::vector<NodeId> nodes;
   for (size_t i = 0; i < seats; ++i) {
     for (const CellId id : cells) {
       const std::vector<NodeId>& cell = view.layout().cells().at(id);
-      if (const size_t seat = (first + i) % seats; seat < cell.size()) nodes.push_back(cell[seat]);
+      const bool is_small = 4 * cell.size() < 3 * sizes[sizes.size() / 2];
+      const size_t seat = (first + i) % seats;
+      if (seat < cell.size()) (is_small ? last : nodes).push_back(cell[seat]);
     }
   }
+  nodes.insert(nodes.end(), last.begin(), last.end());
   return nodes;
 }
 

@@ -13,6 +13,7 @@ struct Counts {
   uint64_t owners = 0;
   uint64_t most_owners_in_cell = 0;
   uint64_t crowded_ranges = 0;  // Each of whose holders is an owner or is spared.
+  std::map<CellId, uint64_t> owners_by_cell;
   uint64_t rows = 0;
   uint64_t deliveries = 0;
   uint64_t bytes = 0;
@@ -244,9 +245,9 @@ class LargeCluster {
     counts.writers = writers.size();
     const exchange::Placement placement = *link.space().place({table.id}, link.schema()).table;
     counts.owners = placement.nodes.size();
-    for (std::map<CellId, uint64_t> owners; const NodeId node : placement.nodes) {
+    for (const NodeId node : placement.nodes) {
       counts.most_owners_in_cell =
-          std::max(counts.most_owners_in_cell, ++owners[cluster.layout().node(node)->cell]);
+          std::max(counts.most_owners_in_cell, ++counts.owners_by_cell[cluster.layout().node(node)->cell]);
     }
     const auto is_busy = [&](NodeId node) {
       return std::ranges::count(placement.nodes, node) > 0 ||
@@ -319,6 +320,16 @@ TEST(ExchangeAtScale, OwnersLeaveEachRangeAHolderForOtherJobs) {
     EXPECT_GT(counts.owners, nodes / 4);
     EXPECT_EQ(counts.crowded_ranges, 0);
   }
+}
+
+TEST(ExchangeAtScale, ASmallCellOwnsNothingWhileOthersHaveRoom) {
+  LargeCluster large(76, 12);
+  const auto& [small, nodes] = *large.cluster.layout().cells().rbegin();
+  ASSERT_EQ(nodes.size(), 4);
+  const CellId cell = small;
+  const Counts counts = large.shuffle(50'000);
+  EXPECT_GT(counts.owners, 12);
+  EXPECT_FALSE(counts.owners_by_cell.contains(cell));
 }
 
 TEST(ExchangeAtScale, MirrorsOfBroadcastsAndSidesMayFallSilent) {
