@@ -246,8 +246,8 @@ class LargeCluster {
     const exchange::Placement placement = *link.space().place({table.id}, link.schema()).table;
     counts.owners = placement.nodes.size();
     for (const NodeId node : placement.nodes) {
-      counts.most_owners_in_cell =
-          std::max(counts.most_owners_in_cell, ++counts.owners_by_cell[cluster.layout().node(node)->cell]);
+      counts.most_owners_in_cell = std::max(
+          counts.most_owners_in_cell, ++counts.owners_by_cell[cluster.layout().node(node)->cell]);
     }
     const auto is_busy = [&](NodeId node) {
       return std::ranges::count(placement.nodes, node) > 0 ||
