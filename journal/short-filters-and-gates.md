@@ -14,6 +14,9 @@ under `perf record`. A mix is the weighted mean, and was not itself run. All fou
 
 The later build also has other work on folding and rounds, and ran at a load of 50. **Only `batch5` meets the aim.**
 
+With 300 users and 10 clients on those four threads, `batch5`'s everyday mix ran at 65-68 jobs a second beside DuckDB's 60-66, so **twice its rate is missed**. At this size a job's fixed costs are about half of all time.
+The fixed mix's pieces, in three runs in turn on 2 million records, took about a tenth less in its three histograms, and otherwise moved by no more than their runs differ.
+
 ## Filters
 
 A filter's own time, one run each. These changes went in together, so the last column says which one a job's listing shows.

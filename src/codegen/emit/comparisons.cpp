@@ -42,16 +42,7 @@ Wire relate_numbers(Flow& f, const Relation& relation, Ref left, Ref right) {
     if (!side->tags().has(Tag::kInt) || f.as_exact_double(side) != nullptr) continue;
     const Wire exact = f.either(f.has_tag(side, Tag::kFloat),
                                 f.in_range(f.as_word(side), -kExactInFloat, kExactInFloat));
-    const Wire differs = f.CreateFCmpUNE(a, b);
-    // A limit such as 10**18 is a double too.
-    const auto is_double = [&] {
-      const Wire back = f.CreateFreeze(f.CreateFPToSI(f.as_double(side), f.getInt64Ty()));
-      return f.both(f.CreateFCmpOLT(f.as_double(side), f.number(0x1p63)),
-                    f.CreateICmpEQ(back, side->payload));
-    };
-    f.guard(side->invariant && side->is(Tag::kInt) && exact != f.getTrue()
-                ? f.usually(is_double(), differs)
-                : f.either(exact, differs));
+    f.guard(f.either(exact, f.CreateFCmpUNE(a, b)));
   }
   return f.CreateFCmp(relation.on_floats, a, b);
 }
