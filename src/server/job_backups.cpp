@@ -9,6 +9,7 @@
 #include "ingest/offload.h"
 #include "jobs/checkpoint/manifest.h"
 #include "server/job_request.h"
+#include "server/pick_up.h"
 
 namespace chunkwise {
 
@@ -180,6 +181,8 @@ Task<> JobBackups::send_copy(JobPtr job) {
     if (!*is_current && !job->summary.ended()) co_return book_.give_up(*job, "has been replaced");
     job->partner = backup;
     job->is_end_copied = has_ended;
+    if (copy->is_unclaimed && !job->is_unclaimed && !job->should_be_retried)
+      announce_pick_up(env_, view_, job->summary.id);  // The first notice may have passed the copy.
   }
 }
 
@@ -193,11 +196,13 @@ Task<bool> JobBackups::receive(CopyJob copy) {
   if (!view_.self() || is_gone(copy.sender))
     throw Error(ErrorCode::kStale, "node {} does not seem to be up", copy.sender.node);
   if (const JobPtr known = book_.entry(copy.summary.id)) {
+    const bool is_final = copy.summary.ended() && !copy.should_be_retried;
     if (known->summary.ended() && !known->should_be_retried) {
       if (known->is_copy && copy.summary.ended()) known->partner = copy.sender;
+      if (is_final && known->is_unclaimed != copy.is_unclaimed)
+        announce_pick_up(env_, view_, copy.summary.id);
       co_return copy.summary.ended();
     }
-    const bool is_final = copy.summary.ended() && !copy.should_be_retried;
     if (!is_final && known->takeovers > copy.takeovers) co_return false;
     if (known->summary.ended() && !copy.summary.ended() && known->takeovers == copy.takeovers)
       co_return true;  // The network has held it back.

@@ -9,6 +9,7 @@
 #include "server/client_pool.h"
 #include "server/job_digests.h"
 #include "server/job_request.h"
+#include "server/pick_up.h"
 
 namespace chunkwise {
 namespace {
@@ -542,7 +543,10 @@ Task<ReplyPart> JobBook::read_reply(ReadReply request) {
   const uint64_t most = offset == 0 ? kSmallMessageBytes : kReplyPartBytes;
   const bool last = job->reply.size() - offset <= most;
   job->wanted_until = last ? env_.now() : std::max(job->wanted_until, env_.now() + kBetweenParts);
-  if (last) job->is_unclaimed = false;  // Or it would be wanted again after a restart.
+  // Or it would be wanted again after a restart.
+  const bool is_first_pick_up = last && std::exchange(job->is_unclaimed, false);
+  if (is_first_pick_up && request.offset != kEndOfReply && !job->should_be_retried)
+    announce_pick_up(env_, view_, job->summary.id);
   co_return ReplyPart{job->reply.read(offset, most), last};
 }
 

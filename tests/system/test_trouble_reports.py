@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -105,3 +106,41 @@ def test_a_drained_node_does_not_stay_for_a_result_that_was_picked_up(
         cluster.command(step, *[job] * (step == "result"))
     cluster.command("drain", drained)
     wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the node's removal")
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "result restart restart",
+        "restart restart result",
+        "stop-first result up",
+        "stop-first up stop-backup result up",
+    ],
+)
+def test_no_node_stays_for_a_result_that_was_picked_up_from_another(start_cluster, tmp_path, steps):
+    cluster = start_cluster(5, **SMALL)
+    cluster.connect().create_table("t", {"id": "int"}, "id").write([{"id": 1}])
+    addresses = [node["address"] for node in cluster.nodes]
+    (tmp_path / "jobs.py").write_text(JOBS)
+    line = ["run", f"{tmp_path}/jobs.py:quick", "--table", "t", "--detach"]
+    job = cluster.command(*line, "--address", addresses[4]).stdout.strip()
+
+    def backup():
+        up = next(node for node in range(5) if cluster.is_running(node))
+        described = json.loads(fetch(addresses[up], f"/v1/jobs/{job}", cluster.token)[1])
+        return described.get("state") == "done" and described["backup"]
+
+    wait_until(backup, what="the result's copy")
+    holders = {"first": 4, "backup": addresses.index(backup())}
+    drained = [addresses[node] for node in holders.values()]
+    for step in steps.split():
+        if step.startswith("stop-"):
+            node = holders[step.removeprefix("stop-")]
+            os.kill(cluster.nodes[node]["pid"], signal.SIGTERM)
+            wait_until(lambda: not cluster.is_running(node), what="the node's end")
+            wait_until(lambda: backup() not in (None, False, addresses[node]), what="a new copy")
+        else:
+            cluster.command(step, *[job] * (step == "result"))
+    for address in drained:
+        cluster.command("drain", address)
+    wait_until(lambda: len(cluster.status()["nodes"]) == 3, what="the nodes' removal")
