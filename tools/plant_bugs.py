@@ -71,6 +71,14 @@ BUGS = {
         "may_expire = true;",
         "may_expire = false;",
     ),
+    "ignore-a-sample": Patch(
+        "src/storage/stripe_walker.cpp", "if (view_.sample) keep_sampled_runs();", ""
+    ),
+    "show-the-next-record": Patch(
+        "src/jobs/reader.cpp",
+        "KeySet({*raised->key, raised->key->successor()})",
+        "KeySet(KeyInterval{raised->key->successor()})",
+    ),
 }
 
 

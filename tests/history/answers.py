@@ -7,6 +7,7 @@ import math
 import multiprocessing
 
 from . import jobs
+from .explorer import is_sampled
 from .model import Replay
 from .record import READ_KINDS, Row, abridged
 
@@ -25,10 +26,31 @@ def reference_answer(name, parameters, rows):
         return f"raises {type(error).__name__}: {error}"
 
 
+def _reached_record(op, rows):
+    """The record at which the job raises in CPython, or None."""
+    reached = None
+    try:
+        jobs.function(op["job"])((reached := row for row in rows), **op["parameters"])
+    except ValueError:
+        return reached
+    return None
+
+
 def _bounds(op):
+    if op["kind"] == "job":
+        return EVERYTHING
     if op["kind"] == "get":
         return tuple(op["key"]), (*op["key"], 0)
     return tuple(op["from"] or EVERYTHING[0]), tuple(op["before"] or EVERYTHING[1])
+
+
+def _visible(op, replay):
+    """As `Replay.between`, for the keys that the read asks for."""
+    rows, doubts = replay.between(*_bounds(op))
+    if sample := op.get("sample"):
+        rows = [row for row in rows if is_sampled(row.account, *sample)]
+        doubts = {key: values for key, values in doubts.items() if is_sampled(key[0], *sample)}
+    return rows, doubts
 
 
 def _with_rows(rows, extra):
@@ -38,8 +60,17 @@ def _with_rows(rows, extra):
     return rows
 
 
+def _judge_count(op, replay):
+    rows, doubts = _visible(op, replay)
+    least = len(rows) + sum(map(all, doubts.values()))
+    most = len(rows) + sum(map(any, doubts.values()))
+    if least <= op["records"] <= most:
+        return (AMBIGUOUS if least < most else EXACT), None
+    return WRONG, f"counted {op['records']} records, of {least} to {most}"
+
+
 def _judge_rows(op, replay):
-    rows, doubts = replay.between(*_bounds(op))
+    rows, doubts = _visible(op, replay)
     found = [Row(*row) for row in op["found"]]
     if doubts:
         shown = {row[:3]: row for row in found if row[:3] in doubts}
@@ -48,6 +79,8 @@ def _judge_rows(op, replay):
             for key, values in doubts.items()
         )
         rows = _with_rows(rows, chosen)
+    if op["kind"] == "head":
+        rows = rows[: op["limit"]]
     # Equality alone would take 1 for 1.0, and 0.0 for -0.0.
     if found == rows and repr(found) == repr(rows):
         return (AMBIGUOUS if doubts else EXACT), None
@@ -59,24 +92,28 @@ def _judge_rows(op, replay):
 
 
 def _judge_job(op, replay):
-    rows, doubts = replay.between(*EVERYTHING)
+    rows, doubts = _visible(op, replay)
     worlds = list(itertools.islice(itertools.product(*doubts.values()), MOST_WORLDS + 1))
     too_many = len(worlds) > MOST_WORLDS
     if too_many:
         worlds = [[values[end] for values in doubts.values()] for end in (0, -1)]
+    answer = op["answer"] + (f" at {Row(*op['record'])}" if op.get("record") else "")
     for world in worlds:
-        expected = reference_answer(op["job"], op["parameters"], _with_rows(rows, world))
-        if expected == op["answer"]:
+        table = _with_rows(rows, world)
+        expected = reference_answer(op["job"], op["parameters"], table)
+        if op.get("record"):
+            expected += f" at {_reached_record(op, table)}"
+        if expected == answer:
             return (AMBIGUOUS if doubts else EXACT), None
     if too_many:
         return UNDECIDED, None
-    pairs = itertools.zip_longest(expected, op["answer"])
+    pairs = itertools.zip_longest(expected, answer)
     start = max(0, next(at for at, (one, other) in enumerate(pairs) if one != other) - 60)
-    return WRONG, f"got {op['answer'][start:][:200]}, but CPython gives {expected[start:][:200]}"
+    return WRONG, f"got {answer[start:][:200]}, but CPython gives {expected[start:][:200]}"
 
 
 def _window(op):
-    """The snapshots that a read may have used. The Python client's get and scan do not say."""
+    """The snapshots that a read may have used. The Python client says only a job's."""
     return (op["snapshot"],) * 2 if op["snapshot"] else (op["floor"], op["ceiling"])
 
 
@@ -93,7 +130,8 @@ def _judge_all(model, reads):
             current.append(waiting.popleft())
         judged, current = current, []
         for op in judged:
-            verdict, why = (_judge_job if op["kind"] == "job" else _judge_rows)(op, replay)
+            judge_one = {"job": _judge_job, "count": _judge_count}.get(op["kind"], _judge_rows)
+            verdict, why = judge_one(op, replay)
             if verdict == WRONG and replay.next_change() < _window(op)[1] + 1:
                 current.append(op)
             else:

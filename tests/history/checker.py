@@ -33,6 +33,7 @@ class Report:
     def _describe(self, violation):
         op = violation.op
         wanted = ("id", "kind", "via", "node", "nodes", "job", "parameters", "at", "snapshot")
+        wanted += ("sample",)
         details = " ".join(f"{name}={op[name]}" for name in wanted if op.get(name))
         when = op["start"] - self._began
         return f"VIOLATION {violation.rule} at {when:.2f} s, {details}: {violation.why}"
@@ -65,6 +66,10 @@ def _count_read(figures, op, verdict):
     figures["reads"][f"{op['kind']}: {verdict}"] += 1
     figures["reads"]["at an older snapshot"] += bool(op["at"])
     figures["records"]["returned by get and scan"] += len(op.get("found", ()))
+    if op.get("sample"):
+        figures["samples"][op["kind"]] += 1
+    if "record" in op:
+        figures["exceptions"]["with their record" if op["record"] else "without"] += 1
     if op["kind"] == "job":
         ways = sorted({f"{one['mode']} {one['engine']}" for one in op["passes"]})
         figures["jobs"][f"{op['job']} ({', '.join(ways)})"] += 1

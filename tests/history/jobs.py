@@ -405,6 +405,7 @@ PARAMETERS = {
     **later_reads.PARAMETERS,
 }
 SAVED = "hash_by_account"  # Its dict is in the order of its keys, as a table is.
+RAISES = "raise_at_first"
 WITH_PACKAGES = "with_numpy"
 MUST_BE_REFUSED = "reads_clock"
 MUST_BE_STOPPED = "hoards"

@@ -38,7 +38,7 @@ def _sightings(ops, keys):
     """For each of `keys`, the (snapshot, is there) pairs that gets and whole scans showed."""
     sightings = collections.defaultdict(list)
     for op in ops:
-        if not op.get("snapshot"):
+        if not op.get("snapshot") or op.get("sample"):
             continue
         if op["kind"] == "get" and tuple(op["key"]) in keys:
             sightings[tuple(op["key"])].append((op["snapshot"], bool(op["found"])))

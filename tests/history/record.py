@@ -26,7 +26,7 @@ KEY = ("account", "ts", "id")
 Row = namedtuple("Row", COLUMNS)
 
 BATCH_KINDS = ("write", "load", "delete")
-READ_KINDS = ("get", "scan", "job")
+READ_KINDS = ("get", "scan", "job", "count", "head")
 # Two outcomes are the recorder's own: no connection was made, or one was and no answer came.
 UNREACHABLE = "Unreachable"
 NO_REPLY = "NoReply"

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import backfill
 from .curator import Curator
+from .explorer import Explorer
 from .keeper import Keeper
 from .record import COLUMNS, KEY, TABLE, Failure, Log
 from .steward import Steward
@@ -34,6 +35,7 @@ class Options:
     stewards: int = 0  # In each process; see steward.py.
     keepers: int = 0  # Of the processes, how many have one; see keeper.py.
     backfillers: int = 0  # In each process; see backfill.py.
+    explorers: int = 0  # In each process; see explorer.py.
     curator: int = 0  # Which process has one, if any; see curator.py.
     users: int = 0  # Who take turns at jobs. With none, the administrator runs them all.
     timeout: float = 9.0
@@ -72,6 +74,9 @@ def _run_client(cluster, folder, options, number, began, ready, stop):
     for backfiller in range(options.backfillers):
         rngs.append(random.Random(f"{options.seed} {number} backfiller {backfiller}"))
         roles.append((backfill.Backfiller(cluster.connect(), log, rngs[-1], options.timeout), 1))
+    for explorer in range(options.explorers):
+        rngs.append(random.Random(f"{options.seed} {number} explorer {explorer}"))
+        roles.append((Explorer(client, rngs[-1]), 0.25))
     if number == options.curator:
         rngs.append(random.Random(f"{options.seed} curator"))
         roles.append((Curator(cluster.connect(), log, rngs[-1], options.timeout), 0.25))

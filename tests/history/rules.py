@@ -9,6 +9,7 @@ from . import backfill, curator, jobs
 from .record import BATCH_KINDS, NO_REPLY, READ_KINDS, UNREACHABLE
 
 OPERATION_KINDS = (*BATCH_KINDS, *READ_KINDS, "resend", *backfill.KINDS, curator.KIND)
+PAGED_KINDS = ("scan", "head")  # Each page has a timeout.
 # How long after its timeout an operation may still end, on a machine that is very busy.
 LATE_SECONDS = 10
 NAMES_A_CAUSE = re.compile(r"\brange|\blog\b|\bnodes?\b|\bwrites\b|\S:\d+", re.IGNORECASE)
@@ -110,7 +111,7 @@ def timeouts(ops, options):
             yield op, f"a client stopped: {op['message']}"
         elif op["kind"] in OPERATION_KINDS and "end" not in op:
             yield op, "never ended"
-        elif op["kind"] in OPERATION_KINDS and op["kind"] != "scan":  # Each page has a timeout.
+        elif op["kind"] in OPERATION_KINDS and op["kind"] not in PAGED_KINDS:
             if op["end"] - op["start"] > op["timeout"] + LATE_SECONDS:
                 yield op, f"took {op['end'] - op['start']:.1f} s with a timeout of {op['timeout']}"
 

@@ -161,6 +161,59 @@ def test_a_doctored_record_is_caught(case):
     assert rule in {violation.rule for violation in check(ops).violations}
 
 
+def explored_record():
+    """At snapshot 30 the table has accounts 1 to 5."""
+    ops = sound_record()
+    rows = ops["whole"]["found"]
+    sampled = [each for each in rows if each[0] in (4, 5)]
+    sample = {"sample": [0.5, 0]}
+    failing = row([50, 0, 50], 8, 9.0, "declined")
+    ops["closing write"]["rows"].append(failing)
+    ops["last"]["found"].append(failing)
+    answer = repr((len(sampled), sum(each[3] for each in sampled), len(sampled)))
+    raised = dict(answer="raises ValueError: record 50 of batch 8", record=failing)
+    reads = {
+        "count": dict(kind="count", records=5),
+        "head": dict(kind="head", limit=2, found=rows[:2]),
+        "sampled count": dict(kind="count", records=len(sampled), **sample),
+        "sampled head": dict(kind="head", limit=1, found=sampled[:1], **sample),
+        "sampled scan": dict(kind="scan", found=sampled, **sample),
+        "sampled job": dict(kind="job", job="count", parameters={}, answer=answer, **sample),
+        "raised": dict(kind="job", job="raise_at_first", parameters={"least": 5}, **raised),
+    }
+    for number, (name, read) in enumerate(reads.items()):
+        at = 60 if name == "raised" else 30
+        ops[name] = dict(read, id=200 + number, via="http", timeout=9, start=40, end=41, passes=[])
+        ops[name].update({"from": None, "before": None, "at": at, "snapshot": at})
+    return ops
+
+
+DOCTORED_EXPLORING = {
+    "a count is too high": ("count", change(records=6)),
+    "a count is of an older snapshot": ("count", change(records=3)),
+    "a head is short": ("head", lambda op: op["found"].pop()),
+    "a head is long": ("head", change(limit=1)),
+    "a head skips a record": ("head", put(1, row(C, 1, -1e16))),
+    "a sample's count is the table's": ("sampled count", change(records=5)),
+    "a sample's head is empty": ("sampled head", change(found=[])),
+    "a sample lacks an account": ("sampled scan", lambda op: op["found"].pop()),
+    "a sample ignores its seed": ("sampled scan", change(sample=[0.5, 1])),
+    "a job ignores its sample": ("sampled job", change(answer="(5, 12, 5)")),
+    "an exception has another record": ("raised", change(record=row(A, 8))),
+    "an exception has another version": ("raised", change(record=row([50, 0, 50], 7))),
+}
+
+
+@pytest.mark.parametrize("case", DOCTORED_EXPLORING)
+def test_a_wrong_count_head_sample_or_failing_record_is_caught(case):
+    name, doctor = DOCTORED_EXPLORING[case]
+    ops = explored_record()
+    assert not check(ops).violations
+    doctor(ops[name])
+    found = [(violation.rule, violation.op) for violation in check(ops).violations]
+    assert found == [(f"{ops[name]['kind']}_answer", ops[name])]
+
+
 def test_a_long_answer_is_compared_to_its_end():
     width = record.LONGEST_ANSWER
     lines = [(1, "1 ok".ljust(width)), (2, "1 declined".ljust(width)), (3, "1 ok".ljust(width))]

@@ -39,7 +39,7 @@ def test_the_promises_hold_under_faults_and_a_doctored_record_fails(folder):
     figures = report.figures
     assert figures["faults"] and figures["ranges"]["most at once"] > 3, str(report)
     assert figures["batches"]["acknowledged: write"] > 50, str(report)
-    for kind in record.READ_KINDS:
+    for kind in "get", "scan", "job":
         assert figures["reads"][f"{kind}: exact"] > len(jobs.PARAMETERS), str(report)
     assert len(figures["jobs by user"]) == 3, str(report)
     assert figures["back-fills"]["backfill: done"], str(report)
@@ -111,6 +111,21 @@ def test_updates_tags_and_erasing_hold_under_faults_and_a_doctored_record_fails(
 
     ops = [op for op in record.read(tmp_path / "record") if op.get("action") != "update"]
     assert {each.rule for each in checker.check(ops, processes=1).violations} == {"curation"}
+
+
+def test_counts_heads_samples_and_failing_records_are_exact_under_faults(tmp_path):
+    options = recorder.Options(
+        seconds=20, processes=1, records=1000, settled_records=2000, pause=0.1, explorers=3
+    )
+    with nemesis.LocalCluster(tmp_path / "cluster", nodes=4) as cluster:
+        faults = nemesis.Nemesis(cluster, options.seed, FAULTS, longest=3)
+        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
+    report = checker.check(record.read(tmp_path / "record"), processes=1)
+    assert not report.violations, f"{tmp_path}\n{report}"
+    figures = report.figures
+    assert figures["faults"] and figures["exceptions"]["with their record"], str(report)
+    assert figures["reads"]["count: exact"] and figures["reads"]["head: exact"], str(report)
+    assert figures["samples"].keys() == {"count", "head", "scan", "job"}, str(report)
 
 
 @pytest.mark.parametrize("fault", nemesis.FURTHER_FAULTS)

@@ -53,6 +53,10 @@ def _as_lists(records):
     return [[record[column] for column in COLUMNS] for record in records]
 
 
+def _reached(request, record):
+    return {"record": record and _as_lists([record])[0]} if request["job"] == jobs.RAISES else {}
+
+
 def _from_receipt(receipt):
     wanted = ("mode", "engine", "pieces", "nodes", "dropped", "source", "records", "rounds")
     passes = [{name: one.get(name) for name in wanted} for one in receipt["passes"]]
@@ -93,25 +97,40 @@ class Library:
 
     def scan(self, request):
         start, before = (bound and tuple(bound) for bound in (request["from"], request["before"]))
-        found = self._table.scan(
+        found = self._source(request).scan(
             start=start, before=before, snapshot=request["at"], timeout=request["timeout"]
         )
         return {"snapshot": request["at"], "found": _as_lists(found)}
 
+    def count(self, request):
+        records = self._source(request).count(snapshot=request["at"], timeout=request["timeout"])
+        return {"snapshot": request["at"], "records": records}
+
+    def head(self, request):
+        start = request["from"] and tuple(request["from"])
+        found = self._source(request).head(
+            request["limit"], start=start, snapshot=request["at"], timeout=request["timeout"]
+        )
+        return {"snapshot": request["at"], "found": _as_lists(found)}
+
     def job(self, request):
-        job = self._table.submit(
+        job = self._source(request).submit(
             jobs.function(request["job"]),
             request["parameters"] | jobs.second_table(request["job"], self._table),
             snapshot=request["at"],
             timeout=request["timeout"],
         )
         try:
-            answer = abridged(repr(job.result()))
+            outcome = {"answer": abridged(repr(job.result()))}
         except chunkwise.Error:
             raise
         except Exception as error:
-            answer = f"raises {type(error).__name__}: {error}"
-        return {"answer": answer, **_from_receipt(job.receipt)}
+            outcome = {"answer": f"raises {type(error).__name__}: {error}"}
+            outcome |= _reached(request, getattr(error, "record", None))
+        return outcome | _from_receipt(job.receipt)
+
+    def _source(self, request):
+        return self._table.sample(*request["sample"]) if "sample" in request else self._table
 
 
 class Http:
@@ -159,19 +178,25 @@ class Http:
         reply = self._read(request["node"], "get", {"key": request["key"]}, request, request["at"])
         return {"snapshot": reply["snapshot"], "found": _as_lists(reply["rows"])}
 
-    def scan(self, request):
+    def count(self, request):
+        return self._read(request["node"], "count", {}, request, request["at"])
+
+    def head(self, request):
+        return self.scan(request, most=request["limit"])
+
+    def scan(self, request, most=None):
         body = {name: request[name] for name in ("from", "before", "limit") if request.get(name)}
         deadline = time.monotonic() + request["timeout"]
         reply = self._read(request["node"], "scan", body, request, request["at"])
         snapshot, found = reply["snapshot"], reply["rows"]
-        while reply["resume"] is not None:
+        while reply["resume"] is not None and (most is None or len(found) < most):
             if time.monotonic() > deadline:
                 raise Failure(NO_REPLY, "the recorder gave up between pages")
             body["resume"] = reply["resume"]
             node = random.choice(self._addresses) if request.get("roam") else request["node"]
             reply = self._read(node, "scan", body, request, snapshot)
             found += reply["rows"]
-        return {"snapshot": snapshot, "found": _as_lists(found)}
+        return {"snapshot": snapshot, "found": _as_lists(found[:most])}
 
     def job(self, request):
         body = {
@@ -190,11 +215,13 @@ class Http:
         reply = self._read(request["node"], "jobs", body, request, request["at"])
         if collector:
             reply = self.fetch(collector, f"/v1/jobs/{reply['id']}/result")
+        outcome = _from_receipt(reply["receipt"])
         if raised := reply.get("exception"):
+            outcome |= _reached(request, raised.get("record"))
             answer = f"raises {raised['type'].removeprefix('builtins.')}: {raised['message']}"
         else:
             answer = abridged(saved.take() if save else reply["value"])
-        return {"answer": answer, **_from_receipt(reply["receipt"])}
+        return {"answer": answer, **outcome}
 
     def fetch(self, node, path, body=None, patience=2, hang_up_after=None, method=None):
         """One request on a connection of its own; `patience` limits each silence."""
@@ -227,6 +254,7 @@ class Http:
     def _read(self, node, verb, body, request, snapshot):
         query = f"timeout={request['timeout']}" + (f"&snapshot={snapshot}" if snapshot else "")
         query += "&detach=true" if request.get("collector") else ""
+        query += "&sample={}&seed={}".format(*request["sample"]) if "sample" in request else ""
         patience = request["timeout"] + GRACE_SECONDS
         return self.fetch(node, f"/v1/tables/{TABLE}/{verb}?{query}", body, patience)
 

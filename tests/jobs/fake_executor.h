@@ -23,6 +23,10 @@ class FakeExecutor final : public Executor {
             .parameters = encode(rounds)};
   }
 
+  static JobRequest job_that_raises_at(const Key& key) {
+    return {.function = kRaises, .parameters = encode(key)};
+  }
+
   static std::string text_of(const RoundResult& result) {
     std::string text;
     for (const PartialResult& partial : result.partials) {
@@ -39,6 +43,8 @@ class FakeExecutor final : public Executor {
   std::string libraries_like(std::string_view) const override { return library_names; }
 
   Task<JobOutcome> drive(std::string /*user*/, const JobRequest& request, JobLink& link) override {
+    if (request.function == kRaises)
+      co_return JobOutcome{.exception = JobException{.key = decode<Key>(request.parameters)}};
     if (before_rounds) co_await before_rounds(link);
     std::vector<RoundResult> results;
     for (RoundRequest& round : decode<std::vector<RoundRequest>>(request.parameters)) {
@@ -109,6 +115,8 @@ class FakeExecutor final : public Executor {
   mutable uint64_t compilations = 0;
 
  private:
+  static constexpr const char* kRaises = "raises at a key";
+
   static void list_records(const View& view, const KeySet& keys,
                            std::span<const ColumnIndex> columns, PartialResult& result) {
     const auto show = []<class T>(const T& field) {

@@ -87,6 +87,19 @@ TEST(Simulation, UpdatesTagsAndPurgesKeepTheirPromises) {
   }
 }
 
+TEST(Simulation, CountsHeadsSamplesAndFailingRecordsAreExact) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 400; seed < 400 + kSeeds / 10; ++seed) {
+    const RunResult result = run_seed(seed);
+    ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
+  }
+  if (kSanitized) return;
+  for (const char* probe :
+       {"client.counted", "client.failing_record_shown", "client.head_read", "client.sample_read"}) {
+    EXPECT_GT(probe_counter(probe), 0U) << probe;
+  }
+}
+
 TEST(Simulation, APurgeCoversFilesThatReturn) {
   spdlog::set_level(spdlog::level::off);
   for (const uint64_t seed : {1577, 1655, 1801}) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <ranges>
 #include <set>
 
 #include "base/probe.h"
@@ -71,6 +72,40 @@ Task<Rows> scan(Server& server, ReadPoint point, KeyInterval keys) {
   }
 }
 
+Task<uint64_t> count(Server& server, ReadPoint point, KeyInterval keys) {
+  PageRequest request{KeySet(keys), {}, INT64_MAX, /*scattered=*/true};
+  uint64_t records = 0;
+  while (!request.keys.empty()) {
+    const Page page = co_await server.jobs.read_page(point, request);
+    records += page.records.size;
+    request.keys = request.keys.subtract({{}, page.resume});
+  }
+  co_return records;
+}
+
+Task<Rows> head(Server& server, ReadPoint point, KeyInterval keys, size_t most) {
+  Rows rows;
+  while (rows.size() < most) {
+    const Page page =
+        co_await server.jobs.read_page(point, {KeySet(keys), kColumnsRead, most - rows.size()});
+    append_rows(rows, page.records.view(point.table.schema));
+    if (!page.resume) break;
+    keys.begin = *page.resume;
+  }
+  co_return rows;
+}
+
+// What comes with the exception of a job that raises at `key`. Empty if it could not be read.
+Task<Rows> failing_record(Server& server, ReadPoint point, Key key) {
+  const JobReport report =
+      co_await server.jobs.run(point, "analyst", FakeExecutor::job_that_raises_at(key));
+  if (const auto& failure = report.outcome.failure)
+    throw Error(failure->code, "{}", failure->message);
+  Rows rows;
+  if (report.record.size > 0) append_rows(rows, report.record.view(report.record_schema));
+  co_return rows;
+}
+
 }  // namespace
 
 Task<Rows> run_round(Server& server, ReadPoint point, RoundRequest round) {
@@ -94,6 +129,7 @@ void Clients::start() {
   if (random_.chance(0.3)) tasks_.spawn(churn_tables());
   if (random_.chance(0.3)) tasks_.spawn(add_column());
   if (random_.chance(0.3)) tasks_.spawn(expire());
+  if (world_.scenario.has_explorer) tasks_.spawn(explore());
 }
 
 Task<> Clients::pause() {
@@ -366,6 +402,59 @@ Task<> Clients::analyse() {
     CW_PROBE("client.job_failed");
     expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kLimitExceeded,
                                   ErrorCode::kSnapshotExpired});
+  }
+}
+
+// The model checks a job's listing, perhaps of a sample. At that snapshot, other nodes' count, head
+// and failing record must then agree with the listing.
+Task<> Clients::explore_once() {
+  Reading reading = draw_reading();
+  if (!reading.snapshot) reading.snapshot = std::max(world_.model.newest(), world_.table_created);
+  reading.source = "an explorer's job";
+  std::optional<KeySample> sample;
+  if (random_.chance(0.7)) {
+    sample = {random_.chance(0.5) ? 0.2 : 0.7, random_.below(4)};
+    reading.is_sampled = [sample](int64_t key) { return sample->has(key / World::kSerials); };
+  }
+  const Epoch snapshot = reading.snapshot;
+  const auto ask = [&](auto read, auto... arguments) {
+    const ReadOptions options{.snapshot = snapshot, .timeout = any_timeout()};
+    using Answer = std::invoke_result_t<decltype(read), Server&, ReadPoint, decltype(arguments)...>;
+    return world_.call(any_machine(), options.timeout, [=](Server& server, Time) -> Answer {
+      ReadPoint point = co_await server.jobs.open(std::string(World::kTable), options);
+      point.sample = sample;
+      co_return co_await read(server, point, arguments...);
+    });
+  };
+  const KeyInterval keys = world_.interval(reading.begin, reading.end);
+  const RoundRequest round{{.program = "list", .columns = kColumnsRead}, KeySet(keys)};
+  const Rows rows = reading.rows = co_await ask(&run_round, round);
+  world_.model.add_reading(std::move(reading));
+  if (sample) CW_PROBE("client.sample_read");
+
+  if (const uint64_t counted = co_await ask(&count, keys); counted != rows.size())
+    throw Violation("a count at snapshot {} gave {} for {}", snapshot, counted, rows.size());
+  CW_PROBE("client.counted");
+  const size_t most = 1 + random_.below(30);
+  if (!std::ranges::equal(co_await ask(&head, keys, most), rows | std::views::take(most)))
+    throw Violation("a head at snapshot {} is not the first {} records", snapshot, most);
+  CW_PROBE("client.head_read");
+  if (rows.empty()) co_return;
+  const auto reached = rows[random_.below(rows.size())];
+  const Rows shown = co_await ask(&failing_record, world_.key(reached.first));
+  if (shown.empty()) co_return;
+  if (shown != Rows{reached})
+    throw Violation("an exception at key {} of snapshot {} has another record", reached.first, snapshot);
+  CW_PROBE("client.failing_record_shown");
+}
+
+Task<> Clients::explore() {
+  while (!stopping_) {
+    co_await pause();
+    if (auto done = co_await attempt(explore_once()); !done) {
+      expect_failure(done.error(), {ErrorCode::kUnavailable, ErrorCode::kLimitExceeded,
+                                    ErrorCode::kSnapshotExpired});
+    }
   }
 }
 

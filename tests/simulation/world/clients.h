@@ -43,6 +43,8 @@ class Clients {
   Task<> expire();
   Task<> rest_for(Duration duration);
   Task<> analyse();
+  Task<> explore();
+  Task<> explore_once();
   Task<> inspect();
 
   World& world_;

@@ -30,6 +30,7 @@ class Checker {
     auto row = reading.rows.begin();
     for (auto key = keys_.lower_bound(reading.begin);
          key != keys_.end() && key->first < reading.end; ++key) {
+      if (reading.is_sampled && !reading.is_sampled(key->first)) continue;
       const bool present = row != reading.rows.end() && row->first == key->first;
       check_key(reading, key->first, key->second, present ? Value((row++)->second) : Value());
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -45,6 +46,7 @@ struct Reading {
   int64_t begin = 0;
   int64_t end = INT64_MAX;
   Rows rows;
+  std::function<bool(int64_t key)> is_sampled;  // If set, only such keys were asked for.
 };
 
 class Model {

@@ -16,6 +16,7 @@ struct Scenario {
   size_t seeds = 16;          // The first nodes, which all are told of.
   double slow_nodes = 0.4;    // The share whose pieces are slow.
   bool has_curators = false;  // In seeds 500 to 999 of each thousand.
+  bool has_explorer = false;  // In the last 100 seeds of each 500.
   StoreSettings store;
   BalanceSettings balance;
   JobSettings jobs;
