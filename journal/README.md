@@ -234,3 +234,4 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [300 users on 200 one-core machines](two-hundred-machines.md)
 - [What one job sends on 1,000 nodes](messages-of-a-job.md)
 - [300 users on 1,000 machines](one-thousand-machines.md)
+- [Checking counts, heads, samples and failing records](checking-counts-and-samples.md)

@@ -94,8 +94,8 @@ TEST(Simulation, CountsHeadsSamplesAndFailingRecordsAreExact) {
     ASSERT_EQ(result.failure, "") << "seed " << seed << "\n" << result.state;
   }
   if (kSanitized) return;
-  for (const char* probe :
-       {"client.counted", "client.failing_record_shown", "client.head_read", "client.sample_read"}) {
+  for (const char* probe : {"client.counted", "client.failing_record_shown", "client.head_read",
+                            "client.sample_read"}) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
   }
 }

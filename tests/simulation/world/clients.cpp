@@ -444,7 +444,8 @@ Task<> Clients::explore_once() {
   const Rows shown = co_await ask(&failing_record, world_.key(reached.first));
   if (shown.empty()) co_return;
   if (shown != Rows{reached})
-    throw Violation("an exception at key {} of snapshot {} has another record", reached.first, snapshot);
+    throw Violation("an exception at key {} of snapshot {} has another record", reached.first,
+                    snapshot);
   CW_PROBE("client.failing_record_shown");
 }
 
