@@ -36,6 +36,9 @@ One run of each, on one node over 45 s. The rate without writes is of the 8 s be
 The first step gained nothing by itself, since the rows between two flushes still filled the memory. With both, a new delta took 64 and 69 ms of processor time in two samples just after a flush, and 279 in one just before.
 The range had one merge of upper files and no rewrite. Each holder flushes at its own share of `flush_bytes`, so they no longer make their deltas together; that was not measured by itself.
 
+Two more pairs took turns while the machine's load fell. Before: 56 and 32, then 94 and 50, with 249 and 575 deltas refused. After, with other work in the build too: 127 and 95, then 87 and 80, with none.
+So such writes cost 42% to 47% before, and 9% to 25% after. A run of 80 s, in which the range split, lost 37%.
+
 **Still slow:** a holder's other threads take 15% of its core, and 40% to 50% for half a second at each flush. Each new delta also replaces its workers.
 
 ## Two costs of ordinary ranges
@@ -46,5 +49,12 @@ With 250 records a second for each node, spread as usual:
   Looking without the check would have been simpler, but one flipped bit could then give a record another's text.
 - **Each column that a job was the first to read made all deltas again.** They now take every narrow column once jobs have read four, and a third of all. In the first 35 s a node made 22 deltas in place of 72, and replaced 5 workers in place of 23.
   The first 10 s ran at 34 jobs a second in place of 23 (one run each). A table of which jobs read just a third pays up to three times the memory and upkeep for its deltas.
+
+## Ordinary deltas, some minutes on
+
+On 498 machines, after six minutes of writes, making a delta took 370 ms at the median, 25 times a second over the cluster. It ran ahead of the workers, so every round met a stalled node.
+
+A successor is now made on the compactions' threads while the old delta serves, unless that wore out within 10 s. No read waits for such a making: one that nothing serves starts another at once.
+Its gain was not measured. Making it in short steps with pauses was the other option, and needs a merge that can stop and go on.
 
 The tests are in `tests/storage/delta_test.cpp`.

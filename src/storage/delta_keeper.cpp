@@ -85,9 +85,12 @@ KeptDeltaPtr DeltaKeeper::find(Replica& replica, Epoch snapshot, const ColumnsRe
   const ColumnSet wanted = read.columns & (ColumnSet().set() >> (kMaxColumns - count));
   KeptDeltaPtr found;
   KeptDeltaPtr newest;
+  KeptDeltaPtr lasting;  // It will serve such reads of later snapshots too.
   for (const KeptDeltaPtr& delta : replica.deltas_) {
     newest = delta;
     if (delta->serves(snapshot, wanted, last_of(read.expiries))) found = delta;
+    if (!delta->until && delta->serves(delta->since, wanted, last_of(read.expiries)))
+      lasting = delta;
   }
   if (found) found->read_at = env_.now();
   if (!read.recurring || replica.retired()) return found;
@@ -95,7 +98,12 @@ KeptDeltaPtr DeltaKeeper::find(Replica& replica, Epoch snapshot, const ColumnsRe
       newest && (!newest->writer || last_of(read.expiries) < newest->last_expiry ||
                  (!newest->until && !newest->is_worn && (wanted & ~newest->columns).none() &&
                   last_of(read.expiries) == newest->last_expiry));
-  if (!is_settled) consider_making(replica, snapshot, wanted, earlier, read.expiries);
+  const bool is_overdue = !lasting && newest && newest->is_being_made && newest->gives_way &&
+                          last_of(read.expiries) >= newest->last_expiry;
+  if (is_settled && !is_overdue) return found;
+  // One that wore out quickly would be full before a slow successor was ready.
+  const bool gives_way = lasting && env_.now() - lasting->made_at > kShortLife;
+  consider_making(replica, snapshot, wanted, earlier, read.expiries, gives_way);
   return found;
 }
 
@@ -110,11 +118,12 @@ ColumnSet DeltaKeeper::note_read(TableId table, const ColumnSet& columns) {
 
 KeptDeltaPtr DeltaKeeper::being_made(const Replica& replica) {
   const KeptDeltaPtr newest = replica.deltas_.empty() ? nullptr : replica.deltas_.back();
-  return newest && newest->is_being_made ? newest : nullptr;
+  return newest && newest->is_being_made && !newest->gives_way ? newest : nullptr;
 }
 
 void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet columns,
-                                  const ColumnSet& earlier, const Expiries& expiries) {
+                                  const ColumnSet& earlier, const Expiries& expiries,
+                                  bool gives_way) {
   const std::span<const HeldLayer> layers = replica.layers_;
   const std::vector<Change>& batches = replica.recent_.batches();
   if (replica.updates_in(replica.keys(), replica.complete())) return;
@@ -150,13 +159,15 @@ void DeltaKeeper::consider_making(Replica& replica, Epoch snapshot, ColumnSet co
     return;
   }
   if (!CW_OPTIMISE("deltas")) return;
-  const auto delta = std::make_shared<KeptDelta>(KeptDelta{.columns = columns,
-                                                           .last_expiry = last_of(expiries),
-                                                           .solid_records = solid.records,
-                                                           .room = room_to_grow(replica),
-                                                           .made_at = env_.now(),
-                                                           .bytes = bytes_.charge(bytes),
-                                                           .read_at = env_.now()});
+  const auto delta = std::make_shared<KeptDelta>(
+      KeptDelta{.columns = columns,
+                .last_expiry = last_of(expiries),
+                .solid_records = solid.records,
+                .room = room_to_grow(replica),
+                .made_at = env_.now(),
+                .gives_way = gives_way && CW_OPTIMISE("deltas_give_way"),
+                .bytes = bytes_.charge(bytes),
+                .read_at = env_.now()});
   replicas_.insert(replica.weak_from_this());
   replica.deltas_.push_back(delta);
 
@@ -204,7 +215,8 @@ bool DeltaKeeper::has_room_for(uint64_t bytes) const {
 Task<> DeltaKeeper::make(ReplicaPtr replica, KeptDeltaPtr delta, DeltaSource source) {
   const size_t room = delta->room;
   auto made = co_await attempt(env_.offload(
-      [source = std::move(source), room] { return std::make_shared<DeltaWriter>(source, room); }));
+      [source = std::move(source), room] { return std::make_shared<DeltaWriter>(source, room); },
+      delta->gives_way ? Haste::kSpare : Haste::kJob));
   delta->is_being_made = false;
   progress_.wake_all();
   if (!made) {

@@ -33,6 +33,7 @@ struct KeptDelta {
   bool is_worn = false;  // The next job's read sets off another.
   bool is_out_of_room = false;
   bool is_being_made = true;
+  bool gives_way = false;  // Its making yields the core to jobs, so none may wait for it.
   std::shared_ptr<ByteCount::Charge> bytes;
   Time read_at;
 
@@ -53,6 +54,7 @@ class DeltaKeeper {
 
   // One that serves the read, though it may lag, or null.
   KeptDeltaPtr find(Replica& replica, Epoch snapshot, const ColumnsRead& read);
+  // One that is worth waiting for, or null.
   static KeptDeltaPtr being_made(const Replica& replica);
   // Returns when some delta has been made, or lags less.
   auto progress() { return progress_.wait(); }
@@ -66,7 +68,7 @@ class DeltaKeeper {
   // Returns all that jobs have lately read of the table.
   ColumnSet note_read(TableId table, const ColumnSet& columns);
   void consider_making(Replica& replica, Epoch snapshot, ColumnSet columns,
-                       const ColumnSet& earlier, const Expiries& expiries);
+                       const ColumnSet& earlier, const Expiries& expiries, bool gives_way);
   size_t room_to_grow(const Replica& replica) const;
   bool has_room_for(uint64_t bytes) const;
   Task<> make(ReplicaPtr replica, KeptDeltaPtr delta, DeltaSource source);

@@ -225,6 +225,31 @@ TEST_P(DeltaTest, OnceManyColumnsAreReadAnotherNeedsNoNewDelta) {
   EXPECT_EQ(delta_for(0b110000), first);
 }
 
+TEST_P(DeltaTest, ASuccessorGivesWayToJobsAndNoneWaitsForIt) {
+  const auto made = [] { return probe_counts()["optimisation.deltas"]; };
+  const auto gave_way = [] { return probe_counts()["optimisation.deltas_give_way"]; };
+  const auto start = [&](ColumnSet columns) {
+    return read_view(store(), replica_, replica_->complete(), {columns, /*recurring=*/true});
+  };
+  write(100, 0);
+  const View first = simulator_.run_on(node_, [&] { return start(0b100); });
+  simulator_.run_for(15s);
+  write(9000, 0);
+  simulator_.run_for(100ms);
+  const std::pair before(made(), gave_way());
+  const View wider = simulator_.run_on(node_, [&]() -> Task<View> {
+    const View same = co_await start(0b100);
+    EXPECT_EQ(same.layers.back().segment, first.layers.back().segment);
+    co_return co_await start(ColumnSet().set());
+  });
+  EXPECT_EQ(std::pair(made(), gave_way()), std::pair(before.first + 2, before.second + 1));
+  ASSERT_TRUE(has_delta(wider));
+  check(wider);
+  simulator_.run_for(1s);
+  write(50, 0.1);
+  check(read(replica_->complete()));
+}
+
 TEST_P(DeltaTest, NoDamagedByteChangesAnAnswer) {
   write(150, 0);
   simulator_.run_on(node_, [&] { return store().sync(); });
