@@ -129,6 +129,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
 - hang-30: [On a slow link between nodes, a large write made healthy nodes seem silent](hang-30-slow-links-between-nodes.md)
 - hang-50: [NumPy values that make a job sequential](hang-50-numpy-values-that-make-a-job-sequential.md)
+- [Presplits through several nodes passed their limit together](hang-10-presplits-at-once.md)
 
 ## Other promises
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "balance/draft.h"
+#include "cluster/layout_size.h"
 
 namespace chunkwise::balance {
 
@@ -86,15 +87,24 @@ void plan_merge(Draft& draft, DraftTable& table, DraftRange& left, DraftRange& r
   if (draft.add(table, moving, std::move(action))) staying.busy = true;
 }
 
+bool has_room_for_splits(const Layout& layout) {
+  uint64_t cut_bytes = 0;
+  for (const auto& [id, table] : layout.tables()) {
+    cut_bytes += layout.cut_bytes_in(id);
+  }
+  return encoded_bytes_of_ranges(layout.ranges().size(), cut_bytes) < kLayoutBytesForSplits;
+}
+
 }  // namespace
 
 void plan_splits_and_merges(Draft& draft) {
+  const bool may_split = has_room_for_splits(draft.layout());
   for (DraftTable& table : draft.tables()) {
     // A table that was never written to may have been cut up for a load.
     if (!table.info->first_write) continue;
     const double limit = size_limit(draft, table);
     for (DraftRange& range : table.ranges) {
-      plan_split(draft, table, range, limit);
+      if (may_split) plan_split(draft, table, range, limit);
     }
     if (table.info->draft) continue;  // A restore may have more loads for it.
     for (size_t index = 1; index < table.ranges.size(); ++index) {

@@ -9,6 +9,9 @@ namespace {
 constexpr size_t kMaxCuts = 100'000;
 // Every node applies a change in one turn, at about a microsecond for each range.
 constexpr size_t kCutsAtOnce = 8192;
+// Presplits on different nodes see one another only between steps, so each may pass their limit by
+// one.
+constexpr size_t kCutBytesAtOnce = 1 << 20;
 constexpr size_t kFirstRangesPerNode = 8;
 
 std::vector<Key> checked_cuts(std::vector<Key> cuts) {
@@ -20,6 +23,14 @@ std::vector<Key> checked_cuts(std::vector<Key> cuts) {
   std::ranges::sort(cuts);
   cuts.erase(std::ranges::unique(cuts).begin(), cuts.end());
   return cuts;
+}
+
+size_t cuts_per_step(std::span<const Key> cuts) {
+  size_t longest = 1;
+  for (const Key& cut : cuts) {
+    longest = std::max(longest, cut.bytes.size());
+  }
+  return std::clamp<size_t>(kCutBytesAtOnce / longest, 1, kCutsAtOnce);
 }
 
 }  // namespace
@@ -112,7 +123,8 @@ Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time d
   cuts = checked_cuts(std::move(cuts));
   co_await refresh(deadline);  // So that nodes which have just joined get their share.
   const size_t spread = kFirstRangesPerNode * view_.layout().nodes().size();
-  if (cuts.size() <= std::max(kCutsAtOnce, spread)) {
+  const size_t at_once = cuts_per_step(cuts);
+  if (cuts.size() <= std::max(at_once, spread)) {
     co_return co_await change(plan_presplit(table, std::move(cuts)), deadline);
   }
   // Neighbours share their holders anyway, so a few cuts spread it, and the others follow in steps.
@@ -125,7 +137,7 @@ Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time d
   const TableInfo* info = view_.layout().table(table);
   if (info == nullptr || (info->first_write && info->first_write < epoch)) co_return epoch;
   for (size_t done = 0; done < cuts.size();) {
-    const auto step = std::span(cuts).subspan(done, std::min(kCutsAtOnce, cuts.size() - done));
+    const auto step = std::span(cuts).subspan(done, std::min(at_once, cuts.size() - done));
     Result<> split = co_await attempt(split_at(table, step, deadline));
     if (split || split.error().code() != ErrorCode::kStale) {
       split.take();

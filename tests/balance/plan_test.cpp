@@ -248,6 +248,21 @@ TEST(Plan, AGrowingTailMovesOnAndOtherSplitsStay) {
   }
 }
 
+TEST(Plan, SplitsStopBeforeTheLayoutOutgrowsAMessage) {
+  World world(3);
+  world.create(64 * kGiB);
+  ASSERT_TRUE(world.plan().at(0).split);
+  const TableId wordy{2};
+  CreateTable create{wordy, "wordy"};
+  for (uint64_t position = 1; position <= 15; ++position) {
+    create.cuts.push_back({key_at(position).bytes + Bytes(kMaxMessageBytes / 32, 'x')});
+  }
+  world.commit(create);
+  EXPECT_THAT(world.plan(), IsEmpty());
+  world.commit(DropTable{wordy});
+  EXPECT_TRUE(world.plan().at(0).split);
+}
+
 TEST(Plan, WriteLoadCountsAsWellAsSize) {
   World world(6);
   world.create(kGiB, 60);

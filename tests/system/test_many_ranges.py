@@ -169,7 +169,6 @@ def test_presplits_stop_before_the_layout_outgrows_a_message(start_cluster):
             transport.call(request, 60, 60)
 
 
-@pytest.mark.known_issue("hang-10", race=True, raises=AssertionError)
 def test_presplits_through_several_nodes_share_one_limit(start_cluster):
     cluster = start_cluster(3, node_memory_bytes="256M", **FIXED_RANGES)
     tables = [cluster.connect().create_table(name, {"n": "int"}, "n") for name in "ab"]
@@ -177,3 +176,28 @@ def test_presplits_through_several_nodes_share_one_limit(start_cluster):
         calls = [pool.submit(presplit, cluster, tables[n], 30_000, n) for n in range(2)]
     cluster.kill_all()
     assert any(call.exception() for call in calls)
+
+
+@pytest.mark.parametrize("wanted", [{"ranges": 4000}, {"bytes": 1 << 60}], ids=["number", "size"])
+def test_presplits_that_crowd_one_another_out_give_their_ranges_back(start_cluster, wanted):
+    cluster = start_cluster(3, node_memory_bytes="256M", **FIXED_RANGES)
+    db = cluster.connect()
+    tables = [db.create_table(name, {"k": "str"}, "k") for name in "abc"]
+    keys = json.dumps([[f"{n:08}" + "x" * 2000] for n in range(4000)]).encode()
+
+    def ranges_made_through(node):
+        request = Request("POST", f"/v1/tables/{tables[node].name}/presplit", keys, wanted)
+        with contextlib.closing(transport_to(cluster, node)) as transport:
+            try:
+                return json.loads(transport.call(request, 60, 60)[0])["ranges"]
+            except chunkwise.LimitExceeded:
+                assert "ranges" in wanted
+                return 1
+
+    with ThreadPoolExecutor() as pool:
+        made = dict(zip("abc", pool.map(ranges_made_through, range(3))))
+    assert sum(made.values()) < 5500
+    assert {table["name"]: table["ranges"] for table in db.status()["tables"]} == made
+    for table in tables:
+        table.write([{"k": "0"}, {"k": "1"}])
+        assert [record.k for record in table.scan()] == ["0", "1"]

@@ -13,4 +13,8 @@ uint64_t room_for_ranges(const ApiContext& context, TableId table, std::span<con
 // Presplits the table at `cuts`, or at as many of them, evenly spaced, as there is room for.
 Task<> cut_within_room(const ApiCall& call, TableId table, std::vector<Key> cuts);
 
+// Presplits it at all of them, or throws kLimitExceeded and leaves it the cuts that it had, as far
+// as there is still room for those.
+Task<> cut_exactly(const ApiCall& call, const TableInfo& table, std::vector<Key> cuts);
+
 }  // namespace chunkwise::routes

@@ -205,14 +205,11 @@ Task<HttpResponse> presplit_table(const ApiCall& call, const Body& body, const T
         return even_cuts(schema, as_batch(schema, std::move(keys), WriteKind::kDelete), ranges);
       });
   // A size only suggests how many.
-  if (const uint64_t room = room_for_ranges(call.context, table.id, cuts);
-      cuts.size() >= room && call.number("ranges") && !table.first_write) {
-    throw Error(ErrorCode::kLimitExceeded,
-                "node_memory_bytes ({} MiB) and the limit on all ranges together leave room for {} "
-                "ranges of {}, not {}; ask for fewer",
-                call.context.env.memory().limit() >> 20, room, table.name, cuts.size() + 1);
+  if (call.number("ranges") && !table.first_write) {
+    co_await cut_exactly(call, table, std::move(cuts));
+  } else {
+    co_await cut_within_room(call, table.id, std::move(cuts));
   }
-  co_await cut_within_room(call, table.id, std::move(cuts));
   StoreNode& store = call.context.store;
   co_return json_response({{"ranges", store.view().layout().count_in(table.id)}});
 }
