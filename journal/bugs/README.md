@@ -147,6 +147,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - promise-50: [Jobs that release 0.2 answered rightly, and that are refused](promise-50-right-jobs-that-are-refused.md)
 - [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
 - [A node served a table before its missed purge](promise-a-missed-purge.md)
+- [A node that could not open its data said that its cluster was not serving](promise-62-status-through-a-waiting-node.md)
 
 ## Tests
 

@@ -8,8 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** The probe fails on a node that has not joined. **Test.** `test_a_command_leaves_a_node_that_cannot_open_its_data`, which fails without the fix. **Cost.** None.
 
-**Left (promise-62).** `status` answers at once there, and says that the cluster is not serving. No fix was tried: it must also go on answering where no node has joined.
-`test_such_a_node_does_not_say_that_its_cluster_is_not_serving` is an expected failure.
+`status` said there that the cluster was not serving, which has [its own entry](promise-62-status-through-a-waiting-node.md).
 
 **After an outage.** A second tester showed that a command still stayed there once it had left as many times as it has addresses. The last node got all the time, since some requests need no commit log.
 Always leaving would end such requests for ever while the log is down. So the last node is now left only when another one, asked in turn every 2 s, passes the same probe.

@@ -180,7 +180,7 @@ class Database:
 
     def status(self) -> Any:
         """What `chunkwise status --json` prints."""
-        return self._transport.get_json("/v1/status")
+        return self._transport.get_status()
 
     def on_close(self, action: Callable[[], None]) -> None:
         self._on_close.append(action)

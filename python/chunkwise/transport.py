@@ -255,6 +255,19 @@ class Transport:
         first_share += request.transfer_seconds()
         return self.fail_over(lambda attempt: self.send(attempt, request), timeout, first_share)
 
+    def get_status(self) -> Any:
+        """From a node that can tell whether the cluster serves, unless none can."""
+        unsure: set[str] = set()
+
+        def ask(attempt: Attempt) -> Any:
+            status = json.loads(self.send(attempt, Request("GET", "/v1/status"))[0])
+            if status["serving"] is None and attempt.address not in unsure:
+                unsure.add(attempt.address)
+                raise Unavailable(status["trouble"])
+            return status
+
+        return self.fail_over(ask, DEFAULT_TIMEOUT)
+
     def get_json(self, path: str, timeout: float = DEFAULT_TIMEOUT) -> Any:
         return json.loads(self.call(Request("GET", path), timeout)[0])
 

@@ -57,12 +57,39 @@ void print_nodes(const Json& status) {
   }
 }
 
+// A node that cannot tell how its cluster is still knows the log's members, which may.
+Json ask_status(Target target) {
+  Json status = target.connect()->get("/v1/status");
+  if (!status["serving"].is_null()) return status;
+  for (const Json& member : status["log"]["members"]) {
+    target.addresses = {text_of(member["address"])};
+    try {
+      const auto client = target.connect();
+      if (!client->health()) continue;
+      Json other = client->get("/v1/status");
+      if (other["serving"] != true || other["cluster"] != status["cluster"]) continue;
+      other["trouble"] = status["trouble"];
+      return other;
+    } catch (const Error&) {
+      continue;  // The first answer says more than this one's failure.
+    }
+  }
+  return status;
+}
+
 }  // namespace
 
 void print_status(const Target& target, bool as_json) {
-  const Json status = target.connect()->get("/v1/status");
+  const Json status = ask_status(target);
   if (as_json) return fmt::print("{}\n", status.dump(2));
 
+  if (const std::string trouble = status.value("trouble", ""); !trouble.empty()) {
+    fmt::print("{}.\n", trouble);
+  }
+  if (status["serving"].is_null()) {
+    return fmt::print(
+        "The commit log works, but no node that was asked can tell whether the cluster serves.\n");
+  }
   fmt::print("The cluster is {} at epoch {}.\n",
              status["serving"] == true ? "serving" : "not serving", text_of(status["epoch"]));
   print_log(status["log"]);

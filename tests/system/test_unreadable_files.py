@@ -286,12 +286,24 @@ def test_a_command_leaves_a_node_that_cannot_open_its_data(first_waits):
         assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.known_issue("promise-62")
 def test_such_a_node_does_not_say_that_its_cluster_is_not_serving(first_waits):
     assert (
         "not serving"
         not in command_through(first_waits, first_waits.addresses[:1], "status").stdout
     )
+
+
+def test_the_status_through_such_a_node_is_that_of_its_cluster(first_waits):
+    def status():
+        return command_through(first_waits, first_waits.addresses[:1], "status").stdout
+
+    text = wait_until(lambda: "is serving" in (text := status()) and text)
+    assert "is not mounted" in text and "table t:" in text
+    with first_waits.connect(1) as db:
+        db._transport.add_nodes(first_waits.addresses)
+        assert all(db.status()["serving"] is not None for _ in range(6))
+    first_waits.kill(1, 2)
+    assert "not serving" in status()
 
 
 def test_a_command_leaves_such_a_node_after_an_outage_of_the_others(first_waits):

@@ -91,6 +91,15 @@ Task<Json> count_short_ranges(const ApiCall& call) {
   co_return count.ok() ? Json(*count) : Json(nullptr);
 }
 
+// What is wrong with this node itself, if anything.
+std::string trouble_of(const ApiContext& context, bool reaches_log) {
+  if (!context.joined) {
+    return fmt::format("{} has not joined its cluster yet, and {}", context.env.address(),
+                       context.store.trouble());
+  }
+  return reaches_log ? context.env.address() + " has not caught up with its cluster" : "";
+}
+
 }  // namespace
 
 Task<HttpResponse> health(ApiCall& call) {
@@ -118,9 +127,18 @@ Task<HttpResponse> live_nodes(ApiCall& call) {
 
 Task<HttpResponse> status(ApiCall& call) {
   StoreNode& store = call.context.store;
-  const bool serving =
-      (co_await attempt(store.client().refresh(call.context.env.now() + kRefreshTimeout))).ok();
+  const Time deadline = call.context.env.now() + kRefreshTimeout;
+  Result<Stamp> newest = co_await attempt(store.log().read_index(deadline));
+  if (newest && store.view().epoch() < newest->epoch) {
+    co_await until(deadline, store.view().reach(newest->epoch));
+  }
+  const bool serving = newest && store.view().epoch() >= newest->epoch;
   const std::vector<LogStatus> members = co_await store.log().survey();
+  // The log works, and not on this node alone, so the others may well serve without it.
+  const bool cannot_tell =
+      newest && !serving && std::ranges::any_of(members, [&](const LogStatus& member) {
+        return member.address != call.context.env.address();
+      });
   Json short_ranges;
   if (serving) short_ranges = co_await count_short_ranges(call);
   const std::set<NodeId> down = co_await call.context.inquirer.find_down_nodes();
@@ -128,7 +146,8 @@ Task<HttpResponse> status(ApiCall& call) {
   const ClusterView& view = store.view();
   const auto can_store = [&](const NodeInfo& node) { return view.can_store(node.id); };
   Listing listing(call, {{"cluster", fmt::format("{:016x}", call.context.env.cluster_id())},
-                         {"serving", serving},
+                         {"serving", cannot_tell ? Json() : Json(serving)},
+                         {"trouble", serving ? "" : trouble_of(call.context, newest.ok())},
                          {"user", call.user},
                          {"epoch", view.epoch().value},
                          {"trim_epoch", view.trim().value},

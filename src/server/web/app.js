@@ -92,7 +92,7 @@ async function render() {
     if (view.status) noteStatus(view.status);
     patch(main, view.elements.filter(Boolean));
     shownAt = new Date();
-    showTrouble("", view.status?.serving === false);
+    showTrouble("", Boolean(view.status) && !view.status.serving);
     live = view.live;
   } catch (error) {
     if (current !== visit) return;

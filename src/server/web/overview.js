@@ -21,7 +21,8 @@ function summary(status, nodes) {
   const short = status.ranges_short_of_copies;
   const stranded = status.ranges_without_majority.length;
   const lost = status.ranges_lost.length;
-  const serving = html("span", { class: "serving" }, status.serving ? "serving" : "not serving");
+  const state = { true: "serving", false: "not serving", null: "unknown" }[status.serving];
+  const serving = html("span", { class: "serving" }, state);
   return tiles([
     [`at epoch ${count(status.epoch)}`, serving, !status.serving],
     ["nodes up", `${count(up)} of ${count(nodes.length)}`, up < nodes.length],
