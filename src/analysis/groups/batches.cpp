@@ -258,20 +258,11 @@ class BatchFinder {
     }
     number_ = loop_.body().new_register();
     is_full_ = loop_.body().new_register();
-    std::map<VariableIndex, Register> found;
-    if (CW_OPTIMISE("batch_found_once")) {
-      for (const Batches::Buffer& buffer : batches_.buffers) {
-        found[buffer.by_number] = loop_.body().new_register();
-      }
-    }
     rewrite(loop_.body(), loop_.body().body, [&](Instruction& step, Builder& out) {
       const Instruction* const address = &step;
       if (address == begin_) {
         out.move(number_, batch_number(batches_, out));
         out.move(is_full_, out.constant(Value::boolean(false)));
-        for (const auto& [lists, list] : found) {
-          out.move(list, out.get_item(out.load(lists), number_));
-        }
       }
       if (std::ranges::count(exits, address) != 0) close_if_full(out);
       if (address == append_) {
@@ -281,13 +272,10 @@ class BatchFinder {
       }
       if (const Batches::Buffer* const buffer = buffer_of(step); buffer == nullptr) {
         out.keep(std::move(step));
-      } else if (step.op == Op::kLoad && !found.empty()) {
-        out.move(step.result, found.at(buffer->by_number));
       } else if (step.op == Op::kLoad) {
         out.move(step.result, out.get_item(out.load(buffer->by_number), number_));
       } else {
         out.set_item(out.load(buffer->by_number), number_, step.arguments[0]);
-        if (!found.empty()) out.move(found.at(buffer->by_number), step.arguments[0]);
       }
       if (address == end_) close_if_full(out);
       return true;
