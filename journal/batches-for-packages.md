@@ -41,6 +41,22 @@ and bounded by its memory. Not making it would need a stand-in for an array.
 | LightGBM | 2.03, 2.22, 2.31 | 2.55, 2.50, 2.48 |
 | small network | 0.43, 0.44, 0.35 | 0.72, 0.68, 0.59 |
 
+## The small network
+
+The goal is 0.7 of plain CPython's speed. In a profile of a million records, NumPy and BLAS had 31% of the cluster's time, the workers' CPython 28%, and their own code 16%, mostly the Python engine.
+The node had 7%, and the driver and the zygote 4%. So I looked at what a record costs before its batch is full.
+
+| design | the cluster's seconds | plain CPython's against that: median, and of the sums | NumPy's and BLAS's share, in three profiles |
+|---|---|---|---|
+| before | 1.45 (1.37 to 1.86) | 0.59 (0.47 to 0.79), 0.62 | 31.5, 31.0, 31.4% |
+| **`append`, `len` and tuples without a call or its checks** (`direct_lists`) | 1.32 (0.96 to 1.61) | 0.64 (0.59 to 1.03), 0.70 | 35.2, 36.7, 35.0% |
+| the batch's list looked up once for each record, not at each use | 1.50 (1.17 to 1.77) | 0.62 (0.46 to 0.72), 0.60 | 32.2, 31.9, 30.3% |
+
+Each is by itself, in nine warm runs of the benchmark's job, taken three at a time in turn. The machine was so busy that plain CPython took from 0.67 to 1.12 s.
+The libraries' work is the same in all, so their share is the steadier measure: by it the first design saves 12%, and the second nothing. That one is in the commit "Try looking a batch's lists up once for each record", and was removed.
+
+**The goal is near, but these runs do not show that it is met.** A job also pays about 0.1 s for its driver, which tells in smaller tables.
+
 ## What remains
 
 - `while batch := list(islice(it, n))` is sequential, and so is `batched` over `groupby`.

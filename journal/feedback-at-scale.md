@@ -23,7 +23,24 @@ A chunk now goes to a relay unless that is silent. Only two of its three holders
 | 1,000 | 178 / 695 | 50 / 106 | 555 / 873 | 198 / 370 |
 | 2,000 | 2,142 / 4,667 | 89 / 196 | 534 / 853 | 373 / 451 |
 
-**A killed leader still stalls 2,000 nodes for 13 s.** I did not trace that.
+## A killed leader still stalls 2,000 nodes for 13 s
+
+A relay or a follower answers many nodes' reads of the log with one of its own. But it does so only if what the caller last saw came from the present leader, since only the leader can say whether an older one's history survived (`pass_on` in `log/client.cpp`).
+So after an election every node's first read goes all the way, and the node takes no delivery until it is answered.
+
+To test that, I took the condition out and ran `simulate_scale 2000 load rest both kill-leader --batches 250 --patience 2 --by-method`, with one seed:
+
+| | as it is | without the condition |
+|---|--:|--:|
+| longest wait of a write, in seconds | 13.2 | 1.5 |
+| reads that the leader answered | 8,200 | 260 |
+| calls passed to followers | 14,796 | 2,171 |
+| longest queue of the leader, and of a follower, in milliseconds | 567, 814 | 45, 257 |
+
+The second run met 1,956 such reads, about one for each node. So in the first each was answered about four times. I take it that they waited in those two queues until their callers gave up and sent them again, but did not trace one.
+
+**It is not fixed.** Without the condition, a log that has lost history could go unnoticed. A sound form would have each relay keep the last stamp of the old leader that the new one has confirmed, and answer for any of that leader's up to it.
+That changes the check for lost history, so it needs its own tests with rolled-back disks.
 
 ## Joining
 
