@@ -88,3 +88,18 @@ def test_random_local_keys_give_cpythons_answer():
     found = outcomes_of(random_local_keys, 100)
     assert found.count(IN_PLACE) >= 10 and found.count(REGROUPED) >= 5
     assert found.count(SHARED) >= 10
+
+
+def test_a_large_log_of_the_plan_in_place_may_have_a_sink_that_the_first_plan_lacks():
+    source = """from collections import Counter, defaultdict
+def job(txns):
+    history, early, spent = defaultdict(list), [], Counter()
+    for t in txns:
+        turn = len(history[t.number]) % 5
+        history[t.number].append(t.small)
+        if turn < 3:
+            early.append([t.seq, turn])
+        spent[f"{t.k}:{t.flag}"] += t.price
+    return [history, early, spent]
+"""
+    assert IN_PLACE in {random_local_keys.check(source, seed) for seed in range(6)}

@@ -200,7 +200,7 @@ class LazyPass {
   // in any other column too.
   IndexSet likely_as_large(std::span<const LargeLog> logs) const {
     const auto key_of = [](const Plan& plan, const Log& log) -> const analysis::Argument* {
-      const bool has_key = !log.sinks.empty() && plan.program.sinks[log.sinks[0]].keys > 0;
+      const bool has_key = !log.sinks.empty() && plan.program.sinks.at(log.sinks[0]).keys > 0;
       return has_key ? plan.basis->arguments[log.sinks[0]].data() : nullptr;
     };
     IndexSet variables;
