@@ -7,6 +7,7 @@
 #include <atomic>
 #include <new>
 #include <ranges>
+#include <utility>
 
 #include "cpython/convert.h"
 #include "cpython/objects.h"
@@ -14,6 +15,7 @@
 #include "frontend/interrupt.h"
 #include "frontend/place.h"
 #include "frontend/remote/stand_in.h"
+#include "frontend/source/rewrite.h"
 #include "frontend/text_of.h"
 
 namespace chunkwise {
@@ -78,7 +80,8 @@ struct Largest {
 
   void consider(std::string_view variable, py::handle value) {
     const uint64_t size = value ? rough_bytes(value.ptr()) : 0;
-    if (size > bytes && !variable.starts_with("__"))
+    // CPython calls a comprehension's iterator ".0".
+    if (size > bytes && !variable.starts_with("__") && !variable.starts_with('.'))
       std::tie(bytes, name) = std::pair(size, variable);
   }
 };
@@ -91,7 +94,9 @@ Largest find_largest(PyFrameObject* innermost) {
     // The variables of models and libraries would mean nothing to the analyst.
     const auto filename = next.attr("f_code").attr("co_filename").cast<std::string>();
     if (!current_run().source.owns_file(filename)) continue;
-    if (largest.line == 0) largest.line = std::max(PyFrame_GetLineNumber(frame), 0);
+    // A lambda that has only just begun may be on a made-up line.
+    const int line = PyFrame_GetLineNumber(frame);
+    if (largest.line == 0 && line > 0 && std::cmp_less(line, kLambdaLineBase)) largest.line = line;
     for (const auto& [name, place] : Place::all_in(next)) {
       largest.consider(name, place.get());
     }

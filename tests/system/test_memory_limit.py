@@ -41,6 +41,15 @@ def grows_in_a_pass(rows):
     return len(report["lines"])
 
 
+def grows_between_two_lambdas(rows):
+    return len(list(map(lambda n: [n], filter(lambda n: n, range(10**9)))))
+
+
+def grows_in_a_generator(rows):
+    labels = [f"{n:0200}" for n in range(80_000)]
+    return len(list(label * 100 for label in labels))
+
+
 def test_the_error_names_what_is_too_large_and_cannot_be_caught(start_cluster):
     db = start_cluster(1, workers=1, job_memory_bytes="64M").connect()
     table = db.create_table("numbers", {"n": "int"}, "n")
@@ -50,6 +59,8 @@ def test_the_error_names_what_is_too_large_and_cannot_be_caught(start_cluster):
         (carries_on_regardless, "job_memory_bytes"),
         (returns_regardless, "job_memory_bytes"),
         (grows_in_a_pass, "`report"),
+        (grows_in_a_generator, "`labels` takes about"),
+        (grows_between_two_lambdas, "at line 45, "),
     ]:
         with pytest.raises(chunkwise.LimitExceeded, match=words):
             table.run(job)
