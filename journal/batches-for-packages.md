@@ -49,13 +49,14 @@ The node had 7%, and the driver and the zygote 4%. So I looked at what a record 
 | design | the cluster's seconds | plain CPython's against that: median, and of the sums | NumPy's and BLAS's share, in three profiles |
 |---|---|---|---|
 | before | 1.45 (1.37 to 1.86) | 0.59 (0.47 to 0.79), 0.62 | 31.5, 31.0, 31.4% |
-| **`append`, `len` and tuples without a call or its checks** (`direct_lists`) | 1.32 (0.96 to 1.61) | 0.64 (0.59 to 1.03), 0.70 | 35.2, 36.7, 35.0% |
+| `append`, `len` and tuples without a call or its checks (`direct_lists`) | 1.32 (0.96 to 1.61) | 0.64 (0.59 to 1.03), 0.70 | 35.2, 36.7, 35.0% |
 | the batch's list looked up once for each record, not at each use | 1.50 (1.17 to 1.77) | 0.62 (0.46 to 0.72), 0.60 | 32.2, 31.9, 30.3% |
 
 Each is by itself, in nine warm runs of the benchmark's job, taken three at a time in turn. The machine was so busy that plain CPython took from 0.67 to 1.12 s.
-The libraries' work is the same in all, so their share is the steadier measure: by it the first design saves 12%, and the second nothing. That one is in the commit "Try looking a batch's lists up once for each record", and was removed.
+The libraries' work is the same in all, so their share is the steadier measure: by it the first design saves 12%, and the second nothing. Neither is in the tree.
+The second is commit fe99bef1. The first is 7e2ef52d, which passed 1,333 differential tests and 227 with packages, but came after release 0.4 was closed to speed work. It is worth applying again.
 
-**The goal is near, but these runs do not show that it is met.** A job also pays about 0.1 s for its driver, which tells in smaller tables.
+**The goal is not met, and these runs do not show that the first design alone would meet it.** A job also pays about 0.1 s for its driver, which tells in smaller tables.
 
 ## What remains
 

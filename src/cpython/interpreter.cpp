@@ -54,22 +54,6 @@ PyObject* item_at(const Slot& container, const Slot& index) {
                                                     : nullptr;
 }
 
-PyObject* plain_list(const Slot& slot) {
-  PyObject* const object = slot.pointer();
-  return object != nullptr && PyList_CheckExact(object) ? object : nullptr;
-}
-
-// Null if it raised.
-PyObject* tuple_of(std::span<const Register> items, Slot* frame) {
-  if (!std::ranges::all_of(items, [&](Register item) { return frame[item].object() != nullptr; }))
-    return nullptr;
-  PyObject* const tuple = PyTuple_New(std::ssize(items));
-  for (size_t i = 0; tuple != nullptr && i < items.size(); ++i) {
-    PyTuple_SET_ITEM(tuple, i, Py_NewRef(frame[items[i]].pointer()));
-  }
-  return tuple;
-}
-
 // A rebuilt class lacks what the front end inlines, so the real one may have the attribute.
 bool may_lack_member(py::handle error, std::span<const py::object> rebuilt) {
   if (rebuilt.empty() || !PyErr_GivenExceptionMatches(error.ptr(), PyExc_AttributeError))
@@ -277,23 +261,6 @@ class Interpreter::Machine : public std::enable_shared_from_this<Machine> {
         case Code::kGetItem:
           made = Py_XNewRef(item_at(frame[word.left], frame[word.right]))
                      ?: run_step(*word.step, frame);
-          break;
-        case Code::kAppend:
-          if (PyObject* const list = plain_list(frame[word.left]); list == nullptr) {
-            made = run_step(*word.step, frame);
-          } else if (PyObject* const item = frame[word.right].object()) {
-            if (PyList_Append(list, item) == 0) made = Py_NewRef(Py_None);
-          }
-          break;
-        case Code::kLength:
-          if (PyObject* const list = plain_list(frame[word.left])) {
-            frame[word.result].set_integer(PyList_GET_SIZE(list));
-            continue;
-          }
-          made = run_step(*word.step, frame);
-          break;
-        case Code::kMakeTuple:
-          made = tuple_of(word.step->arguments, frame);
           break;
         case Code::kCallFunction:
           if (call_function(*word.step, frame, frame[word.result])) continue;

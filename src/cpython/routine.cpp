@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/optimisation.h"
 #include "program/operations.h"
 
 namespace chunkwise {
@@ -70,20 +69,8 @@ bool is_constant(const Usage& usage) {
   return usage.writes == 1 && usage.writer != nullptr && usage.writer->op == Op::kConstant;
 }
 
-Code code_of(const Step& step, const Name& name) {
-  const auto calls = [&](Operation operation, size_t arguments) {
-    return name == operation && step.arguments.size() == arguments && !step.keywords;
-  };
-  const auto short_way = [](bool applies, Code code) {
-    return applies && CW_OPTIMISE("direct_lists") ? code : Code::kStep;
-  };
+Code code_of(const Step& step) {
   switch (step.op) {
-    case Op::kCallMethod:
-      return short_way(calls(Operation::kAppend, 2), Code::kAppend);
-    case Op::kCallLibrary:
-      return short_way(calls(Operation::kLen, 1), Code::kLength);
-    case Op::kMakeTuple:
-      return short_way(true, Code::kMakeTuple);
     case Op::kField:
       return Code::kField;
     case Op::kLoad:
@@ -187,7 +174,7 @@ class Routine::Writer {
       step = {.op = Op::kMove, .arguments = {new_register(std::move(step.object))}};
     }
     const std::vector<Register>& arguments = step.arguments;
-    add({.code = code_of(step, instruction.name),
+    add({.code = code_of(step),
          .arithmetic = step.arithmetic,
          .result = result,
          .left = arguments.empty() ? step.index : arguments[0],
