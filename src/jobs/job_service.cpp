@@ -148,7 +148,7 @@ Error overloaded_error(const ReadPoint& point, const jobs::Forecast& queue) {
 jobs::LoadShedder::Job to_judge(const ReadPoint& point, const JobRequest& request) {
   uint64_t code = checksum(request.function);
   if (!request.sources.empty()) code ^= checksum(request.sources.back().text);
-  return {code, point.started, point.deadline};
+  return {code, checksum(request.parameters) ^ point.table.id.value, point.started, point.deadline};
 }
 
 Error killed_error(const Address& node) {

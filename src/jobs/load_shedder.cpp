@@ -18,8 +18,10 @@ constexpr size_t kRememberedCodes = 4096;
 }  // namespace
 
 bool LoadShedder::is_bound_to_queue(const Job& job) const {
-  const auto known = has_been_quick_.find(job.code);
-  return is_overloaded() && known != has_been_quick_.end() && !known->second &&
+  const auto known = runs_.find(job.code);
+  if (!is_overloaded() || known == runs_.end()) return false;
+  const Runs& runs = known->second;
+  return !runs.has_been_quick && (runs.had_other_inputs || job.inputs == runs.first_inputs) &&
          CW_OPTIMISE("refusals_on_arrival");
 }
 
@@ -30,7 +32,7 @@ bool LoadShedder::should_refuse(const Job& job, const Forecast& queue) {
   if (caution * queue.wait + spare <= job.deadline - now) return false;
   if (!is_overloaded()) {
     first_refusal_ = now;
-    has_been_quick_.clear();
+    runs_.clear();
   }
   calm_at_ = std::max(calm_at_, now + queue.wait);
   remember(job, false);
@@ -51,8 +53,10 @@ void LoadShedder::note_answered(const Job& job) {
 }
 
 void LoadShedder::remember(const Job& job, bool was_quick) {
-  if (has_been_quick_.size() >= kRememberedCodes) has_been_quick_.clear();
-  has_been_quick_[job.code] |= was_quick;
+  if (runs_.size() >= kRememberedCodes) runs_.clear();
+  Runs& runs = runs_.try_emplace(job.code, job.inputs).first->second;
+  runs.had_other_inputs |= job.inputs != runs.first_inputs;
+  runs.has_been_quick |= was_quick;
 }
 
 }  // namespace chunkwise::jobs

@@ -65,3 +65,18 @@ def test_a_lookup_is_answered_while_scans_by_its_function_are_refused(start_clus
             time.sleep(0.05)
             if sent > 100:
                 assert table.submit(churn, {"before": 1}, timeout=4).result() == 1
+
+
+@pytest.mark.known_issue("promise-72", race=True, raises=chunkwise.LimitExceeded)
+def test_a_lookup_is_answered_while_scans_with_various_parameters_are_refused(start_cluster):
+    table = numbers_in(start_cluster(1, workers=1), 20_000)
+
+    def count(before):
+        return table.submit(churn, {"before": before}, timeout=4).result()
+
+    with ThreadPoolExecutor(100) as pool:
+        for sent in range(140):
+            pool.submit(count, 20_000 + sent)
+            time.sleep(0.05)
+            if sent > 100:
+                assert count(1) == 1
