@@ -30,3 +30,16 @@ Presplits now stop at half of that. Test: `test_presplits_stop_before_the_layout
 and neither are presplits that are under way on other nodes.
 
 **Left.** Dropping a table of 100,000 ranges takes turns of 0.1 to 0.2 s, and so does planning a job on it. Both are one pass over ordered maps, which would have to be shared with another thread.
+
+A later profile, with stacks, of one job and a drop on a very busy machine shows more places than those two. It is one run, with a sample every 2 ms, and its longest turn took 113 ms.
+
+| stretch | ms |
+|---|--:|
+| `CellCatalog::get`, of which 30 ms build the tree | 78 |
+| `CellCatalog::follow_layout`, and the rest of `prepare` | 36 and 24 |
+| `open_replicas`, `note_read` for each piece, and `Spans::of` | 20, 16 and 14 |
+| the drop in the log's state, and again in the view | 28 and 18 |
+
+`prepare` means to give the catalog a turn of its own, but a starting driver asks for `rough_size`, which builds it at once. Mending that would only move the 78 ms.
+The catalog would have to be built on another thread, so every caller of `get` would have to wait for it, and cope with a layout that has changed meanwhile. That was not tried.
+[Presplits that run at once](hang-10-presplits-at-once.md) now share their limit.

@@ -28,3 +28,7 @@ That is still over the 50 ms that a turn may take, since an epoch is adopted in 
 
 A later profile found no one place to mend. Of 0.13 s, about 55 ms go to adding the layers, and 20 to 25 ms each to finding the parts, dealing them out and noting their commit.
 The first alone is over the limit, and spreading it over turns would put a half-adopted epoch in the way of splits, flushes and copies. That risk to answers was not taken for a pause of this length.
+
+A third profile, on a very busy machine, had a longest turn of 0.16 s. About 27 ms of it were in `ChunkHolder::load_part` and 37 in `note_commit`, which look up each part's id in a map.
+Other maps, or noting commits in slices, could save at most those, and leave 0.1 s. The leader's answer to `AskNeededParts` and `drop_parts` also take tens of milliseconds each
+while the parts are only staged. So even a commit in slices would leave little to spare under 50 ms. Nothing was changed.

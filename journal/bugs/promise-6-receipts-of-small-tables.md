@@ -21,3 +21,5 @@ tests of hot keys failed, and 9 of the 600 unseen jobs changed on 1,500 records.
 A verdict from the plan was tried for the first cause: `partly` if a sink keeps every call, has one for half the records, and is of no log that could be held. A list with a second holder then got
 `partly` at 2,000 records as at 200,000, and none of the 600 unseen jobs changed. A plain list stayed `parallel`, rightly: a real cluster holds it at any large size, which the test's runner does not.
 It was not kept, because seven tests of the language and of outputs ask for `parallel` of loops that print or keep something for each record, and it leaves the second cause as it is.
+
+So no verdict tried so far satisfies both the two open tests and those that ask for `parallel` on small tables. A fix has to begin by deciding, for each of the latter, what it gets on a large table.
