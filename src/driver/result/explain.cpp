@@ -86,6 +86,7 @@ std::string Explanation::render(const JobRequest& request, const JobOutcome& out
   std::map<std::string, File> files = files_;
   files.try_emplace(request.sources.back().filename);
   for (auto pass = outcome.passes.rbegin(); pass != outcome.passes.rend(); ++pass) {
+    if (pass->mode.empty()) continue;  // It was planned, but never ran.
     std::vector<std::string>& notes = files[pass->filename][pass->line].notes;
     std::erase(notes, summary(*pass));
     notes.insert(notes.begin(), summary(*pass));
