@@ -1,3 +1,21 @@
+# chunkwise_precompile(TARGET [HEADER...]) parses the usual headers once for a sanitized target.
+# The ordinary build does without, so that it finds a missing #include.
+function(chunkwise_precompile target)
+  get_target_property(sources ${target} SOURCES)
+  list(LENGTH sources count)
+  if(NOT CHUNKWISE_SANITIZE OR count LESS 5)
+    return()
+  endif()
+  if(target MATCHES "^cw_(cpython|frontend|driver)$")
+    target_precompile_headers(${target} PRIVATE <pybind11/pybind11.h>)
+  endif()
+  target_precompile_headers(${target} PRIVATE ${ARGN} <fmt/format.h> <algorithm> <chrono> <cmath>
+                            <coroutine> <deque> <functional> <map> <memory> <optional> <ranges> <set>
+                            <span> <variant> <vector>)
+  # Or the compiler cache's copy would be refused in a new clone.
+  target_compile_options(${target} PRIVATE "SHELL:-Xclang -fno-pch-timestamp")
+endfunction()
+
 # chunkwise_library(NAME DEPENDENCY...) builds the current folder as cw_NAME, and the C++ files in
 # tests/NAME as the test program NAME_test. TEST_LIBRARIES are linked to the tests alone.
 function(chunkwise_library name)
@@ -6,6 +24,7 @@ function(chunkwise_library name)
   add_library(cw_${name} STATIC ${sources})
   target_include_directories(cw_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(cw_${name} PUBLIC ${arg_UNPARSED_ARGUMENTS})
+  chunkwise_precompile(cw_${name})
   chunkwise_test(${name} cw_${name} ${arg_TEST_LIBRARIES})
 endfunction()
 
@@ -19,11 +38,21 @@ function(chunkwise_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name}_test PRIVATE CHUNKWISE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  chunkwise_precompile(${name}_test <gmock/gmock.h>)
   # The slowest programs would otherwise keep one core busy long after the rest are done.
-  foreach(shard RANGE 3)
+  set(shards 4)
+  if(name MATCHES "^(balance|codegen|ingest|jobs|log|simulation|storage)$")
+    set(shards 16)
+  endif()
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
     add_test(NAME ${name}.${shard} COMMAND ${name}_test --gtest_brief=1)
     set_tests_properties(${name}.${shard} PROPERTIES
-                         ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shards};GTEST_SHARD_INDEX=${shard}")
+    # These have the longest single tests, so they start first.
+    if(name MATCHES "^(jobs|simulation)$")
+      set_tests_properties(${name}.${shard} PROPERTIES COST 100)
+    endif()
   endforeach()
 endfunction()
 

@@ -9,6 +9,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp backup/*.cpp routes/*.cpp streams/*.cp
 add_library(cw_server STATIC ${sources})
 target_link_libraries(cw_server PUBLIC cw_api cw_balance cw_jobs cw_worker absl::time
                       PRIVATE prometheus-cpp-core ${CURL_LIBRARY} ${RDKAFKA_LIBRARY})
+chunkwise_precompile(cw_server)
 
 # The web page's files are compiled into the program.
 file(GLOB web_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/web web/*)
