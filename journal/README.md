@@ -47,6 +47,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Scanning while writes stream in](scanning-under-ingest.md)
 - [What fresh writes cost a scan](cost-of-fresh-writes.md)
 - [One append-only delta for each replica](deltas.md)
+- [The holders of a busy account](busy-ranges.md)
 
 ## The store: placement
 
@@ -81,14 +82,13 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Processes for job code](sandbox.md)
 - [A driver for more than one job](reusing-drivers.md)
 - [Many users on one node](many-users.md)
+- [What a user's turn costs a worker, and compiling on mixed processors](what-a-turn-costs.md)
 - [Sending a function to the cluster](sending-a-function.md)
 - [Rebuild and compare](rebuild-and-compare.md)
 - [The fixed costs of a job](fixed-costs.md)
 - [A job's fixed costs, from the call to the value](fixed-costs-from-call-to-value.md)
 - [Large parameters, results and saves](in-and-out.md)
 - [Why a lone job left the cores idle](lone-jobs.md)
-- [The holders of a busy account](busy-ranges.md)
-- [What a user's turn costs a worker, and compiling on mixed processors](what-a-turn-costs.md)
 
 ## Jobs: scheduling, memory and faults
 
@@ -100,7 +100,6 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One memory budget for each node, and heavy jobs in order](memory-budget.md)
 - [Long jobs while nodes fail](long-jobs.md)
 - [Young jobs pay nothing for recovery](young-jobs.md)
-- [What fed on itself in large clusters](feedback-at-scale.md)
 
 ## The splitter: plans
 
@@ -109,6 +108,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Float addends that grew with the cluster](addends-at-scale.md)
 - [Groups that open and close, in place of lists and boxes](closing-groups.md)
 - [State at keys that the leading key determines](local-keys.md)
+- [Local keys were never local at scale](shared-keys.md)
 - [Sums of which only the top is wanted](leaders.md)
 - [A safety net for loops that cannot be split](picking-records.md)
 - [Relays and streams, for state that needs the records in order](relays-and-streams.md)
@@ -119,9 +119,6 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [One table of operations](table-of-operations.md)
 - [Rounds that need not be](fewer-rounds.md)
 - [Why unseen jobs had long plans](plans-of-unseen-jobs.md)
-- [Local keys were never local at scale](shared-keys.md)
-- [Fresh writes made lanes long again](idle-pieces.md)
-- [Some nodes took every table for empty](a-table-that-seemed-empty.md)
 
 ## The splitter: large collections
 
@@ -141,6 +138,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 
 - [Splitting a hot key whose state grows](hot-keys.md)
 - [Steps that grew with a hot key](steps-of-a-hot-key.md)
+- [Fresh writes made lanes long again](idle-pieces.md)
 - [A busy key's sum was one piece's work](heavy-hitters.md)
 
 ## The exchange
@@ -205,6 +203,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [The history checker has several users, and back-fills](history-users-and-back-fills.md)
 - [Histories with cut links, lazy collections and large shuffles](histories-with-cut-links.md)
 - [Updates, tags, purges, backups, streams and long jobs, together under faults](features-together-under-faults.md)
+- [Checking counts, heads, samples and failing records](checking-counts-and-samples.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [The tests of release 0.2, on this build](tests-of-the-last-release.md)
@@ -233,5 +232,6 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [300 users on 64 one-core machines](sixty-four-machines.md)
 - [300 users on 200 one-core machines](two-hundred-machines.md)
 - [What one job sends on 1,000 nodes](messages-of-a-job.md)
+- [What fed on itself in large clusters](feedback-at-scale.md)
+- [Some nodes took every table for empty](a-table-that-seemed-empty.md)
 - [300 users on 1,000 machines](one-thousand-machines.md)
-- [Checking counts, heads, samples and failing records](checking-counts-and-samples.md)
