@@ -149,6 +149,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [A node served a table before its missed purge](promise-a-missed-purge.md)
 - [A node that could not open its data said that its cluster was not serving](promise-62-status-through-a-waiting-node.md)
 - [An overloaded cluster refuses a function's lookups with its scans](promise-72-lookups-under-overload.md)
+- [A purge left keys in the log of a node that had lost its vote](promise-keys-in-a-former-members-log.md)
 
 ## Tests
 

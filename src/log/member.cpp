@@ -1,5 +1,6 @@
 #include "log/member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
@@ -12,6 +13,20 @@ namespace chunkwise {
 
 using raft::Answer;
 using raft::Term;
+
+namespace {
+
+// To the leader, from a node whose log no leader keeps up.
+struct FetchSnapshot {
+  static constexpr std::string_view kMethod = "log.fetch_snapshot";
+  static constexpr bool kCarriesData = true;
+  using Reply = std::optional<raft::Message>;  // None for a member.
+
+  Epoch at_least;  // If the log is that long.
+  CW_FIELDS(at_least)
+};
+
+}  // namespace
 
 class LogMember::Impl {
  public:
@@ -58,9 +73,14 @@ class LogMember::Impl {
     work_.notify();
   }
 
+  // A state from before `epoch` would keep some of what those entries held.
   bool compact_through(Epoch epoch) {
-    compact_through_ = std::min(epoch, applied_.epoch);
-    if (!raft_ || stored_snapshot_ >= compact_through_) return true;
+    if (!raft_ || !raft_->log().last() || stored_snapshot_ >= epoch) return true;
+    if (applied_.epoch < epoch) {
+      if (!std::exchange(is_fetching_, true)) tasks_.spawn(fetch_snapshot(epoch));
+      return false;
+    }
+    compact_through_ = epoch;
     raft_->rewrite();
     work_.notify();
     return false;
@@ -119,6 +139,42 @@ class LogMember::Impl {
     return !voters.empty() && !raft::Tally(voters.size()).needs_witnesses() &&
            std::ranges::count(voters, env_.address()) == 0 &&
            raft_->log().membership().epoch <= landmark_.stamp().epoch;
+  }
+
+  // It comes as a leader's message, which any node may get at any time.
+  Task<> fetch_snapshot(Epoch epoch) {
+    const absl::Cleanup done = [this] { is_fetching_ = false; };
+    const std::vector<Address> members = referrer_ != nullptr ? referrer_->members() : voters();
+    for (const Address& member : members) {
+      if (applied_.epoch >= epoch) co_return;
+      // One that its log contains would not be installed.
+      const FetchSnapshot call{std::max(epoch, raft_->log().last().next())};
+      auto message =
+          co_await attempt(env_.rpc().call(member, call, 4 * settings_.election_timeout));
+      if (!message) continue;
+      if (*message) receive(member, std::move(**message));
+      co_return;
+    }
+  }
+
+  FetchSnapshot::Reply snapshot_for(const Address& node, Epoch at_least) {
+    require_leader(leading_);
+    const raft::EntryLog& log = raft_->log();
+    if (log.membership().find(node) != nullptr) return std::nullopt;
+    CW_PROBE("log.snapshot_for_former_member");
+    if (log.snapshot().stamp.epoch < std::min(at_least, applied_.epoch)) {
+      raft_->compact(applied_.epoch, machine_.save());
+      work_.notify();
+    }
+    Bytes whole = encode(log.snapshot());
+    return raft::Message{raft_->state().term, raft::SnapshotPart{log.snapshot().stamp, 0,
+                                                                 whole.size(), std::move(whole)}};
+  }
+
+  void receive(const Address& from, raft::Message message) {
+    const Result<> received = capture([&] { raft_->receive(from, std::move(message)); });
+    if (!received) env_.halt(received.error().what());
+    work_.notify();
   }
 
   Task<> start() {
@@ -186,10 +242,11 @@ class LogMember::Impl {
 
   void serve() {
     peer_service_.serve<raft::Message>([this](raft::Message message, const Address& from) {
-      const Result<> received = capture([&] { raft_->receive(from, std::move(message)); });
-      if (!received) env_.halt(received.error().what());
-      work_.notify();
+      receive(from, std::move(message));
       return Empty{};
+    });
+    service_.serve<FetchSnapshot>([this](FetchSnapshot call, const Address& from) {
+      return snapshot_for(from, call.at_least);
     });
     service_.serve<raft::Propose>([this](raft::Propose call, const Address& from) {
       return tell(from, propose(std::move(call), from));
@@ -506,6 +563,7 @@ class LogMember::Impl {
   Stamp applied_;
   Epoch compact_through_;
   Epoch stored_snapshot_;
+  bool is_fetching_ = false;
   Term leading_;  // The term in which it is the established leader, if any.
   uint64_t file_size_ = 0;
   std::string disk_trouble_;

@@ -155,6 +155,29 @@ def test_a_node_that_was_away_or_has_an_old_disk_purges_before_it_serves(start_c
 
 
 @pytest.mark.parametrize("absence", ["kill", "pause"])
+def test_a_purge_reaches_the_log_of_a_node_that_has_lost_its_vote(start_cluster, absence):
+    cluster = start_cluster(4, replace_after="3s")
+    people = cluster.connect().create_table("people", COLUMNS, KEY)
+    addresses = [node["address"] for node in cluster.nodes]
+    voter = addresses.index(cluster.status()["log"]["voters"][-1])
+    log = cluster.folder / cluster.nodes[voter]["dir"] / "commit-log"
+    people.write(rows(["bob", "mia_gone"]))
+    wait_until(lambda: b"mia_gone" in log.read_bytes())
+    people.delete(prefix="mia_gone")
+    getattr(cluster, absence)(voter)
+    wait_until(lambda: addresses[voter] not in cluster.status()["log"]["voters"])
+    cluster.resume(voter)
+    cluster.up()
+    people.purge()
+    assert not files_with(cluster.folder, "mia_gone")
+
+    other = addresses.index(cluster.status()["log"]["voters"][0])
+    cluster.kill(other)
+    wait_until(lambda: addresses[voter] in cluster.status()["log"]["voters"])
+    assert people.run(emails) == ["bob@example.org"]
+
+
+@pytest.mark.parametrize("absence", ["kill", "pause"])
 def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
     start_cluster, tmp_path, monkeypatch, absence
 ):
