@@ -66,6 +66,7 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - wrong-46: [Subtracting an int zero lost the sign of a Decimal zero](wrong-46-the-sign-of-a-decimal-zero.md)
 - wrong-47: [Native code drained iterators that CPython leaves half read](wrong-47-native-code-drained-iterators.md)
 - wrong-48: [A record was no real dict](wrong-48-a-record-is-no-real-dict.md)
+- [A generator over a held entry started late](wrong-waiting-generator-over-a-held-entry.md)
 
 ## Files in and out
 

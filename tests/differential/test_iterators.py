@@ -131,3 +131,20 @@ def test_attributes_that_go_and_come_under_an_iterator_are_refused():
 def test_attributes_may_change_their_values_under_an_iterator():
     source = ATTRIBUTES.format(change="totals.b = 1; Totals().d = 1")
     assert check(source, tables.awkward()).modes == {"parallel"}
+
+
+@pytest.mark.parametrize(
+    "entry, change", [("deque([1, t.seq])", "entry.rotate(1)"), ("{1: t.seq}", "entry[9] = 1")]
+)
+def test_a_large_collections_entry_changes_under_a_waiting_generator(entry, change):
+    source = f"""
+        from collections import deque
+        def job(txns):
+            held, seen = {{t.seq % 5: {entry} for t in txns}}, []
+            for entry in held.values():
+                items = (x for x in entry)
+                {change}
+                seen.extend(items)
+            return seen
+    """
+    check(source, tables.awkward(40), cuts=[7], thresholds=[0])

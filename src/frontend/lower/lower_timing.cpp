@@ -250,7 +250,8 @@ void Lowerer::check_timing() {
   const Inference& inference = survey.inference;
   const std::vector<Function>& functions = survey.loop.program.functions;
   for (const auto& [function, iterator] : dropped_iterators_) {
-    if (changes_under(iterator, functions[function], inference))
+    // The survey can miss a change to an entry of a held collection.
+    if (result_.lowered.source || changes_under(iterator, functions[function], inference))
       outdated_ = assumptions_.keeps_iterators = true;
   }
   for (const auto& [function, receiver, method] : late_lookups_) {
