@@ -43,3 +43,19 @@ A cold run took 1,227 s on 32 cores, of which I estimate that processor work exp
 Clang-tidy costs about as much as the build, and now fills the gaps at the lowest priority. The tests that start
 clusters could overlap with compiling too, which would save about a minute. I left them alone on the machine,
 since one starved election costs a whole run.
+
+## Release 0.4
+
+A cold run had grown to 32 minutes. These changes were timed only on a machine with other work, so their sum on an idle one is unmeasured.
+
+| change | evidence |
+|---|---|
+| precompiled headers, in the sanitized build | ten files, drawn at random, took 64 s in place of 92 with the ordinary flags. There are many more small files now. Clang-tidy gained nothing (76 s against 78). The ordinary build does without, so that it finds a missing `#include` |
+| 16 shards for seven test programs, and the longest first | the four sanitized shards of `jobs_test` took 499 to 741 s, and ended last |
+| the ordinary tests start during the sanitized build | their longest single tests take minutes |
+| clang-tidy runs on half of the cores, and only the bursts wait for it | all 1,932 tests with clusters passed at a load average of 150 |
+| the three newer clients run side by side | 30, 76 and 124 s in turn outlasted the clusters' 215 s |
+
+Not done: ASan's stacks of allocations take 5 to 9% of the sanitized tests' time, but a report is of little use without them.
+
+A fault script that sometimes failed its set-up was no fault of the product. It picks a free port, closes it and gives it to a node; in 1 of about 500 starts the port was taken meanwhile.
