@@ -20,3 +20,5 @@ meanwhile. That worked in a loop over the table, but the survey showed no change
 
 The last is the fix. It is what CPython does, and touches only generators that are not started at once. Its cost was not measured,
 and why the survey misses the change was not found. The test is in `tests/differential/test_iterators.py`.
+
+The check of generators that are read ahead uses the same survey, and misses such a change too. That is the known issue wrong-130.

@@ -148,3 +148,17 @@ def test_a_large_collections_entry_changes_under_a_waiting_generator(entry, chan
             return seen
     """
     check(source, tables.awkward(40), cuts=[7], thresholds=[0])
+
+
+@pytest.mark.known_issue("wrong-130")
+@pytest.mark.parametrize("pairs", ["(k, entry[1] + 1) for k in (1, 3)", "(k + 9, 0) for k in entry"])
+def test_a_large_collections_entry_is_updated_by_a_generator_that_reads_it(pairs):
+    source = f"""
+        def job(txns):
+            held, seen = {{t.seq % 5: {{1: 2, 3: t.seq}} for t in txns}}, []
+            for entry in held.values():
+                entry.update({pairs})
+                seen.append(str(entry))
+            return seen
+    """
+    check(source, tables.awkward(40), cuts=[7], thresholds=[0])
