@@ -151,7 +151,9 @@ def test_a_large_collections_entry_changes_under_a_waiting_generator(entry, chan
 
 
 @pytest.mark.known_issue("wrong-130")
-@pytest.mark.parametrize("pairs", ["(k, entry[1] + 1) for k in (1, 3)", "(k + 9, 0) for k in entry"])
+@pytest.mark.parametrize(
+    "pairs", ["(k, entry[1] + 1) for k in (1, 3)", "(k + 9, 0) for k in entry"]
+)
 def test_a_large_collections_entry_is_updated_by_a_generator_that_reads_it(pairs):
     source = f"""
         def job(txns):
