@@ -19,9 +19,10 @@ KINDS = [
 
 
 @pytest.mark.parametrize("source", [case for kind in KINDS for case in load(f"near/{kind}.txt")])
-def test_gets_the_answer_of_cpython(source):
-    for threshold in (0, 20):
-        check(source, tables.awkward(), cuts=(3, 60), thresholds=[threshold])
+@pytest.mark.parametrize("cut, seed", [(3, 1), (60, 3)])
+@pytest.mark.parametrize("threshold", [0, 20])
+def test_gets_the_answer_of_cpython(source, cut, seed, threshold):
+    check(source, tables.awkward(), seed=seed, cuts=[cut], thresholds=[threshold])
 
 
 @pytest.mark.parametrize("source", load("near/still_parallel.txt"))
