@@ -97,7 +97,7 @@ Three new promises had no check.
 | a second table is read at the job's snapshot | the job joins the changing table with itself | a different table, which would need a second model |
 | no job takes a node down | a job that allocates without end, which must never be answered | floods, and memory taken in pieces |
 
-Commit `cde4c65` ran once on 32 machines for 8 minutes, and had no violation ([the figures](../docs/checking.md#results)). Clocks were left alone,
+Commit `cde4c65` ran once on 32 machines for 8 minutes, and had no violation (its figures are in `docs/checking.md` of `478b51af`). Clocks were left alone,
 so the `retention` rule was on. What no rule judges:
 
 - **An error gives dangerous advice.** During three partitions, 21 errors said that a node "has a log that ends at epoch 11210, and knows that 26638 was
