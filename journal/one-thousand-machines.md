@@ -65,3 +65,8 @@ With owners across cells, nodes are 80% busy, and no order can help much. At 43 
 
 Shuffles send 87 kB of a node's 100 for each job. The p99 is five jobs that take 2 to 4 s even alone, in three to twenty rounds and shuffles, each of which waits 0.5 to 1.5 s for its last node.
 The last cell had 18 nodes but as many owners as the others, and was 92% busy.
+
+## The third question
+
+What does the final build score on `batch6`, which nobody has read, and on the fixed mix? What do a data node, a relay and the leader add when each is killed, paused and cut off at peak? Are the answers and the history right meanwhile?
+Afterwards, 64 machines compare this build with release 0.3 on the same batch, and 12 run a table that is larger than their memory.
