@@ -231,6 +231,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [From 107 machines to 1,000](thousand-machines.md)
 - [300 users on 64 one-core machines](sixty-four-machines.md)
 - [300 users on 200 one-core machines](two-hundred-machines.md)
+- [Figures on separate machines before 0.4](machines-before-0-4.md)
 - [What one job sends on 1,000 nodes](messages-of-a-job.md)
 - [What fed on itself in large clusters](feedback-at-scale.md)
 - [Some nodes took every table for empty](a-table-that-seemed-empty.md)

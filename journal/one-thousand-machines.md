@@ -70,3 +70,14 @@ The last cell had 18 nodes but as many owners as the others, and was 92% busy.
 
 What does the final build score on `batch6`, which nobody has read, and on the fixed mix? What do a data node, a relay and the leader add when each is killed, paused and cut off at peak? Are the answers and the history right meanwhile?
 Afterwards, 64 machines compare this build with release 0.3 on the same batch, and 12 run a table that is larger than their memory.
+
+### The score
+
+1,000 machines were refused again, so it ran on 498 others. [Scale](../docs/scale.md) has the figures. `batch6` ran at 27 to 29 jobs a second with a p99 of 7 to 9 s, and none of its 4,061 jobs failed.
+Its mean job costs a node's workers 13 ms, where `batch5`'s cost 8 or 9. No job stands out: the worst had 4% of all the waiting.
+
+**Writes were much worse than in the earlier runs**, whose p99 was mostly 0.1 to 0.3 s. The fixed mix without `account_rank` also fell from 84 jobs a second to 68, though with it the rate was level. Under that mix the leader withheld credit, which it had not done before.
+Both relays of one cell were 85 and 92% busy with only ten jobs a second, and one of them made 640 offers a second. A late relay now still gets its cell's chunks, and so cannot shed that work. The second run had that change too, with no such trouble.
+So I take the cause to be two slow machines in one cell, but **a regression is not ruled out**. Giving such chunks to another cell's relay, or choosing relays by their speed, has not been tried.
+
+The comparison with 0.3 on 64 machines ran, but its figures are lost: the clients' logs were too large to copy, and I gave the machines back before I saw that.
