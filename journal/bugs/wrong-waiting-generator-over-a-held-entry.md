@@ -18,7 +18,8 @@ meanwhile. That worked in a loop over the table, but the survey showed no change
 | keeping the iterator if its source has no known objects | 6 |
 | keeping it in every loop over a held collection | 0 |
 
-The last is the fix. It is what CPython does, and touches only generators that are not started at once. Its cost was not measured,
-and why the survey misses the change was not found. The test is in `tests/differential/test_iterators.py`.
+The last was the first fix, but the check of generators that are read ahead missed such a change too: `entry.update((k, entry[1] + 1) for k in (1, 3))` gave wrong values (wrong-130).
 
-The check of generators that are read ahead uses the same survey, and misses such a change too. That is the known issue wrong-130.
+Printing each step's behaviour showed why. A step that pieces cannot run, such as that `update`, is marked as refused, and lists nothing that it changes.
+Both checks now take such a step to change all that its operands reach. That did not cure the waiting generator, whose miss has another cause that was not found, so it still keeps its iterator.
+The survey's other users were not checked for the same mistake. The cost was not measured. The tests are in `tests/differential/test_iterators.py`.

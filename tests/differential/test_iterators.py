@@ -150,7 +150,6 @@ def test_a_large_collections_entry_changes_under_a_waiting_generator(entry, chan
     check(source, tables.awkward(40), cuts=[7], thresholds=[0])
 
 
-@pytest.mark.known_issue("wrong-130")
 @pytest.mark.parametrize(
     "pairs", ["(k, entry[1] + 1) for k in (1, 3)", "(k + 9, 0) for k in entry"]
 )

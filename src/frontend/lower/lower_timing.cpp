@@ -57,6 +57,16 @@ bool is_shallow(const Instruction& step) {
          (step.op == Op::kCallLibrary && step.name == Operation::kLen);
 }
 
+// Nothing is known of a step that pieces cannot run, so it may change all that it is given.
+IndexSet changed_by(const analysis::Behaviour& behaviour, const analysis::Heap& heap) {
+  IndexSet changed = behaviour.mutated | behaviour.filled;
+  if (behaviour.unsafe.empty()) return changed;
+  for (const Abstract& operand : behaviour.arguments) {
+    changed.merge(heap.reach(operand));
+  }
+  return changed;
+}
+
 // What a part of a function touches.
 struct Footprint {
   void add(const Instruction& step, const Inference& inference) {
@@ -78,7 +88,7 @@ struct Footprint {
       (behaviour.runs_job_code ? objects_read : given).merge(inference.reach[variable]);
     }
     if (!behaviour.runs_job_code) objects_made.merge(behaviour.result.objects - given);
-    objects_changed.merge(behaviour.mutated | behaviour.filled);
+    objects_changed.merge(changed_by(behaviour, heap));
     variables_read.merge(behaviour.loads);
     variables_set.merge(behaviour.stores);
     registers_read.merge(IndexSet(step.arguments));
@@ -140,7 +150,7 @@ bool changes_under(Register iterator, const Function& function, const Inference&
     const auto found = inference.behaviours.find(&step);
     if (found == inference.behaviours.end()) return;
     const analysis::Behaviour& behaviour = found->second;
-    changes |= containers.intersects(behaviour.mutated | behaviour.filled);
+    changes |= containers.intersects(changed_by(behaviour, inference.heap));
     if (step.result != iterator) return;
     const analysis::Heap& heap = inference.heap;
     for (const uint32_t source : behaviour.arguments[0].objects) {
