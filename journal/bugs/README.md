@@ -533,3 +533,4 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [hang-341: A copy whose save failed corrupted the node's heap](hang-341-copy-dropped-under-its-user.md)
 - [promise-209: The operators' page says what is false (open)](promise-209-false-figures-on-the-page.md)
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
+- [file-455: Floats in folders' names became text](file-455-partition-floats.md)

@@ -1,5 +1,16 @@
 # file-422: A carriage return at the end of a row of a dump with quotes is dropped
 
-**Open.** What is left of file-420. With quotes in the file, the reader takes it for part of the line's end. It was found while that was fixed, and no further fix has been tried.
+**Found by** the developer (a model) who fixed file-420, of which it was a remainder.
 
-**Test.** An expected failure in `tests/system/test_load_remainders.py`.
+**How it showed.** With `--escapes all`, a value lost a CR at either end of its row, or U+FEFF at its start. MySQL escapes neither.
+
+**Cause.** The reader took them for a line end and for the mark of a joined file.
+
+**What failed.** Letting most lines decide gave joined dumps wrong values (file-451). The bytes allow both readings.
+
+**Fix.** The load stops, and says how to get either reading, if only some rows have such a character. It goes on where the file shows that they are no data: the same line end follows a quote or `\N`, the last column holds no text,
+a header is repeated, or the file begins with a mark. A dump whose rows all end in a CR is a file with CRLF, byte for byte, and is read as one.
+
+**Test.** `tests/system/test_load_escapes.py`. Six cases fail without the fix, and five others check files that must still load.
+
+**Cost.** Dumps with different line ends that were joined with none of those signs must be loaded apart. Other files are not checked.

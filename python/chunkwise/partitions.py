@@ -16,6 +16,8 @@ _MARKERS = ("NULL", "null", "None", "<NA>", "NaT")  # As in a text file, they ar
 _OLD_DUCKDB = re.compile(r"DuckDB( version v(0|1\.[0-4])\..*)?")  # Its name for None is NULL.
 _WHOLE = re.compile(r"0|-?[1-9][0-9]{0,17}")
 _FRACTION = re.compile(r"-?(0|[1-9][0-9]*)\.[0-9]+(E-?[0-9]+)?")
+# Not 3.10, which a decimal column may have written.
+_VERSION = re.compile(r"(v|ver|.*(version|release).*)=[0-9]+(\.(0|[0-9]*[1-9]))?", re.IGNORECASE)
 # By the start of what pandas calls a type.
 _RECORDED = {
     "bool": ("bool",),
@@ -80,9 +82,11 @@ def kinds_of(values: Collection[Partition]) -> set[str | None]:
         return {"int"}
     if not all(map(_FRACTION.fullmatch, others)) or len(set(map(float, texts))) < len(texts):
         return {"str"}
-    # 19.10 may be a decimal or a version. 1.1 stays text, as a later load may bring 1.10.
-    as_printed = all("E" in text or repr(float(text)) in (text, f"{text}.0") for text in texts)
-    return {"str" if as_printed else None}
+    # 7.5 may be a float, a decimal or a version, and a later load may bring 7.50.
+    are_versions = all(
+        _VERSION.fullmatch(f"{each.label}={each.text}") for each in values if each.text in texts
+    )
+    return {"str" if are_versions else None}
 
 
 def is_missing(value: Partition | None, declared: str) -> bool:

@@ -283,6 +283,17 @@ def test_amounts_may_be_typed_in_two_ways(load, values):
     assert column_of(load, values) == [float(value) for value in values.split("|")]
 
 
+@pytest.mark.parametrize("key", ["id", "v"])
+def test_two_spellings_of_a_number_after_thousands_of_others(load, key):
+    many = "id,v\n" + "".join(f"{n},{n + 2}.04\n" for n in range(5000))
+    twins = '"1.10", which may be a version or a code other than "1.1"'
+    assert f"line 5003: column 'v' has {twins}" in load(
+        f"{many}5000,1.1\n5001,1.10\n", f"--key {key}"
+    )
+    assert twins in load([f"{many}5000,1.1\n", "id,v\n5001,1.10\n"], f"--key {key}")
+    assert len(load(f"{many}5000,1.2\n5001,1.10\n", f"--key {key}")) == 5002
+
+
 def test_what_looks_like_amounts_hides_no_versions(load):
     assert 'other than "1.1"' in column_of(load, "1.0|1.00|1.1|1.10")
     assert 'other than "1.5"' in load("id,app_version\n1,1.5\n2,1.50\n", "--key id")

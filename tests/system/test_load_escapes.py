@@ -75,11 +75,34 @@ def test_backslashes_are_otherwise_text(load):
     assert load("id,s,n\n1,x,\\N\n2,y,5\n", "--key id") == [(1, "x", None), (2, "y", 5)]
 
 
-@pytest.mark.known_issue("file-422")
-def test_a_dump_keeps_what_is_at_the_ends_of_its_rows(load):
-    rows = [(f"k{n}", "x") for n in range(5)] + [("\ra", "b"), ("c", "d\r"), ("\ufeffe", "f")]
+@pytest.mark.parametrize("odd", [("\ra", "b"), ("c", "d\r"), ("c", "\r"), ("\ufeffe", "f")])
+def test_a_dump_loses_nothing_at_the_ends_of_its_rows(load, odd):
+    rows = [("k1", "x"), ("k2", "x"), odd, ("k3", "x")]
     options = "--columns k,v --key k --escapes all --quotes none --second-header load"
-    assert load("".join(f"{k}\t{v}\n" for k, v in rows), options) == sorted(rows)
+    saved = "".join(f"{k}\t{v}\n" for k, v in rows)
+    assert re.search("line 3: it .* with (a carriage return|U\\+FEFF)", load(saved, options))
+    escaped = saved.replace("\r", "\\r").replace("\ufeff", "\\\ufeff")
+    assert load(escaped, options) == sorted(rows)
+
+
+@pytest.mark.parametrize("end", ["\n", "\r\n"])
+def test_a_carriage_return_that_ends_a_row_of_a_dump_with_quotes(load, end):
+    saved = end.join(["id,v", '1,"a"', "2,b\r", "3,c", ""])
+    assert "line 3: it ends with a carriage return" in load(saved, "--key id --escapes all")
+
+
+@pytest.mark.parametrize(
+    "saved, wanted",
+    [
+        ("id,v\n1,a\r\n2,b\r\n", "ab"),
+        ("id,v\r\n1,a\r\n2,b", "ab"),
+        ('id,v\n1,"a"\n2,"b"\r\n', "ab"),
+        ("id,v\n1,a\nid,v\r\n2,b\r\n", "ab"),
+        ("id,v\n1,5\n2,6\r\n", [5, 6]),
+    ],
+)
+def test_a_line_end_that_can_be_no_value_stops_no_dump(load, saved, wanted):
+    assert load(saved, "--key id --escapes all") == list(enumerate(wanted, 1))
 
 
 def test_joined_dumps_may_differ_in_their_line_ends_and_marks(load):

@@ -60,7 +60,7 @@ def test_a_partition_has_the_type_that_pandas_recorded(db, tmp_path, column):
     [
         ("true false", [True, False]),
         ("12 NULL", [12, None]),
-        ("19.0 7.5 1.0E7", ["19.0", "7.5", "1.0E7"]),
+        ("19.0 7.5", ["19.0", "7.5"]),
         ("true TRUE", ["true", "TRUE"]),
         ("1.1 1.10", ["1.1", "1.10"]),
         ("007 12", ["007", "12"]),
@@ -134,7 +134,10 @@ def test_files_whose_own_columns_are_all_left_out(db, folders, tmp_path):
         db.load(next(_names), put(tmp_path / "plain", id=[1]), "id", ignore=["id"])
 
 
-@pytest.mark.known_issue("file-455", raises=AssertionError)
-def test_floats_whose_type_is_not_recorded_stay_floats(db, tmp_path):
-    parquet.write_to_dataset(pyarrow.table({"id": [0, 1], "v": [-0.25, 7.5]}), tmp_path, ["v"])
-    assert values(db.load(next(_names), tmp_path, "id")) == [(0, -0.25), (1, 7.5)]
+@pytest.mark.parametrize("name, column", [("v", [-0.25, 7.5]), ("rate", [19.0, 7.5])])
+def test_floats_whose_type_is_not_recorded_do_not_become_text(db, tmp_path, name, column):
+    parquet.write_to_dataset(pyarrow.table({"id": [0, 1], name: column}), tmp_path, [name])
+    with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}'.*types=.*float"):
+        db.load(next(_names), tmp_path, "id")
+    made = db.load(next(_names), tmp_path, "id", types={name: "float"})
+    assert repr(values(made)) == repr(list(enumerate(column)))

@@ -78,10 +78,13 @@ class CsvReader {
 
   void read_plain(std::string_view line, uint64_t number) {
     if (!dialect_.exported.empty()) find_quoted_fields(line);
+    note_end(line);
     if (!in_row_) {
       row_line_ = number;
       // Files that were joined each bring their mark.
+      row_ends_.has_mark = line.starts_with(kByteOrderMark);
       line = without_byte_order_mark(line);
+      row_ends_.begins_with_return = line.starts_with('\r');
       while (line.starts_with('\r') || line.starts_with('\n')) {
         line.remove_prefix(1);
       }
@@ -101,6 +104,14 @@ class CsvReader {
     parse(text, number);
     at_line_end_ = true;
     parse(line.substr(text.size()), number);
+  }
+
+  void note_end(std::string_view line) {
+    const std::string_view text = without_end(line);
+    const std::string_view end = line.substr(text.size());
+    row_ends_.is_closed = dialect_.quoting && text.ends_with('"');
+    row_ends_.returns.reset();
+    if (!end.empty()) row_ends_.returns = std::ranges::count(end, '\r');
   }
 
   // Any other advice would have the backslashes stored.
@@ -248,7 +259,7 @@ class CsvReader {
     if (blank) return;
     try {
       sink_({fields_, row_line_, after_blank,
-             std::span(quoted_fields_).first(exported ? fields_.size() : 0)});
+             std::span(quoted_fields_).first(exported ? fields_.size() : 0), row_ends_});
     } catch (const LineError&) {
       throw;
     } catch (const Error& error) {
@@ -262,6 +273,7 @@ class CsvReader {
   csv_parser parser_{};
   bool in_row_ = false;
   uint64_t row_line_ = 0;
+  CsvRow::Ends row_ends_;
   bool at_line_end_ = false;
   bool quoted_ = false;  // Some field of the row.
   bool after_blank_ = false;

@@ -29,11 +29,20 @@ struct Dialect {
 using Fields = std::span<const std::string_view>;
 
 struct CsvRow {
+  // What stood around the fields.
+  struct Ends {
+    bool has_mark = false;  // U+FEFF.
+    bool begins_with_return = false;
+    bool is_closed = false;         // By a quote.
+    std::optional<size_t> returns;  // The CRs at its end, unless the file ends with its text.
+  };
+
   Fields fields;
   uint64_t line = 0;  // Where it starts.
   bool after_blank = false;
   // Whether each field has quotes, if the row is as `export` wrote it. Then it is a record.
   std::span<const uint8_t> quoted;
+  Ends ends;
 
   bool is_exported() const { return !quoted.empty(); }
 };

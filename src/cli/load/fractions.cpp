@@ -7,21 +7,17 @@
 namespace chunkwise {
 namespace {
 
-// A column with so many different fractions, each spelled in one way, holds amounts.
-constexpr size_t kMostFractions = 4000;
-
 std::string_view text_in(const auto& stem) {
   return {stem.begin(), std::ranges::find(stem, '\0')};
 }
 
-bool is_whole(std::string_view fraction) {
-  return !is_digit(fraction[fraction.find_last_not_of('0')]);
-}
-
 }  // namespace
 
+bool Fractions::Twins::are_whole() const {
+  return !is_digit(text[text.find_last_not_of('0')]);
+}
+
 void Fractions::add(std::string_view text, uint64_t line) {
-  if (firsts_.size() >= kMostFractions) return;
   std::string_view rest = text;
   const size_t width = take_digits(rest).size();
   if (width == 0 || rest.find_first_of(".,") != 0) return;
@@ -33,11 +29,19 @@ void Fractions::add(std::string_view text, uint64_t line) {
   if (size > stem.size()) return;
   widths_.set(width);
   has_cents_ |= places.size() > 2 || (places.size() == 2 && places >= "40");
+  fewest_places_ = std::min(fewest_places_, places.size());
+  if (size < text.size()) most_padded_places_ = std::max(most_padded_places_, places.size());
+  if (slices_ > 1 && std::hash<std::string_view>()(text.substr(0, size)) % slices_ != slice_)
+    return;
   text.copy(stem.data(), size);
   add(stem, {line, text.size()});
 }
 
 void Fractions::add(const Stem& stem, First seen) {
+  if (firsts_.size() >= most_) {
+    is_partial_ = true;
+    return;
+  }
   const First& first = firsts_.try_emplace(stem, seen).first->second;
   if (first.size == seen.size) return;
   const auto spelled = [&](size_t size) {
@@ -49,12 +53,11 @@ void Fractions::add(const Stem& stem, First seen) {
 }
 
 void Fractions::offer(Twins twins) {
-  const auto rank = [](const Twins& each) { return std::pair(is_whole(each.text), each.line); };
+  const auto rank = [](const Twins& each) { return std::pair(each.are_whole(), each.line); };
   if (!twins_ || rank(twins) < rank(*twins_)) twins_ = std::move(twins);
 }
 
 bool Fractions::may_be_labels() const {
-  if (!twins_ || is_whole(twins_->text)) return false;
   return !has_cents_ || (widths_.count() == 1 && !widths_[1] && !widths_[2]);
 }
 
@@ -62,7 +65,9 @@ void Fractions::merge(const Fractions& later) {
   if (later.twins_) offer(*later.twins_);
   has_cents_ |= later.has_cents_;
   widths_ |= later.widths_;
-  if (firsts_.size() >= kMostFractions) return;
+  is_partial_ |= later.is_partial_;
+  fewest_places_ = std::min(fewest_places_, later.fewest_places_);
+  most_padded_places_ = std::max(most_padded_places_, later.most_padded_places_);
   for (const auto& [stem, first] : later.firsts_) {
     add(stem, first);
   }

@@ -283,18 +283,28 @@ void Inference::check_numbers(const SurveyedFile& file, const ColumnSurvey& colu
 void Inference::check_twins(const SurveyedFile& file, const ColumnSurvey& column, bool is_key) {
   if ((stored_ && !is_key) || !is_as_typed(file, column)) return;
   Fractions& all = fractions_[column.name];
-  const auto is_in_doubt = [&] {
-    return all.twins() &&
-           (is_key || is_named_as_label(column.name) ||
-            (all.may_be_labels() && !column.has_negative && column.currencies.empty()));
+  const bool is_label = is_key || is_named_as_label(column.name);
+  const auto may_be_label = [&] {
+    return is_label || (all.may_be_labels() && !column.has_negative && column.currencies.empty());
   };
-  if (is_in_doubt() && chosen_.contains(column.name)) return;  // It has its note.
+  const auto is_in_doubt = [&](const Fractions& seen) {
+    return seen.twins() && may_be_label() && (is_label || !seen.twins()->are_whole());
+  };
+  const auto ask = [&](const SurveyedFile& where, const Fractions& seen) {
+    const auto& twins = seen.twins();
+    if (!twins || !is_in_doubt(seen)) return false;
+    ask_for_type(where, column, {1, twins->line, twins->text}, ColumnType::kFloat,
+                 fmt::format("which may be a version or a code other than \"{}\"", twins->earlier),
+                 "take them for one number");
+    return true;
+  };
+  if (is_in_doubt(all) && chosen_.contains(column.name)) return;  // It has its note.
   all.merge(column.fractions);
-  const auto& twins = all.twins();
-  if (!twins || !is_in_doubt()) return;
-  ask_for_type(file, column, {1, twins->line, twins->text}, ColumnType::kFloat,
-               fmt::format("which may be a version or a code other than \"{}\"", twins->earlier),
-               "take them for one number");
+  if (ask(file, all) || chosen_.contains(column.name)) return;
+  if (!all.may_hide_twins() || !may_be_label()) return;
+  Parts parts = parts_of(files_, column.name);
+  std::erase_if(parts, [](auto part) { return !is_as_typed(*part.first, *part.second); });
+  if (parts.back().first == &file) compare_all_fractions(parts, is_key, ask);
 }
 
 // "1,3" and "101,102,103" are lists as well as numbers, unless the column has one such as "2,05".

@@ -15,7 +15,6 @@
 namespace chunkwise {
 namespace {
 
-constexpr BlockSize kAnyBlock = {4 << 20, SIZE_MAX};
 constexpr BlockSize kFewRows = {1 << 20, 1000};
 constexpr size_t kMostRemarks = 5;
 constexpr size_t kMostNamed = 5;  // Rows in a note.
@@ -38,6 +37,7 @@ RowFile::RowFile(std::filesystem::path path, const LoadOptions& options,
     Bytes start;
     TextFile file(path_, options.encoding);
     file.read(start);
+    has_mark_ = file.has_mark();
     const size_t first = start.find_first_not_of(" \t\r\n");
     const bool named_json = absl::StrContains(path_.filename().string(), "json");
     const size_t second = start.find_first_not_of(" \t\r\n", first + 1);
@@ -110,7 +110,9 @@ Survey RowFile::survey(const TextBlock& block, const std::vector<std::string>& k
     return survey;
   }
   const auto add_row = cells_for(add);
+  const bool is_dump = header_.dialect.escapes == Escapes::kAll && header_.dialect.newline == '\n';
   survey.headers = read_rows(block, [&](const CsvRow& row, bool is_last) {
+    if (is_dump && !is_named_as_totals(row.line)) survey.row_ends.add(row);
     const bool is_suspect =
         options_.totals != "load" && (may_be_totals(row, is_last) || is_ruled_line(row));
     if (!is_suspect && !is_named_as_totals(row.line)) return add_row(row);
@@ -132,6 +134,22 @@ void RowFile::settle(Survey& survey, ColumnNames& names) {
   }
   if (format_ != TextFormat::kDelimited) return name_members(survey, names);
   if (options_.totals != "load" && header_.dialect.exported.empty()) check_for_bare_totals(survey);
+  check_row_ends(survey);
+}
+
+void RowFile::check_row_ends(const Survey& survey) const {
+  if (survey.headers.left_out > 0 || columns_.empty()) return;  // Files were joined.
+  const ColumnSurvey* const last = survey.find(columns_.back());
+  const auto fits = [&](Reading reading) { return last->values > 0 && last->fits(reading); };
+  using enum Reading;
+  const bool ends_in_text =
+      last != nullptr &&
+      std::ranges::none_of(std::array{kPoint, kComma, kBool, kDayFirst, kMonthFirst}, fits);
+  try {
+    survey.row_ends.check(has_mark_, ends_in_text);
+  } catch (const Error& error) {
+    throw blame(error);
+  }
 }
 
 void RowFile::check_second_header(const RowFile& other) const {

@@ -9,6 +9,8 @@
 
 namespace chunkwise {
 
+inline constexpr BlockSize kAnyBlock = {4 << 20, SIZE_MAX};
+
 // It may change the cells. A line is counted in its own file.
 using LineSink = std::function<void(std::span<Cell>, uint64_t line)>;
 
@@ -46,6 +48,7 @@ class RowFile {
   std::function<void(const CsvRow&)> cells_for(const LineSink& sink) const;
   void read_json(const TextBlock& block, const LineSink& sink) const;
   void name_members(Survey& survey, ColumnNames& names);
+  void check_row_ends(const Survey& survey) const;
   bool are_totals_named() const;
   bool is_ruled_line(const CsvRow& row) const;
   void find_totals(Survey& survey);
@@ -55,6 +58,7 @@ class RowFile {
   std::filesystem::path path_;
   const LoadOptions& options_;
   TextFormat format_ = TextFormat::kDelimited;
+  bool has_mark_ = false;
   Header header_;                     // In JSON, its fields are the members of all records.
   std::vector<std::string> columns_;  // For each of those fields; empty for one that is ignored.
   LaterHeaders later_headers_;

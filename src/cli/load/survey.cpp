@@ -322,6 +322,7 @@ void Survey::merge(Survey later) {
   last_line = std::max(last_line, later.last_line);
   bytes += later.bytes;
   headers.merge(later.headers);
+  row_ends.merge(later.row_ends);
   lacks_rows |= later.lacks_rows;
   key = later.key;
   is_json = later.is_json;

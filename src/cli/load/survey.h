@@ -8,6 +8,7 @@
 
 #include "cli/load/fractions.h"
 #include "cli/load/later_headers.h"
+#include "cli/load/row_ends.h"
 #include "cli/load/spellings.h"
 #include "server/api/cells.h"
 
@@ -127,6 +128,7 @@ struct Survey {
   bool is_json = false;  // It has no dates but strings.
   bool is_last = false;  // It reaches the end of the file.
   LaterHeaders::Findings headers;
+  RowEnds row_ends;         // Only of a dump.
   bool lacks_rows = false;  // That may be totals.
   std::vector<ColumnSurvey> columns;
   // Of the cells in `key`, from every `stride`th row or so.

@@ -86,4 +86,27 @@ bool is_number(ColumnType type) {
   return type == ColumnType::kInt || type == ColumnType::kFloat || type == ColumnType::kDecimal;
 }
 
+void compare_all_fractions(
+    const Parts& parts, bool is_key,
+    const std::function<bool(const SurveyedFile&, const Fractions&)>& is_enough) {
+  constexpr uint64_t kValuesInSlice = 4'000'000;
+  const size_t slices = 1 + merged(parts).values / kValuesInSlice;
+  for (size_t slice = 0; slice < slices; ++slice) {
+    Fractions all(slice, slices);
+    for (const auto& [file, column] : parts) {
+      Fractions own(slice, slices);
+      const LineSink add = [&](std::span<Cell> row, uint64_t line) {
+        for (const Cell& cell : row) {
+          if (cell.column == column->name) own.add(trim(cell.text), line);
+        }
+      };
+      file->rows.for_each_block(kAnyBlock,
+                                [&](const TextBlock& block) { file->rows.read(block, add); });
+      if (!is_key) own.keep_only_tenths();
+      all.merge(own);
+      if (is_enough(*file, all)) return;
+    }
+  }
+}
+
 }  // namespace chunkwise

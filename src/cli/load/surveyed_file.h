@@ -39,5 +39,10 @@ ColumnSurvey merged(const Parts& parts);
 // Unlike in JSON or an export, nothing says whether its values are numbers or text.
 bool is_as_typed(const SurveyedFile& file, const ColumnSurvey& column);
 bool is_number(ColumnType type);
+// Reads the files again, once for every few million values, so that memory stays bounded. After
+// each it shows what it has found, until `is_enough` says so.
+void compare_all_fractions(
+    const Parts& parts, bool is_key,
+    const std::function<bool(const SurveyedFile&, const Fractions&)>& is_enough);
 
 }  // namespace chunkwise

@@ -188,6 +188,7 @@ TextFile::TextFile(const std::filesystem::path& path, const std::string& encodin
 bool TextFile::read(Bytes& out) {
   const size_t before = out.size();
   for (Bytes part; out.size() - before < kPartBytes && !(part = source_()).empty();) {
+    has_mark_ |= !begun_ && part.starts_with(kByteOrderMark);
     out += std::exchange(begun_, true) ? part : without_byte_order_mark(part);
   }
   return out.size() > before;

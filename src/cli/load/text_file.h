@@ -17,6 +17,8 @@ class TextFile {
 
   // Appends the next megabyte or more, or all that is left. False at the end.
   bool read(Bytes& out);
+  // Whether what was read began with a byte-order mark, which is left out.
+  bool has_mark() const { return has_mark_; }
 
   // Gives the next bytes, and none at the end.
   using Source = std::function<Bytes()>;
@@ -24,6 +26,7 @@ class TextFile {
  private:
   Source source_;
   bool begun_ = false;
+  bool has_mark_ = false;
 };
 
 }  // namespace chunkwise
