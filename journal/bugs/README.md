@@ -534,3 +534,5 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [promise-209: The operators' page says what is false (open)](promise-209-false-figures-on-the-page.md)
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
 - [file-455: Floats in folders' names became text](file-455-partition-floats.md)
+- [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
+- [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)

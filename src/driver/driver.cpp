@@ -186,6 +186,7 @@ class Job {
       if (error.matches(PyExc_MemoryError)) throw out_of_memory(innermost_frame(error));
       if (const std::optional<Error> refusal = as_newer_feature(error)) throw Error(*refusal);
       doubt_failed_comparison(error);
+      refuse_if_table_is_blamed(error);
       const std::optional<ReachedRecord::Place> reached = ReachedRecord::find();
       outcome_.exception = describe_exception(error, request_, table_.schema());
       if (reached) {

@@ -65,6 +65,16 @@ def test_a_node_without_the_log_is_healthy_but_not_ready(start_cluster):
     assert (fetch(address, "/health")[0], fetch(address, "/ready")[0]) == (200, 503)
 
 
+def test_a_node_in_maintenance_is_healthy_but_not_ready(start_cluster):
+    cluster = start_cluster(3)
+    wait_until(lambda: len(cluster.status()["log"]["voters"]) == 3)
+    address = cluster.nodes[0]["address"]
+    cluster.command("maintenance", address, "--minutes=30")
+    assert (fetch(address, "/health")[0], fetch(address, "/ready")[0]) == (200, 503)
+    cluster.command("maintenance", address, "--end")
+    wait_until(lambda: fetch(address, "/ready")[0] == 200)
+
+
 def test_a_rolling_restart_fails_no_request(start_cluster):
     cluster = start_cluster(3)
     numbers = cluster.connect().create_table("numbers", {"n": "int"}, "n")

@@ -48,6 +48,10 @@ def like_a_list(txns, accounts, labels):
     return len(accounts), accounts[3].home, labels[-1].id, first.limit, same
 
 
+def concatenated(txns, accounts, labels):
+    return [r.id for r in labels + txns][::7], len([0] + accounts + labels)
+
+
 JOINS = abroad, payees_homes, labelled
 
 
@@ -83,7 +87,7 @@ def tables(start_cluster, request):
 def test_jobs_get_cpythons_answers_on_lists(tables):
     txns, others = tables
     lists = {name: list(table.scan()) for name, table in others.items()}
-    for function in *JOINS, records_in_the_other_loop, like_a_list:
+    for function in *JOINS, records_in_the_other_loop, like_a_list, concatenated:
         job = txns.submit(function, others)
         assert repr(job.result()) == repr(function(list(txns.scan()), **lists)), function
         if function in JOINS:

@@ -1,5 +1,7 @@
 #include "frontend/hooks/table_object.h"
 
+#include <opcode.h>
+
 #include <algorithm>
 #include <array>
 
@@ -17,6 +19,7 @@
 #include "frontend/remote/lazy_entries.h"
 #include "frontend/remote/stand_in.h"
 #include "frontend/scoped.h"
+#include "frontend/text_of.h"
 
 namespace chunkwise {
 namespace {
@@ -114,14 +117,60 @@ PyObject* compare_table(PyObject* self, PyObject* other, int relation) {
   });
 }
 
+py::object list_if_table(py::handle value) {
+  return NativeType<Table>::is(value.ptr()) ? Table::as_list(value)
+                                            : py::reinterpret_borrow<py::object>(value);
+}
+
+PyObject* concatenate(PyObject* left, PyObject* right) {
+  return for_python([&] {
+    const py::object first = list_if_table(left);
+    return checked(PyNumber_Add(first.ptr(), list_if_table(right).ptr()));
+  });
+}
+
+bool is_at_plus() {
+  const py::object frame = running_frame();
+  if (!frame) return false;
+  const py::bytes code = frame.attr("f_code").attr("co_code");
+  const auto step = std::string_view(code).substr(frame.attr("f_lasti").cast<size_t>());
+  return static_cast<uint8_t>(step[0]) == BINARY_OP && step[1] == NB_ADD;
+}
+
+// Python also calls this for `rows += txns`, which must change the list.
+PyObject* add_to_list(PyObject* left, PyObject* right) {
+  return for_python([&] {
+    return checked(PyList_Check(left) && is_at_plus() ? concatenate(left, right)
+                                                      : Py_NewRef(Py_NotImplemented));
+  });
+}
+
+PyObject* repeat_table(PyObject* self, Py_ssize_t times) {
+  return for_python([&] { return checked(PySequence_Repeat(Table::as_list(self).ptr(), times)); });
+}
+
 // No handler of the job's may take this for an error that a list would raise too.
-PyObject* refuse_change(PyObject* name, PyObject* /*arguments*/, PyObject* /*keywords*/) {
+PyObject* refuse(std::string_view change) {
   return for_python([&]() -> py::object {
     throw Error(ErrorCode::kRefused,
-                "the job calls `.{}()` on a table, which it can only read; use sorted() or list() "
+                "the job {} a table, which it can only read; use sorted() or list() "
                 "to get a list of its records",
-                py::handle(name).cast<std::string>());
+                change);
   });
+}
+
+PyObject* refuse_change(PyObject* name, PyObject* /*arguments*/, PyObject* /*keywords*/) {
+  return refuse(fmt::format("calls `.{}()` on", text_of(name)));
+}
+
+int refuse_assignment(PyObject* /*self*/, PyObject* /*index*/, PyObject* /*value*/) {
+  refuse("replaces or deletes items of");
+  return -1;
+}
+
+template <typename Operand>
+PyObject* refuse_growth(PyObject* /*self*/, Operand /*operand*/) {
+  return refuse("uses += or *= on");
 }
 
 PyObject* attribute_of_table(PyObject* self, PyObject* name) {
@@ -134,7 +183,7 @@ PyObject* attribute_of_table(PyObject* self, PyObject* name) {
     static PyMethodDef refusal = method<refuse_change>("change", METH_VARARGS | METH_KEYWORDS);
     return PyCFunction_New(&refusal, name);
   }
-  if (!is("index") && !is("count")) return PyObject_GenericGetAttr(self, name);
+  if (!is("index") && !is("count") && !is("copy")) return PyObject_GenericGetAttr(self, name);
   return for_python([&] { return py::getattr(Table::as_list(self), name); });
 }
 
@@ -258,6 +307,12 @@ std::vector<PyType_Slot> Table::slots() {
           slot<table_length>(Py_sq_length),
           slot<table_item>(Py_sq_item),
           slot<table_subscript>(Py_mp_subscript),
+          slot<concatenate>(Py_sq_concat),
+          slot<add_to_list>(Py_nb_add),
+          slot<repeat_table>(Py_sq_repeat),
+          slot<refuse_assignment>(Py_mp_ass_subscript),
+          slot<refuse_growth<PyObject*>>(Py_sq_inplace_concat),
+          slot<refuse_growth<Py_ssize_t>>(Py_sq_inplace_repeat),
           slot<attribute_of_table>(Py_tp_getattro),
           slot<compare_table>(Py_tp_richcompare),
           slot<hash_table>(Py_tp_hash)};  // A cached function may be given it.
@@ -267,6 +322,17 @@ py::object Table::as_list(py::handle table) {
   py::object& items = NativeType<Table>::of(table.ptr()).items;
   if (!items) items = Models::get().helper("to_list")(table);
   return items;
+}
+
+void refuse_if_table_is_blamed(const py::error_already_set& error) {
+  if (!error.type().is(py::handle(PyExc_TypeError))) return;
+  const py::tuple arguments = error.value().attr("args");
+  if (arguments.size() != 1 || !py::isinstance<py::str>(arguments[0]) ||
+      !arguments[0].contains(Table::kName))
+    return;
+  throw Error(ErrorCode::kRefused,
+              "a table is no list, so the job got: {}. Use list() to get a list of its records",
+              text_of(arguments[0].ptr()));
 }
 
 std::vector<PyType_Slot> TableIterator::slots() {

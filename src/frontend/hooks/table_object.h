@@ -114,6 +114,9 @@ struct Table {
   bool is_handed_over = false;  // The job's own code has been given `items`, and may change them.
 };
 
+// A TypeError that names the table's class is not what the job would raise on a list.
+void refuse_if_table_is_blamed(const py::error_already_set& error);
+
 struct TableIterator {
   static constexpr const char* kName = "chunkwise.table_iterator";
   static std::vector<PyType_Slot> slots();

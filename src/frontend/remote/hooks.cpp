@@ -130,6 +130,12 @@ PyObject* hook_operate(PyObject* /*module*/, PyObject* const* arguments, Py_ssiz
   return for_python([&] {
     CW_CHECK(count == 3);
     const Operator& operation = operators().at(PyLong_AsSize_t(arguments[0]));
+    if (NativeType<Table>::is(arguments[2]) && operation.name == "Add" &&
+        (PyList_Check(arguments[1]) || is_stand_in(arguments[1]))) {
+      const py::object items = Table::as_list(arguments[2]);
+      return checked(
+          hook_operate(nullptr, std::array{arguments[0], arguments[1], items.ptr()}.data(), 3));
+    }
     if (!is_stand_in(arguments[1]) && !is_stand_in(arguments[2])) {
       return py::reinterpret_steal<py::object>(operation.apply(arguments[1], arguments[2]));
     }

@@ -48,8 +48,9 @@ Task<HttpResponse> ready(ApiCall& call) {
     throw Error(ErrorCode::kUnavailable, "the disk of {} is full, hung or broken",
                 call.context.env.address());
   }
-  if (self != nullptr && !self->draining) co_return json_response(Json::object());
-  throw Error(ErrorCode::kUnavailable, "{} is leaving the cluster", call.context.env.address());
+  if (self != nullptr && self->is_staying()) co_return json_response(Json::object());
+  throw Error(ErrorCode::kUnavailable, "{} is {}", call.context.env.address(),
+              self == nullptr || self->draining ? "leaving the cluster" : "in maintenance");
 }
 
 Task<HttpResponse> metrics(ApiCall& call) {

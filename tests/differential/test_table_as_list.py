@@ -1,0 +1,48 @@
+"""What a list would allow, a table answers or refuses. It raises no error of its own."""
+
+import harness
+import pytest
+import tables
+
+
+def job(body):
+    return "import functools, operator, random\ndef job(txns):\n    " + body.replace("\n", "\n    ")
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "return sum(t.small for t in txns + txns)",
+        "return [t.seq for t in txns[-2:] + txns][:5], len(txns + [None])",
+        "return sum(a is None or a.k != b.k for a, b in zip([None] + txns, txns))",
+        "rows = [t for t in txns if t.small > 0]\nreturn [t.seq for t in rows + txns][::50]",
+        "both = [txns, txns]\nreturn len([] + both[0]), len(functools.reduce(operator.add, both))",
+        "return len(txns * 2), len(3 * txns), (txns * 2)[len(txns)] is txns[0]",
+        "rows = txns.copy()\nrows.sort(key=lambda t: -t.seq)\nreturn rows[0].seq, txns[0].seq",
+        "rows = same = [0]\nrows += txns\nreturn len(same)",
+        "rows = [0]\nfunctools.reduce(operator.iadd, [txns], rows)\nreturn len(rows)",
+        "return txns + (1,)",
+    ],
+)
+def test_a_table_is_added_repeated_and_copied(body):
+    harness.check(job(body), tables.awkward(), cuts=[1, 12])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "txns[0] = None",
+        "del txns[:5]",
+        "txns += [0]",
+        "txns *= 2",
+        "random.Random(1).shuffle(txns)",
+    ],
+)
+def test_no_handler_hides_a_change(change):
+    run = harness.split(job(f"try:\n    {change}\nexcept Exception:\n    return 0"))
+    assert run.failure[0] == "Refused" and "which it can only read" in run.failure[1]
+
+
+def test_an_error_that_only_a_table_causes_is_a_refusal():
+    run = harness.split(job("return len(operator.add([], txns))"))
+    assert run.failure[0] == "Refused" and "a table is no list" in run.failure[1]
