@@ -238,3 +238,5 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [300 users on 1,000 machines](one-thousand-machines.md)
 - [The last check of release 0.4](last-check-of-0-4.md)
 - [Generating jobs where mechanisms meet](mixed-jobs.md)
+- [The speed of releases 0.1 and 0.2](figures-of-0-1-and-0-2.md)
+- [Single runs on the way to 0.4](runs-of-0-4.md)

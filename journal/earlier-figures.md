@@ -34,7 +34,7 @@ With three nodes, each takes every record, and its one main thread is full. Thre
 beside 106 to 126 jobs a second of the three histograms, `riskiest`, `velocity` and `reach` on 4 million records. A disk that other programs keep busy makes it far worse.
 
 `bench/writes.py --nodes 3 --records 2000000 --prepared --frames`, one run on 8 threads and the benchmark's 630-byte records, with the
-data in memory. [Performance](../docs/performance.md#interfaces) has narrow records.
+data in memory. [Performance](figures-of-0-1-and-0-2.md#interfaces) has narrow records.
 
 | one Python client | records a second | target |
 |---|--:|--:|

@@ -1,6 +1,6 @@
 # The last check of release 0.4
 
-A model that had written none of the product ran [the history checker](../docs/checking.md#results), and extended [the second checker](features-together-under-faults.md), which is not in the repository.
+A model that had written none of the product ran [the history checker](runs-of-0-4.md#the-history-checker), and extended [the second checker](features-together-under-faults.md), which is not in the repository.
 
 | added | check |
 |---|---|

@@ -24,4 +24,4 @@ It applies only to a user who has four times the load of all others together, or
 That met the aim on one node (9.1 ms, then 16.9) and missed it on three that shared a machine (10.8, then 28.0). Linux gives
 each session an equal share first, and `up` gave each node its own, so one node's background competed with another's
 foreground. With a process group in place of a session, in two alternating pairs of runs, the histogram's p99 beside the flood
-fell from 30-34 ms to 14.9: the [result](../docs/performance.md#one-analyst-beside-another).
+fell from 30-34 ms to 14.9: the [result](figures-of-0-1-and-0-2.md#one-analyst-beside-another).

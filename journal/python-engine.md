@@ -19,7 +19,7 @@ body's frame was over half.
   a program that uses `is` on anything but None or a bool.
 - A sum finds a known group in a dict of CPython's, without making its key into a value.
 
-[Performance](../docs/performance.md#against-cpython) has the figures. Runs on the shared machine were useless for this: CPython's own
+[Performance](figures-of-0-1-and-0-2.md#against-cpython) has the figures. Runs on the shared machine were useless for this: CPython's own
 time for one job varied from 300 to 530 ns between them.
 
 **Left.** Dispatch is one `switch`, and is about a fifth of `run`. A sequential loop does not use this engine: it pays for

@@ -2,7 +2,7 @@
 
 Everything before had run in the simulator, or as processes on one machine. These runs were on one-core
 virtual machines whose traffic goes through tunnels, and whose speeds differ by a factor of two. Current
-figures are in [scale](../docs/scale.md) and [checking](../docs/checking.md#results).
+figures are in [scale](../docs/scale.md) and [checking](runs-of-0-4.md#the-history-checker).
 
 ## A power cut that the cluster did not come back from
 

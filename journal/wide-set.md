@@ -39,7 +39,7 @@ gave one the other's destructor. `tools/check_type_names.py` exists for that, an
 
 ## The first score
 
-`batch2` had not been run or tuned to before. 7a018cc and 348de94 took turns for three rounds, with the [method and commands](../docs/performance.md#the-wide-set) of the docs.
+`batch2` had not been run or tuned to before. 7a018cc and 348de94 took turns for three rounds, with the [method and commands](figures-of-0-1-and-0-2.md#the-wide-set) of the docs.
 348de94 ran the mixes only, without DuckDB. So its jobs were first compiled during a mix, while 7a018cc had already run each alone: that favours 7a018cc. No answer was checked.
 
 | jobs a second, median and range | 348de94 | 7a018cc | gain |

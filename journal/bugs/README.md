@@ -3,358 +3,12 @@
 One file for each bug or kind of bug: how it was found, how it showed, its cause, its fix and its test. Those that are still open are
 the [known issues](../../docs/known-issues.md). The design decisions are in the [journal](../README.md).
 
-## Lost data
+They are listed by cause, so that a fix leads to its siblings. The causes are model-labelled, those of bugs from before 0.4 by their titles.
 
-- loss-1: [A failed save or load dropped its table, with others' writes](loss-1-a-failed-save-drops-others-writes.md)
-- loss-2: [A save was applied twice](loss-2-a-save-applied-twice.md)
-- loss-3: [A retried or late change was made again](loss-3-a-late-drop-hits-the-next-table.md)
-- loss-4: [Backups that exited 0 and could not be restored](loss-4-backups-that-cannot-be-restored.md)
-- loss-5: [Copies that were counted, but were not there](loss-5-copies-that-were-counted-but-not-there.md)
-- loss-6: [A node served the replicas of a lost history](loss-6-replicas-of-a-lost-history.md)
-- loss-7: [The scrub did not look at the files that a restart would read](loss-7-files-that-a-restart-would-read.md)
-- loss-8: [Three copies in one rack](loss-8-three-copies-in-one-rack.md)
-- loss-9: [Keys that became one over HTTP](loss-9-nanoseconds-over-http.md)
-- loss-9: [Saved keys that differed became one](loss-9-saved-keys-become-one.md)
-- loss-10: [A founder that nobody vouches for](loss-10-a-founder-that-nobody-vouches-for.md)
-- loss-11: [Retention deleted records that it had never checked](loss-11-retention-deletes-what-it-never-checked.md)
-- loss-12: [A restore or a replacement ignored writes made meanwhile](loss-12-restore-and-replace-overwrite-writes.md)
-- loss-13: [Messages advised accepting a loss during a plain cut](loss-13-advice-to-accept-a-loss.md)
-- loss-14: [A batch on two disks](loss-14-a-batch-on-two-disks.md)
-- loss-14: [Two of five log members that went back lost writes](loss-14-two-log-disks-that-go-back.md)
-- loss-15: [One clock that jumped made retention delete early](loss-15-one-clock-that-jumps.md)
-- loss-16: [A late attempt that did not say its age was applied again](loss-16-attempts-that-do-not-say-their-age.md)
-- [A running stream missed that its topic was replaced](loss-replaced-topic.md)
+## What one step left for another had too short a name
 
-## Wrong answers
-
-- wrong-1: [Reads reached a later table of the same name](wrong-1-a-scan-ends-early-on-a-new-table.md)
-- wrong-2: [A class's default hid an object's own attribute](wrong-2-class-default-hides-own-attribute.md)
-- wrong-3: [A top k took its sort keys too early](wrong-3-top-k-keys-taken-early.md)
-- wrong-4: [A resumed loop dropped a large dict's earlier entries](wrong-4-resumed-loop-drops-entries.md)
-- wrong-5: [One element that was twice in a large collection became two](wrong-5-one-element-twice.md)
-- wrong-6: [Lazy iterators were read ahead of changes](wrong-6-lazy-iterators-read-ahead.md)
-- wrong-7: [A zip with a second table's list mixed up records](wrong-7-zip-with-a-second-table.md)
-- wrong-8: [Regular expressions missed matches](wrong-8-regular-expressions-miss-matches.md)
-- wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)
-- wrong-10: [Models scored otherwise than their libraries](wrong-10-models-score-otherwise.md)
-- wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
-- wrong-12: [Types were assumed](wrong-12-assumed-types.md)
-- wrong-13: [An operand that NumPy's integer cannot take got an answer](wrong-13-operands-that-do-not-fit.md)
-- wrong-13: [Spans in nanoseconds, and members that only NumPy has](wrong-13-spans-and-members.md)
-- wrong-13: [The job did not get what the client had](wrong-13-the-job-gets-other-values.md)
-- wrong-14: [A changed object came back as the client's unchanged one](wrong-14-changed-objects-came-back-unchanged.md)
-- wrong-14: [Results came back changed](wrong-14-results-come-back-changed.md)
-- wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
-- wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
-- wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
-- wrong-18: [`--param` still gave words another type than the job's](wrong-18-more-words-of-another-type.md)
-- wrong-18: [`--param` refused numbers beside JSON](wrong-18-numbers-beside-json.md)
-- wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
-- wrong-18: [`--param` missed columns that the job reached indirectly](wrong-18-words-that-reach-a-column-indirectly.md)
-- wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
-- wrong-20: [Odd fractions of a second, and base64's padding](wrong-20-odd-fractions-and-padding.md)
-- wrong-20: [A `Flag` dropped unknown bits, and other changes of patch releases](wrong-20-flags-and-patch-releases.md)
-- wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
-- wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
-- wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
-- wrong-22: [Models whose library changed the training rows](wrong-22-models-of-sparse-matrices.md)
-- wrong-41: [Records that pose as dicts could not be rebuilt](wrong-41-records-that-pose-as-dicts.md)
-- wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
 - wrong-43: [A job that started again kept its changes to the library](wrong-43-a-restart-kept-changes-to-the-library.md)
-- wrong-44: [Assumed types of URLs, and equal keys of a cache](wrong-44-types-of-urls-and-keys-of-caches.md)
-- wrong-45: [An enum with a base of the job's own was taken for its value](wrong-45-enums-with-a-base-of-the-jobs-own.md)
-- wrong-46: [Subtracting an int zero lost the sign of a Decimal zero](wrong-46-the-sign-of-a-decimal-zero.md)
-- wrong-47: [Native code drained iterators that CPython leaves half read](wrong-47-native-code-drained-iterators.md)
-- wrong-48: [A record was no real dict](wrong-48-a-record-is-no-real-dict.md)
-- [A generator over a held entry started late](wrong-waiting-generator-over-a-held-entry.md)
-
-## Files in and out
-
-- file-1: [Decimals changed on their way to Arrow](file-1-decimals-in-arrow.md)
-- file-2: [Input that was left unread](file-2-input-left-unread.md)
-- file-3: [Records taken for headers, and headers for records](file-3-records-taken-for-headers.md)
-- file-4: [Files split at the wrong delimiter or line end](file-4-delimiters-and-line-ends.md)
-- file-5: [`--type` switched off a column's checks](file-5-type-switched-off-checks.md)
-- file-6: [Columns that went missing or split](file-6-columns-lost-or-split.md)
-- file-7: [Rows of totals that were loaded](file-7-rows-of-totals.md)
-- file-8: [Meanings that the loader assumed](file-8-assumed-meanings.md)
-- file-9: [Periods loaded as numbers, and bytes exported raw](file-9-periods-and-bytes.md)
-- file-10: [Repeated keys without a note](file-10-repeated-keys-unnoted.md)
-- file-11: [Lost output with status 0](file-11-lost-output.md)
-- file-12: [Loads that refused their own pages](file-12-pages-over-the-limit.md)
-- file-13: [Sound input that was refused](file-13-sound-input-refused.md)
-- file-14: [An interrupted load or restore left its tables](file-14-a-killed-load-leaves-its-table.md)
-- file-20: [Records taken for totals, and totals for records](file-20-totals-and-records.md)
-- file-21: [Exports that did not load again](file-21-exports-that-did-not-load.md)
-- file-22: [JSON members that were merged, and folders that were not read](file-22-members-and-folders.md)
-- file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
-- file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
-- file-25: [Reports whose totals, remarks or second tables loaded](file-25-reports-whose-totals-loaded.md)
-- file-26: [Totals without a word, and ruled lines](file-26-totals-without-a-word.md)
-- file-27: [A survey's questions loaded, and skipping dropped a record](file-27-second-headers-and-titles.md)
-- file-28: [Prices, spans, versions and subtotals that were misread](file-28-values-that-changed-their-meaning.md)
-- file-29: [A sorted Arrow table that was passed on got its frame's keys](file-29-sorted-tables-that-were-passed-on.md)
-
-## Security
-
-- hole-1: [Rights were checked only when a request began](hole-1-rights-checked-only-at-the-start.md)
-- hole-2: [`commit` and `abandon` ignored the load's table](hole-2-commit-ignores-the-loads-table.md)
-- hole-3: [A job could be hidden from the audit, or shown to another user](hole-3-audit-matches-text.md)
-- hole-4: [Formulas in exported CSV](hole-4-formulas-in-exports.md)
-- hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
-- hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
-- hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
-- hole-30: [A token that was being revoked made a new one](hole-30-a-revoked-token-made-a-new-one.md)
-- hole-30: [Deletes could fill a small disk](hole-30-deletes-past-the-share.md)
-
-## Crashes and hangs
-
-- hang-1: [Refused saves blocked every load](hang-1-refused-saves-block-every-load.md)
-- hang-2: [A decimal column that is None throughout](hang-2-none-in-a-decimal-column.md)
-- hang-3: [Returning a view of a large dict crashed](hang-3-returning-a-view.md)
-- hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
-- hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
-- hang-6: [A load of many parts froze every node, or used up its mappings](hang-6-loads-of-many-parts.md)
-- hang-7: [Commands and saves stayed on a node that was cut off, and a lost reply cost 35 s](hang-7-commands-and-saves-on-a-node-that-is-cut-off.md)
-- hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)
-- hang-8: [Bursts of large reads, writes and results passed the memory budget](hang-8-bursts-of-large-requests.md)
-- hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
-- hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
-- hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
-- hang-10: [Bursts of large messages hold the event loop](hang-10-stalls-under-bursts.md)
-- hang-10: [The turns that were still long](hang-10-the-largest-presplit.md)
-- hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
-- hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
-- hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
-- hang-14: [A scan of many small ranges timed out, and loaded nodes seemed silent](hang-14-scans-of-small-ranges.md)
-- hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
-- hang-30: [On a slow link between nodes, a large write made healthy nodes seem silent](hang-30-slow-links-between-nodes.md)
-- hang-50: [NumPy values that make a job sequential](hang-50-numpy-values-that-make-a-job-sequential.md)
-- [Presplits through several nodes passed their limit together](hang-10-presplits-at-once.md)
-
-## Other promises
-
-- promise-1: [Dead nodes were shown as up](promise-1-dead-nodes-shown-as-up.md)
-- promise-2: [A save after an empty result dropped the table's rights](promise-2-a-save-after-an-empty-result-drops-rights.md)
-- promise-3: [Some results raised a bare `TypeError`](promise-3-results-raise-bare-errors.md)
-- promise-4: [A function that `%autoreload` had reloaded was refused](promise-4-autoreload.md)
-- promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
-- promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
-- promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
-- promise-7: [A snapshot could expire under a running job](promise-7-a-snapshot-expired-under-a-job.md)
-- promise-7: [The seconds before a range counts as down](promise-7-the-seconds-before-a-range-counts-as-down.md)
-- promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
-- promise-50: [Times, base64, weekdays and enums that were refused needlessly](promise-50-jobs-that-were-given-back.md)
-- promise-50: [Jobs that release 0.2 answered rightly, and that are refused](promise-50-right-jobs-that-are-refused.md)
-- [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
-- [A node served a table before its missed purge](promise-a-missed-purge.md)
-- [A node that could not open its data said that its cluster was not serving](promise-62-status-through-a-waiting-node.md)
-- [An overloaded cluster refuses a function's lookups with its scans](promise-72-lookups-under-overload.md)
-- [A purge left keys in the log of a node that had lost its vote](promise-keys-in-a-former-members-log.md)
-
-## Tests
-
-- test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
-- test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
-- test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
-- test-4: [Two random tests had been narrowed](test-4-random-tests-that-had-been-narrowed.md)
-- test-5: [Four tests that had been loosened](test-5-four-tests-that-had-been-loosened.md)
-- test-6: [What the history check left out](test-6-what-the-history-check-left-out.md)
-- test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
-- [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
-
-## Found while those were fixed
-
-- [A late grant undid a later one once a save had filled its table](bug-a-late-grant-passed-a-filled-table.md)
-- [The audit did not name a second table that was refused](bug-a-refused-second-table-was-not-audited.md)
-- [`cancel` said that a retried save "had ended: queued"](bug-cancel-said-that-a-save-had-ended.md)
-- [A folder that could not be written spent `--found`](bug-an-unwritable-folder-spent-found.md)
-- [`ip_address(text).is_global` was refused from Python 3.12 on](bug-kinds-of-addresses-were-refused.md)
-- [`--totals skip` left out a record whose id was 3](bug-a-third-record-was-taken-for-a-sum.md)
-- [A segment's block could begin with an older version](bug-a-block-began-with-an-older-version.md)
-- [promise-61: the audit events of a lone node get no copies later](promise-61-audit-events-of-a-lone-node.md)
-- [A Source was not compared with the client's patch release](bug-a-source-missed-the-release-checks.md)
-- [A leader without its data never trimmed](bug-a-leader-without-its-data-never-trimmed.md)
-- [A command stayed with a node that could not open its data](bug-a-command-stayed-with-a-node-that-had-not-joined.md)
-- [A refused call outlasted its timeout](bug-a-refused-call-outlasted-its-timeout.md)
-- [A retention rule was set by one clock](bug-a-rule-was-set-by-one-clock.md)
-- [A write committed with a revoked token](bug-a-write-committed-with-a-revoked-token.md)
-- [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)
-- [A limit of zero crashed a merge](bug-a-limit-of-zero-crashed-a-merge.md)
-- [A founder that was stopped at once](bug-a-founder-was-stopped-at-once.md)
-- [A volume's lost+found kept a node from starting](bug-lost-and-found-stopped-a-start.md)
-- [A global set of IP networks lost its members](bug-networks-were-hashed-before-the-change.md)
-- [A stand-in freed itself](bug-a-stand-in-freed-itself.md)
-- [A small operand copied a large set](bug-a-small-operand-copied-a-large-set.md)
-- [A value that only an exit reads was stale](bug-a-value-that-only-an-exit-reads.md)
-- [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)
-- [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
-- [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)
-- [A cancelled save had been made](bug-a-cancelled-save-had-been-made.md)
-- [A client in a zip refused jobs](bug-a-client-in-a-zip-refused-jobs.md)
-- [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
-- [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
-- [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
-- [An outer loop over a Counter missed a key after `-=`](bug-a-counter-lost-keys-under-an-outer-loop.md)
-- [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
-- [A file error was taken for absence](bug-a-file-error-was-taken-for-absence.md)
-- [A folder's own volume was unmounted unnoticed](bug-a-volume-in-the-folder-was-unmounted.md)
-- [A former member was blamed for an outage](bug-a-former-member-was-blamed.md)
-- [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
-- [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
-- [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
-- [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
-- [A lack of descriptors hung jobs for good](bug-a-lack-of-descriptors-hung-jobs.md)
-- [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
-- [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
-- [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
-- [A late grant landed on the next table of its name](bug-a-late-grant-landed-on-the-next-table.md)
-- [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
-- [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
-- [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
-- [An audit event's copies were sent only once](bug-audit-copies-were-sent-once.md)
-- [A node that was alone in its cell kept no copies of its audit record](bug-a-lone-node-kept-no-audit-copies.md)
-- [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
-- [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
-- [A named tuple's list was frozen before the loop](bug-a-named-tuples-list-was-frozen.md)
-- [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
-- [A read error that passed lost replicas for good](bug-a-passing-read-error-lost-replicas.md)
-- [On two nodes, a power cut under writes stopped the log for good](bug-a-power-cut-left-the-learner-ahead.md)
-- [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
-- [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
-- [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)
-- [A job hung when the time zones changed under its round](bug-a-round-outlived-its-library-files.md)
-- [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
-- [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
 - [A save took the columns of a run that was given up](bug-a-save-took-the-columns-of-a-run-that-was-given-up.md)
-- [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
-- [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
-- [A slow holder was recalled late](bug-a-slow-holder-was-recalled-late.md)
-- [A page that crept out lost its snapshot](bug-a-slow-page-lost-its-snapshot.md)
-- [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
-- [A start destroyed what it could not read](bug-a-start-destroyed-what-it-could-not-read.md)
-- [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
-- [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
-- [With pandas 1, a Timestamp equalled no date](bug-a-timestamp-equalled-no-date.md)
-- [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
-- [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
-- [An abandoned Python `load` went on until its timeout](bug-an-abandoned-load-went-on.md)
-- [A copy could be compacted with an expiry by a column that it lacked](bug-an-expiry-by-a-column-that-a-copy-lacked.md)
-- [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)
-- [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
-- [A class's attributes were taken for Python's own](bug-attributes-taken-for-pythons-own.md)
-- [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
-- [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
-- [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
-- [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
-- [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
-- [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
-- [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
-- [Arrow could not join the dictionaries of a column](bug-dictionaries-that-outgrew-their-indices.md)
-- [Lists such as `2,10` became fractions (file-65)](bug-lists-with-commas-became-numbers.md)
-- [`Q1.11` and `Q11.1` became one column, and two leads that stay open (file-66)](bug-numbered-names-were-merged.md)
-- [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
-- [A loop that only assigned a held collection's variable never started](bug-assigning-a-held-variable-hung.md)
-- [Models lost what a generator returned, and called a subclass's methods](bug-models-that-lost-a-result-or-a-class.md)
-- [An enum's member that was read through a member was its value](bug-a-member-through-a-member.md)
-- [A stand-in got past its hooks, as a slice or in a dataclass](bug-stand-ins-that-got-past-the-hooks.md)
-- [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
-- [Segments that had just been copied into place counted as synced](bug-copied-segments-were-not-synced.md)
-- [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
-- [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)
-- [Draining a node lost its jobs](bug-drain-lost-jobs.md)
-- [Three drains that never ended](bug-drains-that-never-ended.md)
-- [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
-- [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
-- [Patterns, keywords and rows that should have raised](bug-errors-that-the-lowering-passed-over.md)
-- [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
-- [Folds hid the exceptions of the Decimal context](bug-folds-hid-the-decimal-contexts-traps.md)
-- [A job's handlers saw errors that CPython does not raise](bug-handlers-that-saw-another-error.md)
-- [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
-- [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
-- [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
-- [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
-- [Iterators in a loop's body started late, and methods were looked up late](bug-iterators-that-started-late.md)
-- [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
-- [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
-- [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
-- [A sort that is cut missed the error of two losers](bug-losers-that-could-not-be-compared.md)
-- [Methods that a class borrows from the library were left out](bug-methods-borrowed-from-the-library.md)
-- [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
-- [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
-- [Nulls among the values of an Arrow dictionary](bug-nulls-in-an-arrow-dictionary.md)
-- [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
-- [With one voter, a third node's writes and all reads rested on one log](bug-one-log-for-a-third-node-and-for-reads.md)
-- [On two nodes, a write was acknowledged on one log while the voters changed](bug-one-log-while-the-voters-changed.md)
-- [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
-- [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
-- [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)
-- [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
-- [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
-- [`pprint` and the names of zones were refused](bug-pprint-and-zone-names-were-refused.md)
-- [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
-- [Repairs queued behind merges](bug-repairs-queued-behind-merges.md)
-- [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
-- [The totals of a rollup loaded if their gaps said `(null)`](bug-rollups-marked-null.md)
-- [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
-- [Skipping one file's units dropped another's first record](bug-skipping-units-dropped-another-files-record.md)
-- [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
-- [Rows of `Total` loaded if they were sorted among the records](bug-sorted-totals-with-a-word.md)
-- [Stalled scans held up their own user's other clients](bug-stalled-scans-held-up-their-own-user.md)
-- [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
-- [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
-- [`to_pandas` dropped the attributes that its first item lacked](bug-to-pandas-dropped-attributes.md)
-- [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
-- [An update from a held dict was lost whole when it raised midway](bug-updates-of-a-copy.md)
-- [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
-- [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
-- [A `try` saw the errors of a model inside a sort key or a recursive helper](bug-try-around-a-function-that-is-not-inlined.md)
-- [A count of Decimals, changed keyword defaults, and a cached function's table](bug-counts-defaults-and-cached-tables.md)
-- [A total that a handler or a sort key added to was lost](bug-a-handlers-total-was-lost.md)
-- [A key function of `max` ended a job with "two rows have the same key"](bug-logs-joined-by-an-inlined-function.md)
-- [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
-- [A table matched no sequence pattern, and equalled nothing](bug-a-table-equalled-nothing.md)
-- [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
-- [A list was cut to a limit that a comprehension's variable hid](bug-a-hidden-limit-cut-a-list.md)
-- [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
-- [Parquet's checksums, Spark's calendar and an index that is only bounds](file-70-what-parquet-says-of-itself.md)
-- [A sample of training rows in place of guesses about a model](wrong-22-a-sample-in-place-of-guesses.md)
-- [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
-- [One type for a date](file-71-one-type-for-a-date.md)
-- [Backslashes of Spark and MySQL](file-72-backslashes.md)
-- [Spark's output was refused](file-74-sparks-output.md)
-- [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
-- [Plain values only for a list of checked operations](wrong-13-a-list-of-checked-operations.md)
-- [A load's only files were deleted (loss-70), and one that came back was not read (hang-71)](loss-70-no-file-goes-while-a-range-lacks-it.md)
-- [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
-- [The listed differences of newer Pythons are refused](wrong-20-listed-forms-are-refused.md)
-- [A dict lost and gained keys under its iterator](wrong-70-dict-changed-under-its-iterator.md)
-- [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
-- [A loop over many columns got `Internal`](hang-70-a-field-by-name-in-a-picking-loop.md)
-- [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
-- [Giving up a range hid a delete from a back-fill](loss-71-giving-up-a-range-hid-a-delete.md)
-- [A second reading of the fixes for NumPy values and second tables](wrong-13-and-17-a-second-reading.md)
-- [JSON whose values fit no one type](file-75-json-of-no-one-type.md)
-- [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
-- [A client was told of a loss that never was](promise-70-a-stamp-that-only-the-voter-had.md)
-- [Five small faults at the node's edges](promise-71-five-small-faults.md)
-- [A hot key's heap came back in another layout](wrong-hot-key-heap-layout.md)
-- [A worker outlived its user's right](bug-a-worker-outlived-its-users-right.md)
-- [A get copied all of a leaf's text](bug-a-get-copied-all-of-a-leafs-text.md)
-- [A machine's first node removed files that its other nodes were writing](bug-a-node-removed-its-neighbour-s-files.md)
-- [`can-stop` let a machine go while the log was gaining members](bug-can-stop-while-the-log-grows.md)
-- [An abandoned load was tried again until its timeout](hang-72-an-abandoned-load-tried-again.md)
-- [A change to a record's own container was lost](wrong-answer-change-through-a-choice.md)
-- [A second reading of the lazy planner: wrong answers through aliases](wrong-answers-through-aliases.md)
-- [Six wrong answers with packages](wrong-answers-with-packages.md)
-- [A backup built on archived pages](loss-backups-on-archived-pages.md)
-- [A stream went on at its offsets in another log](loss-offsets-of-another-log.md)
-- [A drain waited for a result that had been picked up](bug-a-drain-waited-for-a-result-that-had-been-picked-up.md)
-
-## Found after 0.4, by cause
-
-### What one step left for another had too short a name
-
 - [loss-213: A share that ran again kept other pages](loss-213-a-share-kept-other-pages.md)
 - [loss-214: Another user's writer id or load number](loss-214-another-users-number.md)
 - [loss-430: A retry was applied twice](loss-430-a-retry-was-applied-twice.md)
@@ -365,8 +19,47 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [wrong-214: A library class stayed renamed for the user's next job](wrong-214-renamed-library-class.md)
 - [wrong-227: Jobs ignored the variables that choose a numerical kernel](wrong-227-jobs-ignore-the-choice-of-kernel.md)
 
-### Unknown was taken for nothing, or a fact had no proof
+## Unknown was taken for nothing, or a fact had no proof
 
+- wrong-2: [A class's default hid an object's own attribute](wrong-2-class-default-hides-own-attribute.md)
+- wrong-3: [A top k took its sort keys too early](wrong-3-top-k-keys-taken-early.md)
+- wrong-4: [A resumed loop dropped a large dict's earlier entries](wrong-4-resumed-loop-drops-entries.md)
+- wrong-6: [Lazy iterators were read ahead of changes](wrong-6-lazy-iterators-read-ahead.md)
+- wrong-11: [Purity, escape and use were judged by names](wrong-11-judged-by-name.md)
+- wrong-12: [Types were assumed](wrong-12-assumed-types.md)
+- wrong-19: [Refusals that were missed](wrong-19-refusals-that-were-missed.md)
+- wrong-44: [Assumed types of URLs, and equal keys of a cache](wrong-44-types-of-urls-and-keys-of-caches.md)
+- wrong-45: [An enum with a base of the job's own was taken for its value](wrong-45-enums-with-a-base-of-the-jobs-own.md)
+- [A generator over a held entry started late](wrong-waiting-generator-over-a-held-entry.md)
+- hole-7: [Job code passed the guards by posing as an import, and could learn whether a path exists](hole-7-posing-as-an-import.md)
+- [A value that only an exit reads was stale](bug-a-value-that-only-an-exit-reads.md)
+- [A cache was dropped though a name that its function reads was bound again](bug-a-cached-function-read-a-rebound-name.md)
+- [An outer loop over a Counter missed a key after `-=`](bug-a-counter-lost-keys-under-an-outer-loop.md)
+- [A named tuple's list was frozen before the loop](bug-a-named-tuples-list-was-frozen.md)
+- [A value from an earlier turn of an inner loop was made anew](bug-a-value-from-an-earlier-turn.md)
+- [A warm cache's function printed again](bug-a-warm-cache-printed-again.md)
+- [A class's attributes were taken for Python's own](bug-attributes-taken-for-pythons-own.md)
+- [Changes after a step that pieces could not run were missed](bug-changes-after-a-refused-step.md)
+- [Picked records and unbuilt lists missed changes to classes](bug-changes-that-picks-and-unbuilt-lists-missed.md)
+- [Another class's method was inlined, or a setter was bypassed](bug-classes-that-the-flow-lost.md)
+- [A set's order or a heap's layout was dropped, and then seen](bug-orders-that-were-taken-for-unseen.md)
+- [A loop that only assigned a held collection's variable never started](bug-assigning-a-held-variable-hung.md)
+- [An enum's member that was read through a member was its value](bug-a-member-through-a-member.md)
+- [Iterators in a loop's body started late, and methods were looked up late](bug-iterators-that-started-late.md)
+- [Keys and defaults were computed at another time than in CPython](bug-keys-and-defaults-taken-early.md)
+- [A library call's keyword argument hid its value](bug-keyword-arguments-hid-values.md)
+- [Methods that a class borrows from the library were left out](bug-methods-borrowed-from-the-library.md)
+- [A `__post_init__` that a dataclass gained later was called](bug-post-init-gained-later.md)
+- [A name that is assigned later was taken for its first value](bug-rebound-name-taken-for-its-first-value.md)
+- [Two objects made by equal calls became one](bug-two-fresh-objects-became-one.md)
+- [Values that the inference gave no type, or a wrong one](bug-values-without-an-inferred-type.md)
+- [A count of Decimals, changed keyword defaults, and a cached function's table](bug-counts-defaults-and-cached-tables.md)
+- [A total that a handler or a sort key added to was lost](bug-a-handlers-total-was-lost.md)
+- [A list was cut to a limit that a comprehension's variable hid](bug-a-hidden-limit-cut-a-list.md)
+- [A dict lost and gained keys under its iterator](wrong-70-dict-changed-under-its-iterator.md)
+- [A hot key's heap came back in another layout](wrong-hot-key-heap-layout.md)
+- [A change to a record's own container was lost](wrong-answer-change-through-a-choice.md)
+- [A second reading of the lazy planner: wrong answers through aliases](wrong-answers-through-aliases.md)
 - [hang-311: A harmless comparison makes a whole job plain Python](hang-311-a-harmless-comparison-makes-a-job-plain.md)
 - [wrong-201: Changes to a lazy collection's entries were not seen](wrong-201-lazy-entries-had-no-type.md)
 - [wrong-202: A fused loop lost a heap's layout](wrong-202-fusion-lost-a-heaps-layout.md)
@@ -383,8 +76,33 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [wrong-320: A read overtook a change to an object of the turn](wrong-320-read-overtook-a-change.md)
 - [wrong-411: SciPy 1.18's Fourier transforms raised in a job](wrong-411-scipys-fourier-transform.md)
 
-### A name or value changed as it travelled
+## A name or value changed as it travelled
 
+- loss-9: [Keys that became one over HTTP](loss-9-nanoseconds-over-http.md)
+- loss-9: [Saved keys that differed became one](loss-9-saved-keys-become-one.md)
+- wrong-5: [One element that was twice in a large collection became two](wrong-5-one-element-twice.md)
+- wrong-13: [The job did not get what the client had](wrong-13-the-job-gets-other-values.md)
+- wrong-14: [A changed object came back as the client's unchanged one](wrong-14-changed-objects-came-back-unchanged.md)
+- wrong-14: [Results came back changed](wrong-14-results-come-back-changed.md)
+- wrong-15: [Large sorts misplaced decimals that were written with a plus](wrong-15-decimals-with-a-plus.md)
+- wrong-21: [A NaN's sign, and the order of some sets](wrong-21-nan-signs-and-set-orders.md)
+- wrong-21: [Sets of strings had another order than in the client](wrong-21-order-of-sets.md)
+- wrong-41: [Records that pose as dicts could not be rebuilt](wrong-41-records-that-pose-as-dicts.md)
+- file-1: [Decimals changed on their way to Arrow](file-1-decimals-in-arrow.md)
+- file-9: [Periods loaded as numbers, and bytes exported raw](file-9-periods-and-bytes.md)
+- file-21: [Exports that did not load again](file-21-exports-that-did-not-load.md)
+- hole-4: [Formulas in exported CSV](hole-4-formulas-in-exports.md)
+- [A global set of IP networks lost its members](bug-networks-were-hashed-before-the-change.md)
+- [A client in a zip refused jobs](bug-a-client-in-a-zip-refused-jobs.md)
+- [A job that logs was refused in Jupyter](bug-a-job-that-logs-was-refused-in-jupyter.md)
+- [An instance of an enum that is no member became a member](bug-an-instance-of-an-enum-that-is-no-member.md)
+- [An unpickled record could not be hashed](bug-an-unpickled-record-lost-its-hash.md)
+- [The greatest of the job's own lists came back as a copy](bug-best-list-came-back-as-a-copy.md)
+- [Arrow could not join the dictionaries of a column](bug-dictionaries-that-outgrew-their-indices.md)
+- [Classes were rebuilt otherwise in pieces, and handlers caught the difference](bug-classes-that-were-rebuilt-otherwise.md)
+- [Nulls among the values of an Arrow dictionary](bug-nulls-in-an-arrow-dictionary.md)
+- [Ordinary jobs that the client refused](bug-ordinary-jobs-that-were-refused.md)
+- [`to_pandas` dropped the attributes that its first item lacked](bug-to-pandas-dropped-attributes.md)
 - [file-205: `head` printed other text than is stored](file-205-head-changed-text.md)
 - [promise-204: An object with a large attribute could not be returned](promise-204-object-with-a-large-attribute.md)
 - [promise-205: Plain library calls and listed results were refused](promise-205-plain-library-calls-were-refused.md)
@@ -404,8 +122,41 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [wrong-399: A sent subclass of frozenset had another order](wrong-399-a-sent-kind-of-set-has-another-order.md)
 - [wrong-410: An array without dimensions arrived as another](wrong-410-arrays-without-dimensions.md)
 
-### Input was read on a guess
+## Input was read on a guess
 
+- wrong-18: [`--param` still gave words another type than the job's](wrong-18-more-words-of-another-type.md)
+- wrong-18: [`--param` refused numbers beside JSON](wrong-18-numbers-beside-json.md)
+- wrong-18: [`--param` matched nothing](wrong-18-parameters-of-a-guessed-type.md)
+- wrong-18: [`--param` missed columns that the job reached indirectly](wrong-18-words-that-reach-a-column-indirectly.md)
+- file-2: [Input that was left unread](file-2-input-left-unread.md)
+- file-3: [Records taken for headers, and headers for records](file-3-records-taken-for-headers.md)
+- file-4: [Files split at the wrong delimiter or line end](file-4-delimiters-and-line-ends.md)
+- file-5: [`--type` switched off a column's checks](file-5-type-switched-off-checks.md)
+- file-6: [Columns that went missing or split](file-6-columns-lost-or-split.md)
+- file-7: [Rows of totals that were loaded](file-7-rows-of-totals.md)
+- file-8: [Meanings that the loader assumed](file-8-assumed-meanings.md)
+- file-10: [Repeated keys without a note](file-10-repeated-keys-unnoted.md)
+- file-13: [Sound input that was refused](file-13-sound-input-refused.md)
+- file-20: [Records taken for totals, and totals for records](file-20-totals-and-records.md)
+- file-22: [JSON members that were merged, and folders that were not read](file-22-members-and-folders.md)
+- file-23: [Repeated titles that loaded, and records taken for a second header](file-23-repeated-titles.md)
+- file-24: [A first record taken for the header](file-24-a-first-record-taken-for-the-header.md)
+- file-25: [Reports whose totals, remarks or second tables loaded](file-25-reports-whose-totals-loaded.md)
+- file-26: [Totals without a word, and ruled lines](file-26-totals-without-a-word.md)
+- file-27: [A survey's questions loaded, and skipping dropped a record](file-27-second-headers-and-titles.md)
+- file-28: [Prices, spans, versions and subtotals that were misread](file-28-values-that-changed-their-meaning.md)
+- file-29: [A sorted Arrow table that was passed on got its frame's keys](file-29-sorted-tables-that-were-passed-on.md)
+- [`--totals skip` left out a record whose id was 3](bug-a-third-record-was-taken-for-a-sum.md)
+- [Lists such as `2,10` became fractions (file-65)](bug-lists-with-commas-became-numbers.md)
+- [`Q1.11` and `Q11.1` became one column, and two leads that stay open (file-66)](bug-numbered-names-were-merged.md)
+- [The totals of a rollup loaded if their gaps said `(null)`](bug-rollups-marked-null.md)
+- [Skipping one file's units dropped another's first record](bug-skipping-units-dropped-another-files-record.md)
+- [Rows of `Total` loaded if they were sorted among the records](bug-sorted-totals-with-a-word.md)
+- [Parquet's checksums, Spark's calendar and an index that is only bounds](file-70-what-parquet-says-of-itself.md)
+- [One type for a date](file-71-one-type-for-a-date.md)
+- [Backslashes of Spark and MySQL](file-72-backslashes.md)
+- [Spark's output was refused](file-74-sparks-output.md)
+- [JSON whose values fit no one type](file-75-json-of-no-one-type.md)
 - [file-200: Patterns left files out in silence](file-200-patterns-left-files-out.md)
 - [file-201: Patterns took files that do not count, or took them twice](file-201-patterns-took-the-wrong-files.md)
 - [file-202: Partition values got a guessed type, were dropped, or came from above the source](file-202-partition-values.md)
@@ -424,8 +175,23 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [promise-208: An option, an export and nested UUIDs were refused](promise-208-advice-that-led-nowhere.md)
 - [wrong-226: `chunkwise.model` assumed what a model does not show](wrong-226-what-a-model-does-not-show.md)
 
-### What might be the last copy was removed, or went unchecked
+## What might be the last copy was removed, or went unchecked
 
+- loss-1: [A failed save or load dropped its table, with others' writes](loss-1-a-failed-save-drops-others-writes.md)
+- loss-4: [Backups that exited 0 and could not be restored](loss-4-backups-that-cannot-be-restored.md)
+- loss-11: [Retention deleted records that it had never checked](loss-11-retention-deletes-what-it-never-checked.md)
+- hang-9: [An unreadable manifest or intake file kept a node from joining](hang-9-unreadable-files-at-the-start.md)
+- [A node started before its volume was mounted](bug-a-node-started-before-its-volume.md)
+- [A volume's lost+found kept a node from starting](bug-lost-and-found-stopped-a-start.md)
+- [A file error was taken for absence](bug-a-file-error-was-taken-for-absence.md)
+- [A folder's own volume was unmounted unnoticed](bug-a-volume-in-the-folder-was-unmounted.md)
+- [A lack of descriptors made the scrub give up sound replicas](bug-a-lack-of-descriptors-lost-replicas.md)
+- [A read error that passed lost replicas for good](bug-a-passing-read-error-lost-replicas.md)
+- [A start destroyed what it could not read](bug-a-start-destroyed-what-it-could-not-read.md)
+- [A load's only files were deleted (loss-70), and one that came back was not read (hang-71)](loss-70-no-file-goes-while-a-range-lacks-it.md)
+- [A range with no copy left](loss-72-a-range-with-no-copy-left.md)
+- [A machine's first node removed files that its other nodes were writing](bug-a-node-removed-its-neighbour-s-files.md)
+- [A backup built on archived pages](loss-backups-on-archived-pages.md)
 - [loss-201: Backups built on a damaged page](loss-201-backups-built-on-a-damaged-page.md)
 - [loss-202: `--keep` removed a table's last backup](loss-202-keep-removed-a-last-backup.md)
 - [loss-204: A disk at another address deleted the last copy](loss-204-disk-at-another-address.md)
@@ -438,8 +204,10 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [loss-340: A commit log that was put back was overwritten](loss-340-commit-log-put-back.md)
 - [loss-431: Parts of a load on disks at other addresses](loss-431-parts-of-a-load-at-other-addresses.md)
 
-### Nodes were counted in place of machines
+## Nodes were counted in place of machines
 
+- loss-8: [Three copies in one rack](loss-8-three-copies-in-one-rack.md)
+- [`can-stop` let a machine go while the log was gaining members](bug-can-stop-while-the-log-grows.md)
 - [hang-208: Maintenance let the log be stopped, and a drain stripped a node in maintenance](hang-208-maintenance-stopped-the-log.md)
 - [loss-209: One machine that was put back served a second history](loss-209-one-machine-put-back.md)
 - [loss-210: Several copies lay on one machine](loss-210-copies-on-one-machine.md)
@@ -447,8 +215,20 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [loss-350: A job's copy could lie on its own machine](loss-350-a-jobs-copy-on-its-own-machine.md)
 - [promise-200: The log and `status` counted members, not machines](promise-200-machines-in-the-quorum.md)
 
-### A check did not know of a newer kind of change
+## A check did not know of a newer kind of change
 
+- loss-12: [A restore or a replacement ignored writes made meanwhile](loss-12-restore-and-replace-overwrite-writes.md)
+- promise-2: [A save after an empty result dropped the table's rights](promise-2-a-save-after-an-empty-result-drops-rights.md)
+- [A backup left out a table that was in its snapshot](bug-a-backup-omits-a-dropped-table.md)
+- [A read through a lagging node missed a new column](bug-a-lagging-node-misses-a-column.md)
+- [A save over an empty result changed snapshots that had been read](bug-a-save-changes-snapshots-that-were-read.md)
+- [One scan's records had different columns](bug-a-scan-changes-its-columns.md)
+- [A copy could be compacted with an expiry by a column that it lacked](bug-an-expiry-by-a-column-that-a-copy-lacked.md)
+- [A dropped table failed a backup, and a table of very many pages could not be restored](bug-backups-failed-on-drops-and-many-pages.md)
+- [A lagging replica expired records that retention had spared](bug-lagging-replica-expired-unchecked-records.md)
+- [`save(mode="replace")` destroyed a load without a refusal](bug-replace-destroys-a-load.md)
+- [loss-71: a back-fill undid deletes and writes](loss-71-a-backfill-undid-changes.md)
+- [Giving up a range hid a delete from a back-fill](loss-71-giving-up-a-range-hid-a-delete.md)
 - [loss-200: Backups that no restore took](loss-200-backups-that-no-restore-took.md)
 - [loss-212: A save of updates undid a newer value](loss-212-an-update-undid-a-newer-value.md)
 - [loss-306: A node of 0.4 that had read a stream could not be upgraded](loss-306-a-node-with-a-stream-could-not-be-upgraded.md)
@@ -457,8 +237,10 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [promise-335: A restore left out the right on all tables](promise-335-a-restore-left-out-the-right-on-all-tables.md)
 - [promise-432: A save of updates at an old tag expired](promise-432-a-save-of-updates-at-a-tag.md)
 
-### A stream went on without being sure
+## A stream went on without being sure
 
+- [A running stream missed that its topic was replaced](loss-replaced-topic.md)
+- [A stream went on at its offsets in another log](loss-offsets-of-another-log.md)
 - [hang-207: A slow link or a stale broker stopped a stream](hang-207-slow-link-and-stale-broker.md)
 - [hang-461: A gap needed Kafka's controller](hang-461-gap-needed-the-controller.md)
 - [hang-462: An accepted stream never started](hang-462-accepted-stream-never-started.md)
@@ -470,15 +252,22 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [loss-220: A partition out of reach showed lag 0, and the alert missed an outage](loss-220-unreachable-partition-showed-no-lag.md)
 - [loss-460: A stream at offset 0 missed deletes](loss-460-deletes-missed-from-offset-zero.md)
 
-### A job's copies did not learn what became of it
+## A job's copies did not learn what became of it
 
 - [hang-440: After a restart, a drain waited for a copy of another node's result](hang-440-a-drain-waited-for-a-copy.md)
 - [loss-221: A stale copy replaced a finished result](loss-221-stale-copies-of-jobs.md)
 - [loss-222: Orderly restarts lost results and failed queued jobs](loss-222-restarts-lost-results.md)
 - [loss-441: Results that were taken over crowd out copies (open)](loss-441-taken-over-results-crowd-out-copies.md)
 
-### A refusal was given for what may have been done
+## A refusal was given for what may have been done
 
+- file-14: [An interrupted load or restore left its tables](file-14-a-killed-load-leaves-its-table.md)
+- [A save that was made could report that nothing was saved](a-retried-save-with-another-body.md)
+- [`cancel` said that a retried save "had ended: queued"](bug-cancel-said-that-a-save-had-ended.md)
+- [A cancelled save had been made](bug-a-cancelled-save-had-been-made.md)
+- [A restore that was killed at its end left tables without their users](bug-a-killed-restore-leaves-no-users.md)
+- [A retention rule that was refused was set all the same](bug-a-refused-retention-rule-deletes.md)
+- [A client was told of a loss that never was](promise-70-a-stamp-that-only-the-voter-had.md)
 - [promise-201: A change that was made ended in a refusal, in the clients](promise-201-a-change-that-was-made-ends-in-a-refusal.md)
 - [promise-201: A copy of a refused change was made](promise-201-a-copy-of-a-refused-change.md)
 - [promise-202: A live job was said to be gone](promise-202-a-live-job-was-said-to-be-gone.md)
@@ -487,8 +276,18 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [promise-332: A refused restore left its users](promise-332-a-refused-restore-left-its-users.md)
 - [wrong-213: A reply that was cut in its head counted as whole](wrong-213-a-reply-cut-in-its-head.md)
 
-### A right or a purge was checked in too few places
+## A right or a purge was checked in too few places
 
+- hole-1: [Rights were checked only when a request began](hole-1-rights-checked-only-at-the-start.md)
+- hole-2: [`commit` and `abandon` ignored the load's table](hole-2-commit-ignores-the-loads-table.md)
+- hole-3: [A job could be hidden from the audit, or shown to another user](hole-3-audit-matches-text.md)
+- hole-6: [A leaked secret or token could not be replaced](hole-6-the-secret-could-not-be-replaced.md)
+- hole-30: [A token that was being revoked made a new one](hole-30-a-revoked-token-made-a-new-one.md)
+- [A node served a table before its missed purge](promise-a-missed-purge.md)
+- [A purge left keys in the log of a node that had lost its vote](promise-keys-in-a-former-members-log.md)
+- [The audit did not name a second table that was refused](bug-a-refused-second-table-was-not-audited.md)
+- [A write committed with a revoked token](bug-a-write-committed-with-a-revoked-token.md)
+- [A worker outlived its user's right](bug-a-worker-outlived-its-users-right.md)
 - [hole-200: A save that was taken over outlived its right to read](hole-200-a-save-that-moved-kept-its-right.md)
 - [hole-201: A removed administrator got the result that they waited for](hole-201-a-waiting-request-kept-its-token.md)
 - [hole-204: An erased value stayed in the audit record](hole-204-a-value-in-the-audit-record.md)
@@ -499,8 +298,31 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [hole-371: A request that waited handed out data after its right or token was gone](hole-371-a-waiting-read-outlived-its-right.md)
 - [hole-381: A result of a table that was purged and dropped](hole-381-a-result-of-a-purged-and-dropped-table.md)
 
-### Something had no bound, or one that all users shared
+## Something had no bound, or one that all users shared
 
+- hole-5: [One user could take every table or every load](hole-5-one-user-takes-every-table-or-load.md)
+- hole-30: [Deletes could fill a small disk](hole-30-deletes-past-the-share.md)
+- hang-1: [Refused saves blocked every load](hang-1-refused-saves-block-every-load.md)
+- hang-4: [Long bodies hung the analysis, or overflowed a decoder](hang-4-long-bodies.md)
+- hang-6: [A load of many parts froze every node, or used up its mappings](hang-6-loads-of-many-parts.md)
+- hang-8: [Bursts of large reads, writes and results passed the memory budget](hang-8-bursts-of-large-requests.md)
+- hang-8: [Sparse writes and finished jobs took memory that was not counted](hang-8-memory-that-was-not-counted.md)
+- hang-8: [Merges passed the node's memory budget](hang-8-merges-that-passed-the-budget.md)
+- hang-10: [Bursts of large messages hold the event loop](hang-10-stalls-under-bursts.md)
+- hang-10: [The turns that were still long](hang-10-the-largest-presplit.md)
+- hang-12: [Small changes to a large set copied it each time](hang-12-small-changes-to-a-large-set.md)
+- [Presplits through several nodes passed their limit together](hang-10-presplits-at-once.md)
+- [An overloaded cluster refuses a function's lookups with its scans](promise-72-lookups-under-overload.md)
+- [A small operand copied a large set](bug-a-small-operand-copied-a-large-set.md)
+- [A lack of descriptors hung jobs for good](bug-a-lack-of-descriptors-hung-jobs.md)
+- [A user's share of the disk refused deletes, and retries of committed batches](bug-a-limit-refused-a-committed-batch.md)
+- [Two faults in the fixes to hole-5 and loss-15](bug-faults-of-the-disk-share-and-the-clock.md)
+- [Huge exceptions passed the node's budget, and saving a lone surrogate gave `Internal`](bug-huge-exceptions-and-lone-surrogates.md)
+- [Repairs queued behind merges](bug-repairs-queued-behind-merges.md)
+- [Stalled scans held up their own user's other clients](bug-stalled-scans-held-up-their-own-user.md)
+- [Tuples with very many parts were refused](bug-wide-tuples-were-refused.md)
+- [A loop over many columns got `Internal`](hang-70-a-field-by-name-in-a-picking-loop.md)
+- [A get copied all of a leaf's text](bug-a-get-copied-all-of-a-leafs-text.md)
 - [hang-201: Versions of a large record stopped a node](hang-201-versions-of-a-large-record.md)
 - [hang-202: Updates stopped reads and passed the memory budget](hang-202-updates-stop-reads.md)
 - [hang-205: A backup of a table that was made anew swelled its node](hang-205-a-backup-over-many-old-layers.md)
@@ -522,8 +344,189 @@ the [known issues](../../docs/known-issues.md). The design decisions are in the 
 - [hole-372: Any user's long job keeps the old versions of all tables](hole-372-a-strangers-job-keeps-old-versions.md)
 - [promise-304: A long maintenance stopped retention](promise-304-expiries-in-a-maintenance.md)
 
-### Other causes
+## A message named the wrong cause
 
+- loss-13: [Messages advised accepting a loss during a plain cut](loss-13-advice-to-accept-a-loss.md)
+- hang-15: [A job that could not fit ended with a bare timeout](hang-15-jobs-that-cannot-fit.md)
+- promise-1: [Dead nodes were shown as up](promise-1-dead-nodes-shown-as-up.md)
+- promise-3: [Some results raised a bare `TypeError`](promise-3-results-raise-bare-errors.md)
+- promise-6: [Receipts of small tables say `parallel` too readily](promise-6-receipts-of-small-tables.md)
+- promise-6: [Errors named the wrong timeout, or the wrong cause](promise-6-timeouts-name-the-wrong-cause.md)
+- [A node that could not open its data said that its cluster was not serving](promise-62-status-through-a-waiting-node.md)
+- [A former member was blamed for an outage](bug-a-former-member-was-blamed.md)
+- [A job on a lost chunk was told to wait longer](bug-head-never-gives-up.md)
+- [With every disk lost, nothing said how to start again](bug-no-way-on-when-every-disk-is-lost.md)
+
+## Slow was taken for dead, or a wait had no end
+
+- hang-5: [One bad disk stopped all writes](hang-5-one-bad-disk-stopped-all-writes.md)
+- hang-7: [Commands and saves stayed on a node that was cut off, and a lost reply cost 35 s](hang-7-commands-and-saves-on-a-node-that-is-cut-off.md)
+- hang-7: [Clients did not get away from a node that could not serve them](hang-7-failover-fails.md)
+- hang-11: [A missing chunk stopped ranges that it had no record for](hang-11-missing-chunk-stopped-other-ranges.md)
+- hang-13: [A forked child hung in its first job](hang-13-forked-child-hangs.md)
+- hang-14: [A scan of many small ranges timed out, and loaded nodes seemed silent](hang-14-scans-of-small-ranges.md)
+- hang-30: [On a slow link between nodes, a large write made healthy nodes seem silent](hang-30-slow-links-between-nodes.md)
+- promise-7: [A snapshot could expire under a running job](promise-7-a-snapshot-expired-under-a-job.md)
+- promise-7: [The seconds before a range counts as down](promise-7-the-seconds-before-a-range-counts-as-down.md)
+- [A leader without its data never trimmed](bug-a-leader-without-its-data-never-trimmed.md)
+- [A command stayed with a node that could not open its data](bug-a-command-stayed-with-a-node-that-had-not-joined.md)
+- [A refused call outlasted its timeout](bug-a-refused-call-outlasted-its-timeout.md)
+- [A backup failed on a slow link](bug-a-backup-failed-on-a-slow-link.md)
+- [A client never learnt of new nodes, or was stopped by one](bug-a-client-never-learns-of-new-nodes.md)
+- [A command gave up while all its nodes restarted](bug-a-command-gives-up-in-a-restart.md)
+- [A round could wait for ever for pieces after a `break`](bug-a-holder-waited-past-a-break.md)
+- [A lost order was never sent again](bug-a-lost-order-is-never-sent-again.md)
+- [A job whose spill file had gone ran to its timeout](bug-a-missing-spill-file-hung-its-job.md)
+- [A restore failed on a link that the backup had crossed](bug-a-restore-failed-on-a-slow-link.md)
+- [A slow holder was recalled late](bug-a-slow-holder-was-recalled-late.md)
+- [A page that crept out lost its snapshot](bug-a-slow-page-lost-its-snapshot.md)
+- [A backup that stalled lost its snapshot](bug-a-stalled-backup-lost-its-snapshot.md)
+- [An abandoned Python `load` went on until its timeout](bug-an-abandoned-load-went-on.md)
+- [The balancer slept after its node was elected again](bug-balancer-slept-after-reelection.md)
+- [Three drains that never ended](bug-drains-that-never-ended.md)
+- [Holders took a burst of heavy jobs in different orders](bug-holders-ordered-heavy-jobs-differently.md)
+- [One broken link failed every job with a large dict](bug-one-broken-link-fails-large-jobs.md)
+- [An abandoned load was tried again until its timeout](hang-72-an-abandoned-load-tried-again.md)
+- [A drain waited for a result that had been picked up](bug-a-drain-waited-for-a-result-that-had-been-picked-up.md)
+
+## A test was wrong, or raced
+
+- test-1: [A test of costs depended on the jobs before it](test-1-costs-depend-on-earlier-jobs.md)
+- test-2: [Freed memory took a node past its budget](test-2-freed-memory-passes-the-budget.md)
+- test-3: [Much-read ranges stayed together](test-3-much-read-ranges-stayed-together.md)
+- test-4: [Two random tests had been narrowed](test-4-random-tests-that-had-been-narrowed.md)
+- test-5: [Four tests that had been loosened](test-5-four-tests-that-had-been-loosened.md)
+- test-6: [What the history check left out](test-6-what-the-history-check-left-out.md)
+- test-7: [Stalls that were the kernel's work for other processes](test-7-a-stall-that-was-the-kernel-s.md)
+- [Tests that stall a share raced with the hedge of stuck shares](stalled-shares-in-tests.md)
+
+## One clock decided
+
+- loss-15: [One clock that jumped made retention delete early](loss-15-one-clock-that-jumps.md)
+- [A retention rule was set by one clock](bug-a-rule-was-set-by-one-clock.md)
+- [One clock that was behind delayed retention](bug-a-slow-clock-delayed-retention.md)
+- [In a cluster of two, one wrong clock made retention delete everything](bug-one-wrong-clock-of-two-expires-everything.md)
+- [A hidden member, or a clock that gains in steps, expired fresh records](loss-60-clocks-that-hide-or-creep.md)
+
+## A retry or a late copy was not known for one
+
+- loss-2: [A save was applied twice](loss-2-a-save-applied-twice.md)
+- loss-3: [A retried or late change was made again](loss-3-a-late-drop-hits-the-next-table.md)
+- loss-16: [A late attempt that did not say its age was applied again](loss-16-attempts-that-do-not-say-their-age.md)
+- wrong-1: [Reads reached a later table of the same name](wrong-1-a-scan-ends-early-on-a-new-table.md)
+- [A late grant undid a later one once a save had filled its table](bug-a-late-grant-passed-a-filled-table.md)
+- [A delayed first attempt of a write was applied again](bug-a-late-first-write-applied-twice.md)
+- [A late grant landed on the next table of its name](bug-a-late-grant-landed-on-the-next-table.md)
+- [A late renewal could let a snapshot in use expire](bug-a-late-renewal-moves-a-lease-on.md)
+- [A repeated lowering of a right returned too early](bug-a-repeated-grant-returns-early.md)
+
+## A copy was counted that was not there
+
+- loss-5: [Copies that were counted, but were not there](loss-5-copies-that-were-counted-but-not-there.md)
+- loss-7: [The scrub did not look at the files that a restart would read](loss-7-files-that-a-restart-would-read.md)
+- loss-14: [A batch on two disks](loss-14-a-batch-on-two-disks.md)
+- loss-14: [Two of five log members that went back lost writes](loss-14-two-log-disks-that-go-back.md)
+- [promise-61: the audit events of a lone node get no copies later](promise-61-audit-events-of-a-lone-node.md)
+- [A cluster of two lost everything with one disk](bug-a-cluster-of-two-had-one-log.md)
+- [A full disk lost audit events on every node](bug-a-full-disk-lost-audit-events.md)
+- [In a cluster of two, the replicas outran the copy of the log](bug-a-learners-replicas-outran-its-log.md)
+- [An audit event's copies were sent only once](bug-audit-copies-were-sent-once.md)
+- [A node that was alone in its cell kept no copies of its audit record](bug-a-lone-node-kept-no-audit-copies.md)
+- [On two nodes, a power cut under writes stopped the log for good](bug-a-power-cut-left-the-learner-ahead.md)
+- [In a cluster of two, a save was acknowledged while one log had it](bug-a-save-on-two-nodes-was-in-one-log.md)
+- [In a cluster of two, drops and revocations were acknowledged while one log had them](bug-changes-on-two-nodes-were-in-one-log.md)
+- [Segments that had just been copied into place counted as synced](bug-copied-segments-were-not-synced.md)
+- [Draining a node lost its jobs](bug-drain-lost-jobs.md)
+- [With one voter, a third node's writes and all reads rested on one log](bug-one-log-for-a-third-node-and-for-reads.md)
+- [On two nodes, a write was acknowledged on one log while the voters changed](bug-one-log-while-the-voters-changed.md)
+- [On a full disk, the audit record took the commit log's room](bug-the-audit-took-the-logs-room.md)
+- [A power cut took the last audit events](bug-the-audit-was-never-synced.md)
+- [New folders and exports were not synced into their parents](loss-73-names-that-were-not-synced.md)
+
+## A node could not tell which cluster or history it had
+
+- loss-6: [A node served the replicas of a lost history](loss-6-replicas-of-a-lost-history.md)
+- loss-10: [A founder that nobody vouches for](loss-10-a-founder-that-nobody-vouches-for.md)
+- [A folder that could not be written spent `--found`](bug-an-unwritable-folder-spent-found.md)
+- [A founder that was stopped at once](bug-a-founder-was-stopped-at-once.md)
+- [A new client's error on an old cluster said nothing of versions](bug-a-new-client-on-an-old-cluster.md)
+- [A stray old node stopped the founder of a restored cluster](bug-a-stray-node-stops-a-restored-cluster.md)
+- [New credentials on the same machines founded no cluster](bug-new-credentials-found-nothing.md)
+- [A founder that was killed at once had spent `--found`](promise-60-a-founding-can-be-resumed.md)
+
+## Another Python or library behaved otherwise
+
+- wrong-10: [Models scored otherwise than their libraries](wrong-10-models-score-otherwise.md)
+- wrong-13: [An operand that NumPy's integer cannot take got an answer](wrong-13-operands-that-do-not-fit.md)
+- wrong-13: [Spans in nanoseconds, and members that only NumPy has](wrong-13-spans-and-members.md)
+- wrong-16: [Nodes with other zone or library files mixed their answers](wrong-16-nodes-with-other-library-files.md)
+- wrong-20: [Odd fractions of a second, and base64's padding](wrong-20-odd-fractions-and-padding.md)
+- wrong-20: [A `Flag` dropped unknown bits, and other changes of patch releases](wrong-20-flags-and-patch-releases.md)
+- wrong-20: [A newer Python got 3.11's answer](wrong-20-newer-pythons.md)
+- wrong-22: [Models whose library changed the training rows](wrong-22-models-of-sparse-matrices.md)
+- hang-50: [NumPy values that make a job sequential](hang-50-numpy-values-that-make-a-job-sequential.md)
+- promise-50: [Times, base64, weekdays and enums that were refused needlessly](promise-50-jobs-that-were-given-back.md)
+- promise-50: [Jobs that release 0.2 answered rightly, and that are refused](promise-50-right-jobs-that-are-refused.md)
+- [`ip_address(text).is_global` was refused from Python 3.12 on](bug-kinds-of-addresses-were-refused.md)
+- [A Source was not compared with the client's patch release](bug-a-source-missed-the-release-checks.md)
+- [A job hung when the time zones changed under its round](bug-a-round-outlived-its-library-files.md)
+- [With pandas 1, a Timestamp equalled no date](bug-a-timestamp-equalled-no-date.md)
+- [A sample of training rows in place of guesses about a model](wrong-22-a-sample-in-place-of-guesses.md)
+- [Plain values only for a list of checked operations](wrong-13-a-list-of-checked-operations.md)
+- [The listed differences of newer Pythons are refused](wrong-20-listed-forms-are-refused.md)
+- [A second reading of the fixes for NumPy values and second tables](wrong-13-and-17-a-second-reading.md)
+- [Six wrong answers with packages](wrong-answers-with-packages.md)
+
+## A stand-in or a model did not act as the real thing
+
+- wrong-7: [A zip with a second table's list mixed up records](wrong-7-zip-with-a-second-table.md)
+- wrong-8: [Regular expressions missed matches](wrong-8-regular-expressions-miss-matches.md)
+- wrong-17: [A record in a job was no dict](wrong-17-records-are-not-dicts.md)
+- wrong-42: [Recursion through `sum` or `map` ended early](wrong-42-recursion-through-hooked-calls.md)
+- wrong-46: [Subtracting an int zero lost the sign of a Decimal zero](wrong-46-the-sign-of-a-decimal-zero.md)
+- wrong-47: [Native code drained iterators that CPython leaves half read](wrong-47-native-code-drained-iterators.md)
+- wrong-48: [A record was no real dict](wrong-48-a-record-is-no-real-dict.md)
+- hang-3: [Returning a view of a large dict crashed](hang-3-returning-a-view.md)
+- [A stand-in freed itself](bug-a-stand-in-freed-itself.md)
+- [A timedelta times a large literal wrapped round](bug-a-timedelta-times-a-large-literal.md)
+- [Models lost what a generator returned, and called a subclass's methods](bug-models-that-lost-a-result-or-a-class.md)
+- [A stand-in got past its hooks, as a slice or in a dataclass](bug-stand-ins-that-got-past-the-hooks.md)
+- [`dict(obj)` ignored the class's `keys`](bug-dict-ignored-keys.md)
+- [A member of an enum of strs was not found in a large set](bug-enum-of-strs-not-found.md)
+- [Equal keys of different kinds were taken for different ones](bug-equal-keys-taken-for-different.md)
+- [Patterns, keywords and rows that should have raised](bug-errors-that-the-lowering-passed-over.md)
+- [Folds hid the exceptions of the Decimal context](bug-folds-hid-the-decimal-contexts-traps.md)
+- [A job's handlers saw errors that CPython does not raise](bug-handlers-that-saw-another-error.md)
+- [A sort that is cut missed the error of two losers](bug-losers-that-could-not-be-compared.md)
+- [A search through a slice of a group found nothing](bug-search-through-a-slice-of-a-group.md)
+- [Small rules of Python that the lowering skipped](bug-small-rules-of-python.md)
+- [An update from a held dict was lost whole when it raised midway](bug-updates-of-a-copy.md)
+- [A `try` saw the errors of a model inside a sort key or a recursive helper](bug-try-around-a-function-that-is-not-inlined.md)
+- [A key function of `max` ended a job with "two rows have the same key"](bug-logs-joined-by-an-inlined-function.md)
+- [A table matched no sequence pattern, and equalled nothing](bug-a-table-equalled-nothing.md)
+- [Records of two second tables compared by position](bug-second-records-compared-by-position.md)
+- [A second table's column `µs` was no attribute](bug-normalised-names-of-second-records.md)
+- [A second table's records are like the first's](wrong-17-one-kind-of-record.md)
+
+## Other causes
+
+- wrong-9: [A later `submit` saw an older snapshot](wrong-9-a-later-submit-sees-an-older-snapshot.md)
+- file-11: [Lost output with status 0](file-11-lost-output.md)
+- file-12: [Loads that refused their own pages](file-12-pages-over-the-limit.md)
+- hang-2: [A decimal column that is None throughout](hang-2-none-in-a-decimal-column.md)
+- promise-4: [A function that `%autoreload` had reloaded was refused](promise-4-autoreload.md)
+- promise-5: [The systemd unit, and an authority that was never renewed](promise-5-the-unit-and-the-authority.md)
+- promise-9: [The documents disagreed with each other](promise-9-documents-that-disagree.md)
+- [A segment's block could begin with an older version](bug-a-block-began-with-an-older-version.md)
+- [A limit of zero crashed a merge](bug-a-limit-of-zero-crashed-a-merge.md)
+- [A drain just after a death kept the dead node as one of three voters](bug-a-drain-kept-a-dead-voter.md)
+- [`down` stopped nothing after the cluster's folder was moved](bug-down-missed-a-moved-cluster.md)
+- [`init --host` dropped the certificate's other hosts](bug-init-drops-hosts.md)
+- [The packages of 0.2 said 0.1.0](bug-packages-kept-the-first-version.md)
+- [The planner read past a loop's variables](bug-planner-read-past-a-loops-variables.md)
+- [`pprint` and the names of zones were refused](bug-pprint-and-zone-names-were-refused.md)
+- [A `zip` of a large list ended a job that had fitted](bug-zips-that-gave-up-all-holding.md)
+- [Five small faults at the node's edges](promise-71-five-small-faults.md)
 - [hang-200: `while xs:` on a large list crashed the job](hang-200-exception-through-cpython.md)
 - [hang-203: A purge waited for a node that was down, or for another table](hang-203-a-purge-that-waited-for-others.md)
 - [hang-204: One failed disk fails jobs (open)](hang-204-jobs-on-a-failed-disk.md)
