@@ -539,3 +539,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [file-455: Floats in folders' names became text](file-455-partition-floats.md)
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
 - [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)
+- [wrong-537: A setter's effect happened twice](wrong-537-setter-in-a-constructor.md)

@@ -310,6 +310,16 @@ KEYS = """
     class Noter:
         def __init__(self, log):
             note(log)
+    class Watched:
+        n = 1
+        def __init__(self, log=None):
+            self.seen = log
+        @property
+        def seen(self):
+            return 1
+        @seen.setter
+        def seen(self, log):
+            log is None or note(log)
     class K:
         def __init__(self, v, log):
             self.v, self.log = v, log
@@ -346,6 +356,10 @@ def with_members(members):
         "def __hash__(self): return -self\ndef __neg__(self): note(self.log); return self.v",
         "def __hash__(self): return self[0]\ndef __getitem__(self, i): note(self.log); return i",
         "def __hash__(self): return self.w\nw = property(lambda self: note(self.log) or 1)",
+        "def __hash__(self): return self * 2\ndef __mul__(self, n): note(self.log); return n",
+        "def __hash__(self): return abs(self)\ndef __abs__(self): note(self.log); return 1",
+        "def __hash__(self): return Watched(log=self.log).n",
+        "def __hash__(self): made = Watched(); made.seen = self.log; return 1",
         "@counted\ndef __hash__(self): return self.v",
         "__hash__ = lambda self: self.log.append(1) or self.v",
         "def code(self): self.log.append(1); return self.v\n__hash__ = code",
@@ -419,7 +433,6 @@ def test_a_patched_function_is_not_imitated(place, patch, result):
     )
 
 
-@pytest.mark.known_issue("hang-311", raises=AssertionError)
 def test_a_harmless_comparison_beside_another_classes_operator_keeps_loops_parallel():
     assert runs_once_in_parallel(
         """
@@ -432,8 +445,29 @@ def test_a_harmless_comparison_beside_another_classes_operator_keeps_loops_paral
         class Alert:
             score = 1
             def __lt__(self, other):
-                return -self.score < -other.score
+                return -self.score + 1 < -other.score
         def job(txns):
             return sum(t.k for t in txns), (Stats() + Stats()).n, Alert() < Alert()
+        """
+    )
+
+
+@pytest.mark.parametrize("key", ["-self.score", "abs(self.score)", "self.score * 2"])
+def test_a_comparison_reaches_only_the_methods_of_its_own_operators(key):
+    assert runs_once_in_parallel(
+        f"""
+        class Stats:
+            seen = []
+            def __add__(self, other):
+                self.seen.append(1)
+            def __str__(self):
+                self.text = "s"
+                return self.text
+        class Alert:
+            score = 1
+            def __lt__(self, other):
+                return {key} < other.score
+        def job(txns):
+            return sum(t.k for t in txns), Stats() + 1, str(Stats()), Alert() < Alert()
         """
     )

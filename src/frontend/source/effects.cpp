@@ -19,14 +19,28 @@ constexpr const char* kQuestions =
     "__bool__ __len__ __hash__ __eq__ __ne__ __lt__ __le__ __gt__ __ge__";
 constexpr const char* kConstructors = "__new__ __init__ __post_init__";
 constexpr const char* kWalkers = "__iter__ __next__ __reversed__ __contains__ __getitem__";
-constexpr const char* kConverters =
-    "__str__ __repr__ __format__ __bytes__ __int__ __float__ __index__ __abs__ __round__ "
-    "__floor__ __ceil__ __trunc__";
-constexpr const char* kOperators =
-    "__neg__ __pos__ __invert__ __add__ __sub__ __mul__ __matmul__ __truediv__ __floordiv__ "
-    "__mod__ __divmod__ __pow__ __lshift__ __rshift__ __and__ __or__ __xor__ __radd__ __rsub__ "
-    "__rmul__ __rmatmul__ __rtruediv__ __rfloordiv__ __rmod__ __rdivmod__ __rpow__ __rlshift__ "
-    "__rrshift__ __rand__ __ror__ __rxor__";
+constexpr const char* kToText = "__str__ __repr__ __format__ __bytes__";
+constexpr const char* kToNumber =
+    "__int__ __float__ __index__ __abs__ __round__ __floor__ __ceil__ __trunc__";
+// With those that the library's own operators use: a Counter's `-` and an abstract set's `^`.
+constexpr auto kOperators = std::to_array<std::pair<std::string_view, const char*>>({
+    {"USub", "__neg__ __rsub__"},
+    {"UAdd", "__pos__"},
+    {"Invert", "__invert__"},
+    {"Add", "__add__ __radd__"},
+    {"Sub", "__sub__ __rsub__"},
+    {"Mult", "__mul__ __rmul__ __index__"},
+    {"MatMult", "__matmul__ __rmatmul__ __mul__ __rmul__ __add__ __radd__"},
+    {"Div", "__truediv__ __rtruediv__"},
+    {"FloorDiv", "__floordiv__ __rfloordiv__"},
+    {"Mod", "__mod__ __rmod__ __divmod__ __rdivmod__"},
+    {"Pow", "__pow__ __rpow__"},
+    {"LShift", "__lshift__ __rlshift__"},
+    {"RShift", "__rshift__ __rrshift__"},
+    {"BitAnd", "__and__ __rand__"},
+    {"BitOr", "__or__ __ror__"},
+    {"BitXor", "__xor__ __rxor__ __sub__ __rsub__ __or__ __ror__"},
+});
 
 // These are harmless, besides what program/operations.h lists as such.
 constexpr const char* kGlances =
@@ -43,8 +57,19 @@ constexpr const char* kFunctions =
     "numpy.isclose numpy.all numpy.any";
 constexpr const char* kMethods = "_asdict _replace tobytes tolist all any sum equals";
 
+bool is_new_value(const Node& value) {
+  constexpr std::array kMakers = {Syntax::kConstant, Syntax::kBinOp, Syntax::kUnaryOp,
+                                  Syntax::kCompare,  Syntax::kList,  Syntax::kTuple,
+                                  Syntax::kSet,      Syntax::kDict,  Syntax::kJoinedStr};
+  return std::ranges::count(kMakers, value.kind) > 0 || value.is_comprehension() ||
+         (value.kind == Syntax::kCall &&
+          is_among(value.at("func").word("id"),
+                   "hash len int float str abs sum list tuple set dict sorted"));
+}
+
 // Whether the name is a local that only ever holds what its function has made.
-bool holds_own_object(const Node& name) {
+bool holds_own_object(const Node& name,
+                      const std::function<bool(const Node&)>& is_new = is_new_value) {
   const Node& function = name.enclosing_scope();
   const std::string& id = name.word("id");
   if (name.kind != Syntax::kName || function.kind != Syntax::kFunctionDef ||
@@ -52,15 +77,6 @@ bool holds_own_object(const Node& name) {
       std::ranges::count(signature_of(function).names, id) > 0) {
     return false;
   }
-  const auto is_new = [](const Node& value) {
-    constexpr std::array kMakers = {Syntax::kConstant, Syntax::kBinOp, Syntax::kUnaryOp,
-                                    Syntax::kCompare,  Syntax::kList,  Syntax::kTuple,
-                                    Syntax::kSet,      Syntax::kDict,  Syntax::kJoinedStr};
-    return std::ranges::count(kMakers, value.kind) > 0 || value.is_comprehension() ||
-           (value.kind == Syntax::kCall &&
-            is_among(value.at("func").word("id"),
-                     "hash len int float str abs sum list tuple set dict sorted"));
-  };
   bool is_own = true;
   walk(function, [&](const Node& node) {
     if (bound_name(node) == id && node.parent->kind != Syntax::kAugAssign) {
@@ -138,6 +154,33 @@ class Effects {
       return std::ranges::all_of(bindings_of(name),
                                  [&](const Node* each) { return binds_harmless_code(*each); });
     });
+  }
+
+  bool may_convert() { return are_harmless(kToText) && are_harmless(kToNumber); }
+
+  // With any operator, if none is named.
+  bool may_operate(std::string_view name = "") {
+    return std::ranges::all_of(kOperators, [&](const auto& each) {
+      return (!name.empty() && each.first != name) || are_harmless(each.second);
+    });
+  }
+
+  // A call of a class that has no way to give an older object, or to see an assignment.
+  bool makes_plain_object(const Node& value) const {
+    if (value.kind != Syntax::kCall || value.at("func").kind != Syntax::kName ||
+        is_parameter(value.at("func")))
+      return false;
+    const std::vector<const Node*> types = bindings_for(value.at("func"));
+    const auto is_dataclass = [&](const Node* decorator) {
+      return library_name_of(decorator->kind == Syntax::kCall
+                                 ? decorator->at("func")
+                                 : *decorator) == "dataclasses.dataclass";
+    };
+    return types.size() == 1 && types[0]->kind == Syntax::kClassDef &&
+           types[0]->list("bases").empty() && types[0]->list("keywords").empty() &&
+           std::ranges::all_of(types[0]->list("decorator_list"), is_dataclass) &&
+           !bindings_.contains("__new__") && !bindings_.contains("__dict__") &&
+           !bindings_.contains("__setattr__") && !bindings_.contains("__class__");
   }
 
   bool may_walk() { return trusts_reads_ && are_harmless(kWalkers); }
@@ -274,18 +317,28 @@ class Effects {
     for (const Node* keyword : call.list("keywords")) {
       if (keyword->word("arg") == "key") called.push_back(&keyword->at("value"));
     }
+    if (!std::ranges::all_of(called, [&](const Node* each) { return is_harmless_code(*each); }))
+      return false;
+    if (arguments.empty() || is_among(name, kGlances)) return true;
+    if (is_among(name, "builtins.abs builtins.float builtins.int builtins.round"))
+      return are_harmless(kToNumber);
+    if (is_among(name, "builtins.repr builtins.str")) return may_convert();
     const bool takes_scalars = is_among(last_name(callee), "abs float int repr round str");
-    return std::ranges::all_of(called, [&](const Node* each) { return is_harmless_code(*each); }) &&
-           (arguments.empty() || is_among(name, kGlances) ||
-            ((takes_scalars || may_walk()) && are_harmless(kConverters) &&
-             are_harmless(kOperators)));
+    return (takes_scalars || may_walk()) && may_convert() && may_operate();
   }
 
   bool allows_attribute(const Node& attribute) {
     if (attribute.word("ctx") != "Load") {
-      return attribute.at("value").is_name("self") &&
-             attribute.parent->kind != Syntax::kAugAssign &&
-             is_among(attribute.enclosing_scope().word("name"), kConstructors);
+      if (attribute.parent->kind == Syntax::kAugAssign || attribute.word("ctx") != "Store" ||
+          bindings_.contains("__set__") ||
+          std::ranges::any_of(bindings_for(attribute),
+                              [](auto* each) { return may_be_property(*each); })) {
+        return false;
+      }
+      const Node& owner = attribute.at("value");
+      return (owner.is_name("self") &&
+              is_among(attribute.enclosing_scope().word("name"), kConstructors)) ||
+             holds_own_object(owner, [&](const Node& value) { return makes_plain_object(value); });
     }
     const auto may_be_read = [&](const Node* binding) {
       return !may_be_property(*binding) || binds_harmless_code(*binding);
@@ -312,14 +365,13 @@ class Effects {
       case kSubscript:
         return node.word("ctx") == "Load" ? may_look_up() : holds_own_object(node.at("value"));
       case kAugAssign:
-        return holds_own_object(node.at("target")) && are_harmless(kOperators);
+        return holds_own_object(node.at("target")) && may_operate();
       case kBinOp:
       case kUnaryOp:
         return node.word("op") == "Not" ||
-               (are_harmless(kOperators) &&
-                (node.word("op") != "Mod" || are_harmless(kConverters)));
+               (may_operate(node.word("op")) && (node.word("op") != "Mod" || may_convert()));
       case kFormattedValue:
-        return are_harmless(kConverters);
+        return may_convert();
       case kCompare:
         return std::ranges::none_of(node.words("ops"),
                                     [](auto& op) { return op.ends_with("In"); }) ||
