@@ -70,7 +70,9 @@ class Gathering {
     double predicted_seconds = 0;
     bool open = true;
     std::optional<Time> recalled;
-    bool overdue = false;  // Its keys are being asked for elsewhere too.
+    std::optional<Time> silent_since;
+    bool was_lost = false;  // Its node stayed silent, so the order or its answer may be gone.
+    bool overdue = false;   // Its keys are being asked for elsewhere too.
   };
 
   // Where the tile begins in which the loop ends.
@@ -191,7 +193,19 @@ class Gathering {
 
   bool is_hopeful(const Request& request) const {
     if (!request.open || (request.overdue && view_.is_suspect(request.node))) return false;
-    return is_needed(request);
+    return !is_with_lost_owner(request) && is_needed(request);
+  }
+
+  // A head knows only the owners that its order names. The job may have given this one's keys to
+  // others by now, so they go back to it. That needs another's answer, or no try might ever end.
+  bool is_with_lost_owner(const Request& request) const {
+    return request.was_lost && order_.round->source.table && !is_job_young() && !durations_.empty();
+  }
+
+  void note_silence(Request& request) const {
+    if (!peers_.is_silent(request.node)) return request.silent_since.reset();
+    request.silent_since = request.silent_since.value_or(env_.now());
+    request.was_lost |= env_.now() - *request.silent_since > context_.settings.silence_limit;
   }
 
   void receive(Request& request, Result<Answer> reply) {
@@ -453,7 +467,9 @@ class Gathering {
     if (env_.now() < next_check_) return;
     next_check_ = env_.now() + peers_.check_interval();
     for (Request& request : requests_) {
-      if (!request.open || request.overdue) continue;
+      if (!request.open) continue;
+      note_silence(request);
+      if (request.overdue) continue;
       if (is_held_past_the_stop(request)) {
         CW_PROBE("jobs.asked_up_to_a_stop");
         request.overdue = true;

@@ -132,19 +132,18 @@ TEST_P(EachFault, CostsAboutAPassHoweverOftenItComes) {
 }
 
 // It spends a fifth of its time with no checkpoint.
-TEST(Checkpoints, FaultsCostAJobOfHalfAMinuteUnderHalfOfItsTime) {
-  for (const Fault fault : {Fault::kRestart, Fault::kStop, Fault::kPause}) {
-    Iteration job({.nodes = 8});
-    job.turns = 15;
-    job.time_per_row = 800us;
-    const Duration usual = usual_time(job);
-    job.start(0);
-    for (size_t faults = 0; job.runs_after(8s) && faults < 100; ++faults) {
-      inflict(job, fault, 1 + faults % 7);
-    }
-    job.finish();
-    EXPECT_LT(to_seconds(job.took), 1.5 * to_seconds(usual));
+TEST_P(EachFault, CostsAJobOfHalfAMinuteUnderHalfOfItsTime) {
+  const auto [fault, cell_size] = GetParam();
+  Iteration job({.nodes = 8, .cell_size = cell_size});
+  job.turns = 15;
+  job.time_per_row = 800us;
+  const Duration usual = usual_time(job);
+  job.start(0);
+  for (size_t faults = 0; job.runs_after(8s) && faults < 100; ++faults) {
+    inflict(job, fault, 1 + faults % 7);
   }
+  job.finish();
+  EXPECT_LT(to_seconds(job.took), 1.5 * to_seconds(usual));
 }
 
 // Going back to a checkpoint would never get such a job through one round.
