@@ -106,6 +106,27 @@ void let_json_take_records() {
       });
 }
 
+py::object replacing_argument(py::object real, size_t index, py::object (*replace)(py::handle)) {
+  return py::cpp_function(
+      [index, replace, real = std::move(real)](const py::args& given, const py::kwargs& keywords) {
+        const py::list arguments = given;
+        if (given.size() > index) arguments[index] = replace(given[index]);
+        const py::tuple positional = arguments;
+        return checked(call_for_wrapper(
+            [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
+      });
+}
+
+// From Python 3.13 on, it goes by the true type.
+void let_asdict_take_records() {
+  const py::module_ module = py::module_::import("dataclasses");
+  module.attr("_asdict_inner") =
+      replacing_argument(module.attr("_asdict_inner"), 0, [](py::handle value) {
+        if (!is_table_record(value)) return py::reinterpret_borrow<py::object>(value);
+        return checked(guarded([&] { return record_dict_type()(as_dict(value)); }));
+      });
+}
+
 // Whether one of dict's methods is given a record in place of a dict.
 bool meets_record(PyObject* method, PyObject* self) {
   return PyDescr_TYPE(method) == &PyDict_Type && !PyDict_Check(self) && is_table_record(self);
@@ -222,14 +243,7 @@ py::object make_record_dict(py::handle fields, const Schema& schema) {
 void replace_for_pprint(py::object (*replace)(py::handle)) {
   const py::object printer = library_object("pprint.PrettyPrinter");
   for (const char* name : {"_format", "_safe_repr"}) {
-    const py::cpp_function method([replace, real = py::object(printer.attr(name))](
-                                      const py::args& given, const py::kwargs& keywords) {
-      const py::list arguments = given;
-      if (given.size() > 1) arguments[1] = replace(given[1]);
-      const py::tuple positional = arguments;
-      return checked(call_for_wrapper(
-          [&] { return PyObject_Call(real.ptr(), positional.ptr(), keywords.ptr()); }));
-    });
+    const py::object method = replacing_argument(printer.attr(name), 1, replace);
     printer.attr(name) = checked(PyInstanceMethod_New(method.ptr()));
   }
 }
@@ -239,6 +253,7 @@ void let_library_take_records() {
   let_json_take_records();
   replace_for_pprint(
       [](py::handle value) { return checked(guarded([&] { return as_dict(value); })); });
+  if (PY_MINOR_VERSION >= 13) let_asdict_take_records();
   let_dict_take_records();
   refuse_uses_of_real_dicts();
 }

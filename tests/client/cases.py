@@ -2,8 +2,10 @@
 
 The outcome is `parallel`, `same` or `raises`, all with this Python's answer, or `refused TEXT`.
 After `from 3.N` it holds from that version on, and earlier ones must get their own answer.
+So may a cluster that has this Python.
 """
 
+import functools
 import re
 import sys
 from pathlib import Path
@@ -25,7 +27,8 @@ def check(notebook, outcome, cells):
     since, kind, text = re.fullmatch(r"(?:from 3\.(\d+) )?(\w+) ?(.*)", outcome).groups()
     applies = sys.version_info.minor >= int(since or 0)
     if applies and kind == "refused":
-        with pytest.raises(chunkwise.Refused, match=re.escape(text)):
+        always = functools.partial(pytest.raises, chunkwise.Refused)
+        with (notebook.refused_if_bare if since else always)(match=re.escape(text)):
             notebook.compare()
         return
     modes = notebook.compare()

@@ -1,9 +1,11 @@
 """These tests need only pytest and the built program, as they run under every supported Python."""
 
+import contextlib
 import decimal
 import functools
 import itertools
 import linecache
+import re
 import sys
 import types
 
@@ -13,12 +15,21 @@ from sample_rows import ROWS
 import chunkwise
 
 _numbers = itertools.count()
+SETTINGS = {"bare": {"python_environments": ""}, "default": {}}
 
 
-@pytest.fixture(scope="session")
-def cluster():
-    """It lacks this Python and its packages. test_package_jobs.py has one with them."""
-    with chunkwise.local(nodes=1, python_environments="") as db:
+def has_defaults(test):
+    return hasattr(test, "callspec") and test.callspec.params.get("cluster") == "default"
+
+
+def pytest_collection_modifyitems(items):
+    items[:] = [t for t in items if not (t.get_closest_marker("bare") and has_defaults(t))]
+
+
+@pytest.fixture(scope="session", params=SETTINGS)
+def cluster(request):
+    """A bare one lacks this Python and its packages."""
+    with chunkwise.local(nodes=1, **SETTINGS[request.param]) as db:
         yield db
 
 
@@ -31,7 +42,8 @@ def txns(cluster):
 
 
 class Notebook:
-    def __init__(self, table):
+    def __init__(self, table, is_bare):
+        self.is_bare = is_bare
         self.module = types.ModuleType(f"notebook{next(_numbers)}")
         self.table = table
         self.rows = [types.SimpleNamespace(**row) for row in ROWS]
@@ -57,6 +69,16 @@ class Notebook:
         self.raised = isinstance(outcomes[0], tuple) and outcomes[0]
         return {each["mode"] for each in job.receipt["passes"]}
 
+    @contextlib.contextmanager
+    def refused_if_bare(self, match):
+        """A cluster that has this Python and its packages may give the right answer instead."""
+        try:
+            yield
+        except chunkwise.Refused as refusal:
+            assert re.search(match, str(refusal))
+        else:
+            assert not self.is_bare, "it was not refused"
+
 
 @pytest.fixture
 def notebook(txns, monkeypatch, request):
@@ -64,7 +86,7 @@ def notebook(txns, monkeypatch, request):
         """For tests of the library's state, with names that a newer Python refuses anyway."""
         monkeypatch.setattr("chunkwise.packing.versions.IS_NEWER", False)
 
-    made = Notebook(txns)
+    made = Notebook(txns, is_bare=not has_defaults(request.node))
     monkeypatch.setitem(sys.modules, made.module.__name__, made.module)
     made.module.allow_any_library = allow_any_library
     made.module.patch = monkeypatch.setattr

@@ -114,6 +114,7 @@ def ways_to_see(call, theirs, ours):
 
 
 @pytest.mark.parametrize("part", range(4))
+@pytest.mark.bare
 def test_each_difference_is_refused(part, txns):
     asked = probed()[part::4]
     unnoticed = {}

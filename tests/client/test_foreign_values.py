@@ -162,11 +162,12 @@ def test_an_error_of_numpys_is_raised(notebook):
 def test_uses_that_could_tell_are_refused(notebook, expression):
     notebook.module.allow_any_library()
     notebook.run(f"{VALUES}\ndef job(rows): return {expression}")
-    with pytest.raises(chunkwise.Refused, match="holds a (NumPy|pandas)"):
+    with notebook.refused_if_bare("holds a (NumPy|pandas)"):
         notebook.compare()
 
 
 @pytest.mark.skipif(not hasattr(pandas.Timedelta, "as_unit"), reason="pandas 1 has one unit")
+@pytest.mark.bare
 def test_half_of_a_spans_unit_is_refused(notebook):
     with pytest.raises(chunkwise.Refused, match="holds a pandas"):
         notebook.table.run(lambda rows, span: span / 2, span=pandas.Timedelta(1, "s").as_unit("s"))
@@ -187,6 +188,7 @@ def test_the_items_of_an_array_are_numpys_too(txns):
     assert txns.run(job, rates=rates) == job(rows, rates) != job(rows, rates.tolist())
 
 
+@pytest.mark.bare
 def test_a_division_by_zero_is_not_caught_in_numpys_place(txns):
     def job(rows, rate):
         try:
@@ -335,7 +337,7 @@ def test_a_value_is_followed_out_of_a_function_that_is_sent_in_a_list(notebook):
 @pytest.mark.parametrize("value", ["sum(SMALL for t in rows)", "[YEAR * 10**7 for t in rows]"])
 def test_an_overflow_of_a_short_integer_is_refused(notebook, value):
     define(notebook, f"return {value}")
-    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+    with notebook.refused_if_bare("holds a NumPy integer"):
         notebook.compare()
 
 
@@ -353,14 +355,14 @@ def test_an_operand_that_numpy_cannot_take_is_refused(notebook, value):
     define(notebook, f"return [{value} for t in rows]")
     with pytest.raises(OverflowError):
         notebook.module.job(notebook.rows)
-    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+    with notebook.refused_if_bare("holds a NumPy integer"):
         notebook.compare()
 
 
 @pytest.mark.parametrize("value", ["{} % COUNT", "{} // COUNT", "divmod({}, COUNT)"])
 def test_a_hash_of_64_bits_that_numpy_rounds_or_rejects_is_refused(notebook, value):
     define(notebook, f"return [{value.format('(2**63 + t.id)')} for t in rows]")
-    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+    with notebook.refused_if_bare("holds a NumPy integer"):
         notebook.compare()
 
 
@@ -371,7 +373,7 @@ def test_short_integers_of_two_widths_are_held_to_the_narrower(notebook):
     if numpy.__version__ < "2":  # A Python integer widens its numbers.
         modes_of_right_answer(notebook)
     else:
-        with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+        with notebook.refused_if_bare("holds a NumPy integer"):
             notebook.compare()
 
 
@@ -385,7 +387,7 @@ def test_a_model_takes_features_that_numpy_has_scaled(notebook):
 
 def test_an_overflow_in_the_library_is_refused(notebook):
     define(notebook, "return int(functools.reduce(operator.mul, [COUNT] * 30))")
-    with pytest.raises(chunkwise.Refused, match="holds a NumPy integer"):
+    with notebook.refused_if_bare("holds a NumPy integer"):
         notebook.compare()
 
 
@@ -564,7 +566,7 @@ def test_checked_arithmetic_stays_parallel_and_native(notebook):
 )
 def test_a_total_that_wraps_or_an_operation_off_the_list_is_refused(notebook, body):
     define(notebook, body)
-    with pytest.raises(chunkwise.Refused, match=r"holds a NumPy .*pass its item\(\)"):
+    with notebook.refused_if_bare(r"holds a NumPy .*pass its item\(\)"):
         notebook.compare()
 
 
@@ -608,6 +610,7 @@ def test_a_numpy_bool_that_is_not_followed_stops_at_true(notebook, body):
     notebook.compare()
 
 
+@pytest.mark.bare
 def test_a_numpy_number_is_not_sorted_with_a_tuple(txns):
     def ordered(rows, limit):
         return sorted([limit, (1, 2)])
@@ -623,6 +626,7 @@ def test_a_numpy_number_is_not_sorted_with_a_tuple(txns):
             txns.run(job, limit=numpy.float64(1))
 
 
+@pytest.mark.bare
 def test_a_tuple_is_not_sought_in_an_array(txns):
     known = numpy.array([1, 2])
     with pytest.raises(chunkwise.Refused, match=r"pass known.tolist\(\)"):
@@ -647,12 +651,14 @@ def test_a_timestamps_fixed_zone_keeps_its_name(notebook):
         "for t in rows: writer.writerow([t.x * LIMIT])\nreturn out.getvalue()",
     ],
 )
+@pytest.mark.bare
 def test_a_use_that_is_not_known_leaves_its_loop_parallel(notebook, body):
     define(notebook, f"import csv\n{body}")
     assert modes_of_right_answer(notebook) == {"parallel"}
 
 
 @pytest.mark.known_issue("hang-50")
+@pytest.mark.bare
 def test_a_numpy_number_in_a_partial_leaves_its_loop_parallel(notebook):
     above = "above = functools.partial(operator.lt, LIMIT)"
     define(notebook, f"{above}\nreturn sum(1 for t in rows if above(t.x))")
@@ -679,11 +685,12 @@ def test_rarer_forms_of_listed_calls(notebook, body):
 )
 def test_a_call_that_leaves_the_librarys_range_is_refused(notebook, value):
     define(notebook, f"return {value}")
-    with pytest.raises(chunkwise.Refused, match="while it holds"):
+    with notebook.refused_if_bare("while it holds"):
         notebook.compare()
 
 
 @pytest.mark.parametrize("dtype", [float, object])
+@pytest.mark.bare
 def test_an_array_takes_only_an_integer_as_an_index(txns, dtype):
     given = {"rates": numpy.array([0.5, 2.0], dtype)}
     job = txns.submit(lambda rows, rates: max(t.id * rates[t.n % 2] for t in rows), given)

@@ -172,6 +172,7 @@ def test_generated_views(notebook, seed):
 
 
 @pytest.mark.known_issue("promise-50")
+@pytest.mark.bare
 def test_an_enum_whose_mix_in_has_an_init(notebook):
     notebook.run("class Size:\n    def __init__(self, pairs): self.legs = 2 * pairs")
     notebook.run("class Animal(Size, enum.Enum):\n    DOG = 2")

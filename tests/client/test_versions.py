@@ -44,6 +44,7 @@ def test_ipython_shows_a_jobs_exception(txns, capsys, monkeypatch, tmp_path):
         (14, "def job(r):\n def f(a: Later): pass\n class Later: pass", "names Later"),
     ],
 )
+@pytest.mark.bare
 def test_a_source_is_checked_like_a_function(txns, since, text, refusal):
     if sys.version_info.minor >= since:
         with pytest.raises(chunkwise.Refused, match=refusal):
@@ -274,6 +275,7 @@ def test_a_url_that_starts_with_four_slashes(notebook, call):
         (12, "return csv.writer(io.StringIO(), skipinitialspace=True).writerow(['a'])"),
     ],
 )
+@pytest.mark.bare
 def test_a_use_that_differs_only_on_other_data(notebook, minor, body):
     if sys.version_info.minor < minor:
         pytest.skip(f"it changed in 3.{minor}")

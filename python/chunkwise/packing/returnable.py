@@ -4,6 +4,7 @@ RETURNABLE = {
     "array": "array _array_reconstructor",
     "builtins": "bool bytearray bytes complex dict float frozenset int list object range set slice "
     "str tuple Ellipsis NotImplemented",
+    "calendar": "Calendar Day HTMLCalendar Month TextCalendar",
     "collections": "ChainMap Counter OrderedDict UserDict UserList UserString defaultdict deque",
     "copyreg": "_reconstructor __newobj__ __newobj_ex__",
     "datetime": "date datetime time timedelta timezone",

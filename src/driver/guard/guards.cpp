@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <functional>
 
 #include "base/error.h"
@@ -79,9 +80,13 @@ bool opens_time_zone(std::string_view event, PyObject* arguments) {
          path.find("..") == std::string::npos;
 }
 
+// The machine's is a link. An environment may have a plain file of that name.
 bool opens_local_zone(std::string_view event, PyObject* arguments) {
-  return opens_time_zone(event, arguments) &&
-         py::repr(PyTuple_GET_ITEM(arguments, 0)).cast<std::string>().ends_with("/localtime'");
+  if (!opens_time_zone(event, arguments)) return false;
+  const std::string path = text_of(PyTuple_GET_ITEM(arguments, 0));
+  std::error_code ignored;
+  return path.ends_with("/localtime") &&
+         !is_regular_file(std::filesystem::symlink_status(path, ignored));
 }
 
 // `linecache` would read any file.
