@@ -208,6 +208,7 @@ how things stood when it was written; the [docs](../docs/architecture.md) descri
 - [Tests that wait for the fault, and CI without idle tails](ci-time-and-races.md)
 - [The tests of release 0.2, on this build](tests-of-the-last-release.md)
 - [Were tests weakened for release 0.4?](tests-that-changed-for-0-4.md)
+- [Tests that had been weakened](weakened-tests.md)
 - [Leads in the store, and what became of them](leads-in-the-store.md)
 - [A review of the design, the defaults and the docs](design-review.md)
 - [The work that followed release 0.2](refused-work.md)

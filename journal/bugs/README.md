@@ -540,3 +540,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)
 - [wrong-535: A table raised where a list does not](wrong-535-table-raised-where-a-list-does-not.md)
 - [wrong-537: A setter's effect happened twice](wrong-537-setter-in-a-constructor.md)
+- [hang-520: A round waited for an owner that the job had already replaced](hang-520-a-round-waits-for-an-owner-that-was-replaced.md)
+- [promise-522: A weekday could not be returned](promise-522-a-weekday-could-not-be-returned.md)
+- [promise-523: An environment's time zone was taken for the machine's](promise-523-an-environments-zone-was-taken-for-the-machines.md)
+- [wrong-521: `asdict` kept a record on Python 3.13](wrong-521-asdict-keeps-a-record-on-python-3-13.md)

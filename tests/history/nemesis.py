@@ -161,7 +161,8 @@ class Nemesis:
             if not is_running(node):
                 self._log.note("exit", node=node["address"])
         victims = self._victims(fault)
-        self._log.note("fault", fault=fault, nodes=[node["dir"] for node in victims])
+        folders, addresses = ([node[field] for node in victims] for field in ("dir", "address"))
+        self._log.note("fault", fault=fault, nodes=folders, addresses=addresses)
         if fault.startswith("pause"):
             cluster.send(signal.SIGSTOP, victims)
         elif fault in LINK_FAULTS:

@@ -44,10 +44,11 @@ def abridged(answer):
 class Failure(Exception):
     """An operation's error, by the name that the documentation gives it."""
 
-    def __init__(self, code, message):
+    def __init__(self, code, message, **details):
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
+        self.details = details
 
 
 class Log:
@@ -69,7 +70,7 @@ class Log:
         try:
             outcome = action(request)
         except Failure as failure:
-            outcome = {"error": failure.code, "message": failure.message}
+            outcome = {"error": failure.code, "message": failure.message, **failure.details}
         self._append(id=request["id"], end=time.monotonic(), **outcome)
         return outcome
 

@@ -30,6 +30,8 @@ class Options:
     tide_seconds: float = 60.0
     pause: float = 0.05  # A reader's mean pause. Writers take twice that, and analysts 4 times.
     save_share: float = 0.0  # Of jobs, whose result is saved as a table and read from there.
+    detach_share: float = 0.1  # Of jobs over HTTP, which are picked up through any node.
+    pick_up_after: float = 0.0
     hoard_share: float = 0.0  # Of jobs, which take all the memory that a node lets them.
     package_share: float = 0.0  # Of jobs, which use NumPy and so need `python_environments`.
     stewards: int = 0  # In each process; see steward.py.

@@ -61,6 +61,34 @@ def refusals(ops, options):
             yield op, "should have been refused"
 
 
+def _is_lost_job(op):
+    return op.get("collector") and "you have no job" in op.get("message", "")
+
+
+def _faults_during(ops, op):
+    faults = [each for each in ops if each["kind"] == "fault"]
+    ends = [each["start"] for each in ops if each["kind"] == "restored"]
+    return [
+        fault
+        for fault, end in zip(faults, [*ends, math.inf])
+        if fault["start"] < op["end"] and op["start"] < end
+    ]
+
+
+def kept_jobs(ops, options):
+    """A job goes only with its node and, once it has a copy, only if a second node stops too."""
+    for op in filter(_is_lost_job, ops):
+        struck, ended = set(), set()
+        for fault in _faults_during(ops, op):
+            struck.update(fault["addresses"])
+            if not fault["fault"].startswith(("pause", "slow", "cut")):
+                ended.update(fault["addresses"])
+        if op["has_copy"] and (op["node"] not in ended or len(ended) < 2):
+            yield op, f"a job with a copy was lost, though only {sorted(ended)} stopped"
+        elif op["node"] not in struck:
+            yield op, f"a job was lost, though nothing happened to {op['node']}"
+
+
 def _permitted_errors(op):
     permitted = {"Unavailable"}
     if op["via"] == "http":
@@ -76,7 +104,7 @@ def _permitted_errors(op):
         permitted.add("OutcomeUnknown")
     if op.get("job") == jobs.MUST_BE_REFUSED:
         permitted.add("Refused")
-    if op.get("invalid") or (op.get("collector") and "node restarted" in op["message"]):
+    if op.get("invalid") or _is_lost_job(op):  # `kept_jobs` judges that.
         permitted.add("InvalidInput")
     return permitted
 
@@ -150,6 +178,7 @@ RULES = (
     applied_once,
     refusals,
     error_kinds,
+    kept_jobs,
     named_causes,
     retention,
     timeouts,

@@ -161,6 +161,30 @@ def test_a_doctored_record_is_caught(case):
     assert rule in {violation.rule for violation in check(ops).violations}
 
 
+@pytest.mark.parametrize(
+    "has_copy, fault, victims, at, is_excused",
+    [
+        (False, "kill", "a", 0, True),
+        (False, "kill", "b", 0, False),
+        (False, "kill", "a", -1, False),
+        (False, "kill", "a", 1, False),
+        (True, "kill", "a", 0, False),
+        (True, "kill_two", "ab", 0, True),
+        (True, "kill_two", "bc", 0, False),
+        (True, "pause_two", "ab", 0, False),
+    ],
+)
+def test_a_job_may_be_lost_only_with_its_nodes(has_copy, fault, victims, at, is_excused):
+    ops = sound_record()
+    message = "you have no job 1; it may have been forgotten, or lost as its node restarted"
+    lost = ops["clock"]
+    lost.update(error="InvalidInput", message=message, node="a", collector="c", has_copy=has_copy)
+    start = lost["start"] + at
+    ops["fault"] = dict(id=1000, kind="fault", fault=fault, addresses=list(victims), start=start)
+    ops["restored"] = dict(id=1001, kind="restored", status=0, start=start + 0.2)
+    assert [each.rule for each in check(ops).violations] == ([] if is_excused else ["kept_jobs"])
+
+
 def explored_record():
     """At snapshot 30 the table has accounts 1 to 5."""
     ops = sound_record()

@@ -87,6 +87,19 @@ def test_jobs_that_go_on_from_checkpoints_are_exact(tmp_path):
     assert any("checkpoint.part_copied" in str(op) for op in ops if op["kind"] == "paths")
 
 
+def test_detached_jobs_outlive_their_nodes(tmp_path):
+    options = recorder.Options(
+        seconds=15, processes=3, records=1000, pause=0.1, detach_share=1, pick_up_after=3
+    )
+    with nemesis.LocalCluster(tmp_path / "cluster", nodes=3) as cluster:
+        faults = nemesis.Nemesis(cluster, options.seed, ("kill",), longest=3)
+        recorder.record(cluster.for_clients(), tmp_path / "record", options, faults)
+    report = checker.check(record.read(tmp_path / "record"), processes=1)
+    assert not report.violations, f"{tmp_path}\n{report}"
+    assert report.figures["faults"], str(report)
+    assert report.figures["reads"]["jobs picked up after detaching"], str(report)
+
+
 def test_changes_are_made_once_under_faults_and_lost_replies(tmp_path):
     options = recorder.Options(seconds=25, processes=1, records=1000, pause=0.2, stewards=3)
     with nemesis.LocalCluster(tmp_path / "cluster", nodes=3) as cluster:

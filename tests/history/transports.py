@@ -211,10 +211,9 @@ class Http:
             body["save_as"] = {"table": save["table"], "mode": save["mode"]}
             saved = SavedTable(self.fetch, deadline=time.monotonic() + request["timeout"], **save)
             saved.prepare()
-        collector = request.get("collector")
         reply = self._read(request["node"], "jobs", body, request, request["at"])
-        if collector:
-            reply = self.fetch(collector, f"/v1/jobs/{reply['id']}/result")
+        if request.get("collector"):
+            reply = self._pick_up(f"/v1/jobs/{reply['id']}", request)
         outcome = _from_receipt(reply["receipt"])
         if raised := reply.get("exception"):
             outcome |= _reached(request, raised.get("record"))
@@ -250,6 +249,17 @@ class Http:
         if reply.get("error"):
             raise Failure(reply["error"]["code"], reply["error"]["message"])
         return reply
+
+    def _pick_up(self, path, request):
+        """A failure says whether the job was seen to have a copy."""
+        has_copy = False
+        with contextlib.suppress(Failure):
+            has_copy = bool(self.fetch(request["node"], path)["backup"])
+        time.sleep(request["pick_up_after"])
+        try:
+            return self.fetch(request["collector"], f"{path}/result")
+        except Failure as failure:
+            raise Failure(failure.code, failure.message, has_copy=has_copy) from failure
 
     def _read(self, node, verb, body, request, snapshot):
         query = f"timeout={request['timeout']}" + (f"&snapshot={snapshot}" if snapshot else "")

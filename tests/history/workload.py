@@ -282,7 +282,7 @@ class Analyst:
         user = rng.randrange(len(client.users)) if client.users else None
         library, http = client.users[user] if client.users else (client.library, client.http)
         transport = library if name == jobs.WITH_PACKAGES else rng.choice([library, http])
-        detached = transport is http and rng.random() < 0.1
+        detached = transport is http and rng.random() < client.options.detach_share
         client.read(
             rng,
             transport,
@@ -290,6 +290,7 @@ class Analyst:
             job=name,
             user=user,
             collector=client.node(rng) if detached else None,
+            pick_up_after=client.options.pick_up_after,
             parameters=parameters,
             at=client.some_snapshot(rng),
             timeout=client.options.timeout,

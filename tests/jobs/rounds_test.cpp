@@ -442,7 +442,8 @@ TEST(Scheduling, BehindManyScansALookupHardlyWaitsAndThreeRoundsWaitOnce) {
   expect_within(waits_of(cluster, std::vector(3, JobCluster::round())), 1.5, scan);
 }
 
-TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
+// A scan's waits on a busy cluster, and then behind 30 endless iterations as well.
+std::pair<Waits, Waits> waits_beside_iterations() {
   JobCluster cluster({.nodes = 3, .ranges = 30});
   cluster.set_time_per_record(3us);
   scan_twice(cluster);
@@ -454,8 +455,19 @@ TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
     cluster.start(i % 3, std::vector(1000, JobCluster::round()));
   }
   cluster.simulator.run_for(10 * scan.mean);
+  return {scan, waits_of(cluster, {JobCluster::round()})};
+}
+
+TEST(Scheduling, AnIterationDoesNotQueueForEachRoundNorTakeOverTheNode) {
+  const auto [usual, behind] = waits_beside_iterations();
   // However many older jobs there are, they pass a scan for only so long.
-  EXPECT_LT(waits_of(cluster, {JobCluster::round()}).longest, 1500ms + scan.mean);
+  EXPECT_LT(behind.longest, 1500ms + usual.mean);
+}
+
+// It shows hang-524, so tests/system/test_bursts.py runs it.
+TEST(Scheduling, DISABLED_IterationsDoNotDoubleAScansWait) {
+  const auto [usual, behind] = waits_beside_iterations();
+  expect_within(behind, 1.75, usual);
 }
 
 TEST(Scheduling, ARoundWaitsForNoPiecePastAStop) {

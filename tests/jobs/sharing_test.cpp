@@ -200,13 +200,14 @@ TEST(Sharing, DISABLED_NoBurstThatFitsItsTimeoutIsRefused) {
   }
 }
 
-void expect_overload_to_be_shed(size_t nodes, Duration timeout) {
+void expect_overload_to_be_shed(size_t nodes, Duration timeout, uint64_t seed = 1) {
   double seconds_each = 0;
   for (const Kind& kind : kMix) {
     seconds_each += kind.share * to_seconds(kind.alone);
   }
-  const Duration time = 3 * timeout;
-  const Jobs jobs = Analysts(nodes).run_arrivals(2 / seconds_each, time, timeout);
+  const Duration time = 4 * timeout;
+  const Jobs jobs = Analysts(nodes, JobCluster::Options().cell_size, seed)
+                        .run_arrivals(2 / seconds_each, time, timeout);
   // By then the queue is as long as it gets.
   const Time from = jobs.front().began + timeout;
   Duration useful{};
@@ -233,6 +234,14 @@ TEST(Sharing, AtTwiceTheCapacityTheRestIsRefusedEarly) {
   expect_overload_to_be_shed(6, 15s);
 }
 
+// It shows hang-525, so tests/system/test_bursts.py runs it.
+TEST(Sharing, DISABLED_OverloadIsShedWithAShortTimeoutToo) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    expect_overload_to_be_shed(9, 10s, seed);
+  }
+}
+
 TEST(Sharing, AtTwiceTheCapacityLookupsGetInThoughAllPlacesAreTaken) {
   expect_overload_to_be_shed(3, 30s);
 }
@@ -246,7 +255,7 @@ TEST(Sharing, FloodsByTwoUsersDelayAThirdByTheirSharesAndDoNotGetItRefused) {
     analysts.simulator().run_for(3s);
     const Jobs jobs = analysts.finish({analysts.submit(kind, "modest", 5s)});
     // A third of the time, and in each round it waits for running pieces.
-    EXPECT_LT(p99_of(jobs), 3.5 * kind.alone + kind.rounds * 100ms) << kind.name;
+    EXPECT_LT(p99_of(jobs), 3 * kind.alone + kind.rounds * 100ms) << kind.name;
   }
 }
 

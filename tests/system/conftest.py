@@ -49,6 +49,15 @@ def stalled_shares_stay(monkeypatch):
     monkeypatch.setenv("CHUNKWISE_WITHOUT", "stuck_shares", prepend=",")
 
 
+@pytest.fixture(params=[True, False], ids=["shares_stay", "default"])
+def shares_stay(request):
+    """Runs a test with `stalled_shares_stay`, and on the defaults. There a stalled share may have
+    gone elsewhere before the fault comes, so the test cannot know which path mends it."""
+    if request.param:
+        request.getfixturevalue("stalled_shares_stay")
+    return request.param
+
+
 @pytest.fixture(scope="session")
 def shared_cluster(tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("shared"), 3, {"range_bytes": 256 << 10})

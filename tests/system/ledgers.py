@@ -75,10 +75,20 @@ def submit_stalled(cluster, table, function=slow_audit, params={"effort": 100}):
     job = table.submit(function, params, timeout=120)
     for node in nodes:
         wait_until(
-            lambda: probe(cluster, "jobs.piece_overran", [node]) > before[node],
+            lambda: probe(cluster, "jobs.piece_overran", [node]) > before[node] or job.done(),
             what=f"a piece on node {node}",
         )
     return job
+
+
+def wait_for_path(cluster, name, before, shares_stay, node=0):
+    """Unless `shares_stay`, the share may have been asked of others for being stuck instead."""
+
+    def was_taken():
+        was_stuck = not shares_stay and probe(cluster, "jobs.hedged_stuck", [0])
+        return was_stuck or probe(cluster, name, [node]) > before
+
+    wait_until(was_taken, what=name)
 
 
 def range_count(db):

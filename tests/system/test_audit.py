@@ -129,4 +129,4 @@ def test_the_events_of_a_lone_node_get_copies_when_others_join(cluster):
     wait_until(lambda: events.exists() and "cards" in events.read_text())
     cluster.command("up", "--nodes", "3")
     files = [Path(node["dir"], "audit/copies.jsonl") for node in cluster.nodes]
-    wait_until(lambda: any(file.exists() and "cards" in file.read_text() for file in files))
+    wait_until(lambda: any(file.exists() and "cards" in file.read_text() for file in files), 10)

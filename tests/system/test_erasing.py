@@ -205,7 +205,7 @@ def test_a_node_whose_missed_purge_is_stuck_serves_only_other_tables(
             assert code == "Unavailable" and "a purge of 'people' that it had missed" in message
         api.post("/v1/tables/other/write", rows(["eve"]))
         assert len(api.rows("/v1/tables/other")) == 6
-        wait_until(lambda: api.send("GET", "/ready")[0].status == 200)
+        assert api.send("GET", "/ready")[0].status == 200
         assert api.address.encode() in api.send("GET", "/v1/tables/people/purge")[1]
         assert [people.run(emails) for _ in range(3)] == [["bob@example.org"]] * 3
 

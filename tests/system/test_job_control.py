@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, Ledger, connect_through, submit_stalled
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, Ledger, connect_through, slow_audit, submit_stalled
 from local_cluster import wait_until
 
 import chunkwise
@@ -109,8 +109,7 @@ def test_the_command_line_detaches_lists_cancels_and_picks_up(shared_cluster, nu
     assert "had ended" in shared_cluster.command("cancel", short).stdout
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys):
+def test_progress_counts_the_finished_pieces(start_cluster, shares_stay, monkeypatch, capsys):
     cluster = start_cluster(workers=1, **SHARED_ROUNDS, **FIXED_RANGES)
     ledger = Ledger(connect_through(cluster, 0), accounts=600, ranges=30)
     ledger.fill(range(600), 10)
@@ -118,6 +117,12 @@ def test_progress_counts_the_finished_pieces(start_cluster, monkeypatch, capsys)
     monkeypatch.setenv("CHUNKWISE_PROGRESS", "1")
     job = submit_stalled(cluster, ledger.table)
     cluster.release(0)
+    if not shares_stay:
+        cluster.release(1, 2)
+        while not job.done():
+            assert 0 <= (job.progress.get("fraction") or 0) <= 1
+        ledger.check(job, slow_audit)
+        return
     wait_until(lambda: job.progress.get("fraction"))
     assert job.progress["fraction"] < 1 and job.progress["text"].startswith("round 1")
 

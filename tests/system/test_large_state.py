@@ -10,7 +10,14 @@ from collections import defaultdict, namedtuple
 from pathlib import Path
 
 import pytest
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through, probe, submit_stalled
+from ledgers import (
+    FIXED_RANGES,
+    SHARED_ROUNDS,
+    connect_through,
+    probe,
+    submit_stalled,
+    wait_for_path,
+)
 from local_cluster import wait_until
 from rig import narrow
 from rig.dataset import Dataset
@@ -119,8 +126,9 @@ def test_state_of_five_times_the_limit_outlives_a_node_killed_in_mid_exchange(st
     assert probe(cluster, "jobs.started_again", [0]) + probe(cluster, "jobs.retried", [0]) > 0
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(start_cluster):
+def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(
+    start_cluster, shares_stay
+):
     cluster = start_cluster(3, workers=1, hold_above=0, **SHARED_ROUNDS, **FIXED_RANGES)
     records = payments(2_000, 10)
     table = load(connect_through(cluster, 0), records, ranges=30)
@@ -132,7 +140,7 @@ def test_a_retried_shuffle_routes_records_differently_from_the_first_attempt(sta
     # The node's share goes to the two others, cut otherwise; then it wakes and writes its own runs.
     job = submit_stalled(cluster, table, statements, parameters)
     cluster.pause(2)
-    wait_until(lambda: probe(cluster, "jobs.hedged_silent", [0]), what="the retry")
+    wait_for_path(cluster, "jobs.hedged_silent", 0, shares_stay)
     cluster.resume(2)
     cluster.release(0, 1, 2)
     assert identical(job.result(), expected)

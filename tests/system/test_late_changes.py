@@ -217,16 +217,21 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
     nodes.start(1, range(3))
     nodes.wait_for_voters(3)
 
-    def is_refused_for_its_clock():
+    def set_rule(days):
+        """As a client that does not tell its own time."""
         tls = ssl.create_default_context(cafile=nodes.login["ca_file"])
         link = http.client.HTTPSConnection(nodes.addresses[0], timeout=60, context=tls)
         headers = {"Authorization": f"Bearer {nodes.login['token']}"}
         with contextlib.closing(link):
-            rule = json.dumps({"column": "at", "keep_seconds": 90 * 86400})
+            rule = json.dumps({"column": "at", "keep_seconds": days * 86400})
             link.request("POST", "/v1/tables/t/retention", rule, headers)
             response = link.getresponse()
-            assert response.status != 200
-            return b"only one machine" in response.read()
+            return response.status, response.read()
+
+    def is_refused_for_its_clock():
+        status, text = set_rule(90)
+        assert status != 200
+        return b"only one machine" in text
 
     with nodes.connect(0) as db:
         table = db.create_table("t", {"at": "timestamp"}, "at")
@@ -245,6 +250,8 @@ def test_no_rule_is_set_by_one_clock_while_another_host_is_silent(
         nodes.start(2, range(3))
         with pytest.raises(chunkwise.InvalidInput, match="ahead of this client's"):
             table.set_retention("at", timedelta(days=900))
+        wait_until(lambda: set_rule(900)[0] == 200, 30, "a rule, now that all hosts answer")
+        assert len(list(table.scan())) == 1
 
 
 @pytest.mark.parametrize("hidden", [{0, 1}, {2}, {0, 1, 2}], ids=str)

@@ -20,6 +20,7 @@ from ledgers import (
     slow_audit,
     submit_stalled,
     transport_to,
+    wait_for_path,
 )
 from local_cluster import name_and_state, wait_until
 
@@ -49,19 +50,18 @@ def start_stalled_job(start_cluster):
     return cluster, ledger, submit_stalled(cluster, ledger.table)
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster):
+def test_a_paused_node_wakes_after_its_retry_and_only_one_result_counts(start_cluster, shares_stay):
     cluster, ledger, job = start_stalled_job(start_cluster)
     hedges = probe(cluster, "jobs.hedged_silent", [0])
     duplicates = count_duplicates(cluster)
     cluster.pause(2)
-    wait_until(lambda: probe(cluster, "jobs.hedged_silent", [0]) > hedges, what="the retry")
+    wait_for_path(cluster, "jobs.hedged_silent", hedges, shares_stay)
     cluster.resume(2)
     cluster.release(2, 1)
-    # Node 0's own share keeps the round open until both results have arrived.
-    wait_until(lambda: count_duplicates(cluster) > duplicates, what="the second result")
+    if shares_stay:  # Node 0's own share keeps the round open until both results have arrived.
+        wait_until(lambda: count_duplicates(cluster) > duplicates, what="the second result")
     cluster.release(0)
-    assert ledger.check(job, slow_audit)["dropped"] >= 1
+    assert ledger.check(job, slow_audit)["dropped"] >= 1 or not shares_stay
 
 
 def test_a_stuck_share_and_a_paused_node_s_are_done_elsewhere_and_count_once(start_cluster):
@@ -88,30 +88,28 @@ def count_duplicates(cluster):
     return sum(probe(cluster, name, [0]) for name in names)
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluster):
+def test_a_retry_that_is_cut_differently_keeps_order_and_float_bits(start_cluster, shares_stay):
     cluster, ledger, job = start_stalled_job(start_cluster)
     retries = probe(cluster, "jobs.retried", [0])
     cluster.kill(2)
-    wait_until(lambda: probe(cluster, "jobs.retried", [0]) > retries, what="the retry")
+    wait_for_path(cluster, "jobs.retried", retries, shares_stay)
     cluster.release(0, 1)
     assert ledger.check(job, slow_audit)["mode"] == "parallel"
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster):
+def test_a_killed_worker_costs_its_job_nothing_but_time(start_cluster, shares_stay):
     cluster, ledger, job = start_stalled_job(start_cluster)
     stalled = [pid for pid in cluster.processes(2) if name_and_state(pid)[1] == "T"]
     for worker in stalled:
-        os.kill(worker, signal.SIGKILL)
-    wait_until(lambda: probe(cluster, "worker.killed"))
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(worker, signal.SIGKILL)
+    wait_for_path(cluster, "worker.killed", 0, shares_stay, node=2)
     cluster.release(0, 1)
     ledger.check(job, slow_audit)
     assert probe(cluster, "worker.killed") <= len(stalled)
 
 
-@pytest.mark.usefixtures("stalled_shares_stay")
-def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster):
+def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster, shares_stay):
     cluster, ledger = start_ledger(start_cluster)
 
     def kill_drivers():
@@ -123,7 +121,7 @@ def test_a_killed_driver_costs_time_until_it_keeps_happening(start_cluster):
     kill_drivers()
     cluster.release(0, 1, 2)
     ledger.check(job, slow_audit)
-    assert probe(cluster, "jobs.driver_killed") > 0
+    assert probe(cluster, "jobs.driver_killed") > 0 or not shares_stay
 
     endless = ledger.table.submit(slow_audit, ENDLESS)
     wait_until(lambda: kill_drivers() or endless.done())

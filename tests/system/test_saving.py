@@ -13,7 +13,7 @@ from ledgers import probe, transport_to
 from local_cluster import wait_until
 
 import chunkwise
-from chunkwise.transport import Request, Transport
+from chunkwise.transport import Attempt, Request, Transport
 
 SIZE = 1_000_000
 
@@ -57,8 +57,9 @@ def test_only_an_attempt_of_the_same_request_gets_its_outcome(shared_cluster, db
         job = {"source": f"def f(t): return [{value}]", "function": "f", "save_as": {"table": name}}
         request = Request("POST", f"/v1/tables/{numbers.name}/jobs", json.dumps(job).encode())
         request.headers["Chunkwise-Attempt"] = attempt
-        with closing(Transport(lambda: [shared_cluster.nodes[0]["address"]], token, None)) as via:
-            return json.loads(via.call(request, 60, 60)[0]).get("error", {}).get("message", "saved")
+        once = Attempt(shared_cluster.nodes[0]["address"], share=10, remaining=10)
+        with closing(Transport(lambda: [once.address], token, None)) as via:
+            return json.loads(via.send(once, request)[0]).get("error", {}).get("message", "saved")
 
     assert save("7.0", 2) == save("7.2", 2) == save("7.1", 2) == "saved"
     reader = db.users.add(f"reader_{name}")

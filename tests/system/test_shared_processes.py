@@ -102,10 +102,10 @@ def has_in_memory(pid, text):
 
 
 @pytest.fixture
-def scene(start_cluster):
+def scene(start_cluster, request):
     if KERNEL < (6, 10):
         pytest.skip("the kernel cannot seal mappings")
-    cluster = start_cluster(1, guard_jobs="false", workers=1)
+    cluster = start_cluster(1, guard_jobs="false", workers=1, **getattr(request, "param", {}))
     if "libmimalloc" not in maps_of(cluster.nodes[0]["pid"]):
         pytest.skip("a build with sanitizers shares no process")
     scene = Scene(cluster)
@@ -314,3 +314,13 @@ def test_the_support_module_is_compiled_once_for_each_text(scene, monkeypatch):
         with pytest.raises(chunkwise.Error, match="of another text"):
             scene.newcomer().run(lambda rows: 0)
     assert scene.newcomer().run(count) == 20_000
+
+
+@pytest.mark.parametrize("scene", [{"snapshot_retention": "1s"}], indirect=True, ids=["brief"])
+def test_deleted_files_are_let_go(scene):
+    scene.table("brief")
+    scene.newcomer("brief").run(MATCHES, word="")
+    (pid,) = scene.shared("cw-worker")
+    assert str(scene.cluster.nodes[0]["dir"]) in maps_of(pid)
+    scene.db.drop_table("brief")
+    wait_until(lambda: str(scene.cluster.nodes[0]["dir"]) not in maps_of(pid))

@@ -323,7 +323,7 @@ Task<> Clients::load() {
 
 Task<> Clients::load_once() {
   const LoadId id{loads_begun_};
-  const size_t hidings = world_.hidings;
+  size_t hidings_before_staging = world_.hidings;
   Batch& whole = world_.model.add_batch();
   whole.refused = true;  // Until it asks for the commit.
   const uint64_t pages = 1 + random_.below(3);
@@ -342,11 +342,13 @@ Task<> Clients::load_once() {
       expect_failure(staged.error(), {ErrorCode::kUnavailable});
       if (random_.chance(0.2)) co_return;
       co_await pause();
+      if (number == 0) hidings_before_staging = world_.hidings;
     }
   }
   whole.refused = false;
   whole.floor = world_.model.newest();
   while (true) {
+    const size_t harmless_hidings = std::max(hidings_before_staging, world_.hidings_ended);
     auto epoch = co_await attempt(
         world_.call(any_machine(), any_timeout(), [id, pages](Server& server, Time deadline) {
           return server.store.commit_load(id, pages, deadline);
@@ -357,7 +359,7 @@ Task<> Clients::load_once() {
     const std::string_view reason = epoch.error().what();
     // A load must be refused while every copy of a page is out of reach, and never otherwise.
     const bool is_lost = reason.find("was lost") != std::string::npos;
-    if (is_lost && hidings == world_.hidings) throw Violation("load {}: {}", id, reason);
+    if (is_lost && harmless_hidings == world_.hidings) throw Violation("load {}: {}", id, reason);
     whole.refused = is_lost || reason.find("load was abandoned") != std::string::npos;
     if (whole.refused) co_return;
     co_await pause();

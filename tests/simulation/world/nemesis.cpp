@@ -265,6 +265,7 @@ void Nemesis::hide_segments(Machine& machine) {
     each.node.add_files(absent[&each]);
     if (random_.chance(0.5)) stop_process(each);
   }
+  ++world_.hidings_ended;
 }
 
 void Nemesis::destroy(Machine& machine) {

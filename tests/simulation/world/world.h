@@ -104,6 +104,7 @@ class World {
   TableId table;
   Epoch table_created;
   size_t hidings = 0;                     // How often every node has started without its segments.
+  size_t hidings_ended = 0;               // How often they have come back.
   std::function<void(Server&)> on_start;  // Of any node's process.
   std::deque<Machine> machines;
   Simulator simulator;

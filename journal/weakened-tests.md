@@ -1,0 +1,36 @@
+# Tests that had been weakened
+
+An audit of release 0.4 listed tests that were changed until they passed, and more were changed during the fixes that followed. A model that had written none of those changes put each old form back, and ran it.
+
+## Before release 0.4
+
+| test | what the old form did | now |
+|---|---|---|
+| `checkpoint_test`: five of eight cases had gone | cuts failed, at 1.53 times against 1.5 | all eight are back, and [hang-520](bugs/hang-520-a-round-waits-for-an-owner-that-was-replaced.md) is fixed |
+| `test_erasing.py`: the order of the faults | the order was back, but `/ready` was still waited for | it is asserted at once again, and passed 12 runs of 12 |
+| the history checker: no purge had to finish | | already mended: a purge after healing must finish, and the test needs one |
+| the history checker: "its node restarted" excused any lost job | | the rule `kept_jobs` needs faults that explain the loss. Jobs were picked up at once, so few met a fault. A new run leaves them for 3 s among kills |
+| seven tests without `stuck_shares` | on the defaults, 5 runs of 35 failed. Each waited for, or counted, a share that had rightly gone elsewhere | each runs both ways. The answer is checked in both, and the path where it is certain. 112 runs passed, twelve at a time on four cores |
+| the client's tests without an environment | on the defaults, 45 failed on Python 3.11 and 127 on 3.13. Nearly all expect a stand-in or a refusal. Three were bugs: [wrong-521](bugs/wrong-521-asdict-keeps-a-record-on-python-3-13.md), [promise-522](bugs/promise-522-a-weekday-could-not-be-returned.md) and [promise-523](bugs/promise-523-an-environments-zone-was-taken-for-the-machines.md) | they run on both clusters. What a bare one must refuse, the default one must refuse alike or answer rightly. Eleven tests are marked `bare` |
+| `state.txt`: a comprehension with `eval` | it is right on 3.11, and in an environment. From a newer Python on a cluster without it, it is refused by name, as 3.12 changed what `eval` sees there | both forms are there |
+| the simulator: any hiding of segments excused a lost load | | the hiding must begin after a page was sent, and last into the very call that is refused. It hides every copy of such a page. 2,000 seeds pass, with one lost load among them |
+| `test_deleted_files_are_let_go` had gone | it passes, in 40 s | it is back unchanged |
+| `sharing_test`: floods may delay 3.5 times, not 3 | it passes | 3 is back |
+| `sharing_test`: overload on 6 nodes with 15 s, not 9 with 10 s, and for less time | the longer time passes. On 9 nodes, four seeds give 0.79, 0.74, 0.85 and 0.85 of useful work, against 0.8 | the time is back. The 9 nodes are the expected failure hang-525. Moving an unrelated timer made all four pass, so it is marked as a race |
+| `rounds_test`: a scan behind 30 iterations, within 1.75 times | it fails: 3.3 times in the mean, and 4.7 at worst | the expected failure hang-524. It needs [a patience of 0.3 s](order-across-users.md#how-long-a-short-job-lets-older-ones-pass), which raised the p99 of all jobs by half |
+
+## Since release 0.4
+
+| test | verdict |
+|---|---|
+| `test_the_events_of_a_lone_node_get_copies_when_others_join` waited 60 s, not 10 | 10 is back. Beside 28 busy loops on four cores, the whole test takes 1.5 s |
+| `test_only_an_attempt_of_the_same_request_gets_its_outcome` gave an attempt 60 s, not 0.6 | **the old test was wrong.** The transport's first share became the job's own timeout, which no client does. Under that load it failed 11 runs of 12, as the job rightly timed out. It now has 10 s, and each request is sent once, where both earlier forms tried again after `Unavailable` |
+| `test_no_rule_is_set_by_one_clock_while_another_host_is_silent` ended in a refusal, not a rule | the refusal is right, but nothing showed that a rule can be set once the host is back. That is checked again, and so is the record |
+| `replica_test`: blocks of at most 140 versions of 1 MiB, and a merge that was cut down | stricter: 6 MiB, and the merge is made and keeps every version |
+| `test_a_partition_out_of_reach_counts_as_stopped_whoever_reads_it` | fair. It lets a new leader start its watch, and checks more nodes |
+| `test_a_dump_keeps_what_is_at_the_ends_of_its_rows`, and floats in the names of folders | their fixes were undone. Both still expect the right outcome, as file-422 and file-455 |
+| tests that damage a manifest also damage its copy | the same fault, now that there are two |
+| `test_streams.py`: two cases stop where they went on | stricter |
+| a commit through another table gets another message | stricter: both tables are checked |
+
+No other line that was removed from a test since 0.4 made it less strict.
