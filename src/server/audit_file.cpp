@@ -118,6 +118,9 @@ void AuditFile::thin_out() {
       return !capture([&] { read_lines(open_lines(path), path, count); }).ok();
     });
     shares.fit_into(room);
+    for (const posix::Path& path : files) {
+      read_lines(open_lines(path), path, std::bind_front(&AuditShares::date, &shares));
+    }
     for (size_t i = 0; i < files.size() && shares.has_excess(); ++i) {
       rewrite({files[i]}, std::bind_front(&AuditShares::drops, &shares));
       if (i > 0 && file_size(files[i - 1]) + file_size(files[i]) <= file_bytes_)

@@ -141,7 +141,7 @@ Task<> AuditMender::mend() {
           std::set<NodeId> origins;
           read([&](std::string_view text, bool /*is_copy*/) {
             const std::optional<AuditLine> line = AuditLine::read(text);
-            if (line && line->node) origins.insert(line->node);
+            if (line) origins.insert(line->node);
           });
           return origins;
         },
@@ -174,8 +174,9 @@ AuditMender::Reader AuditMender::reader_of(std::set<NodeId> origins) const {
     read([&](std::string_view text, bool is_copy) {
       std::optional<AuditLine> line = AuditLine::read(text);
       if (!line) return;
-      if (!line->node && (!is_copy || is_leaving)) line->node = self;
-      if (origins.contains(line->node)) visit(text, is_copy);
+      // Lines of 0.4 name no node. All agree on the holders for that origin too: the first nodes.
+      const bool is_adopted = !line->node && (!is_copy || is_leaving) && origins.contains(self);
+      if (is_adopted || origins.contains(line->node)) visit(text, is_copy);
     });
   };
 }

@@ -61,12 +61,27 @@ void AuditShares::cut(Share& share, uint64_t room, size_t depth) {
   }
 }
 
+void AuditShares::date(std::string_view line) {
+  Share& share = share_of(line, 0);
+  if (share.excess == 0) return;
+  share.oldest[std::string(AuditLine::time_of(line))] += line.size() + 1;
+  for (share.oldest_bytes += line.size() + 1; share.oldest_bytes > share.excess;) {
+    const auto newest = std::prev(share.oldest.end());
+    const uint64_t spared = std::min(newest->second, share.oldest_bytes - share.excess);
+    share.oldest_bytes -= spared;
+    newest->second -= spared;
+    if (newest->second == 0) share.oldest.erase(newest);
+  }
+}
+
 bool AuditShares::drops(std::string_view line) {
   if (!has_excess()) return false;
-  Share* share = &share_of(line, 0);
-  if (share->excess == 0) return false;
-  share->excess -= std::min<uint64_t>(share->excess, line.size() + 1);
-  if (share->excess == 0) --accounts_in_excess_;
+  auto& oldest = share_of(line, 0).oldest;
+  const auto due = oldest.find(std::string(AuditLine::time_of(line)));
+  if (due == oldest.end()) return false;
+  due->second -= std::min<uint64_t>(due->second, line.size() + 1);
+  if (due->second == 0) oldest.erase(due);
+  if (oldest.empty()) --accounts_in_excess_;
   return true;
 }
 

@@ -11,9 +11,11 @@ namespace chunkwise {
 
 class AuditShares {
  public:
-  // First count every line, then fit, and then ask about each, from the oldest on.
+  // First count every line, then fit, then date every line, and then ask about each. They may come
+  // in any order, as copies do when they are mended.
   void count(std::string_view line) { share_of(line, line.size() + 1); }
   void fit_into(uint64_t room) { cut(all_, room, 0); }
+  void date(std::string_view line);
   bool drops(std::string_view line);
   bool has_excess() const { return accounts_in_excess_ > 0; }
 
@@ -21,6 +23,9 @@ class AuditShares {
   struct Share {
     uint64_t bytes = 0;
     uint64_t excess = 0;
+    // By time, the bytes that are to go: the oldest so far, and no more than the excess.
+    std::map<std::string, uint64_t> oldest;
+    uint64_t oldest_bytes = 0;
     std::map<std::string, Share> parts;
   };
 

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -58,6 +59,27 @@ def test_a_flood_pushes_out_only_its_own_like(start_cluster):
         assert [text for text in kept if text not in record] == []
     assert not all("flood 0 " in record_of(node) for node in cluster.nodes)
     assert any("flood 79 " in record_of(node) for node in cluster.nodes)
+
+
+def test_a_full_record_loses_its_oldest_events_whatever_their_order_on_disk(start_cluster):
+    cluster = start_cluster(1, audit_bytes=256 << 10, node_memory_bytes="1G")
+    new_user(cluster, "ann").create_table("t", {"id": "int"}, "id")
+    cluster.command("down")
+    events = map(json.loads, record_of(cluster.nodes[0]).splitlines())
+    event = next(each for each in events if each.get("user") == "ann")
+    # Copies that were mended lie like this, with the newer ones first.
+    times = [f"2020-01-01T10:{minute:02}{event['time'][16:]}" for minute in range(60)]
+    lines = [json.dumps(event | {"time": t, "x": "x" * 5000}, separators=",:") for t in times]
+    mended = Path(cluster.nodes[0]["dir"], "audit/events.1.jsonl")
+    mended.write_text("\n".join(reversed(lines)) + "\n")
+    cluster.up()
+    table = cluster.connect().table("t")
+    for _ in range(5):
+        table.run(chunkwise.Source("def f(t, text): pass", "f"), text="x" * 8000)
+    cluster.command("down")
+    record = record_of(cluster.nodes[0])
+    kept = [time for time in times if time in record]
+    assert 0 < len(kept) < 60 and kept == times[-len(kept) :]
 
 
 def test_a_limit_gives_the_newest_events_whatever_their_order_on_disk(start_cluster):
@@ -142,7 +164,8 @@ def test_the_end_of_a_draft_names_its_tables(shared_cluster, db):
         db.drop_table(name)
 
 
-def test_a_node_that_has_lost_its_record_gets_it_back(start_cluster):
+@pytest.mark.parametrize("is_of_release_4", [False, True])
+def test_a_node_that_has_lost_its_record_gets_it_back(start_cluster, is_of_release_4):
     cluster = start_cluster(node_memory_bytes="500M")
     names = [f"served_by_{number}" for number in range(3)]
     for number, name in enumerate(names):
@@ -151,6 +174,13 @@ def test_a_node_that_has_lost_its_record_gets_it_back(start_cluster):
     def is_everywhere():
         return all(name in record_of(node) for name in names for node in cluster.nodes)
 
+    if is_of_release_4:  # Its lines do not name their node.
+        wait_until(is_everywhere, 30)
+        cluster.command("down")
+        for file in cluster.folder.glob("**/audit/*.jsonl"):
+            file.write_text(re.sub(r',"node":\d+', "", file.read_text()))
+        assert not any('"node"' in record_of(node) for node in cluster.nodes)
+        cluster.up()
     for number in range(3):
         wait_until(is_everywhere, 30)
         cluster.kill(number)
