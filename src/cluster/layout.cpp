@@ -161,6 +161,25 @@ std::string Layout::describe(TableId table, const KeyInterval& keys) const {
       keys.end ? chunkwise::describe(owner.schema, *keys.end) : "the end");
 }
 
+Epoch Layout::last_purge_of_dropped(TableId table) const {
+  const Epoch* purge =
+      find_in(dropped_purges_, dropped_purges_.contains(table) ? table : TableId{});
+  return purge == nullptr ? Epoch{} : *purge;
+}
+
+void Layout::keep_purge_of(const TableInfo& dropped) {
+  constexpr size_t kMostKept = 1000;
+  if (!dropped.last_purge.epoch) return;
+  dropped_purges_[dropped.id] = dropped.last_purge.epoch;
+  if (dropped_purges_.size() <= kMostKept) return;
+  Epoch& of_others = dropped_purges_[{}];
+  const auto oldest =
+      std::ranges::min_element(std::next(dropped_purges_.begin()), dropped_purges_.end(), {},
+                               &DroppedPurges::value_type::second);
+  of_others = std::max(of_others, oldest->second);
+  dropped_purges_.erase(oldest);
+}
+
 void Layout::apply(const LayoutChange& change) {
   version_ = change.epoch;
   for (const NodeInfo& node : change.nodes) {
@@ -169,6 +188,10 @@ void Layout::apply(const LayoutChange& change) {
   for (const TableInfo& table : change.tables) {
     tables_[table.id] = table;
     last_purge_ = std::max(last_purge_, table.last_purge.epoch);
+  }
+  for (const auto& [table, purge] : change.dropped_purges) {
+    dropped_purges_[table] = purge;
+    last_purge_ = std::max(last_purge_, purge);
   }
   const auto changes_cell = [&](const Range& range) {
     const std::vector<const Range*> before = ranges_in(range.table, range.keys);
@@ -189,7 +212,7 @@ void Layout::apply(const LayoutChange& change) {
   emptyings_.insert(emptyings_.end(), change.emptyings.begin(), change.emptyings.end());
   for (TableId id : change.removed_tables) {
     std::erase_if(emptyings_, [&](const Emptying& emptying) { return emptying.table == id; });
-    tables_.erase(id);
+    if (const auto dropped = tables_.extract(id)) keep_purge_of(dropped.mapped());
     starts_.erase(id);
     cut_bytes_.erase(id);
   }
@@ -218,7 +241,8 @@ LayoutChange Layout::as_change() const {
           .ranges = values_of(ranges_),
           .users = users_.as_change(),
           .emptyings = emptyings_,
-          .tags = values_of(tags_)};
+          .tags = values_of(tags_),
+          .dropped_purges = dropped_purges_};
 }
 
 void Layout::put_node(const NodeInfo& node) {

@@ -172,6 +172,10 @@ struct SnapshotTag {
   }
 };
 
+// The last purges of tables that have been dropped, for a node that hears of neither as it happens.
+// The entry for no table stands for all those that have made way for newer ones.
+using DroppedPurges = std::map<TableId, Epoch>;
+
 // What one epoch did to the layout. Its parts apply in this order.
 struct LayoutChange {
   Epoch epoch;
@@ -186,15 +190,20 @@ struct LayoutChange {
   std::vector<Emptying> emptyings;  // New.
   std::vector<SnapshotTag> tags;    // New or changed.
   std::vector<std::string> removed_tags;
+  DroppedPurges dropped_purges;  // Only in a whole layout.
 
   bool empty() const {
     return nodes.empty() && tables.empty() && removed_ranges.empty() && removed_nodes.empty() &&
            !users.version && tags.empty() && removed_tags.empty();
   }
 
-  CW_REGROWN_FIELDS((epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes,
-                     users),
-                    (creator), emptyings, tags, removed_tags)
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(epoch, nodes, tables, removed_ranges, ranges, removed_tables, removed_nodes, users);
+    if (archive.format() > 1) archive(creator);
+    if (archive.format() > 2) archive(emptyings, tags, removed_tags);
+    if (archive.format() > 3) archive(dropped_purges);
+  }
 };
 
 class Layout {
@@ -221,6 +230,8 @@ class Layout {
   const TableInfo* table(TableId id) const;
   // The epoch of the newest purge of any table, or of one that has been dropped since.
   Epoch last_purge() const { return last_purge_; }
+  // For a table that has been dropped: an epoch after which it was not purged.
+  Epoch last_purge_of_dropped(TableId table) const;
   // Never one of a draft.
   const TableInfo* table_named(std::string_view name) const;
 
@@ -266,6 +277,7 @@ class Layout {
   void remove_node(NodeId id);
   void add_range(const Range& range);
   void remove_range(RangeId id);
+  void keep_purge_of(const TableInfo& dropped);
 
   Epoch version_;
   Epoch spans_version_;
@@ -275,6 +287,7 @@ class Layout {
   std::vector<Emptying> emptyings_;
   std::map<std::string, SnapshotTag> tags_;
   Users users_;
+  DroppedPurges dropped_purges_;
   // Indexes of the above.
   Epoch last_purge_;
   std::map<Address, NodeId> addresses_;

@@ -86,9 +86,7 @@ JobBook::JobBook(Env& env, StoreNode& store, JobService& jobs, Access& access, A
     return Empty{};
   });
   listening_ = view_.listen([this](const LayoutChange* change) {
-    // A whole layout does not show the purges of tables that have been dropped.
-    const Epoch purge =
-        change == nullptr ? view_.epoch() : std::max(last_purge_, view_.layout().last_purge());
+    const Epoch purge = view_.layout().last_purge();
     if (std::exchange(last_purge_, purge) >= purge && change != nullptr && !change->users.version)
       return;
     tasks_.spawn([this]() -> Task<> {
@@ -376,7 +374,8 @@ void JobBook::finish(JobEntry& job, JobReport report, Rope reply) {
   job.should_be_retried =
       failure && (failure->code == ErrorCode::kUnavailable ||
                   failure->code == ErrorCode::kOutcomeUnknown || job.is_superseded);
-  job.is_unclaimed = job.keep && job.followers == 0 && !job.is_given_up && !job.is_superseded;
+  job.is_unclaimed =
+      job.keep && job.followers == 0 && !job.is_given_up && !job.is_superseded && !job.is_spare;
   job.origin.needs = {};
   job.summary.seconds = report.total_seconds;
   job.summary.cause = cause_of(report.outcome);
@@ -494,7 +493,8 @@ std::optional<Error> JobBook::ban_on(const JobEntry& job) const {
   bool is_forbidden = user != kRootUser && layout.users().named(user) == nullptr;
   for (const TableId id : job.tables) {
     const TableInfo* const table = layout.table(id);
-    if (table == nullptr && snapshot < last_purge_) return table_dropped_error();
+    if (table == nullptr && snapshot < layout.last_purge_of_dropped(id))
+      return table_dropped_error();
     if (table == nullptr) continue;
     is_forbidden |= access_.right_on(user, id) < Right::kRead;
     if (snapshot < table->last_purge.snapshot && !layout.is_tagged(snapshot, id))

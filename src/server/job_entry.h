@@ -82,6 +82,8 @@ struct JobEntry {
   bool is_guest = false;  // It came as a copy, and has that room even once the other node is gone.
   Partner partner;        // The other node that has it.
   Copied copied = Copied::kRequest;  // What that one was last given.
+  // A request whose result was too large to copy, and has been picked up from the other node.
+  bool is_spare = false;
   uint64_t takeovers = 0;
   bool is_tended = false;  // It is being copied or taken over.
   Time copy_after;

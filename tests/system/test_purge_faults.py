@@ -7,7 +7,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from detached import finished, follower, send, with_table
+from detached import finished, follower, report, send, stop, with_table
 from local_cluster import wait_until
 from test_erasing import COLUMNS, KEY, files_with, rows
 from test_http import Api
@@ -223,7 +223,6 @@ def test_a_purge_that_no_node_has_finished_leaves_its_table_in_use(start_cluster
     assert not ask(cluster, "GET", "people/purge").get("done")
 
 
-@pytest.mark.known_issue("hole-380")
 def test_a_node_that_missed_a_purge_and_the_drop_of_its_table_purges(start_cluster):
     cluster = start_cluster(**QUICK)
     people = make_people(cluster)
@@ -250,3 +249,18 @@ def test_a_node_that_missed_a_purge_and_the_drop_of_its_table_forgets_results(st
     db.drop_table("t")
     cluster.resume(node)
     assert b"person 5" not in all_that_comes(send(cluster, node, "GET", f"/v1/jobs/{job}/result"))
+
+
+@pytest.mark.parametrize("event", ["purge", "purge and drop", "restart"])
+def test_a_dropped_tables_result_stays_unless_that_table_was_purged(start_cluster, event):
+    cluster = with_table(start_cluster(1, **QUICK))
+    job = finished(cluster, 0, NAMES)
+    cluster.connect().drop_table("t")
+    if event != "restart":
+        make_people(cluster).purge()
+    if event == "purge and drop":
+        cluster.connect().drop_table("people")
+    if event != "purge":
+        stop(cluster, 0)
+        cluster.up()
+    assert "person 5" in report(cluster, 0, job).get("value", [])
