@@ -544,3 +544,10 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-522: A weekday could not be returned](promise-522-a-weekday-could-not-be-returned.md)
 - [promise-523: An environment's time zone was taken for the machine's](promise-523-an-environments-zone-was-taken-for-the-machines.md)
 - [wrong-521: `asdict` kept a record on Python 3.13](wrong-521-asdict-keeps-a-record-on-python-3-13.md)
+- [hole-380: A node that missed a purge and its table's drop never purged](hole-380-purge-and-drop-both-missed.md)
+- [loss-481: A job's copy stayed on its own machine](loss-481-copy-on-the-jobs-own-machine.md)
+- [loss-483: Any purge or restart cost the results of a dropped table](loss-483-results-of-a-dropped-table.md)
+- [loss-484: Mending a full audit record pushed out its newest events](loss-484-mending-pushed-out-new-audit-events.md)
+- [loss-485: Audit events of 0.4 were lost as disks were replaced in turn](loss-485-audit-events-of-release-4.md)
+- [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
+- [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)

@@ -34,6 +34,8 @@ ResultTaker::ResultTaker(Context& context, TaskGroup& janitor, const ReadPoint& 
   }
   sources_.assign(read_.begin(), read_.end());
   began_ = std::min(began_, change_.attempt.first_tried_after);
+  if (point.resumes || change_.attempt.number > 0) sent_by_ = std::max(began_, snapshot_.epoch);
+  if (change_.attempt.number > 0 && !change_.attempt.may_be_older) sent_by_ = began_;
   renewing_.spawn(renew_forever());
 }
 
@@ -100,6 +102,12 @@ Task<> ResultTaker::find_existing(JobService& jobs, SaveAs& save_as) {
                 save_as.table);
   }
   ReadPoint point = co_await jobs.open(save_as.table, {.timeout = deadline_ - context_.env.now()});
+  if (point.table.created > sent_by_) {
+    throw Error(
+        ErrorCode::kInvalidInput,
+        "the table '{}' was made after the save was sent, so nothing was written; run it again",
+        save_as.table);
+  }
   change_.table = point.table.id;
   change_.right = Right::kWrite;
   if (!capture([&] { layout.users().require(change_.user, change_.table, change_.right); })) {

@@ -57,6 +57,9 @@ class ResultTaker {
   ClientChange
       change_;  // Its table is the one that has the name, if any. Its note counts the records.
   Epoch began_;
+  // Unless this is the job's first run: a table that is newer cannot be the one that it was sent
+  // for.
+  Epoch sent_by_ = kLastEpoch;
   Snapshot snapshot_;             // The job's, or the one that conflicts count from.
   std::set<TableId> read_;        // By the job.
   std::vector<TableId> sources_;  // All that its user must still be allowed to read.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "cluster/spread.h"
 #include "ingest/offload.h"
 #include "jobs/checkpoint/manifest.h"
 #include "server/job_copy.h"
@@ -59,8 +60,9 @@ struct CompareJobs {
   std::vector<JobId> requests;   // A copy of the sender's job, as it ran.
   std::vector<JobId> ends;       // The end of the sender's job, from whichever node.
   std::vector<JobId> originals;  // The job of which the sender has the copy.
+  std::set<JobId> picked_up;     // Those of `requests` whose results have been.
 
-  CW_FIELDS(sender, receiver, requests, ends, originals)
+  CW_FIELDS(sender, receiver, requests, ends, originals, picked_up)
 };
 
 namespace {
@@ -166,9 +168,32 @@ Task<> JobBackups::copy_now(JobPtr job) {
   }
 }
 
+JobBackups::Partner JobBackups::choose_partner(const JobEntry& job,
+                                               const std::set<NodeId>& tried) const {
+  const Layout& layout = view_.layout();
+  const auto spread_with = [&](NodeId node) {
+    return spread_of(layout, std::array{view_.self(), node});
+  };
+  const Partner& old = job.partner;
+  const bool may_stay = !is_gone(old) && !tried.contains(old.node) &&
+                        (!job.summary.ended() || job.is_copy_current() || answers(old.node));
+  if (may_stay && spread_with(old.node) == Spread{2, 2}) return old;
+  const NodeId best =
+      jobs::choose_backup_node(job.summary.id, view_.self(), layout, [&](NodeId node) {
+        return answers(node) && layout.node(node)->is_staying() && !tried.contains(node);
+      });
+  if (may_stay && (!best || spread_with(best) <= spread_with(old.node))) return old;
+  return best ? Partner{best, layout.node(best)->incarnation} : Partner{};
+}
+
+bool JobBackups::is_well_copied(const JobEntry& job) const {
+  if (!book_.backup_of(job)) return false;
+  return (job.summary.ended() && !job.is_unclaimed) || choose_partner(job, {}) == job.partner;
+}
+
 bool JobBackups::needs_copy(const JobEntry& job) const {
   return job.keep && !job.is_copy && !job.is_given_up && view_.layout().nodes().size() > 1 &&
-         env_.now() >= job.copy_after && !book_.backup_of(job) && book_.has(job);
+         env_.now() >= job.copy_after && !is_well_copied(job) && book_.has(job);
 }
 
 // Throws if a node does not answer, and is then called again.
@@ -182,7 +207,8 @@ Task<> JobBackups::update_copy(JobPtr job) {
     CopyVerdict verdict = co_await place_copy(job, job);
     if (verdict == CopyVerdict::kNoRoom && had_ended == job->summary.ended()) {
       // The partner keeps the request for as long as running it again would save the result.
-      const bool is_worth_a_run = job->is_unclaimed && job->has_answered() && !job->saves();
+      const bool is_worth_a_run =
+          job->has_answered() && !job->saves() && (job->is_unclaimed || !is_gone(job->partner));
       const bool is_untold = job->copied == JobEntry::Copied::kRequest || is_gone(job->partner);
       if (had_ended && !is_worth_a_run && is_untold) {
         const Error why(ErrorCode::kLimitExceeded,
@@ -193,28 +219,29 @@ Task<> JobBackups::update_copy(JobPtr job) {
       }
       job->copy_after = env_.now() + kAfterNoRoom;
     }
+    if (book_.backup_of(*job) && !is_well_copied(*job)) job->copy_after = env_.now() + kAfterNoRoom;
     if (verdict == CopyVerdict::kOutranked && had_ended == job->summary.ended()) book_.forget(job);
   }
 }
 
 Task<CopyVerdict> JobBackups::place_copy(JobPtr job, JobPtr form) {
   const JobId id = job->summary.id;
+  // Borrowed room may be called in, so it comes last.
+  bool may_borrow = false;
   for (std::set<NodeId> tried; true;) {
     const bool has_ended = form->summary.ended();
     const bool was_unclaimed = form->is_unclaimed;
-    Partner backup = job->partner;
-    if (is_gone(backup) || tried.contains(backup.node) || (has_ended && !answers(backup.node))) {
-      backup.node = jobs::choose_backup_node(id, view_.self(), view_.layout(), [&](NodeId node) {
-        return answers(node) && view_.layout().node(node)->is_staying() && !tried.contains(node);
-      });
-      if (!backup.node && !tried.empty()) co_return CopyVerdict::kNoRoom;
-      if (!backup.node) throw Error(ErrorCode::kUnavailable, "no other node is up");
-      backup.incarnation = view_.layout().node(backup.node)->incarnation;
+    const Partner backup = choose_partner(*job, tried);
+    if (!backup.node) {
+      if (tried.empty()) throw Error(ErrorCode::kUnavailable, "no other node is up");
+      if (!was_unclaimed || std::exchange(may_borrow, true)) co_return CopyVerdict::kNoRoom;
+      tried.clear();
+      continue;
     }
     tried.insert(backup.node);
     const Address address = view_.address_of(backup.node);
     const bool has_had_copy = job->progress->may_run_twice;
-    Result<CopyVerdict> sent = co_await attempt(send_copy(address, form));
+    Result<CopyVerdict> sent = co_await attempt(send_copy(address, form, may_borrow));
     if (!sent) store_.health().check(address, env_.now());
     const CopyVerdict verdict = sent.take();
     if (verdict == CopyVerdict::kNoRoom) continue;
@@ -230,10 +257,11 @@ Task<CopyVerdict> JobBackups::place_copy(JobPtr job, JobPtr form) {
   }
 }
 
-Task<CopyVerdict> JobBackups::send_copy(Address address, JobPtr form) {
+Task<CopyVerdict> JobBackups::send_copy(Address address, JobPtr form, bool may_borrow) {
   const auto copy = std::make_shared<CopyJob>(
       OfferJob{self(), form->summary.id, form->place_on(view_.self()), ShelfNeed::of(*form)},
       JobCopy::outline(*form, env_.now()));
+  copy->offer.need.may_borrow = may_borrow;
   uint64_t& bytes = copy->offer.need.bytes;
   const uint64_t most = std::min(kMostCopiedBytes, env_.memory().reservable() / 8);
   std::shared_ptr<const JobRequest> request = form->request;
@@ -308,6 +336,8 @@ Task<> JobBackups::compare_with(Partner partner, std::vector<JobPtr> jobs) {
   for (const JobPtr& job : std::exchange(jobs, {})) {
     auto& given = job->copied == JobEntry::Copied::kRequest ? ours.requests : ours.ends;
     (job->is_copy ? ours.originals : given).push_back(job->summary.id);
+    if (!job->is_copy && &given == &ours.requests && job->has_answered() && !job->is_unclaimed)
+      ours.picked_up.insert(job->summary.id);
     asked[job->summary.id] = {job, job->is_copy};
   }
   const NodeInfo* const node = partner.find(view_);
@@ -345,6 +375,9 @@ std::map<JobId, Difference> JobBackups::compare(const CompareJobs& theirs) const
       differences[id] = Difference::kNotShared;
     } else if (job->cancelled.done() && !job->is_superseded) {
       differences[id] = Difference::kCancelled;
+    } else if (theirs.picked_up.contains(id)) {
+      CW_PROBE("server.request_spare");
+      job->is_spare = true;
     }
   }
   for (const JobId id : theirs.ends) {

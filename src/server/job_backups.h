@@ -48,11 +48,15 @@ class JobBackups {
   void tend(const JobPtr& job);
   Task<> tend_forever();
 
+  // The best node for a copy, of those that have not been tried. The partner, if it is as good.
+  Partner choose_partner(const JobEntry& job, const std::set<NodeId>& tried) const;
+  // Whether it has a copy, and no node is further apart than the one which has that.
+  bool is_well_copied(const JobEntry& job) const;
   bool needs_copy(const JobEntry& job) const;
   Task<> update_copy(JobPtr job);
   // Gives `form`, which is the job or its stub, to the first node that has room.
   Task<CopyVerdict> place_copy(JobPtr job, JobPtr form);
-  Task<CopyVerdict> send_copy(Address address, JobPtr form);
+  Task<CopyVerdict> send_copy(Address address, JobPtr form, bool may_borrow);
   CopyVerdict judge(const OfferJob& offer);
   Task<CopyVerdict> receive(CopyJob copy);
 

@@ -9,6 +9,10 @@ constexpr size_t kMostRequests = 10'000;
 // So that stubs, and jobs with an abridged request, always find room.
 constexpr uint64_t kSmallJobBytes = 4 * kSmallMessageBytes;
 
+bool is_picked_up(const JobEntry& job) {
+  return job.summary.ended() ? !job.is_unclaimed : job.is_spare;
+}
+
 }  // namespace
 
 JobShelves::JobShelves(uint64_t result_bytes, uint64_t request_bytes)
@@ -19,12 +23,14 @@ JobShelves::JobShelves(uint64_t result_bytes, uint64_t request_bytes)
       requests_{.most_bytes = request_bytes, .most_jobs = kMostRequests} {}
 
 std::optional<std::vector<JobPtr>> JobShelves::Shelf::choose_victims(const ShelfNeed& need,
-                                                                     bool is_guest) const {
+                                                                     bool is_guest,
+                                                                     Room borrowed) const {
   if (need.bytes > most_bytes) return std::nullopt;
   std::vector<JobPtr> victims;
   uint64_t total = bytes + need.bytes;
   const auto fits = [&] {
-    return total <= most_bytes && items.size() - victims.size() < most_jobs;
+    return total <= most_bytes + borrowed.bytes &&
+           items.size() - victims.size() < most_jobs + borrowed.jobs;
   };
   Weights left = fits() ? Weights() : weights;
   const auto take = [&](const Item& item) {
@@ -35,7 +41,7 @@ std::optional<std::vector<JobPtr>> JobShelves::Shelf::choose_victims(const Shelf
     if (left[user] == 0) left.erase(user);
   };
   const auto goes_first = [&](const Item& item) {
-    return !is_for_recent && item.job->summary.ended() && !item.job->is_unclaimed;
+    return !is_for_recent && is_picked_up(*item.job);
   };
   for (auto item = items.begin(); !is_for_recent && item != items.end() && !fits(); ++item) {
     if (goes_first(*item)) take(*item);
@@ -65,11 +71,12 @@ std::optional<std::pair<JobShelves::Shelf*, std::vector<JobPtr>>> JobShelves::pl
     const ShelfNeed& need, bool is_guest) {
   Side& side = is_guest ? guests_ : own_;
   if (need.has_ended && !need.is_unclaimed) {
-    if (auto victims = side.recent.choose_victims(need, is_guest))
+    if (auto victims = side.recent.choose_victims(need, is_guest, {}))
       return std::pair(&side.recent, std::move(*victims));
   }
   Shelf& shelf = need.has_ended ? side.results : requests_;
-  auto victims = shelf.choose_victims(need, is_guest);
+  const bool borrows = &shelf == &guests_.results && need.is_unclaimed && need.may_borrow;
+  auto victims = shelf.choose_victims(need, is_guest, borrows ? own_.results.free_room() : Room());
   if (!victims) return std::nullopt;
   return std::pair(&shelf, std::move(*victims));
 }
@@ -85,7 +92,24 @@ std::optional<std::vector<JobPtr>> JobShelves::add(const JobPtr& job) {
   shelf->bytes += need.bytes;
   shelf->weights[need.user] += shelf->weight_of(need.bytes);
   places_[job.get()] = {shelf, shelf->items.insert(shelf->items.end(), {job, need.bytes})};
+  if (shelf == &own_.results) call_in_loan(victims);
   return std::move(victims);
+}
+
+void JobShelves::call_in_loan(std::vector<JobPtr>& victims) {
+  const Room free = own_.results.free_room();
+  const Shelf& shelf = guests_.results;
+  const auto rank = [&](const Item& item) {
+    const JobEntry& job = *item.job;
+    return std::tuple(is_picked_up(job), job.is_copy, shelf.weights.at(job.summary.user));
+  };
+  while (shelf.bytes > shelf.most_bytes + free.bytes ||
+         shelf.items.size() > shelf.most_jobs + free.jobs) {
+    const JobPtr job = std::ranges::max_element(shelf.items, {}, rank)->job;
+    if (!is_picked_up(*job) && !job->is_copy) return;
+    remove(*job);
+    victims.push_back(job);
+  }
 }
 
 void JobShelves::remove(const JobEntry& job) {

@@ -1,7 +1,10 @@
 // The room for jobs that a node keeps and does not run. Each shelf has its bound, which falls on
 // the user who has the most on it. A node's own jobs and its guests' lie apart, and so do results
-// that nobody waited for, so that a stream of small jobs does not push them out. For the node's
-// thread only.
+// that nobody waited for, so that a stream of small jobs does not push them out.
+//
+// After a node's loss both instances of a result are guests, so guests may borrow the room that own
+// results leave. Copies give it back. A result that was taken over cannot, as it may be the last,
+// so until it goes the node may keep up to half as much again. For the node's thread only.
 #pragma once
 
 #include <list>
@@ -16,12 +19,13 @@ struct ShelfNeed {
   uint64_t bytes = 0;
   bool has_ended = false;
   bool is_unclaimed = false;
+  bool may_borrow = true;  // For a guest.
 
   static ShelfNeed of(const JobEntry& job) {
     return {job.summary.user, job.size(), job.summary.ended(), job.is_unclaimed};
   }
 
-  CW_FIELDS(user, bytes, has_ended, is_unclaimed)
+  CW_FIELDS(user, bytes, has_ended, is_unclaimed, may_borrow)
 };
 
 class JobShelves {
@@ -42,6 +46,11 @@ class JobShelves {
   };
   using Weights = std::map<std::string, uint64_t>;  // By user.
 
+  struct Room {
+    uint64_t bytes = 0;
+    size_t jobs = 0;
+  };
+
   struct Shelf {
     uint64_t most_bytes = 0;
     size_t most_jobs = 1000;
@@ -51,7 +60,9 @@ class JobShelves {
     Weights weights;
 
     uint64_t weight_of(uint64_t job_bytes) const { return job_bytes + most_bytes / most_jobs + 1; }
-    std::optional<std::vector<JobPtr>> choose_victims(const ShelfNeed& need, bool is_guest) const;
+    Room free_room() const { return {most_bytes - bytes, most_jobs - items.size()}; }
+    std::optional<std::vector<JobPtr>> choose_victims(const ShelfNeed& need, bool is_guest,
+                                                      Room borrowed) const;
   };
 
   struct Side {
@@ -60,6 +71,8 @@ class JobShelves {
   };
 
   std::optional<std::pair<Shelf*, std::vector<JobPtr>>> plan(const ShelfNeed& need, bool is_guest);
+  // Takes copies off until own results have their room back.
+  void call_in_loan(std::vector<JobPtr>& victims);
 
   Side own_;
   Side guests_;

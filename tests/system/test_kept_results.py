@@ -144,24 +144,39 @@ def test_a_drain_does_not_wait_for_a_copy_that_outlived_a_restart(start_cluster)
     assert report(cluster, 0, job)["value"] == 10
 
 
-@pytest.mark.known_issue("loss-441", race=True)
-def test_results_that_were_taken_over_leave_room_for_copies(start_cluster):
+@pytest.mark.parametrize("each", [5, 8])
+def test_results_that_were_taken_over_leave_room_for_copies(start_cluster, each):
     cluster = with_table(start_cluster(kept_result_bytes="8M"))
     follower(cluster)
-    jobs = [finished(cluster, node, text_of(1_000_000)) for node in [0, 1, 2] * 5]
-
-    def all_have_copies():
-        return all(describe(cluster, n, job).get("backup") for job in jobs for n in range(3))
-
-    wait_until(all_have_copies)
+    jobs = [finished(cluster, node, text_of(1_000_000)) for node in [0, 1, 2] * each]
     for node in 0, 1, 2, 0, 1:
+        wait_until(lambda: all_have_copies(cluster, jobs), what="new copies")
         cluster.kill(node)
         cluster.up()
-        wait_until(all_have_copies, 15, "new copies")
-    assert [len(cluster.connect().job(job).result()) for job in jobs] == [1_000_000] * 15
+    wait_until(lambda: all_have_copies(cluster, jobs), what="new copies")
+    assert [len(cluster.connect().job(job).result()) for job in jobs] == [1_000_000] * 3 * each
 
 
-def test_a_job_whose_result_was_too_large_to_copy_is_not_run_again_once_picked_up(start_cluster):
+def all_have_copies(cluster, jobs):
+    nodes = range(cluster.size)
+    for node in nodes:
+        ask(cluster, node, "GET", "/v1/tables")  # So that it knows of every restart.
+    return all(describe(cluster, node, job).get("backup") for job in jobs for node in nodes)
+
+
+def test_new_results_cost_none_that_was_taken_over(start_cluster):
+    cluster = with_table(start_cluster(kept_result_bytes="8M"))
+    lost = follower(cluster)
+    jobs = [finished(cluster, node, text_of(1_000_000)) for node in [0, 1, 2] * 5]
+    wait_until(lambda: all_have_copies(cluster, jobs))
+    cluster.kill(lost)
+    others = list({0, 1, 2} - {lost})
+    wait_until(lambda: all(backup_of(cluster, others[0], job) != lost for job in jobs))
+    jobs += [finished(cluster, node, text_of(1_000_000)) for node in others * 3]
+    assert [len(cluster.connect().job(job).result()) for job in jobs] == [1_000_000] * 21
+
+
+def test_a_job_whose_result_was_too_large_to_copy_is_run_again_even_if_picked_up(start_cluster):
     cluster = with_table(start_cluster(node_memory_bytes="512M", running_jobs=1, workers=1))
     node = follower(cluster)
     with places_taken(cluster, node):
@@ -170,10 +185,19 @@ def test_a_job_whose_result_was_too_large_to_copy_is_not_run_again_once_picked_u
             backup_of(cluster, node, job)
     assert len(report(cluster, node, jobs[0])["value"]) == 17 * MIB
     wait_until(lambda: describe(cluster, node, jobs[1])["state"] == "done")
-    wait_until(lambda: probe(cluster, "server.stub_copied"), 20, "the news of the pick-up")
+    news = "server.request_spare", "server.stub_copied"
+    wait_until(lambda: any(probe(cluster, name) for name in news), what="the news of the pick-up")
     cluster.kill(node)
-    assert len(cluster.connect().job(jobs[1]).result()) == 17 * MIB
-    assert probe(cluster, "server.job_taken_over") == 1
+    assert [len(cluster.connect().job(job).result()) for job in jobs] == [17 * MIB] * 2
+
+
+def test_the_request_of_a_result_that_was_picked_up_makes_way(start_cluster):
+    cluster = with_table(start_cluster(2, node_memory_bytes="256M", running_jobs=1, workers=1))
+    for _ in range(5):  # Three fill the room for requests.
+        with places_taken(cluster, 0):
+            job = detach(cluster, 0, text_of(9 * MIB), parameters={"p": "x" * 5 * MIB})
+            backup_of(cluster, 0, job)
+        assert len(report(cluster, 0, job)["value"]) == 9 * MIB
 
 
 def test_copies_of_requests_are_bounded_and_shared(start_cluster):

@@ -25,6 +25,8 @@ from faulty_link import FaultyLink
 from ledgers import probe
 from local_cluster import wait_until
 from test_broken_links import nodes as linked_nodes  # noqa: F401
+from test_machine_faults import fleet  # noqa: F401
+from test_machines import HOSTS, machines  # noqa: F401
 
 import chunkwise
 from chunkwise.job import Job
@@ -79,6 +81,66 @@ def test_a_save_is_not_taken_over_without_the_right_to_read(cluster):
         with pytest.raises(chunkwise.Cancelled, match="no longer read"):
             ann.job(job).result()
         assert len(own) == 0
+
+
+SAVE = "def f(t): return {r.id: r.name for r in t}"
+SAVED = {"key": "int", "value": "str"}
+
+
+@pytest.mark.parametrize("existed", [True, False])
+def test_a_save_that_is_taken_over_fills_no_later_table_of_its_name(cluster, existed):
+    db, node = cluster.connect(), follower(cluster)
+    same = db.create_table("same", SAVED, "key")
+    if existed:
+        db.create_table("out", SAVED, "key")
+    with places_taken(cluster, node):
+        saves = [("out", "append"), ("out", "replace"), ("same", "append")]
+        jobs = [detach(cluster, node, SAVE, save_as={"table": t, "mode": m}) for t, m in saves]
+        for job in jobs:
+            backup_of(cluster, node, job)
+        if existed:
+            db.drop_table("out")
+        later = db.create_table("out", SAVED, "key")
+        cluster.kill(node)
+    for job in jobs[:2]:
+        with pytest.raises(chunkwise.InvalidInput):
+            db.job(job).result()
+    assert (len(later), db.job(jobs[2]).result(), len(same)) == (0, 10, 10)
+
+
+def test_a_save_that_is_sent_again_fills_no_later_table_of_its_name(start_cluster):
+    cluster = with_table(start_cluster(1))
+    db = cluster.connect()
+    began = db.create_table("out", SAVED, "key").write([{"key": 1, "value": ""}]).snapshot
+    db.drop_table("out")
+    later = db.create_table("out", SAVED, "key")
+    headers = {"Chunkwise-Began": began, "Chunkwise-Attempt": "7.1"}
+    job = detach(cluster, 0, SAVE, headers=headers, save_as={"table": "out", "mode": "append"})
+    with pytest.raises(chunkwise.InvalidInput, match="made after the save"):
+        db.job(job).result()
+    assert len(later) == 0
+
+
+def test_a_jobs_copy_leaves_its_machine_once_there_is_another(fleet):  # noqa: F811
+    fleet.machines.start(HOSTS[0], "--found", "--nodes=2", "--set=node_memory_bytes=400M")
+    fleet.await_status(HOSTS[0], lambda status: len(status["nodes"]) == 2)
+    fleet.write(1)
+    with fleet.machines.connect(HOSTS[0]) as db:
+        sources = "def f(t): return len(t)", ENDLESS
+        requests = [json.dumps({"source": text, "function": "f"}).encode() for text in sources]
+
+        def call(*request):
+            return json.loads(db._transport.call(Request(*request))[0])
+
+        jobs = [call("POST", "/v1/tables/t/jobs", body, {"detach": 1})["id"] for body in requests]
+
+        def hosts():
+            return {(call("GET", f"/v1/jobs/{job}")["backup"] or "").split(":")[0] for job in jobs}
+
+        wait_until(lambda: call("GET", f"/v1/jobs/{jobs[0]}")["state"] == "done")
+        wait_until(lambda: hosts() == {HOSTS[0]})
+        fleet.start(HOSTS[1])
+        wait_until(lambda: hosts() == {HOSTS[1]}, what="the move")
 
 
 def test_jobs_that_were_accepted_need_no_room_in_the_next_queue(cluster):

@@ -123,6 +123,8 @@ std::vector<NodeId> nodes_near(JobId job, const Layout& layout, size_t count) {
 NodeId choose_backup_node(JobId job, NodeId self, const Layout& layout,
                           const std::function<bool(NodeId)>& is_usable) {
   std::vector<NodeId> nodes = nodes_near(job, layout, kBackupCandidates);
+  // The others prefer the node before them. This closes the ring, so that none has two to keep.
+  if (!nodes.empty() && self == std::ranges::min(nodes)) std::ranges::reverse(nodes);
   std::erase_if(nodes, std::not_fn(is_usable));
   return first_apart_from(self, nodes, layout, 0);
 }
