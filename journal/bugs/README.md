@@ -551,3 +551,11 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-485: Audit events of 0.4 were lost as disks were replaced in turn](loss-485-audit-events-of-release-4.md)
 - [promise-480: A large result that had been picked up was lost with its node](promise-480-large-result-not-run-again.md)
 - [wrong-482: A save that was taken over filled a later table of its name](wrong-482-save-into-a-later-table.md)
+- [promise-495: Ordinary use of a package or a module refused jobs](promise-495-ordinary-use-was-refused.md)
+- [wrong-397: Other keys that keep their hash were not found](wrong-397-other-kept-hashes.md)
+- [wrong-398: A subclass of a library class was built twice](wrong-398-recipes-of-the-library.md)
+- [wrong-412: Changes to a package that nothing compared](wrong-412-constants-and-edits.md)
+- [wrong-413: A returned view did not follow its graph](wrong-413-views-of-returned-graphs.md)
+- [wrong-496: A sent module had another type](wrong-496-the-type-of-a-sent-module.md)
+- [wrong-497: Some settings of packages stayed behind](wrong-497-settings-that-stayed-behind.md)
+- [wrong-498: A sent index lost attributes, and a sent array its ownership](wrong-498-sent-indexes-and-arrays.md)

@@ -28,7 +28,7 @@ from .packing.returnable import RETURNABLE
 from .packing.sets import arrange
 from .packing.support.members import is_generated, set_state
 from .packing.support.originals import ORIGINALS
-from .packing.support.recipes import fill_as, made_as
+from .packing.support.recipes import fill_as, fill_mended, made_as, made_by_library
 from .records import Record, unpack_lazily
 
 Definitions = Mapping[tuple[str, str], Any]  # The client's objects, by the cluster's names.
@@ -47,7 +47,9 @@ _EXCEPTION_MODULES = {
 }
 _OWN_EQUALITY = "__eq__ __hash__ __reduce__ __reduce_ex__ __getstate__ __setstate__".split()
 _PLAIN_CONTAINERS = dict, set, collections.defaultdict, collections.OrderedDict
-_BUILDERS = "original", "fill_copy", "made_as", "fill_as", "laid_out", "fill_set"
+_BUILDERS = (
+    "original fill_copy made_as fill_as made_by_library fill_mended laid_out fill_set".split()
+)
 _HEAP_TYPE = 1 << 9
 _BASES_MARK = b"\nbases:"  # After an exception's pickle, before the names of its classes.
 _FRAME = re.compile(r'^  File "(.*)", line (\d+), in (.*)$', re.MULTILINE)
@@ -184,6 +186,18 @@ class _Finder:
     def fill_as(self, value: Any, parts: dict[str, Any]) -> None:
         if id(value) in self.copies:
             _require_all(fill_as(value, parts), len(parts.get("items", ())))
+
+    def _require_own(self, kind: Any) -> None:
+        if not any(kind is each for each in self.definitions.values()):
+            raise Refused(f"the job's result builds {kind!r} as if it were a class of the job")
+
+    def made_by_library(self, kind: Any, arguments: tuple[Any, ...], is_called: bool) -> Any:
+        self._require_own(kind)
+        return made_by_library(kind, arguments, is_called)
+
+    def fill_mended(self, value: Any, parts: dict[str, Any]) -> None:
+        self._require_own(type(value))
+        fill_mended(value, parts)
 
     def persistent_load(self, given: Any) -> Any:
         """Gets the name, and perhaps a copy, of a part of an original, or else a finished set."""

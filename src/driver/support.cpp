@@ -92,6 +92,29 @@ py::object lay_out_set(py::handle type, const py::list& members, size_t size,
   return std::all_of(members.begin(), members.end(), is_found) ? made : type(members);
 }
 
+// Reading a module's member that was not sent refuses the job, and pickle finds the hidden names
+// (packing/support/modules.py). A subclass of modules could do both, but `type` would show it.
+void watch_modules() {
+  static const getattrofunc real = PyModule_Type.tp_getattro;
+  PyModule_Type.tp_getattro = [](PyObject* module, PyObject* name) -> PyObject* {
+    static const py::handle prefix = py::str("_sent_").release();
+    PyObject* const member = real(module, name);
+    if (member != nullptr && std::string_view(Py_TYPE(member)->tp_name) == "<unsent>")
+      return PyObject_Repr(checked(member).ptr());
+    if (member != nullptr || PyUnicode_Tailmatch(name, prefix.ptr(), 0, PY_SSIZE_T_MAX, -1) != 1)
+      return member;
+    py::error_already_set missing;
+    if (const py::object hidden = from_support("hidden_names")) {
+      PyObject* const home = PyDict_GetItemString(PyModule_GetDict(module), "__name__");
+      PyObject* const names = home != nullptr ? PyDict_GetItem(hidden.ptr(), home) : nullptr;
+      if (PyObject* const found = names != nullptr ? PyDict_GetItem(names, name) : nullptr)
+        return Py_NewRef(found);
+    }
+    missing.restore();
+    return nullptr;
+  };
+}
+
 }  // namespace
 
 Bytes compile_support(const std::string& text) {
@@ -137,6 +160,8 @@ Support::Support(const JobRequest& request, py::object module) : module_(std::mo
   const py::dict names = module_.attr("__dict__");
   names["__builtins__"] = py::module_::import("builtins");
   names["lay_out_set"] = lay_out;
+  static const py::handle watch = py::cpp_function(watch_modules).release();
+  names["watch_modules"] = watch;
   static const py::handle dispute =
       py::cpp_function([](bool ipv4, bool ipv6, bool networks) {
         const ClientPython before = followed_client();

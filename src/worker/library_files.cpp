@@ -1,6 +1,7 @@
 #include "worker/library_files.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
@@ -25,6 +26,12 @@ bool is_module(std::string_view name, bool is_folder) {
   return !among(name, {"__pycache__", "dist-packages", "distutils", "ensurepip", "idlelib",
                        "lib2to3", "site-packages", "test", "tkinter", "turtledemo"}) &&
          !name.starts_with("config-");
+}
+
+// A package's RECORD does not show an edit to one.
+bool is_module_of_package(std::string_view name, bool is_folder) {
+  if (!is_folder) return name.ends_with(".py");
+  return !among(name, {"__pycache__", "tests"}) && name.find_first_of(".-") == name.npos;
 }
 
 bool is_zone(std::string_view name, bool /*is_folder*/) {
@@ -108,7 +115,8 @@ std::string LibraryFiles::read(const fs::path& file) {
 }
 
 uint64_t LibraryFiles::read_folder(const fs::path& folder,
-                                   bool (*counts)(std::string_view name, bool is_folder)) {
+                                   bool (*counts)(std::string_view name, bool is_folder),
+                                   const std::string& prefix) {
   uint64_t sum = 0;
   for (const fs::path& path : list(folder)) {
     const std::string name = path.filename();
@@ -116,14 +124,17 @@ uint64_t LibraryFiles::read_folder(const fs::path& folder,
     const bool is_folder = fs::is_directory(path, ignored);
     if (!counts(name, is_folder)) continue;
     sum = checksum(name, sum);
-    sum = is_folder ? sum + read_folder(path, counts) : checksum(read(path), sum);
+    sum = is_folder ? sum + read_folder(path, counts, prefix)
+                    : checksum(absl::StrReplaceAll(read(path), {{prefix, ""}}), sum);
   }
   return sum;
 }
 
-// A package's RECORD has a digest of each of its files, which spares reading gigabytes.
+// A package's RECORD has a digest of each of its other files, which spares reading gigabytes.
 uint64_t LibraryFiles::read_packages(const fs::path& folder) {
-  uint64_t sum = 0;
+  // Conda writes the environment's folder into some modules as it installs them.
+  const std::string prefix = folder.string().substr(0, folder.string().rfind("/lib"));
+  uint64_t sum = read_folder(folder, is_module_of_package, prefix);
   for (const fs::path& path : list(folder)) {
     if (path.extension() != ".dist-info" && path.extension() != ".egg-info") continue;
     sum += checksum(packages_.emplace_back(package_of(path.stem())));

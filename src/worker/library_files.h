@@ -1,6 +1,6 @@
 // The files on this machine that a job's answer depends on: Python's standard library, the time
-// zones, and the records of installed packages. Its calls read the disk, so make them away from the
-// node's thread, one at a time.
+// zones, and the modules and records of installed packages. Its calls read the disk, so make them
+// away from the node's thread, one at a time.
 #pragma once
 
 #include <cstdint>
@@ -43,8 +43,10 @@ class LibraryFiles {
   std::set<std::filesystem::path> list(const std::filesystem::path& folder);
   std::string read(const std::filesystem::path& file);
   uint64_t read_packages(const std::filesystem::path& folder);
+  // Wherever a file names `prefix`, that does not count.
   uint64_t read_folder(const std::filesystem::path& folder,
-                       bool (*counts)(std::string_view name, bool is_folder));
+                       bool (*counts)(std::string_view name, bool is_folder),
+                       const std::string& prefix = "");
 
   std::filesystem::path module_folder_;
   Folders zone_folders_;

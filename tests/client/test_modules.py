@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import threading
+import types
 
 import pytest
 
@@ -69,6 +70,17 @@ def test_imports_inside_a_job_are_followed(txns, jobs, name):
 def test_a_submodule_that_is_not_loaded_is_refused(txns, jobs):
     with pytest.raises(chunkwise.Refused, match="desk.risk.later"):
         txns.run(jobs.not_loaded)
+
+
+def test_a_module_that_is_held_as_a_value_is_a_plain_one(notebook, monkeypatch):
+    rates = notebook.module.rates = types.ModuleType("rates")
+    vars(rates).update({"web": 2, "__lock": threading.Lock()})
+    monkeypatch.setitem(sys.modules, "rates", rates)
+    notebook.module.allow_any_library()
+    notebook.run("def job(rows, name): return getattr(rates, name), type(rates) is type(math)")
+    assert notebook.table.run(notebook.module.job, name="web") == (2, True)
+    with pytest.raises(chunkwise.Refused, match="a global whose name it puts together"):
+        notebook.table.run(notebook.module.job, name="__lock")
 
 
 RULES = """import math

@@ -3,7 +3,6 @@ bit, or is refused in the words before its title. It is skipped if a package is 
 
 import base64
 import collections
-import contextlib
 import hashlib
 import io
 import os
@@ -225,24 +224,33 @@ with chunkwise.local(nodes=1, workers=1, python_environments=sys.argv[1]) as db:
 """
 
 
-def test_a_package_that_is_edited_on_one_side_is_refused(tmp_path):
-    files = []
-    for venv in tmp_path / "client", tmp_path / "cluster":
-        subprocess.run([sys.executable, "-m", "venv", "--without-pip", venv], check=True)
-        site = next(venv.glob("lib/python*/site-packages"))
-        files.append(site / "fees.py")
-        files[-1].write_bytes(text := b"RATE = 2  ")
-        digest = base64.urlsafe_b64encode(hashlib.sha256(text).digest()).decode().rstrip("=")
-        (info := site / "fees-1.0.dist-info").mkdir()
-        (info / "METADATA").write_text("Name: fees\nVersion: 1.0\n")
+def install_fees(venv, text, has_record):
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", venv], check=True)
+    site = next(venv.glob("lib/python*/site-packages"))
+    (site / "fees.py").write_bytes(text)
+    digest = base64.urlsafe_b64encode(hashlib.sha256(text).digest()).decode().rstrip("=")
+    (info := site / "fees-1.0.dist-info").mkdir()
+    (info / "METADATA").write_text("Name: fees\nVersion: 1.0\n")
+    if has_record:
         (info / "RECORD").write_text(f"fees.py,sha256={digest},{len(text)}\n")
-    (script := tmp_path / "script.py").write_text(EDITED)
-    command = [tmp_path / "client/bin/python", script, tmp_path / "cluster", *files]
+    return site / "fees.py"
+
+
+def output_of(venv, text, *arguments):
+    (script := venv / "script.py").write_text(text)
     path = {"PYTHONPATH": str(Path(chunkwise.__file__).parents[1])}
-    lines = subprocess.check_output(command, env=os.environ | path, text=True).splitlines()
+    command = [venv / "bin/python", script, *arguments]
+    return subprocess.check_output(command, env=os.environ | path, text=True)
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_a_package_that_is_edited_on_one_side_is_refused(tmp_path, has_record):
+    client, cluster = tmp_path / "client", tmp_path / "cluster"
+    files = [install_fees(venv, b"RATE = 2  ", has_record) for venv in (client, cluster)]
+    lines = output_of(client, EDITED, cluster, *files).splitlines()
     assert (lines[0], lines[3]) == ("2", "3")
-    assert "fees.py was edited in the client" in lines[1]
-    assert "fees.py was edited in the cluster" in lines[2]
+    assert ("fees.py was edited in the client" if has_record else "fees.py differs") in lines[1]
+    assert ("fees.py was edited in the cluster" if has_record else "fees.py differs") in lines[2]
 
 
 def test_an_unseeded_draw_in_c_is_refused(txns):
@@ -305,8 +313,10 @@ def made(*parts):
         made("loss", "os", "terminal_size", ()),
         made("estimator", "sklearn.svm._classes", "SVC", {}),
         made("estimator", "sklearn.pipeline", "Bunch", {}),
+        made("graph_part", "os", "terminal_size", ()),
+        made("graph_filter", "os", "popen", 1, ()),
     ],
-    ids=range(14),
+    ids=range(16),
 )
 def test_a_result_calls_only_the_checked_makers(pickled):
     assert load_value(io.BytesIO(made("scalar", "u1", b"\7") + b"."), WITH_PACKAGES) == 7
@@ -325,24 +335,96 @@ def test_a_runner_of_another_build_is_named(tmp_path, monkeypatch):
             db.create_table("t", {"id": "int"}, "id").run(lambda rows: np.nan)
 
 
-@pytest.mark.known_issue("wrong-412")
-def test_changed_data_that_only_the_package_names_is_sent_or_refused(txns, monkeypatch):
+def test_changed_data_that_only_the_package_names_is_refused(txns, monkeypatch):
     monkeypatch.setitem(np.ma.core.default_filler, "f", 7.0)
-    with contextlib.suppress(chunkwise.Refused):
-        assert txns.run(lambda rows: np.ma.array([1.0]).fill_value) == 7.0
+    with pytest.raises(chunkwise.Refused, match="numpy.ma.core.default_filler was changed"):
+        txns.run(lambda rows: np.ma.array([1.0]).fill_value)
 
 
-@pytest.mark.known_issue("wrong-413")
-def test_a_returned_view_follows_its_returned_graph(txns):
+FEES = """
+import types
+RATE = 2
+LIMITS = {"web": 1}
+calls = 0
+is_ready = False
+options = types.SimpleNamespace(extra=0)
+def set_rate(rate):
+    global RATE
+    RATE = rate
+def configure(**limits):
+    LIMITS.update(limits)
+def fee():
+    global calls, is_ready
+    calls, is_ready = calls + 1, True
+    return RATE * LIMITS["web"] + options.extra
+"""
+USES_FEES = """
+import chunkwise, fees, sys
+from fees import fee
+exec(sys.argv[1])
+with chunkwise.local(nodes=1, workers=1) as db:
+    table = db.create_table("t", {"id": "int"}, "id")
+    try:
+        print(table.run(lambda rows: fee() + sum(t.calls for t in rows)) == fee())
+    except chunkwise.Refused as refusal:
+        print(refusal)
+"""
+
+
+@pytest.mark.parametrize(
+    "use, outcome",
+    [
+        ("fee()", "True"),
+        ("fees.set_rate(3)", "fees.RATE was changed"),
+        ("fees.configure(web=3)", "fees.LIMITS was changed"),
+        pytest.param(
+            "fees.options.extra = 1", "True|was changed", marks=pytest.mark.known_issue("wrong-412")
+        ),
+    ],
+)
+def test_a_packages_settings_are_told_from_its_own_state(tmp_path, use, outcome):
+    install_fees(tmp_path, FEES.encode(), has_record=True)
+    assert re.search(outcome, output_of(tmp_path, USES_FEES, use))
+
+
+@pytest.mark.parametrize("kind", ["Graph", "DiGraph", "MultiGraph", "MultiDiGraph"])
+def test_a_returned_view_follows_its_returned_graph(txns, kind):
     nx = pytest.importorskip("networkx")
 
     def job(rows):
-        graph = nx.path_graph(4)
-        return graph, graph.subgraph([0, 1, 2])
+        graph = nx.path_graph(9, getattr(nx, kind))
+        views = [graph.subgraph([0, 1, 2]), graph.subgraph(range(6)).subgraph([2, 0])]
+        views += [graph.edge_subgraph(list(graph.edges)[:2]), nx.restricted_view(graph, [3], [])]
+        views += [graph.to_undirected(as_view=True), graph.to_directed(as_view=True)]
+        return [*views, views[-1].reverse(copy=False).subgraph([0, 2]), graph]
 
-    graph, view = txns.run(job)
-    graph.add_edge(0, 2)
-    assert view.has_edge(0, 2)
+    def changed(graphs):
+        graphs[-1].add_edge(0, 2, weight=3)
+        graphs[-1].remove_node(1)
+        return [(bits(each), nx.is_frozen(each), list(each.degree)) for each in graphs]
+
+    assert changed(txns.run(job)) == changed(job([]))
+
+
+def test_a_view_with_a_filter_of_the_job_comes_back_only_alone(txns):
+    nx = pytest.importorskip("networkx")
+
+    def job(rows, count):
+        graph = nx.path_graph(4)
+        return [nx.subgraph_view(graph, filter_node=lambda n: n > 1), graph][:count]
+
+    assert list(txns.run(job, count=1)[0]) == [2, 3]
+    with pytest.raises(chunkwise.Refused, match="a filter of your own"):
+        txns.run(job, count=2)
+
+
+@pytest.mark.known_issue("wrong-499")
+def test_a_slice_that_a_loop_keeps_has_its_base(txns):
+    def job(rows):
+        kept = [(np.arange(4) * t.x)[1:] for t in rows]
+        return kept[-1].base is None
+
+    assert txns.run(job) is False
 
 
 @pytest.mark.known_issue("promise-414")

@@ -172,15 +172,10 @@ def run_under_another_seed(text, cluster, folder):
     return printed.splitlines()
 
 
-@pytest.mark.parametrize(
-    "hashed", ["name", pytest.param("name.upper()", marks=pytest.mark.known_issue("wrong-397"))]
-)
+@pytest.mark.parametrize("hashed", ["name", "name.upper()"])
 def test_a_key_that_keeps_its_hash_is_found_under_another_seed(txns, cluster, tmp_path, hashed):
     text = KEYS.replace("return hash(name)", f"return hash({hashed})")
-    found = 12 if hashed == "name" else 9
-    assert run_under_another_seed(text, cluster, tmp_path) == ["True"] * found + ["refused"] * (
-        15 - found
-    )
+    assert run_under_another_seed(text, cluster, tmp_path) == ["True"] * 15
 
 
 IDS = """
@@ -199,12 +194,34 @@ def test_a_large_id_is_no_kept_hash(txns, cluster, tmp_path):
     assert run_under_another_seed(IDS, cluster, tmp_path) == ["True"]
 
 
-OTHER_KEYS = {
-    "masked": """
+def key_class(init, hashed="self.kept", more="", arguments="name"):
+    return f"""
 class Key:
-    def __init__(self, name): self.name, self.kept = name, hash(name) & 0xFFFFFFFF
-    def __hash__(self): return self.kept
-    def __eq__(self, other): return self.name == other.name""",
+    def __init__(self, {arguments}): {init}
+    def __hash__(self): return {hashed}
+    def __eq__(self, other): return self.name == other.name
+{more}"""
+
+
+FOUND_KEYS = {
+    "masked": key_class("self.name, self.kept = name, hash(name) & 0xFFFFFFFF"),
+    "bucket": key_class("self.kept = hash(name) % 1021; self.name = name"),
+    "mixed": key_class("self.name = name; h = hash(name) ^ hash('x'); self.kept = h"),
+    "hashed_again": key_class("self.name = name; self.kept = hash(name)", "hash((self.kept, 1))"),
+    "by_a_method": key_class(
+        "self.name = name; self.kept = self.mix()",
+        more="    def mix(self): return -hash(self.name)",
+    ),
+    "by_its_method": key_class("self.name = name; self.kept = name.upper().__hash__()"),
+    "in_a_generator": key_class("self.name = name; self.kept = max(hash(c) for c in name)"),
+    "with_a_condition": key_class(
+        "self.name = name; self.kept = hash(name * 2 if name else 0) or 1"
+    ),
+    "by_keyword": key_class("self.__dict__.update(name=name, kept=hash(name.upper()))"),
+    "checksum": key_class("self.name = name; self.kept = zlib.crc32(name.encode())"),
+    "id_beside_a_shard": key_class(
+        "self.name = name; self.shard = hash(name) % 4; self.kept = len(name) << 40"
+    ),
     "in_a_field": """
 @dataclasses.dataclass(frozen=True)
 class Key:
@@ -215,34 +232,97 @@ class Key:
 class Key(tuple):
     def __new__(cls, name):
         self = super().__new__(cls, (name,))
-        self.kept = hash(name)
+        self.name, self.kept = name, hash(name)
         return self
     def __getnewargs__(self): return tuple(self)
     def __hash__(self): return self.kept""",
 }
+LOST_KEYS = {
+    "registered": key_class("self.name = name; self.kept = -hash(name); ALL.append(name)"),
+    "counted": key_class(
+        "self.name = name; self.kept = -hash(name); Key.count += 1", more="    count = 0"
+    ),
+    "text_not_kept": key_class("self.name = name[:1]; self.kept = hash(name) % 1021"),
+    "given": key_class(
+        "self.name, self.kept = name, kept",
+        more="def make(name): return Key(name, hash(name.upper()))",
+        arguments="name, kept",
+    ),
+    "set_from_outside": key_class(
+        "self.name = name", more="def make(name): k = Key(name); k.kept = -hash(name); return k"
+    ),
+}
 LOOKS_UP = """
-WATCHED = {Key("web")}
-def job(rows): return Key("web") in WATCHED
-try: print(chunkwise.connect(sys.argv[1]).table("txns").run(job))
-except chunkwise.Refused: print(True)
+import dataclasses, sys, zlib, chunkwise.packing.versions
+chunkwise.packing.versions.IS_NEWER = False
+ALL = []
+def make(name): return Key(name)
+{}
+WATCHED, LISTED = {{(make("web"), 1)}}, [make("web")]
+def sent(rows): return (make("web"), 1) in WATCHED
+def hashed_there(rows): return make("web") in set(LISTED)
+def returned(rows): return {{make("web"): 1}}
+def not_hashed(rows): return sum(k.name != t.name for t in rows for k in LISTED) == len(rows)
+txns, before = chunkwise.connect(sys.argv[1]).table("txns"), (len(ALL), vars(Key).get("count"))
+for job in sent, hashed_there, returned, not_hashed:
+    try: print((got := txns.run(job)) is True or got == returned([]))
+    except chunkwise.Error as error: print("refused" if "keeps a hash" in str(error) else error)
+assert before == (len(ALL), vars(Key).get("count"))
 """
 
 
-@pytest.mark.known_issue("wrong-397", raises=AssertionError)
-@pytest.mark.parametrize("form", OTHER_KEYS)
+@pytest.mark.parametrize("form", FOUND_KEYS | LOST_KEYS)
 def test_other_kept_hashes_are_found_or_refused(txns, cluster, tmp_path, form):
-    if form == "with_a_recipe" and sys.version_info >= (3, 12):
-        pytest.skip("only a client of the cluster's own Python shows it")
-    text = "import dataclasses, sys, chunkwise" + OTHER_KEYS[form] + LOOKS_UP
-    assert run_under_another_seed(text, cluster, tmp_path) == ["True"]
+    text = LOOKS_UP.format((FOUND_KEYS | LOST_KEYS)[form])
+    outcome = "True" if form in FOUND_KEYS else "refused"
+    assert run_under_another_seed(text, cluster, tmp_path) == [outcome] * 3 + ["True"]
 
 
-@pytest.mark.skipif(sys.version_info >= (3, 12), reason="paths are no longer built by __new__")
-@pytest.mark.known_issue("wrong-398", raises=AssertionError)
-def test_a_result_with_a_recipe_of_another_library_module(txns, notebook):
-    kind = doubling("pathlib.PurePosixPath", "__new__", "*parts", "'reports', *parts")
-    notebook.run(f"allow_any_library()\nimport pathlib\n{kind}\ndef job(rows): return Own('web')")
-    assert str(txns.run(notebook.module.job)) == "reports/web"
+OF_THE_LIBRARY = {
+    "path": (
+        doubling("pathlib.PurePosixPath", "__new__", "*p", "'reports', *p"),
+        "'web'",
+        "str(x)",
+    ),
+    "dict_with_a_base": (
+        doubling("dict, json.JSONEncoder", "__setitem__", "k, n", "k, n * 2"),
+        "a=1",
+        "dict(x)",
+    ),
+    "plain_path": ("class Own(pathlib.PurePosixPath): pass", "'web'", "str(x)"),
+    "normal": (doubling("statistics.NormalDist", "__init__", "mu", "mu * 2"), "3", "x.mean"),
+    "random": (doubling("random.Random", "__init__", "n", "n * 2"), "3", "x.random()"),
+    "url": (
+        doubling("urllib.parse.DefragResult", "__new__", "a, b", "a * 2, b"),
+        "'a', 'b'",
+        "tuple(x)",
+    ),
+    "error": (
+        doubling("json.JSONDecodeError", "__init__", "m, d, p", "m * 2, d, p"),
+        "'no', 'text', 1",
+        "str(x), x.msg",
+    ),
+}
+
+
+@pytest.mark.parametrize("form", OF_THE_LIBRARY)
+def test_a_result_with_a_recipe_of_another_library_module(txns, notebook, form):
+    if form == "path" and sys.version_info >= (3, 12):
+        pytest.skip("paths are no longer built by __new__")
+    kind, given, shown = OF_THE_LIBRARY[form]
+    notebook.run(f"allow_any_library()\nimport json, pathlib, random, urllib.parse\n{kind}")
+    notebook.run(f"def job(rows): x = Own({given}); x.tag = [1]; return x")
+    notebook.run(f"def show(x): return type(x), {shown}, x.tag")
+    names = notebook.module
+    assert names.show(txns.run(names.job)) == names.show(names.job([]))
+
+
+def test_a_tuple_with_its_hash_as_an_item_is_refused(txns, cluster, tmp_path):
+    kind = """
+class Key(tuple):
+    def __new__(cls, name): return super().__new__(cls, (name, hash(name)))
+    def __hash__(self): return self[1]"""
+    assert run_under_another_seed(LOOKS_UP.format(kind), cluster, tmp_path) == ["refused"] * 4
 
 
 LOWERED = """

@@ -117,6 +117,8 @@ def test_nodes_whose_environments_differ_do_not_mix(start_cluster, tmp_path):
 
     install(tmp_path / "odd", "2.0", 7)
     wait_until(lambda: nodes_of(table, JOB) == 3)
+    (odd / "rates.py").write_text("RATE = 9\n")  # Its RECORD stays.
+    wait_until(lambda: all(nodes_of(table, JOB) < 3 for _ in range(5)))
 
 
 READS_A_VARIABLE = """import ctypes

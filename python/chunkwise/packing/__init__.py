@@ -14,6 +14,7 @@ it has rebuilt with a description of the client's objects, and refuses the job i
   aliases.py       refuses what is one object here and would be two in the cluster
   packages.py      names the installed packages that it needs; package_values.py pickles theirs
   package_patches.py  what differs from the installed ones, with package_edits.py
+  package_data.py  tells their constants, which must be unchanged, from their caches
   foreign.py       without an environment, the plain values that stand for NumPy's and pandas'
   foreign_uses.py  decides whether they will do, along the routes of foreign_routes.py
   foreign_list.py  the operations that plain values may take, each with its condition
@@ -163,6 +164,10 @@ def _pack(
         checks = _plan_checks(packer, params, text)
         return _pack(function, params, False, shared, totals, checks, reads)
     unsent = named.leave_unsent(packer)
+    if packer.packages:
+        mentioned = *lookups.words_of(packer), text or ""
+        pickles = packer.values.pickles
+        packer.packages |= package_values.asked_for(packer.packages, mentioned, pickles)
     required = packages.requirements(frozenset(packer.packages))
     if settings := package_values.settings(required):
         packer.call(f"{SUPPORT}.set_up_packages", settings, user="a package's settings")

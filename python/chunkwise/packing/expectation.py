@@ -3,18 +3,23 @@
 import collections
 import hashlib
 import json
+import sys
 from collections.abc import Mapping
+from types import ModuleType
 from typing import Any
 
+from ..errors import Refused
 from . import library, package_patches, patches
 from .foreign import plain_value
 from .lookups import Cache, subclasses_in_order
-from .named import listings
+from .named import listings, words_in_strings
 from .packer import Packer
 from .returnable import RETURNABLE
 from .scopes import UNDEFINED
 from .support import support_text, text_for_packages
-from .support.describing import describe, labels_of
+from .support.checking import KEEPS_A_HASH
+from .support.describing import Description, describe, labels_of
+from .support.hashes import LostHashes
 from .support.originals import ORIGINALS, Originals
 from .values import Verbatim
 
@@ -32,6 +37,19 @@ def _names_in_results(definitions: list[Any], digest: str) -> list[str]:
         f"_sent_{place[1]}" + (f"_{number}_{digest}" if counts[place] > 1 else "")
         for number, place in enumerate(places)
     ]
+
+
+def _lost_hashes(description: Description, definitions: list[Any]) -> dict[str, list[str]]:
+    """By class, the attributes whose use is to refuse the job. A set or dict has used a key's."""
+    found: dict[str, list[str]] = {}
+    finder = LostHashes(definitions)
+    for value in description.hashed.values() if sys.flags.hash_randomization else ():
+        name, lost = type(value).__qualname__, finder.attributes_of(value)
+        if lost and id(value) in description.in_keys or finder.is_among_items(value):
+            raise Refused(f"a {name} {KEEPS_A_HASH}")
+        if lost:
+            found[name] = sorted({*lost, *found.get(name, ())})
+    return found
 
 
 def write(
@@ -55,6 +73,10 @@ def write(
     originals = Originals(description, digest)
     names = _names_in_results(definitions, digest)
     numbers = {id(value): number for number, value in enumerate(definitions)}
+    values = [value for _, value in variables] + list(params.values())
+    held = {v.__name__.rpartition(".")[2] for v in values if issubclass(type(v), type | ModuleType)}
+    if packer.packages and not words.isdisjoint(("attrgetter", "getattr", "hasattr")):
+        held |= words_in_strings(packer)
     expected = {
         **library.settings(),
         "context": (context := packer.values.context) and [context.module, context.name],
@@ -67,6 +89,7 @@ def write(
         "digest": digest,
         "returnable": list(RETURNABLE),
         "hash_of_text": hash("text"),
+        "lost_hashes": _lost_hashes(description, definitions),
         "variables": [[place.module, place.name] for place, _ in variables],
         "subclasses": [numbers[id(kind)] for kind in subclasses_in_order(packer)],
         "caches": [
@@ -77,7 +100,7 @@ def write(
             ]
             for cached, calls, results in caches
         ],
-        "packages": package_patches.to_compare(packer.packages, words),
+        "packages": package_patches.to_compare(packer.packages, words, held),
         "facts": description.facts,
     }
     found = {(p.module, p.name): v for p, v in variables if id(v) in numbers}

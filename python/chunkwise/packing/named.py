@@ -31,7 +31,7 @@ class _Words:
     """Those of the job's strings, and with `in_code` its attributes too."""
 
     def __init__(self, packer: Packer, in_code: bool) -> None:
-        self.all = set(re.findall(r"[^\W\d]\w*", " ".join(_strings(packer))))
+        self.all = words_in_strings(packer)
         # A name may be put together, as in globals()[f"rule_{kind}"].
         self._starts = tuple(w for w in self.all if w.endswith("_") and w.strip("_"))
         self._ends = tuple(w for w in self.all if w.startswith("_") and not w.startswith("__"))
@@ -62,6 +62,10 @@ def _strings(packer: Packer) -> list[str]:
     found = packer.values.texts + [n.value for n in _nodes(packer) if isinstance(n, ast.Constant)]
     texts = (each.decode(errors="replace") if type(each) is bytes else each for each in found)
     return [text for text in texts if isinstance(text, str)]
+
+
+def words_in_strings(packer: Packer) -> set[str]:
+    return set(re.findall(r"[^\W\d]\w*", " ".join(_strings(packer))))
 
 
 def _bind(
@@ -111,7 +115,13 @@ def _searched_modules(packer: Packer) -> list[ModuleType]:
 
 def send_module(packer: Packer, module: ModuleType) -> None:
     for name in [name for name in vars(module) if name not in _BOOKKEEPING]:
-        _bind(packer, module.__name__, vars(module), name)
+        # The rest refuse the job if it uses them.
+        if (
+            not name.startswith("__")
+            or name == "__getattr__"
+            or packer.can_send(vars(module)[name])
+        ):
+            _bind(packer, module.__name__, vars(module), name)
 
 
 def send_named(packer: Packer) -> None:
@@ -137,7 +147,8 @@ def send_named(packer: Packer) -> None:
 def leave_unsent(packer: Packer) -> dict[str, list[str]]:
     """By module, the names that the job may ask for although nothing here foresaw it."""
     unsent: dict[str, list[str]] = {}
-    searched = {module.__name__: vars(module) for module in _searched_modules(packer)}
+    modules = *packer.whole_modules, *_searched_modules(packer)
+    searched = {module.__name__: vars(module) for module in modules}
     as_values = set(searched)
     searched |= {home: names for _, names, home in _searchers(packer)}
     sent = {*packer.bound, *(place for place, _ in packer.definitions)}

@@ -2,7 +2,10 @@
 
 import base64
 import csv
+import functools
 import hashlib
+import importlib.util
+import os
 import sys
 from collections.abc import Callable
 
@@ -16,6 +19,19 @@ def recorded_sources(record: bytes) -> dict[str, str]:
         if path.endswith(".py") and digest.startswith("sha256=")
         if not path.startswith(("..", "/")) and "/tests/" not in path
     }
+
+
+@functools.cache
+def sources_of(package: str) -> dict[str, str]:
+    """The files of its modules, by their paths among the packages."""
+    spec = getattr(sys.modules.get(package), "__spec__", None)
+    spec = spec if package in sys.modules else importlib.util.find_spec(package)
+    files = [str(spec and spec.origin)]
+    for top in spec and spec.submodule_search_locations or ():
+        for folder, inner, names in os.walk(top):
+            inner[:] = sorted({*inner} - {"tests", "__pycache__"})
+            files += [f"{folder}/{name}" for name in sorted(names)]
+    return {file.rpartition("-packages/")[2]: file for file in files if file.endswith(".py")}
 
 
 def digest_of_source(text: bytes) -> str | None:

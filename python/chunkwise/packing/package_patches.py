@@ -1,8 +1,8 @@
 """What may differ between the client's packages and the cluster's, although their versions agree.
 
 Only the cluster has fresh ones, so it decides (`compare_packages` in support/of_packages.py). It is
-told of the files that differ from their RECORD, of each member of a module or a class that the job
-names, and of each that holds the analyst's own code, wherever that is.
+told of the files that differ from their RECORD or have none, of each member of a module or a class
+that the job names, and of each that holds the analyst's own code, wherever that is.
 """
 
 import functools
@@ -15,13 +15,15 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from .package_edits import digest_of_source, edits_among, recorded_sources
+from . import package_data
+from .package_edits import digest_of_source, edits_among, sources_of, recorded_sources
 from .packages import distribution_of, installed, package_of, requirements
 from .support.of_packages import mark_of_member
 from .values import is_standard
 
 # Members of these kinds are no package's own, or may wrap what is not.
 _WRAPPERS = "functools", "unittest.mock"
+_SHORT_DIGEST = 11  # Characters. A job with pandas has hundreds of modules.
 
 
 @functools.lru_cache(maxsize=1 << 16)
@@ -49,7 +51,21 @@ def _edits(distributions: set[str]) -> dict[str, dict[str, str]]:
     return found
 
 
+def _unrecorded(reached: set[str], recorded: Iterable[str]) -> dict[str, dict[str, str]]:
+    return {
+        distribution_of(package): {
+            path: digest[:_SHORT_DIGEST]
+            for path, file in sources_of(package).items()
+            if (digest := _read(digest_of_source, file))
+        }
+        for package in sorted(reached)
+        if distribution_of(package) not in recorded
+    }
+
+
 def _is_analysts(value: Any) -> bool:
+    if type(value).__module__ == "pandas.core.accessor":
+        value = getattr(value, "_accessor", value)
     home = mark_of_member(value)[0]
     return (
         home in _WRAPPERS or home in sys.modules and not is_standard(home) and not package_of(home)
@@ -81,17 +97,17 @@ class _Look:
 _looks: dict[str, _Look] = {}
 
 
-def _members(
-    packages: Iterable[str], distributions: set[str], words: frozenset[str]
-) -> Iterator[Any]:
-    tops = {name.partition(".")[0] for name in list(sys.modules)}
-    reached = {*packages, *(top for top in tops if distribution_of(top) in distributions)}
+def _members(reached: set[str], words: frozenset[str], held: set[str]) -> Iterator[Any]:
+    owners = words | held
     for home, module in sorted(sys.modules.copy().items()):
         if home.partition(".")[0] not in reached or not issubclass(type(module), ModuleType):
             continue
         if home not in _looks or not _looks[home].holds(module):
             _looks[home] = _Look(module)
         look = _looks[home]
+        for *place, value in package_data.changed_constants(module, look.scopes):
+            mark = mark_of_member(value)  # That of an odd table is only its class.
+            yield *place, None if mark[1] == type(value).__name__ else mark, False, True
         scopes = [(k, scope) for k, scope in look.scopes.items() if k or "._" not in home]
         named = {(kind, name) for kind, scope in scopes for name in scope.keys() & words}
         for kind, name in sorted(named | look.foreign):
@@ -99,14 +115,21 @@ def _members(
             mark = mark_of_member(value)
             if (kind, name) in look.foreign and mark[0] != "functools":
                 bases = vars(module)[kind].__mro__[1:] if kind else ()
-                is_used = name in words or any(name in vars(base) for base in bases)
+                is_used = name in owners or any(name in vars(base) for base in bases)
                 yield home, kind, name, mark, True, is_used
             elif not name.startswith("__") and not issubclass(type(value), ModuleType):
-                yield home, kind, name, mark, False, False
+                # A word may only happen to be the name of a cache or a counter.
+                is_meant = (kind or home.rpartition(".")[2]) in owners or kind and name[0] != "_"
+                if is_meant or not package_data.is_state(module, name, value):
+                    yield home, kind, name, mark, False, False
 
 
-def to_compare(packages: set[str], words: frozenset[str]) -> list[Any]:
+def to_compare(packages: set[str], words: frozenset[str], held: set[str]) -> list[Any]:
+    """`held` are further names: those of its modules and classes, and those that it may look up."""
+    if not packages:
+        return []
     distributions = {each.partition(" ")[0] for each in requirements(frozenset(packages))}
-    return (
-        [_edits(distributions), list(_members(packages, distributions, words))] if packages else []
-    )
+    tops = {name.partition(".")[0] for name in list(sys.modules)}
+    reached = {*packages, *(top for top in tops if distribution_of(top) in distributions)}
+    edits = _edits(distributions)
+    return [edits, list(_members(reached, words, held)), _unrecorded(reached, edits)]

@@ -14,17 +14,19 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from ..errors import Refused
-from .packages import module_of, package_of
+from .packages import imported_package, module_of, package_of
 from .sets import unusual_layout
-from .support.of_packages import closure, seeded_as, set_with_layout
+from .support.members import base_in_package, own_members
+from .support.of_packages import closure, frame_as, seeded_as, set_with_layout
 from .support.package_makers import package_value, with_members
 from .support.package_memory import Detached, SentArrays
-from .support.package_parts import plain_array, recipe_both_ways, recipe_of_nan
+from .support.package_parts import plain_array, recipe_both_ways, recipe_of_array, recipe_of_nan
 
 _ATOMS = {type(None), bool, int, str, bytes, tuple, pickle.PickleBuffer}
 _SMALL_BASE_BYTES = 16 << 20
 _OF_SUPPORT = {
-    id(each) for each in (closure, package_value, seeded_as, set_with_layout, with_members)
+    id(each)
+    for each in (closure, frame_as, package_value, seeded_as, set_with_layout, with_members)
 }
 _NAMED = ("numpy", "nan"), ("numpy.random.mtrand", "_rand")
 
@@ -82,6 +84,14 @@ class _Call:
 
     def __reduce__(self) -> tuple[Any, ...]:
         return self._recipe
+
+
+def _of_subclass(value: Any) -> Any:
+    """For the analyst's kind of frame or series. pandas would pickle only its `_metadata`."""
+    if (base := base_in_package(type(value))) is None or not hasattr(base, "_metadata"):
+        return None
+    kept = {name: part for name, part in own_members(value).items() if name != "_flags"}
+    return frame_as, (type(value), value.flags.allows_duplicate_labels, kept)
 
 
 class Pickler(pickle.Pickler):
@@ -144,11 +154,17 @@ class Pickler(pickle.Pickler):
                 members = {name: getattr(part, name) for name in names} | vars(part)
                 place = module_of(part), part.__code__.co_qualname, part.__code__.co_firstlineno
                 return closure, (*place, cells, members)
+        if not package_of(module_of(part), self._home) and (recipe := _of_subclass(part)):
+            return recipe
         numpy = sys.modules.get("numpy")
         return self._of_numpy(numpy, part) if numpy else NotImplemented
 
     def _of_numpy(self, numpy: Any, part: Any) -> Any:
         kind: Any = type(part)
+        if kind is numpy.ndarray and part.flags.owndata and part.flags.forc:
+            # Pickle's would be a view of its bytes, which spares a large one a copy.
+            if not part.dtype.hasobject and 0 < part.nbytes <= _SMALL_BASE_BYTES:
+                return package_value, recipe_of_array(part)
         if isinstance(part, numpy.ndarray) and kind is not numpy.ndarray:
             if kind.__reduce__ is numpy.ndarray.__reduce__ and kind is not numpy.memmap:
                 plain = plain_array(part, self._arrays)
@@ -169,10 +185,20 @@ class Pickler(pickle.Pickler):
         return NotImplemented
 
 
+def asked_for(packages: set[str], words: Iterable[str], pickles: list[bytes]) -> set[str]:
+    """Those that they do not require, but use on request, as for `to_pandas`."""
+    text = " ".join(words).replace("as_frame", "pandas")
+    if "sklearn" in packages and (sklearn := sys.modules.get("sklearn")):
+        text += f" {sklearn.get_config().get('transform_output')}"
+        text += " pandas" * any(b"_sklearn_output_config" in p and b"pandas" in p for p in pickles)
+    optional = ("numpy", "pandas", "scipy") if packages & {"networkx", "pyarrow", "sklearn"} else ()
+    return {name for name in optional if name in text and imported_package(name)}
+
+
 def settings(packages: list[str]) -> dict[str, Any]:
     """Those of the whole process, for `set_up_packages` in support/of_packages.py."""
     names = {each.partition(" ")[0] for each in packages}
-    found = {}
+    found: dict[str, Any] = {}
     if "numpy" in names and (numpy := sys.modules.get("numpy")):
         options = {name: v for name, v in numpy.get_printoptions().items() if v is not None}
         found["numpy"] = {
@@ -181,10 +207,24 @@ def settings(packages: list[str]) -> dict[str, Any]:
             "printing": options,
             "buffer": numpy.getbufsize(),
         }
+    if "numpy" in names and (masked := sys.modules.get("numpy.ma")):
+        option = masked.masked_print_option
+        if (shown := (option.display(), option.enabled())) != ("--", True):
+            found["numpy.ma"] = shown
+    if "numpy" in names and (polynomial := sys.modules.get("numpy.polynomial")):
+        if not polynomial.Polynomial._use_unicode:
+            found["numpy.polynomial"] = "ascii"
+    if "xgboost" in names and (xgboost := sys.modules.get("xgboost")):
+        found["xgboost"] = {"verbosity": xgboost.get_config()["verbosity"]}
+    if "networkx" in names and (config := getattr(sys.modules.get("networkx"), "config", None)):
+        found["networkx"] = {name: v for name, v in config.items() if type(v) is bool}
     if "scipy" in names and (special := sys.modules.get("scipy.special")):
         found["scipy.special"] = special.geterr()
     if "scikit_learn" in names and (sklearn := sys.modules.get("sklearn")):
         found["sklearn"] = sklearn.get_config()
+        found |= {
+            name: {} for name in list(sys.modules) if name.startswith("sklearn.experimental.")
+        }
     if "pandas" in names and (config := sys.modules.get("pandas._config.config")):
         found["pandas"] = {}
         for name, option in config._registered_options.items():

@@ -41,8 +41,8 @@ from .long_lists import LongLists
 from .packages import is_installed, module_of
 from .sets import Layout, is_plain_subclass, layout_of, unusual_layout
 from .support.describing import VIEWS
-from .support.hashes import has_lost_hash
-from .support.members import FIELD_OPTIONS, dict_of
+from .support.hashes import forget_hashing, kept_hashes
+from .support.members import FIELD_OPTIONS, base_in_package, dict_of
 from .support.recipes import needs_recipe, own_recipe
 from .survey import is_harmless
 
@@ -232,6 +232,7 @@ class ValueWriter:
         self.context: Global | None = None  # Holds the current Decimal context, if that is sent.
         self.pickles: list[bytes] = []  # The attachment's.
         self._needs_recipe: Callable[[Any], bool] = functools.cache(needs_recipe)
+        forget_hashing()
         self._attached = 0
         self._arrays = package_values.arrays_to_send(shared)
         self._linker = linker
@@ -362,7 +363,7 @@ class ValueWriter:
 
     def _build(self, value: Any, module: str) -> str:
         kind = type(value)
-        if self._linker.is_from_package(module_of(value)):
+        if self._linker.is_from_package(module_of(base_in_package(kind) or value)):
             return self._pickled(value, module)
         if isinstance(value, dict | set | frozenset):
             refuse_stale_hashes(value)
@@ -419,6 +420,9 @@ class ValueWriter:
         since = self.aliases.clock
         expression = self._reduced(value, module)
         self.aliases.leave_unwritten(value, since)
+        if not is_standard(kind.__module__) and not expression.startswith(f"{SUPPORT}.fill_as"):
+            if hashes := kept_hashes(value):
+                return f"{SUPPORT}.renew_hashes({expression}, {hashes})"
         return expression
 
     def _long(self, value: Any) -> str | None:
@@ -521,11 +525,6 @@ class ValueWriter:
 
     def _by_own_recipe(self, value: Any, module: str) -> str | None:
         """None if a part cannot be sent. The constructor may make it, which is checked."""
-        if sys.flags.hash_randomization and has_lost_hash(value):
-            raise Refused(
-                f"a {type(value).__qualname__} keeps a hash, which is another in the cluster; "
-                "work it out in __hash__"
-            )
         _, arguments, parts, *_ = own_recipe(value)
         with contextlib.suppress(InvalidInput, Refused), self.tentatively():
             made = f"{SUPPORT}.made_as({self._items(arguments, module)})"

@@ -92,6 +92,9 @@ def settings() -> list[Any]:
     if numpy := sys.modules.get("numpy"):
         found += numpy.get_printoptions(), {*numpy.geterr().values()} - {"warn", "ignore"}
         found.append(numpy.getbufsize())
+    if masked := sys.modules.get("numpy.ma"):
+        shown = masked.masked_print_option.display(), masked.masked_print_option.enabled()
+        found += [shown] * (shown != ("--", True))  # It may be loaded later.
     if special := sys.modules.get("scipy.special"):
         found.append(special.geterr())
     if sklearn := sys.modules.get("sklearn"):

@@ -18,6 +18,7 @@ read_package_file: Any = None
 recorded_sources: Any = None
 digest_of_source: Any = None
 edits_among: Any = None
+sources_of: Any = None
 
 IN_PIECES = "lightgbm", "numpy", "pandas", "pyarrow", "scipy", "sklearn", "xgboost"
 # The driver answers these for the client, and a piece that asks is stopped.
@@ -85,10 +86,19 @@ def edits_of(distribution: str) -> dict[str, str] | None:
     return edits
 
 
+@functools.cache
+def digest_of_module(path: str) -> str | None:
+    """None if it is missing, or empty."""
+    texts = filter(None, (read_package_file(f"{folder}/{path}") for folder in sys.path))
+    return next(map(digest_of_source, texts), None)
+
+
 def note_first_state() -> None:
     for listed in NAMES:
         if type(listed).__module__.startswith("scipy.stats"):  # A distribution.
             watch(listed)
     has_patches()
     for name in *IN_PIECES, "joblib", "networkx", "scikit_learn":  # As the zygote has loaded them.
-        edits_of(name)
+        if edits_of(name) is None and name in sys.modules:
+            for path in sources_of(name):
+                digest_of_module(path)

@@ -34,6 +34,17 @@ def require(is_seeded):
     if not is_seeded:
         sys.audit("chunkwise.refuse", "use unseeded randomness; give a seed or a random_state")
 
+# These draw a seed for their C code, which uses it only under some options.
+def discards_draw(frame):
+    place = frame.f_globals.get("__name__"), frame.f_code.co_name
+    if place == ("sklearn.linear_model._coordinate_descent", "enet_path"):
+        return frame.f_locals.get("selection") == "cyclic"
+    if place == ("sklearn.svm._base", "fit"):
+        return frame.f_locals["self"].probability in (False, "deprecated")
+    if place == ("sklearn.svm._base", "_fit_liblinear"):
+        return (frame.f_locals["penalty"], frame.f_locals["dual"]) == ("l2", False)
+    return False
+
 class Lock:
     is_seeded = True
 
@@ -42,7 +53,7 @@ class Lock:
 
     def __exit__(self, kind, error, traceback):
         if kind is None:
-            require(self.is_seeded)
+            require(self.is_seeded or discards_draw(sys._getframe(1)))
 
 class NoSeeds(random.SeedSequence):
     def __getattribute__(self, name):

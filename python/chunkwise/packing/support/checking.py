@@ -9,16 +9,19 @@ import sys
 from typing import Any
 
 from .describing import Description, describe
-from .hashes import has_lost_hash
-from .members import members_of
-from .modules import list_as, mark_unsent
+from .hashes import LostHashes
+from .members import members_of, set_state, state_of
+from .modules import list_as, mark_unsent, refusing
 from .of_packages import compare_packages
 from .originals import Originals, watch_originals
 from .rebuilding import plain_of, return_hooks, take_hooks
-from .recipes import needs_recipe, own_recipe
+from .recipes import mended_recipe, needs_mending, needs_recipe, own_recipe
 
+KEEPS_A_HASH = "keeps a hash that is another in the cluster; work it out in __hash__"
 hashes_texts_alike = False
 classes_with_recipes: dict[int, type] = {}  # By id. The driver asks `recipe_for_result` for these.
+_recipes: dict[int, Any] = {}  # What gives them, by the same ids.
+_lost_hashes = LostHashes([])
 
 
 def prepare(text: str) -> dict[str, Any]:
@@ -34,6 +37,7 @@ def prepare(text: str) -> dict[str, Any]:
 
 
 def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str | None:
+    global _lost_hashes
     if expected.get("packages") and (change := compare_packages(*expected["packages"])):
         return change
     if expected["context"]:  # Only in the driver, as a worker is given the context of each pass.
@@ -43,9 +47,11 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
         _label(definition, labels)
         if labels["__module__"] in expected["modules"]:  # A result can name it there.
             vars(sys.modules[labels["__module__"]])[expected["names"][number]] = definition
-    classes_with_recipes.update(
-        {id(d): d for d in definitions if isinstance(d, type) and needs_recipe(d)}
-    )
+    _lost_hashes = LostHashes(definitions)
+    for kind in (each for each in definitions if isinstance(each, type)):
+        if (is_own := needs_recipe(kind)) or needs_mending(kind):
+            classes_with_recipes[id(kind)] = kind
+            _recipes[id(kind)] = own_recipe if is_own else mended_recipe
     for number in expected["subclasses"]:  # This puts it last among the subclasses of its bases.
         type.__setattr__(definitions[number], "__bases__", definitions[number].__bases__)
     for unsent in expected["unsent"].items():
@@ -62,6 +68,7 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     description = describe(definitions, variables, parameters, plain=plain_of)
     ours, theirs = description.facts, expected["facts"]
     if ours == theirs:
+        _refuse_use_of_hashes(description, expected["lost_hashes"])
         sent = Originals(description, expected["digest"])
         watch_originals(sent, set(expected["returnable"]))
         for listing in expected["listings"].items():
@@ -74,10 +81,42 @@ def find_difference(expected: dict[str, Any], parameters: dict[str, Any]) -> str
     )
 
 
-def recipe_for_result(value: Any) -> tuple[Any, ...]:
-    if not hashes_texts_alike and has_lost_hash(value):
-        raise TypeError(f"a {type(value).__name__} keeps a hash, which is another in your process")
-    return own_recipe(value)
+def _refuse_use_of_hashes(description: Description, lost: dict[str, list[str]]) -> None:
+    found = [
+        (value, name)
+        for value in description.hashed.values()
+        if (names := lost.get(type(value).__qualname__))
+        for name in _lost_hashes.attributes_of(value)
+        if name in names
+    ]
+    stand_ins = {kind: _refusing_hash(kind) for kind in {type(value) for value, _ in found}}
+    for value, name in found:
+        set_state(value, [(name, stand_ins[type(value)])])
+
+
+def _refusing_hash(kind: Any) -> Any:
+    """Python asks nothing of what `__hash__` returns, so the class is made to."""
+    own = kind.__hash__
+    type.__setattr__(kind, "__hash__", lambda value: +own(value))
+    use = f"use the hash of a sent {kind.__qualname__}, which {KEEPS_A_HASH}"
+    return refusing("chunkwise.refuse", use)
+
+
+def recipe_for_result(value: Any) -> Any:
+    recipe = _recipes[id(type(value))](value)
+    if not hashes_texts_alike:
+        lost = (dict(state_of(value))[name] for name in _lost_hashes.attributes_of(value))
+        if any(_carries(recipe, each) for each in lost) or _lost_hashes.is_among_items(value):
+            raise TypeError(f"a {type(value).__name__} {KEEPS_A_HASH}")
+    return recipe
+
+
+def _carries(part: Any, number: int, depth: int = 5) -> bool:
+    """A class's own recipe may leave its hash out."""
+    if type(part) not in (tuple, list, dict) or depth == 0:
+        return part is number
+    held = part.values() if type(part) is dict else part
+    return any(_carries(each, number, depth - 1) for each in held)
 
 
 def _find(module: str, expression: str) -> Any:

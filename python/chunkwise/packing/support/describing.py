@@ -12,7 +12,7 @@ import types
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
-from .hashes import kept_hashes
+from .hashes import hashed_attributes, keeps_hash, kept_hashes
 from .members import (
     DATACLASS_OPTIONS,
     FIELD_OPTIONS,
@@ -20,9 +20,11 @@ from .members import (
     aliases_of,
     attributes_of_function,
     attributes_of_member,
+    base_in_package,
     fields_of,
     is_wrapper,
     members_of,
+    own_members,
     state_of,
 )
 
@@ -51,6 +53,10 @@ class Description:
         self._definitions = {id(each): number for number, each in enumerate(definitions)}
         self._seen: dict[int, tuple[int, Any]] = {}
         self._unnumbered: list[Any] = []  # Such as the objects in sets.
+        # By id, the objects that may keep a hash, and those of them that are in a key.
+        self.hashed: dict[int, Any] = {}
+        self.in_keys: set[int] = set()
+        self._open_keys = 0
 
     def add(self, name: str, value: Any) -> None:
         while name in self.facts:
@@ -160,10 +166,20 @@ class Description:
         text += f"({self._contents(value, numbered)})"
         # The library's own objects are trusted to pickle whole, apart from added attributes.
         if is_own or isinstance(value, types.SimpleNamespace | dict):
-            hashes = kept_hashes(value)
-            state = [(name, hashes.get(name, part)) for name, part in state_of(value)]
-            text += self._items(state, numbered)
+            text += self._items(self._state(value), numbered)
         return text
+
+    def _state(self, value: Any) -> list[Any]:
+        kind, state = type(value), state_of(value)
+        if base_in_package(kind):
+            return sorted(own_members(value).items())
+        if not keeps_hash(kind):
+            return state
+        self.hashed[id(value)] = value
+        if self._open_keys:
+            self.in_keys.add(id(value))
+        hashes = hashed_attributes(kind) or kept_hashes(value)
+        return [(n, "a hash" if n in hashes and type(part) is int else part) for n, part in state]
 
     def _contents(self, value: Any, numbered: bool) -> str:
         if isinstance(value, dict):
@@ -176,7 +192,10 @@ class Description:
             )
             if isinstance(value, collections.defaultdict):
                 held.append(value.default_factory)
-            return f"{self._items(keys, numbered)}: {self._items(held, numbered)}"
+            self._open_keys += 1
+            of_keys = self._items(keys, numbered)
+            self._open_keys -= 1
+            return f"{of_keys}: {self._items(held, numbered)}"
         if isinstance(value, VIEWS):
             return self._items(list(value), False)
         base: Any
@@ -187,7 +206,10 @@ class Description:
             if isinstance(value, base):
                 if _are_plain(members := list(base.__iter__(value))):
                     return ", ".join(sorted(map(ascii, members)))
-                return ", ".join(sorted([self._text(each, False) for each in members]))
+                self._open_keys += 1
+                texts = sorted([self._text(each, False) for each in members])
+                self._open_keys -= 1
+                return ", ".join(texts)
         if isinstance(value, BaseException):
             return self._items(list(value.args), False)
         for base, fields in _TIME_FIELDS.items():

@@ -36,6 +36,10 @@ FIELD_OPTIONS = (
     "compare",
     "kw_only",
 )
+# What a package works out again when it is missing.
+NOTES = """__networkx_cache__ _cache _cacher _has_canonical_format _has_sorted_indices _id _index
+    _is_copy _item_cache _no_setting_name _readonly _references _xp has_canonical_format""".split()
+_BASES = {"numpy": ["ndarray"], "pandas": ["DataFrame", "Series"], "networkx": ["Graph"]}
 
 
 def is_generated(member: Any) -> bool:
@@ -150,6 +154,21 @@ def state_of(value: Any) -> list[Any]:
         *slots_of(value),
         *(dict_of(value).items() if type(value).__dictoffset__ else ()),
     ]
+
+
+def own_members(value: Any) -> dict[str, Any]:
+    """Without those that only remember what a property has given."""
+    members = getattr(value, "__dict__", {}).items()
+    is_cached = [hasattr(type(getattr(type(value), n, None)), "__get__") for n, _ in members]
+    return {n: v for (n, v), cached in zip(members, is_cached) if not cached and n not in NOTES}
+
+
+def base_in_package(kind: type) -> Any:
+    """The class of arrays, frames, series or graphs from which it derives, or None."""
+    for base in kind.__mro__[1:-1]:
+        if base.__name__ in _BASES.get(str(base.__module__).partition(".")[0], ()):
+            return base
+    return None
 
 
 def set_state(value: Any, state: Iterable[tuple[str, Any]]) -> None:

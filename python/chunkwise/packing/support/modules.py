@@ -8,25 +8,31 @@ from typing import Any
 
 # By module, the names that a result has for definitions. The driver looks here too.
 hidden_names: dict[str, dict[str, Any]] = {}
-
-
-def _refuse_use(*_: Any, **_keywords: Any) -> None:
-    sys.audit("chunkwise.unsent")
+_UNSENT = "chunkwise.unsent"
 
 
 @functools.cache
 def unsent() -> Any:
-    """Stands for a global that only the client has. Any use of it refuses the job."""
+    """Stands for a global that only the client has."""
+    return refusing(_UNSENT)
+
+
+def refusing(*event: str) -> Any:
+    """Any use of it refuses the job."""
+
+    def refuse(*_: Any, **_keywords: Any) -> None:
+        sys.audit(*event)
+
     binary = "add sub mul matmul truediv floordiv mod divmod pow and or xor lshift rshift".split()
     others = """getattribute setattr call bool len iter next reversed contains getitem setitem
         delitem hash repr str bytes format eq ne lt le gt ge neg pos invert abs int float complex
         index round trunc enter exit instancecheck subclasscheck""".split()
     operations = [*others, *binary, *(f"r{name}" for name in binary)]
-    return type("Unsent", (), {f"__{name}__": _refuse_use for name in operations})()
+    return type("<unsent>", (), {f"__{name}__": refuse for name in operations})()
 
 
 def _is_reading(frame: types.FrameType) -> bool:
-    operation, names = dis.opname[frame.f_code.co_code[frame.f_lasti]], frame.f_code.co_names
+    operation, names = (dis.opname[frame.f_code.co_code[frame.f_lasti]], frame.f_code.co_names)
     if "CALL" in operation:
         return "globals" in names and "get" in names and "update" not in names
     return operation in ("LOAD_NAME", "LOAD_GLOBAL", "BINARY_SUBSCR")
@@ -41,17 +47,8 @@ class _UnsentName(str):
         if (is_same := str.__eq__(self, other)) is True:
             frame = sys._getframe(1)
             if _is_reading(frame) and frame.f_globals.get(self) is unsent():
-                _refuse_use()
+                sys.audit(_UNSENT)
         return is_same
-
-
-class _SentModule(types.ModuleType):
-    def __getattribute__(self, name: str) -> Any:
-        if name in (hidden := hidden_names.get(super().__getattribute__("__name__"), {})):
-            return hidden[name]
-        if (member := super().__getattribute__(name)) is unsent():
-            _refuse_use()
-        return member
 
 
 def mark_unsent(module: str, left_out: list[str]) -> None:
@@ -71,4 +68,4 @@ def list_as(module: str, listing: list[str]) -> None:
     keys = {str.__str__(key): key for key in names}
     for key in [keys[name] for name in listing if name in keys]:
         names[key] = names.pop(key)
-    sys.modules[module].__class__ = _SentModule
+    vars(sys.modules[__name__])["watch_modules"]()  # The driver adds it.

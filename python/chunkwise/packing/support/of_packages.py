@@ -12,6 +12,7 @@ import types
 import zlib
 from typing import Any
 
+Digests = dict[str, dict[str, str]]  # By distribution and path.
 attached = memoryview(b"")  # The driver sets it.
 
 
@@ -67,6 +68,14 @@ def seeded_as(kind: Any, seeds: Any, state: Any) -> Any:
     return made
 
 
+def frame_as(kind: Any, allows_duplicates: bool, members: dict[str, Any]) -> Any:
+    made = object.__new__(kind)
+    sys.modules["pandas"].core.generic.NDFrame.__init__(made, members["_mgr"])
+    vars(made).update(members)
+    made.flags.allows_duplicate_labels = allows_duplicates
+    return made
+
+
 def mark_of_member(value: Any) -> tuple[str, str]:
     """Where a member of a module or a class comes from, and what it is there."""
     for name in "__func__", "fget":
@@ -77,7 +86,10 @@ def mark_of_member(value: Any) -> tuple[str, str]:
         is_guard = value.__globals__.get("__name__") in (None, "numpy.random")
         if is_guard and hasattr(value, "__wrapped__"):
             return mark_of_member(value.__wrapped__)
-        name = f"{value.__name__} {value.__code__.co_qualname}"
+        # A decorator may compile its wrapper at the first call, as networkx's does.
+        wrapped = vars(value).get("__wrapped__", value)
+        code = value.__code__.co_qualname if wrapped is value else mark_of_member(wrapped)
+        name = f"{value.__name__} {code}"
         return str(value.__globals__.get("__name__")), name
     if kind in (bool, int, float, str):
         return "builtins", repr(value)
@@ -93,17 +105,24 @@ def _differs_by_itself(value: Any) -> bool:
     """A cache that is not filled yet, or what the cluster has put in a function's place."""
     value = value.__func__ if type(value) is staticmethod else value
     if isinstance(value, types.FunctionType):
-        return value.__code__.co_filename == "<string>" and not hasattr(value, "__wrapped__")
+        return value.__code__.co_filename in ("<string>", "<support>") and not hasattr(
+            value, "__wrapped__"
+        )
     return value is None or type(value).__name__ == "instancemethod"
 
 
-def compare_packages(edits: dict[str, dict[str, str]], members: list[Any]) -> str | None:
+def compare_packages(edits: Digests, members: list[Any], unrecorded: Digests) -> str | None:
     """The first difference, if any. See package_patches.py."""
+    packages = sys.modules["_packages"]
     for name, theirs in edits.items():
-        ours = sys.modules["_packages"].edits_of(name) or {}
+        ours = packages.edits_of(name) or {}
         for path, _ in sorted(ours.items() ^ theirs.items()):
             side = "client" if path in theirs else "cluster"
             return f"{path} was edited in the {side}; install one version of {name} on both sides"
+    for name, theirs in unrecorded.items():
+        for path, digest in theirs.items() if packages.edits_of(name) is None else ():
+            if not (packages.digest_of_module(path) or digest).startswith(digest):
+                return f"{path} differs in the cluster; install one version of {name} on both sides"
     for module, kind, name, mark, is_foreign, is_needed in members:
         owner = importlib.import_module(module) if is_foreign else sys.modules.get(module)
         found = getattr(owner, "__dict__", {})
@@ -126,7 +145,15 @@ def set_up_packages(settings: dict[str, Any]) -> None:
             package.setbufsize(given["buffer"])
         elif name == "scipy.special":
             package.seterr(**given)
-        elif name == "sklearn":
+        elif name == "numpy.ma":
+            package.masked_print_option.set_display(given[0])
+            package.masked_print_option.enable(given[1])
+        elif name == "numpy.polynomial":
+            package.set_default_printstyle(given)
+        elif name == "networkx":
+            for option in given.items():
+                setattr(package.config, *option)
+        elif name in ("sklearn", "xgboost"):
             package.set_config(**given)
         elif name == "pandas.io.formats.console":
             _follow_console(given)

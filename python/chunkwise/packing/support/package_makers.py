@@ -12,10 +12,13 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from .members import set_state
+from .of_packages import closure
 from .package_memory import can_view
 
 _MAKERS: dict[str, tuple[str, Callable[..., Any]]] = {}
 _GRAPHS = "Graph", "DiGraph", "MultiGraph", "MultiDiGraph"
+OF_GRAPH_VIEWS = [f"networkx.classes.{name}" for name in ("coreviews", "filters", "graphviews")]
 _SPARSE = [f"{form}_{kind}" for form in ("csr", "csc", "coo") for kind in ("matrix", "array")]
 # Their fitted state is arrays that they use through NumPy.
 _FAMILIES = """covariance. decomposition. impute. linear_model. mixture. pipeline
@@ -59,6 +62,12 @@ def with_members(made: Any, members: dict[str, Any]) -> Any:
 @_maker("math")
 def _made_refusal(_: Any, name: str) -> Any:
     raise NotMade(f"a {name} that would not come back as it is; return its data")
+
+
+@_maker("pandas")
+def _made_with_members(pandas: Any, members: dict[str, Any], *recipe: Any) -> Any:
+    _expect(isinstance(made := package_value(*recipe), pandas.Index))
+    return with_members(made, members)
 
 
 @_maker("math")
@@ -361,6 +370,24 @@ def _made_sparse(sparse: Any, kind: str, data: Any, indices: Any, shape: Any) ->
     made.indices, made.indptr = indices
     made.check_format(full_check=True)  # Its C code trusts the indices.
     return made
+
+
+@_maker("networkx")
+def _made_graph_part(_: Any, module: str, name: str, state: Any) -> Any:
+    _expect(module in OF_GRAPH_VIEWS)
+    kind = _class_in(sys.modules[module], name, object)
+    _expect(kind.__module__ == module)
+    set_state(made := object.__new__(kind), state)
+    return made
+
+
+@_maker("networkx")
+def _made_graph_filter(_: Any, module: str, name: str, line: int, cells: list[Any]) -> Any:
+    outer, _, inner = name.partition(".<locals>.")
+    _expect(module in OF_GRAPH_VIEWS and (inner != "" or name == "no_filter"))
+    function = vars(sys.modules[module])[outer]
+    _expect(function.__globals__["__name__"] == module)
+    return closure(module, name, line, cells, {"__defaults__": (None,)}) if inner else function
 
 
 @_maker("networkx")

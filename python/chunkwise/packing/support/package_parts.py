@@ -13,24 +13,25 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-from .package_makers import LOSSES, LOSSES_IN_C, NotMade, package_value
+from .members import NOTES, own_members, state_of
+from .package_makers import LOSSES, LOSSES_IN_C, OF_GRAPH_VIEWS, NotMade, package_value
 from .package_memory import Detached, SentArrays, root_of_array
 
 # These are all of a value's bytes or parts, and making the last two would change the originals.
 _WHOLE = {
     "array",
     "calendar",
+    "graph_filter",
+    "graph_part",
     "masked_item",
     "missing",
+    "refusal",
     "scalar",
     "text",
     "view",
     "blocks",
     "sharers",
 }
-# What a package works out again when it is missing.
-_NOTES = """__networkx_cache__ _cache _cacher _has_canonical_format _has_sorted_indices _id _index
-    _is_copy _item_cache _no_setting_name _readonly _references _xp has_canonical_format""".split()
 
 
 class Recipe:
@@ -45,13 +46,6 @@ def recipe_of_nan(nan: float) -> Recipe:
     is_numpys = nan is getattr(sys.modules.get("numpy"), "nan", None)
     name = "numpy" if is_numpys else "math" if nan is math.nan else struct.pack("d", nan)
     return Recipe("nan", name)
-
-
-def _own_members(value: Any) -> dict[str, Any]:
-    """Without those that only remember what a property has given."""
-    members = getattr(value, "__dict__", {}).items()
-    is_cached = [hasattr(type(getattr(type(value), n, None)), "__get__") for n, _ in members]
-    return {n: v for (n, v), cached in zip(members, is_cached) if not cached and n not in _NOTES}
 
 
 def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
@@ -72,7 +66,15 @@ def recipe_both_ways(value: Any, arrays: SentArrays) -> Any:
     if kind is numpy.busdaycalendar:
         return "calendar", value.weekmask, value.holidays
     is_of_pandas = pandas and str(kind.__module__).partition(".")[0] == "pandas"
-    return _of_frames(pandas, value) if is_of_pandas else None
+    recipe = _of_frames(pandas, value) if is_of_pandas else None
+    if recipe and recipe[0].endswith("index") and (added := _added_members(value)):
+        return "with_members", added, *recipe
+    return recipe
+
+
+def _added_members(value: Any) -> dict[str, Any]:
+    members = own_members(value).items()
+    return {name: v for name, v in members if name[0] != "_" and not hasattr(type(value), name)}
 
 
 def plain_array(array: Any, arrays: SentArrays) -> Any:
@@ -90,7 +92,7 @@ def _of_frames(pandas: Any, value: Any) -> Any:
     if kind in (pandas.DataFrame, pandas.Series):
         usual = "_attrs", "_flags", "_mgr", "_name"
         own = {
-            n: v for n, v in _own_members(value).items() if n not in usual and not hasattr(kind, n)
+            n: v for n, v in own_members(value).items() if n not in usual and not hasattr(kind, n)
         }
         name = value.name if kind is pandas.Series else None
         return "frame", value._mgr, name, value.attrs, value.flags.allows_duplicate_labels, own
@@ -119,24 +121,39 @@ class _Result:
 
     arrays: SentArrays | None = None
     refused = ""
+    graphs: dict[int, Any] = {}  # By id, those that were met.
+    followed: set[int] = set()  # The ids of the views whose graphs are in the result too.
 
 
 def picklings_of_result() -> Iterator[None]:
     """The driver pickles the result at each step, and sends the last. Arrays go as copies until
-    some are found to overlap."""
+    some are found to overlap, and views of graphs until their graphs are met."""
     bases: dict[int, Any] = {}
     try:
         for is_last in False, False, True:
             _Result.arrays = SentArrays(lambda _, root: root if is_last else bases.get(id(root)))
             yield
-            if not (missing := _Result.arrays.missing_bases()):
+            missing, followed = _Result.arrays.missing_bases(), _views_to_follow()
+            if not missing and followed <= _Result.followed:
                 return
+            _Result.followed |= followed
             bases = missing | bases
     except Detached as pair:
         _Result.refused = str(pair)
         yield
     finally:
         _Result.arrays, _Result.refused = None, ""
+        _Result.graphs, _Result.followed = {}, set()
+
+
+def _views_to_follow() -> set[int]:
+    found: set[int] = set()
+    for graph in _Result.graphs.values():
+        views = [id(graph)]
+        while (graph := vars(graph).get("_graph")) is not None:
+            found.update(views if id(graph) in _Result.graphs else ())
+            views.append(id(graph))
+    return found
 
 
 def package_recipe(value: Any) -> Any:
@@ -145,6 +162,10 @@ def package_recipe(value: Any) -> Any:
         return package_value, ("refusal", _Result.refused)
     found = recipe_both_ways(value, _Result.arrays or SentArrays(lambda *_: None))
     package = str((value if type(value) is type else type(value)).__module__).partition(".")[0]
+    if isinstance(value, types.FunctionType) and value.__module__ in OF_GRAPH_VIEWS:
+        cells = [cell.cell_contents for cell in value.__closure__ or ()]
+        place = value.__module__, value.__code__.co_qualname, value.__code__.co_firstlineno
+        found = "graph_filter", *place, cells
     if not found and package in _TAKERS:
         found = _TAKERS[package](sys.modules.get(package), value)
     if found and found[0] not in _WHOLE and not _is_faithful(found, value):
@@ -193,17 +214,16 @@ def _all_about(value: Any) -> Any:
         return value.weekmask, value.holidays
     if kind.__name__ == "ChunkedArray":
         return value.type, len(value), value.null_count  # Its items go in Arrow's own format.
-    members = {n: v for n, v in _own_members(value).items() if n[0] != "_" and not hasattr(kind, n)}
     if kind.__module__.startswith("networkx"):
         return sorted(_members_of_graph(value).items())
     reduced = value.__reduce_ex__(2)
     parts = [list(each) if isinstance(each, Iterator) else each for each in reduced]
-    return _without_notes((*parts, members))
+    return _without_notes((*parts, _added_members(value)))
 
 
 def _without_notes(state: Any) -> Any:
     if type(state) is dict and all(type(name) is str for name in state):
-        return sorted((n, v) for n, v in state.items() if n not in _NOTES and v is not None) or None
+        return sorted((n, v) for n, v in state.items() if n not in NOTES and v is not None) or None
     if type(state) is tuple:
         return tuple(each for each in map(_without_notes, state) if each is not None)
     return state
@@ -239,8 +259,10 @@ def _of_numpy(numpy: Any, value: Any) -> Any:
         return "text", value[:] if isinstance(value, str) else bytes(value)
     if isinstance(value, numpy.generic):
         return "scalar", value.dtype, value.tobytes()
-    if type(value) is not numpy.ndarray:
-        return None
+    return recipe_of_array(value) if type(value) is numpy.ndarray else None
+
+
+def recipe_of_array(value: Any) -> Any:
     order = "F" if value.flags.fnc else "C"
     items: Any
     if not value.dtype.hasobject:
@@ -349,7 +371,7 @@ def _of_scipy(scipy: Any, value: Any) -> Any:
 def _members_of_graph(graph: Any) -> dict[str, Any]:
     """A view's tables become dicts, in the order that it shows."""
     members = {
-        n: v for n, v in _own_members(graph).items() if n not in ("_graph", "_NODE_OK", "_EDGE_OK")
+        n: v for n, v in own_members(graph).items() if n not in ("_graph", "_NODE_OK", "_EDGE_OK")
     }
     frozen = sys.modules["networkx"].classes.function.frozen
     members = {n: v for n, v in members.items() if v is not frozen}
@@ -375,9 +397,21 @@ def _members_of_graph(graph: Any) -> dict[str, Any]:
 
 
 def _of_networkx(networkx: Any, value: Any) -> Any:
+    kind = type(value)
+    if kind.__module__ in OF_GRAPH_VIEWS:
+        return "graph_part", kind.__module__, kind.__name__, state_of(value)
     if not isinstance(value, networkx.Graph):
         return None
-    return "graph", type(value).__name__, _members_of_graph(value), networkx.is_frozen(value)
+    _Result.graphs[id(value)] = value
+    if id(value) not in _Result.followed:
+        return "graph", kind.__name__, _members_of_graph(value), networkx.is_frozen(value)
+    tables = {n: v for n, v in vars(value).items() if n in ("_node", "_adj", "_succ", "_pred")}
+    frozen = networkx.classes.function.frozen
+    members = {n: v for n, v in own_members(value).items() if v is not frozen} | tables
+    for test in members.get("_NODE_OK"), members.get("_EDGE_OK"):
+        if test is not None and getattr(test, "__module__", None) not in OF_GRAPH_VIEWS:
+            return "refusal", "view of a returned graph, with a filter of your own,"
+    return "graph", kind.__name__, members, True
 
 
 def _of_sklearn(_: Any, value: Any) -> Any:

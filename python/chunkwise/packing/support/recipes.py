@@ -11,13 +11,14 @@ import contextlib
 import copyreg
 import datetime
 import decimal
+import enum
 import sys
 import types
 import weakref
 from typing import Any
 
 from .hashes import keeps_hash, kept_hashes, renew_hashes
-from .members import dict_of, is_generated, is_wrapper, set_state, slots_of
+from .members import dict_of, is_generated, is_wrapper, own_members, set_state, slots_of
 
 _IMMUTABLE_TYPE = 1 << 8
 _VALUES = int, float, complex, str, bytes, tuple
@@ -149,6 +150,58 @@ def own_recipe(value: Any) -> tuple[Any, ...]:
     return made_as, (kind, arguments, _is_interned(value, arguments)), parts, None, None, fill_as
 
 
+def _library_base(kind: type) -> Any:
+    """The first that has a say in how its objects are built, unless it has its own recipe."""
+    for base in kind.__mro__:
+        if _is_built_by_library(base):
+            return base
+        if not vars(base).keys().isdisjoint(_OWN_RECIPE):
+            return None
+
+
+def needs_mending(kind: Any) -> bool:
+    """For a class that does not `needs_recipe`: whether the recipe that it has may fall short."""
+    if issubclass(kind, enum.Enum | type) or kind in copyreg.dispatch_table:
+        return False
+    others = [base for base in kind.__mro__ if base.__module__ not in _OPEN_MODULES]
+    return keeps_hash(kind) or bool(_library_base(kind)) and any(map(_is_built_by_library, others))
+
+
+def mended_recipe(value: Any) -> Any:
+    """Its own, but one of the library calls only the library's constructor, and keeps the
+    attributes that the subclass has added. A kept hash is worked out again."""
+    kind, recipe = type(value), value.__reduce_ex__(4)
+    if isinstance(recipe, str) or len(recipe) > 5:
+        return recipe
+    maker, arguments, state, items, pairs = (*recipe, None, None, None)[:5]
+    parts: dict[str, Any] = {
+        "given": [] if state is None else [state],
+        "hashes": kept_hashes(value),
+    }
+    is_called, is_new = maker is kind, maker is vars(copyreg)["__newobj__"]
+    base = _library_base(kind)
+    if base and is_new and _built_in_base(kind) in (dict, list):
+        parts["items"], items, pairs = _items_beneath(value, _built_in_base(kind)), None, None
+    if base and (is_called or is_new) and not _is_interned(value, arguments[is_new:]):
+        maker, arguments = made_by_library, (kind, arguments[is_new:], is_called)
+        if is_called or vars(object)["__getstate__"] is not base.__getstate__ is kind.__getstate__:
+            known = dict(slots_of(trial := maker(*arguments))) | getattr(trial, "__dict__", {})
+            own = [entry for entry in slots_of(value) if not hasattr(base, entry[0])]
+            own += own_members(value).items()
+            parts["slots"] = [
+                (name, part) for name, part in own if known.get(name, kind) is not part
+            ]
+    return maker, arguments, parts, items, pairs, fill_mended
+
+
+def made_by_library(kind: Any, arguments: tuple[Any, ...], is_called: bool) -> Any:
+    base = _library_base(kind)
+    made = base.__new__(kind, *(() if base.__new__ is object.__new__ else arguments))
+    if is_called and base.__init__ is not object.__init__:
+        base.__init__(made, *arguments)
+    return made
+
+
 def made_as(kind: Any, arguments: tuple[Any, ...], is_interned: bool = False) -> Any:
     if is_interned:
         return kind.__new__(kind, *arguments)
@@ -173,6 +226,14 @@ def fill_as(value: Any, parts: dict[str, Any]) -> Any:
             base.__setitem__(value, *entry)
     if "is_own_dict" in parts:
         object.__setattr__(value, "__dict__", value)
+    return _fill_state(value, parts)
+
+
+def fill_mended(value: Any, parts: dict[str, Any]) -> None:
+    (fill_as if "items" in parts else _fill_state)(value, parts)
+
+
+def _fill_state(value: Any, parts: dict[str, Any]) -> Any:
     set_state(value, [*parts.get("slots", ()), *parts.get("attributes", {}).items()])
     for given in parts.get("given", ()):
         if hasattr(type(value), "__setstate__"):

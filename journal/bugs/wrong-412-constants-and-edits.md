@@ -1,0 +1,17 @@
+# wrong-412: Changes to a package that nothing compared
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A changed `np.ma.core.default_filler` gave another answer. Edits to a package without a `RECORD`, or on a node other than the driver's, were not seen.
+
+**Cause.** Only data that the job names was compared, and files only through their `RECORD`.
+
+**Fix.** `package_data.py` compares each module's and class's literals with what they hold now, unless the package's own work changes them. Modules are compared directly where neither side has a `RECORD`. Nodes compare the modules themselves.
+
+Comparing all data with the cluster's was rejected: ordinary use of eight packages changed six caches and counters, and other data depends on the machine. Asking a fresh interpreter about every difference took 178 s, mostly for enums, so the plain cases are ruled out first.
+
+Still open: data that starts as no literal or is in an object, and edits where only one side has a `RECORD`.
+
+**Test.** `test_a_packages_settings_are_told_from_its_own_state` and its neighbours in `tests/client/test_package_jobs.py`, and `test_nodes_whose_environments_differ_do_not_mix`.
+
+**Cost.** Twice in turn on a busy machine, for 0.4, the build before and this one: a first job with a model and pandas took 2.2 and 1.8 s, 3.2 and 2.8 s, and 3.9 and 4.8 s. Later ones took 0.06, 0.12 and 0.13 s. A node starts 0.16 s later, and looks at 4,000 more files' dates each second.
