@@ -559,3 +559,9 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-496: A sent module had another type](wrong-496-the-type-of-a-sent-module.md)
 - [wrong-497: Some settings of packages stayed behind](wrong-497-settings-that-stayed-behind.md)
 - [wrong-498: A sent index lost attributes, and a sent array its ownership](wrong-498-sent-indexes-and-arrays.md)
+- [file-542: `conversion_rate` was taken for a version](file-542-conversion-is-no-version.md)
+- [file-543: A partition named `None` became missing](file-543-partition-named-none.md)
+- [wrong-538: A function had another class in pieces](wrong-538-class-of-a-function.md)
+- [wrong-539: A partial's keywords came last](wrong-539-keywords-of-a-partial.md)
+- [wrong-540: A large dict had one key twice in JSON](wrong-540-key-twice-in-json.md)
+- [wrong-541: A save made a column of a class variable](wrong-541-saved-class-variable.md)

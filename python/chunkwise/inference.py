@@ -87,7 +87,7 @@ def _of_parquet(files: ParquetFiles, chosen: Mapping[str, str]) -> dict[str, Gue
         if kind is None and name not in guesses:
             raise InvalidInput(
                 f"the folders' names do not show the type of column {name!r}; give it, as in "
-                f"types={ {name: 'float'} }, 'decimal', or 'str' to keep them as written"
+                f"types={ {name: 'float'} }, 'int?', 'decimal', or 'str' to keep them as written"
             )
         guesses.setdefault(name, (kind, any(is_missing(each, kind or "") for each in values)))
     return guesses

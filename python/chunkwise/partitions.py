@@ -17,7 +17,10 @@ _OLD_DUCKDB = re.compile(r"DuckDB( version v(0|1\.[0-4])\..*)?")  # Its name for
 _WHOLE = re.compile(r"0|-?[1-9][0-9]{0,17}")
 _FRACTION = re.compile(r"-?(0|[1-9][0-9]*)\.[0-9]+(E-?[0-9]+)?")
 # Not 3.10, which a decimal column may have written.
-_VERSION = re.compile(r"(v|ver|.*(version|release).*)=[0-9]+(\.(0|[0-9]*[1-9]))?", re.IGNORECASE)
+_VERSION = re.compile(
+    r"(v|(.*[^a-z])?(ver|version|release)|.*(?-i:Version|Release))=[0-9]+(\.(0|[0-9]*[1-9]))?",
+    re.IGNORECASE,
+)
 # By the start of what pandas calls a type.
 _RECORDED = {
     "bool": ("bool",),
@@ -72,7 +75,12 @@ def kinds_of(values: Collection[Partition]) -> set[str | None]:
     written. None is for the user to settle."""
     if recorded := {each.kind for each in values if each.kind}:
         return {None if kind == "interval" else kind for kind in recorded}
-    texts = {each.text for each in values if each.text is not None} - {*_MARKERS}
+    # Where the writer has no known name for None, such a word may be that, or a value.
+    texts = {each.text for each in values if each.text is not None}
+    if not texts.isdisjoint(_MARKERS):
+        rest = [each for each in values if each.text not in _MARKERS]
+        has_none = any(each.text is None for each in rest)
+        return {"str" if has_none or kinds_of(rest) == {"str"} else None}
     if not texts:
         return {"str"}
     if sorted(map(str.lower, texts)) in (["false"], ["true"], ["false", "true"]):

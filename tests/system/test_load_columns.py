@@ -294,6 +294,11 @@ def test_two_spellings_of_a_number_after_thousands_of_others(load, key):
     assert len(load(f"{many}5000,1.2\n5001,1.10\n", f"--key {key}")) == 5002
 
 
+@pytest.mark.parametrize("name", ["conversion", "released_amount", "promo_code_discount"])
+def test_a_word_inside_a_name_makes_no_version(load, name):
+    assert load(f"id,{name}\n1,0.5\n2,0.50\n", "--key id") == [(1, 0.5), (2, 0.5)]
+
+
 def test_what_looks_like_amounts_hides_no_versions(load):
     assert 'other than "1.1"' in column_of(load, "1.0|1.00|1.1|1.10")
     assert 'other than "1.5"' in load("id,app_version\n1,1.5\n2,1.50\n", "--key id")

@@ -59,7 +59,7 @@ def test_a_partition_has_the_type_that_pandas_recorded(db, tmp_path, column):
     "texts, column",
     [
         ("true false", [True, False]),
-        ("12 NULL", [12, None]),
+        ("12 None __HIVE_DEFAULT_PARTITION__", ["12", "None", None]),
         ("19.0 7.5", ["19.0", "7.5"]),
         ("true TRUE", ["true", "TRUE"]),
         ("1.1 1.10", ["1.1", "1.10"]),
@@ -77,6 +77,15 @@ def test_a_later_version_replaces_no_earlier_one(db, folders, tmp_path):
     made = db.load(next(_names), folders("1.1 1.9"), ["v", "id"])
     made.load(put(tmp_path / "v=1.10", id=[0]))
     assert [record.v for record in made.scan()] == ["1.1", "1.10", "1.9"]
+
+
+@pytest.mark.parametrize("word", ["None", "NULL"])
+def test_a_word_among_numbers_is_missing_only_when_told(db, folders, word):
+    source = folders(f"12 {word}")
+    with pytest.raises(chunkwise.InvalidInput, match="column 'v'.*types="):
+        db.load(next(_names), source, "id")
+    assert values(db.load(next(_names), source, "id", types={"v": "int?"})) == [(0, 12), (1, None)]
+    assert values(db.load(next(_names), source, "id", types={"v": "str"})) == [(0, "12"), (1, word)]
 
 
 def test_fractions_are_floats_when_told(db, folders):
@@ -134,7 +143,7 @@ def test_files_whose_own_columns_are_all_left_out(db, folders, tmp_path):
         db.load(next(_names), put(tmp_path / "plain", id=[1]), "id", ignore=["id"])
 
 
-@pytest.mark.parametrize("name, column", [("v", [-0.25, 7.5]), ("rate", [19.0, 7.5])])
+@pytest.mark.parametrize("name, column", [("v", [-0.25, 7.5]), ("conversion", [19.0, 7.5])])
 def test_floats_whose_type_is_not_recorded_do_not_become_text(db, tmp_path, name, column):
     parquet.write_to_dataset(pyarrow.table({"id": [0, 1], name: column}), tmp_path, [name])
     with pytest.raises(chunkwise.InvalidInput, match=f"column '{name}'.*types=.*float"):

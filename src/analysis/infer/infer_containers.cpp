@@ -4,6 +4,17 @@
 #include "analysis/infer/inferrer.h"
 
 namespace chunkwise::analysis {
+namespace {
+
+bool may_tell_functions_apart(std::string_view type) {
+  const std::string_view module = type.substr(0, type.find('.'));
+  if (module != "builtins")
+    return !is_among(module, "collections datetime decimal enum fractions numbers numpy pandas re");
+  return !is_among(type.substr(module.size() + 1),
+                   "bool bytes complex dict float frozenset int list object range set str tuple");
+}
+
+}  // namespace
 
 std::optional<Abstract> Inferrer::construct(const Name& name, const Call& call) {
   if (name == Operation::kCopyCopy || name == Operation::kCopyDeepcopy) {
@@ -107,7 +118,13 @@ std::optional<Abstract> Inferrer::reduce(const Name& name, const Call& call) {
     return Abstract{kInt};
   }
   if (name == Operation::kBool) return unary("bool", first);
+  // In a piece, all functions, methods and partials have one class.
+  const auto asks_for_class = [&] {
+    if ((heap_.object_kinds(first.objects) & kinds_of(Kind::kFunction)) != 0)
+      refuse("it asks for the class of a function");
+  };
   if (name == Operation::kType && call.positional.size() == 1) {
+    asks_for_class();
     const Abstract type = holding(Kind::kBuilt, {});
     heap_[*type.objects.begin()].name = "class";
 
@@ -122,6 +139,8 @@ std::optional<Abstract> Inferrer::reduce(const Name& name, const Call& call) {
   }
   if (name == Operation::kIsInstance) {
     for (const uint32_t id : heap_.reach(call.at(1))) {
+      if (heap_[id].kind == Kind::kLibrary && may_tell_functions_apart(heap_[id].name))
+        asks_for_class();
       if (is_among(heap_[id].name, "abc.ABC typing.Generic"))
         refuse(
             fmt::format("it tests for `{}`, a base that classes lack in pieces", heap_[id].name));

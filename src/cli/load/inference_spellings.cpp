@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "cli/load/inference.h"
 
@@ -78,11 +79,12 @@ std::string_view as_bool(std::string_view text) {
   return is("no") || is("n") || is("f") ? "false" : text;
 }
 
+// It goes by the last word, so `promo_code_discount` is an amount.
 bool is_named_as_label(const std::string& name) {
-  constexpr std::array kWords = {"version", "release", "code", "icd", "diag", "section", "clause"};
+  static const std::regex label(
+      "(version|release|code|icd|diag|diagnosis|section|clause)(s|no|nr|num|number|id|cm|[0-9])*$");
   const std::string folded = fold_name(name);
-  return std::ranges::any_of(kWords,
-                             [&](const char* word) { return absl::StrContains(folded, word); });
+  return std::regex_search(folded, label) && !absl::StrContains(folded, "conversion");
 }
 
 }  // namespace

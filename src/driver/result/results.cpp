@@ -286,18 +286,9 @@ py::object for_json(py::handle value, int depth) {
       (!is_sequence && py::isinstance(value, library_object("collections.abc.Mapping")))) {
     py::dict entries;
     for (py::handle key : value) {
-      const bool is_literal = is_json_scalar(key) && !PyUnicode_Check(key.ptr());
-      const py::object name = PyUnicode_Check(key.ptr()) ? py::reinterpret_borrow<py::object>(key)
-                              : is_literal && !PyLong_CheckExact(key.ptr())
-                                  ? library_object("json.dumps")(key)
-                                  : py::str(key);
-      entries[name] = for_json(value[key], depth + 1);
+      entries[json_name_of(key)] = for_json(value[key], depth + 1);
     }
-    if (entries.size() < py::len(value)) {
-      throw Error(ErrorCode::kInvalidInput,
-                  "a dict in the job's result has two keys that are the same as text, which JSON "
-                  "cannot show; return its items as a list");
-    }
+    if (entries.size() < py::len(value)) throw same_names_error();
     return entries;
   }
   if (PyBytes_Check(value.ptr())) return value.attr("hex")();
@@ -319,11 +310,7 @@ py::object for_json(py::handle value, int depth) {
     return items;
   }
   if (py::hasattr(value, "__dataclass_fields__") && !PyType_Check(value.ptr())) {
-    py::dict fields;
-    for (py::handle field : library_object("dataclasses.fields")(value)) {
-      fields[field.attr("name")] = value.attr(field.attr("name"));
-    }
-    return for_json(fields, depth + 1);
+    return for_json(fields_of_dataclass(value), depth + 1);
   }
   const bool is_own = is_job_class(type) && reinterpret_cast<PyTypeObject*>(type.ptr())->tp_new ==
                                                 PyBaseObject_Type.tp_new;
@@ -440,6 +427,27 @@ JobException describe_exception(const py::error_already_set& error, const JobReq
         fmt::format(" {}.{}", text_of(base.attr("__module__")), text_of(base.attr("__qualname__")));
   }
   return exception;
+}
+
+py::object json_name_of(py::handle key) {
+  const bool is_literal = is_json_scalar(key) && !PyUnicode_Check(key.ptr());
+  return PyUnicode_Check(key.ptr())                    ? py::reinterpret_borrow<py::object>(key)
+         : is_literal && !PyLong_CheckExact(key.ptr()) ? library_object("json.dumps")(key)
+                                                       : py::str(key);
+}
+
+Error same_names_error() {
+  return {ErrorCode::kInvalidInput,
+          "a dict in the job's result has two keys that are the same as text, which JSON "
+          "cannot show; return its items as a list"};
+}
+
+py::dict fields_of_dataclass(py::handle value) {
+  py::dict fields;
+  for (py::handle field : library_object("dataclasses.fields")(value)) {
+    fields[field.attr("name")] = value.attr(field.attr("name"));
+  }
+  return fields;
 }
 
 }  // namespace chunkwise

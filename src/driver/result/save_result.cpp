@@ -58,11 +58,7 @@ Fields fields_of(py::handle object) {
   if (!py::hasattr(object, "__dataclass_fields__")) {
     return {{py::reinterpret_borrow<py::object>(object)}};
   }
-  Fields fields{.names = py::tuple(py::iter(object.attr("__dataclass_fields__")))};
-  for (const py::handle name : fields.names) {
-    fields.values.push_back(object.attr(name));
-  }
-  return fields;
+  return fields_of(fields_of_dataclass(object));
 }
 
 std::optional<ColumnType> column_type_of(Kind kind) {

@@ -1,5 +1,7 @@
 #include "driver/result/send_result.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/optimisation.h"
 #include "base/probe.h"
 #include "base/size_cap.h"
@@ -48,16 +50,49 @@ class PickleStream {
   PartPickler pickler_;
 };
 
+// Finds two keys with one name, in whichever parts of a dict they lie.
+class JsonNames {
+ public:
+  explicit JsonNames(const Type& keys) {
+    using enum Kind;
+    const auto is_some = [](const Shape& shape) { return shape.kind != kNone; };
+    const auto may_print_alike = [](const Shape& shape) {
+      return std::ranges::count(std::array{kNone, kBool, kInt, kStr, kBytes, kTimestamp, kTuple},
+                                shape.kind) == 0;
+    };
+    only_null_ =
+        std::ranges::count_if(keys.shapes, is_some) == 1 && !has_shape(keys, may_print_alike);
+  }
+
+  void add(py::handle keys) {
+    for (const py::handle key : keys) {
+      const bool is_null =
+          key.is_none() ||
+          (PyUnicode_Check(key.ptr()) && PyUnicode_CompareWithASCIIString(key.ptr(), "null") == 0);
+      if (only_null_ && !is_null) continue;
+      if (!hashes_.insert(py::hash(json_name_of(key))).second) throw same_names_error();
+    }
+  }
+
+ private:
+  bool only_null_;  // No other name can repeat.
+  absl::flat_hash_set<Py_hash_t> hashes_;
+};
+
 // JSON and repr: entries between two brackets.
 class TextStream {
  public:
-  TextStream(py::handle like, ResultFormat format)
-      : format_(format), brackets_(PyDict_Check(like.ptr()) ? "{}" : "[]") {}
+  TextStream(const ResultEntries& all, ResultFormat format)
+      : format_(format), brackets_(PyDict_Check(all.like.ptr()) ? "{}" : "[]") {
+    if (format == ResultFormat::kJson && PyDict_Check(all.like.ptr()))
+      names_.emplace(all.held->key_type());
+  }
 
   Bytes begin() const { return brackets_.substr(0, 1); }
 
   Bytes add(py::handle entries) {
     const Bytes text = encode_result(entries, format_);
+    if (names_) names_->add(entries);
     return std::exchange(separator_, ", ") + text.substr(1, text.size() - 2);
   }
 
@@ -67,6 +102,7 @@ class TextStream {
   ResultFormat format_;
   Bytes brackets_;
   Bytes separator_;
+  std::optional<JsonNames> names_;
 };
 
 void send_if_full(ResultPart& part, const SendPart& send) {
@@ -181,7 +217,7 @@ bool can_stream(const ResultEntries& entries, ResultFormat format) {
 Bytes stream_entries(const ResultEntries& entries, ResultFormat format, const SendPart& send) {
   CW_PROBE("driver.result_streamed");
   if (format != ResultFormat::kPickle) {
-    return send_stream(entries, TextStream(entries.like, format), send);
+    return send_stream(entries, TextStream(entries, format), send);
   }
   if (std::optional<Bytes> end = send_rows(entries, send)) return std::move(*end);
   return send_stream(entries, PickleStream(entries.like), send);

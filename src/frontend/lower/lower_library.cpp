@@ -344,11 +344,18 @@ Operand Lowerer::call_adapter(const py::object& callee, Arguments arguments) {
       positional.push_back(read_object(py::reinterpret_borrow<py::object>(value), "argument"));
     }
     arguments.positional.insert(arguments.positional.begin(), positional.begin(), positional.end());
-    for (auto [key, value] : py::dict(callee.attr("keywords"))) {
+    // Its own keywords come first, even those that the call replaces.
+    const auto [names, values] = std::tie(arguments.names, arguments.values);
+    for (ptrdiff_t place = 0; auto [key, value] : py::dict(callee.attr("keywords"))) {
       const auto name = key.cast<std::string>();
-      if (std::ranges::count(arguments.names, name) > 0) continue;
-      arguments.names.push_back(name);
-      arguments.values.push_back(read_object(py::reinterpret_borrow<py::object>(value), name));
+      const ptrdiff_t given = std::ranges::find(names, name) - names.begin();
+      if (given == std::ssize(names)) {
+        names.push_back(name);
+        values.push_back(read_object(py::reinterpret_borrow<py::object>(value), name));
+      }
+      std::rotate(names.begin() + place, names.begin() + given, names.begin() + given + 1);
+      std::rotate(values.begin() + place, values.begin() + given, values.begin() + given + 1);
+      ++place;
     }
     return call(read_object(callee.attr("func"), "function"), std::move(arguments));
   }
