@@ -120,26 +120,28 @@ Task<> ClusterClient::drop_table(TableId table, Time deadline) {
   co_await change(DropTable{table}, deadline);
 }
 
-Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline) {
+Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time deadline,
+                                    ClientChange permit) {
   cuts = checked_cuts(std::move(cuts));
   co_await refresh(deadline);  // So that nodes which have just joined get their share.
   const size_t spread = kFirstRangesPerNode * view_.layout().nodes().size();
   const size_t at_once = cuts_per_step(cuts);
   if (cuts.size() <= std::max(at_once, spread)) {
-    co_return co_await change(plan_presplit(table, std::move(cuts)), deadline);
+    co_return co_await change(if_allowed(permit, plan_presplit(table, std::move(cuts))), deadline);
   }
   // Neighbours share their holders anyway, so a few cuts spread it, and the others follow in steps.
   std::vector<Key> first;
   for (size_t index = 1; index < spread; ++index) {
     first.push_back(cuts[index * cuts.size() / spread]);
   }
-  Epoch epoch = co_await change(plan_presplit(table, std::move(first)), deadline);
+  Epoch epoch =
+      co_await change(if_allowed(permit, plan_presplit(table, std::move(first))), deadline);
   co_await reach(epoch, deadline);
   const TableInfo* info = view_.layout().table(table);
   if (info == nullptr || (info->first_write && info->first_write < epoch)) co_return epoch;
   for (size_t done = 0; done < cuts.size();) {
     const auto step = std::span(cuts).subspan(done, std::min(at_once, cuts.size() - done));
-    Result<> split = co_await attempt(split_at(table, step, deadline));
+    Result<> split = co_await attempt(split_at(table, step, deadline, permit));
     if (split || split.error().code() != ErrorCode::kStale) {
       split.take();
       done += step.size();
@@ -150,7 +152,8 @@ Task<Epoch> ClusterClient::presplit(TableId table, std::vector<Key> cuts, Time d
 }
 
 // Throws kStale if one of the ranges changes meanwhile.
-Task<> ClusterClient::split_at(TableId table, std::span<const Key> cuts, Time deadline) {
+Task<> ClusterClient::split_at(TableId table, std::span<const Key> cuts, Time deadline,
+                               ClientChange permit) {
   if (view_.layout().table(table) == nullptr) throw table_dropped_error();
   std::map<RangeId, SplitRange> splits;
   for (const Key& cut : cuts) {
@@ -160,7 +163,7 @@ Task<> ClusterClient::split_at(TableId table, std::span<const Key> cuts, Time de
   }
   std::vector<Task<CommandResult>> commands;
   for (auto& [id, split] : splits) {
-    commands.push_back(submit(std::move(split), deadline));
+    commands.push_back(submit(if_allowed(permit, std::move(split)), deadline));
   }
   co_await when_all(std::move(commands));
 }

@@ -48,7 +48,8 @@ class ClusterClient {
   Task<> drop_table(TableId table, Time deadline);
   // Spreads a table that has never been written to over the cluster, ahead of a bulk load.
   // Thousands of cuts take several epochs, so a failure may leave only some of them made.
-  Task<Epoch> presplit(TableId table, std::vector<Key> cuts, Time deadline);
+  Task<Epoch> presplit(TableId table, std::vector<Key> cuts, Time deadline,
+                       ClientChange permit = {});
   // The records that the table has read None in it.
   Task<> add_column(TableId table, Column column, Time deadline);
   // With no rule, records stop expiring. Those that have expired stay deleted.
@@ -59,7 +60,7 @@ class ClusterClient {
 
  private:
   Task<Epoch> change(Command command, Time deadline);
-  Task<> split_at(TableId table, std::span<const Key> cuts, Time deadline);
+  Task<> split_at(TableId table, std::span<const Key> cuts, Time deadline, ClientChange permit);
   PresplitTable plan_presplit(TableId table, std::vector<Key> cuts) const;
   HolderRuns choose_holders(size_t ranges) const;
   std::vector<NodeId> nodes_to_avoid() const;

@@ -45,6 +45,11 @@ Command decode_named(std::string_view name, std::string_view fields) {
 
 }  // namespace
 
+Command if_allowed(const ClientChange& permit, Command command) {
+  if (permit.user.empty()) return command;
+  return MakeChange{permit, encode_command(command)};
+}
+
 Bytes encode_command(const Command& command) {
   return std::visit([](const auto& each) { return fmt::format("{} {}", each.kName, encode(each)); },
                     command);

@@ -513,6 +513,7 @@ struct ClientChange {
 };
 
 // Runs `command`, unless some attempt has made this change or has been ended; see outcomes.h.
+// A change with no id is harmless to repeat: only its user's rights are checked.
 struct MakeChange {
   static constexpr std::string_view kName = "MakeChange.2";
   ClientChange change;
@@ -538,6 +539,9 @@ using Command =
                  PublishDraft, DiscardDraft, FinishLoad, MakeChange, EndAttempt, NoteTime, HoldKeys,
                  FinishCheckedLoad, UnlessHeld, GiveUpRanges, SetMaintenance, AddStream,
                  RemoveStream, AdvanceStream, AddTag, RemoveTag, AgeTag, PurgeTable>;
+
+// The command, but refused unless the permit's user, if any, still has its right and its token.
+Command if_allowed(const ClientChange& permit, Command command);
 
 Bytes encode_command(const Command& command);
 // Throws kInvalidInput, naming the command, if this build does not know it.

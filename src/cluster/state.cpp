@@ -130,7 +130,7 @@ void ClusterState::run(const LayoutCommand& command, CommandResult& /*result*/) 
 
 void ClusterState::run(const MakeChange& make, CommandResult& result) {
   const ClientChange& change = make.change;
-  result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
+  if (change.attempt.id) result.outcome = writes_.outcomes.recall_or_refuse(change.attempt);
   if (result.outcome) return;
   layout_.users().require(change.user, change.table, change.right);
   if (layout_.users().is_revoked(change.token)) {
@@ -148,6 +148,7 @@ void ClusterState::run(const MakeChange& make, CommandResult& result) {
   if (!make.command.empty()) {
     std::visit([&](const auto& each) { run(each, result); }, decode_command(make.command));
   }
+  if (!change.attempt.id) return;
   // A load may have committed before, under another id.
   result.outcome = {result.batches.empty() ? epoch() : result.batches.front().epoch, change.note};
   writes_.outcomes.remember(change.attempt, *result.outcome, epoch());
@@ -227,6 +228,16 @@ void ClusterState::run(const DisownChunks& disown, CommandResult& /*result*/) {
   }
 }
 
+void ClusterState::on_stray_chunk(std::function<void(Epoch)> listener) {
+  stray_listener_ = std::move(listener);
+  if (stray_listener_) stray_listener_(least_stray_expiry_);
+}
+
+void ClusterState::note_stray(const ChunkInfo& chunk) {
+  least_stray_expiry_ = std::min(least_stray_expiry_, chunk.expiry);
+  if (stray_listener_) stray_listener_(chunk.expiry);
+}
+
 bool ClusterState::is_too_late(const ChunkInfo& chunk) const {
   if (!writes_.disowned.contains(chunk.id)) return chunk.expiry < epoch();
   CW_PROBE("cluster.chunk_disowned");
@@ -246,6 +257,7 @@ void ClusterState::run(const CommitChunk& commit, CommandResult& result, bool is
       })) {
     run(DisownChunks{{commit.chunk.id}, commit.chunk.expiry}, result);
   }
+  if (!chunk.skipped.empty()) note_stray(commit.chunk);
   if (chunk.skipped.size() == commit.batches.size()) return;
   writes_.horizon.untrimmed_bytes += chunk.info.bytes;
   writes_.chunks.push_back(std::move(chunk));
@@ -290,6 +302,11 @@ void ClusterState::run(const AdvanceStream& advance, CommandResult& /*result*/) 
 }
 
 void ClusterState::run(const StagePage& stage, CommandResult& /*result*/) {
+  const auto load = writes_.loads.all().find(stage.load);
+  const bool has_ended = load != writes_.loads.all().end() && load->second.closed;
+  for (const ChunkInfo& part : stage.parts) {
+    if (has_ended || is_too_late(part)) note_stray(part);
+  }
   if (layout_.table(stage.table) == nullptr) {
     throw table_dropped_error();
   }

@@ -133,6 +133,9 @@ class ClusterState final : public StateMachine {
   void on_change(std::function<void(const LayoutChange&)> listener) {
     listener_ = std::move(listener);
   }
+  // It gets the expiry of each chunk whose keys have come into the log though its records were not
+  // taken; and at once the least so far.
+  void on_stray_chunk(std::function<void(Epoch)> listener);
   const Loads& loads() const { return writes_.loads; }
   const Streams& streams() const { return streams_; }
   bool holds_chunks(NodeId node) const;
@@ -208,6 +211,7 @@ class ClusterState final : public StateMachine {
     return {layout_, writes_.ids, epoch(), horizon().trim, horizon().retention, shares_by_user_};
   }
   void change_layout(LayoutChange change);
+  void note_stray(const ChunkInfo& chunk);
   bool is_too_late(const ChunkInfo& chunk) const;
   BatchOutcome commit_batch(const BatchInfo& batch, const CommitChunk& commit, bool is_patient,
                             bool& is_new);
@@ -238,6 +242,8 @@ class ClusterState final : public StateMachine {
   // From when a node of 0.5 has joined. Commands before that keep the outcomes that they had.
   bool shares_by_user_ = false;
   std::function<void(const LayoutChange&)> listener_;
+  std::function<void(Epoch)> stray_listener_;
+  Epoch least_stray_expiry_ = kLastEpoch;  // In this member's own entries, so it is not saved.
 };
 
 Error snapshot_expired_error(Epoch snapshot, Epoch retention);

@@ -19,7 +19,9 @@ constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 }  // namespace
 
 Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBatch records,
-                         Time deadline, WriteKind kind, std::string user) {
+                         Time deadline, WriteKind kind, std::string user, std::string token) {
+  const ClientChange permit{
+      .user = user, .table = table_id, .right = Right::kWrite, .token = std::move(token)};
   const TableInfo table = co_await client_.find_table(table_id, deadline);
   const uint64_t bytes = records.byte_size();
   const Semaphore::Permit room = co_await intake_.admit(bytes, deadline);
@@ -45,7 +47,8 @@ Task<> BulkLoader::stage(LoadId load, TableId table_id, uint64_t page, RecordBat
       command.parts.push_back(std::move(part.info));
       command.witnesses.push_back(std::move(part.witnesses));
     }
-    auto staged = co_await attempt(client_.submit(std::move(command), deadline));
+    auto staged =
+        co_await attempt(client_.submit(if_allowed(permit, std::move(command)), deadline));
     if (staged) co_return;
     const ErrorCode code = staged.error().code();
     if (code == ErrorCode::kOutcomeUnknown) {

@@ -96,16 +96,24 @@ SegmentPtr ChunkHolder::load_part(ChunkId id) const {
   return found == store_.staged().end() ? nullptr : found->second;
 }
 
+Epoch ChunkHolder::sent_at(Epoch expiry) const {
+  return {expiry.value - std::min(expiry.value, settings_.chunk_expiry_epochs)};
+}
+
+// It may have lain in a socket, or with a paused sender, while its records were erased.
+void ChunkHolder::note_if_late(Epoch expiry) {
+  const Epoch sent = sent_at(expiry);
+  if (!is_late(sent)) return;
+  CW_PROBE("ingest.chunk_from_before_purge");
+  oldest_late_ = std::min(oldest_late_, sent);
+  store_.undo_purge(sent);
+}
+
 Task<> ChunkHolder::store(ChunkInfo info, Bytes received) {
-  // It may have lain in a socket, or with a paused sender, while its records were erased.
-  const Epoch sent_at{info.expiry.value -
-                      std::min(info.expiry.value, settings_.chunk_expiry_epochs)};
-  const absl::Cleanup stored = [this, sent_at, noted = storing_.insert(sent_at)] {
+  const absl::Cleanup stored = [this, expiry = info.expiry,
+                                noted = storing_.insert(sent_at(info.expiry))] {
     storing_.erase(noted);
-    if (!is_late(sent_at)) return;
-    CW_PROBE("ingest.chunk_from_before_purge");
-    oldest_late_ = std::min(oldest_late_, sent_at);
-    store_.undo_purge(sent_at);
+    note_if_late(expiry);
   };
   const uint64_t size = received.size();
   // The copy is for the cache.

@@ -37,7 +37,9 @@ class ChunkHolder {
   // Copies parked chunks out of the intake files through that number, so that those can go. It
   // leaves any that may have what a purge is to remove. Throws kDiskFailure.
   Task<> move_parked(uint64_t last_file);
-  // When the oldest chunk was sent that it has stored since the last call, of those from before a
+  // Has the node purge again if a chunk that has left traces here was sent before the last purge.
+  void note_if_late(Epoch expiry);
+  // When the oldest chunk was sent that it has noted since the last call, of those from before a
   // purge that it then knew of; or kLastEpoch.
   Epoch take_oldest_late_chunk() { return std::exchange(oldest_late_, kLastEpoch); }
   // Whether it is storing one.
@@ -62,6 +64,7 @@ class ChunkHolder {
 
   Part found_part(bool is_committed) const;
   void note_found_parts();
+  Epoch sent_at(Epoch expiry) const;
   bool is_late(Epoch sent_at) const { return sent_at < view_.layout().last_purge(); }
   bool has_trimmed_found_files(const Horizon& horizon) const;
   Task<> store(ChunkInfo info, Bytes received);

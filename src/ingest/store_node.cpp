@@ -55,7 +55,11 @@ struct StoreNode::Parts {
                    node.fetcher, node.intake, node.health},
                   node.settings.cluster),
           purger(node.env,
-                 {node.view, node.log, node.member, *node.store, host, *node.files, holder}) {}
+                 {node.view, node.log, node.member, *node.store, host, *node.files, holder}),
+          state(node.state) {
+      state.on_stray_chunk([this](Epoch expiry) { holder.note_if_late(expiry); });
+    }
+    ~Joined() { state.on_stray_chunk({}); }
 
     ReplicaHost host;
     DiskWatch disk;
@@ -66,6 +70,7 @@ struct StoreNode::Parts {
     Subscriber subscriber;
     Trimmer trimmer;
     Purger purger;
+    ClusterState& state;
   };
 
   Parts(Env& env, const std::vector<Address>& seeds, StoreSettings given)
@@ -263,12 +268,12 @@ Task<Epoch> StoreNode::write(WriteRequest request, Time deadline) {
 }
 
 Task<> StoreNode::stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records,
-                             Time deadline, WriteKind kind, std::string user) {
+                             Time deadline, WriteKind kind, std::string user, std::string token) {
   co_await parts_->wait_until_joined(deadline);
   co_await require_disk_share(parts_->env, view().layout(), replicas(), table, user,
                               kind == WriteKind::kDelete);
   co_await parts_->loader.stage(load, table, page, std::move(records), deadline, kind,
-                                std::move(user));
+                                std::move(user), std::move(token));
 }
 
 Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, ClientChange change,
@@ -278,10 +283,6 @@ Task<Epoch> StoreNode::commit_load(LoadId load, uint64_t pages, Time deadline, C
   return parts_->on_two_logs(parts_->loader.commit(load, pages, deadline, std::move(change), fence,
                                                    publish, checked, std::move(sources)),
                              deadline);
-}
-
-Task<> StoreNode::abandon_load(LoadId load, TableId table, Time deadline, std::string user) {
-  co_await parts_->client.submit(AbandonLoad{load, table, std::move(user)}, deadline);
 }
 
 Task<LocalRead> StoreNode::read(TableId table, KeyInterval keys, Epoch snapshot, Time deadline,

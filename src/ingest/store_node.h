@@ -64,7 +64,8 @@ class StoreNode {
   // the later page's wins. All three calls may be repeated. A load that stages nothing for the
   // load_timeout setting is abandoned.
   Task<> stage_load(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
-                    WriteKind kind = WriteKind::kPut, std::string user = {});
+                    WriteKind kind = WriteKind::kPut, std::string user = {},
+                    std::string token = {});
   // The fence is for the table that `change` names, which must be the load's, unless the load is
   // for a draft that is to be published with it. With `checked`, it throws kStale if the keys must
   // be held and checked again; see FinishCheckedLoad. The change's user must still have the right
@@ -76,7 +77,6 @@ class StoreNode {
   // `write` and `commit_load` do this themselves. It is for any other change, before it is
   // acknowledged. Throws kOutcomeUnknown.
   Task<> wait_for_second_log(Epoch epoch, Time deadline);
-  Task<> abandon_load(LoadId load, TableId table, Time deadline, std::string user = {});
 
   // All of `keys` at `snapshot`, from this node's replicas, once they are complete through it. The
   // keys may span several ranges. Throws kStale if this node cannot serve them (ask another

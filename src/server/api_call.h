@@ -126,6 +126,13 @@ class ApiCall {
   }
   // For `act`: the table, on which the change then needs the route's right.
   Task<TableInfo> table_for(ClientChange& change) const;
+  // For `if_allowed`: what the route needs of the caller.
+  ClientChange permit(TableId table) const {
+    return {.user = user,
+            .table = table,
+            .right = table ? right : Right::kNone,
+            .token = token_digest()};
+  }
   // The user's own draft of this number.
   DraftId draft(std::string_view number) const;
 

@@ -265,7 +265,7 @@ Task<HttpResponse> import_page(ApiCall& call) {
   WriteKind kind = call.flag("update") ? WriteKind::kUpdate : WriteKind::kRestore;
   if (call.flag("deletes")) kind = WriteKind::kDelete;
   co_await store.stage_load(load, table.id, number, std::move(page), call.deadline(), kind,
-                            call.user);
+                            call.user, call.token_digest());
   co_return json_response({{"records", records}});
 }
 

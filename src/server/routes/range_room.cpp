@@ -101,7 +101,8 @@ Task<bool> try_to_cut(const ApiCall& call, TableId table, const std::vector<Key>
       co_return std::nullopt;
     });
     first.add([&]() -> Task<std::optional<Epoch>> {
-      co_return co_await context.store.client().presplit(table, cuts, call.deadline());
+      co_return co_await context.store.client().presplit(table, cuts, call.deadline(),
+                                                         call.permit(table));
     });
     const std::optional<Epoch> done = (co_await first.next()).result.take();
     if (!done || !still_fit(context, table, cuts)) co_return false;

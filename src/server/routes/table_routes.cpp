@@ -153,7 +153,8 @@ Task<HttpResponse> discard_draft(ApiCall& call) {
   const DiscardDraft discard{call.draft(call.subject)};
   co_await fresh_layout(call);
   audit_tables_of(call, discard.draft);
-  co_await call.context.store.client().submit(discard, call.deadline());
+  co_await call.context.store.client().submit(if_allowed(call.permit({}), discard),
+                                              call.deadline());
   co_return json_response(Json::object());
 }
 

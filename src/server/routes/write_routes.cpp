@@ -237,7 +237,7 @@ Task<HttpResponse> stage_page(const ApiCall& call, const Body& body, const Table
   RecordBatch page = co_await body.read(table.schema, kind, as_page);
   const uint64_t records = page.size;
   co_await call.context.store.stage_load(load, table.id, number, std::move(page), call.deadline(),
-                                         kind, call.user);
+                                         kind, call.user, call.token_digest());
   call.context.metrics.count_written(call.user, records);
   co_return json_response({{"records", records}});
 }
@@ -306,7 +306,9 @@ Task<HttpResponse> commit(ApiCall& call) {
 Task<HttpResponse> abandon(ApiCall& call) {
   co_await call.context.store.client().refresh(call.deadline());
   const TableInfo table = co_await call.find_table();
-  co_await call.context.store.abandon_load(load_id(call), table.id, call.deadline(), call.user);
+  const AbandonLoad abandon{load_id(call), table.id, call.user};
+  co_await call.context.store.client().submit(if_allowed(call.permit(table.id), abandon),
+                                              call.deadline());
   co_return json_response(Json::object());
 }
 
