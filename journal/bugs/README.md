@@ -567,3 +567,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [wrong-541: A save made a column of a class variable](wrong-541-saved-class-variable.md)
 - [hole-486: Presplits, pages and abandons outlived their user's right](hole-486-steps-of-a-load-without-the-right.md)
 - [hole-487: A late write left its keys in the log after a purge](hole-487-late-keys-in-the-log.md)
+- [wrong-499: A slice that a loop keeps has no base](wrong-499-the-base-of-a-kept-array.md)
