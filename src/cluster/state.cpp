@@ -542,17 +542,19 @@ std::set<ChunkId> ClusterState::answer(const AskNeededParts& ask) const {
 AskLoadParts::Answer ClusterState::answer(const AskLoadParts& ask) const {
   const auto load = writes_.loads.all().find(ask.load);
   if (load == writes_.loads.all().end()) return {};
-  AskLoadParts::Answer staged;
+  AskLoadParts::Answer staged{.table = load->second.table};
+  std::set<RangeId> touched;
+  std::vector<KeyInterval> keys;
   for (const CommittedChunk& part : load->second.pages | std::views::values | std::views::join) {
     staged.described_bytes += part.info.described_bytes();
     staged.parts[part.info.holders].push_back(part.info.id);
-    if (ask.lost.empty()) continue;
     for (const auto& [table, bounds] : part.info.bounds) {
       for (const Range* range : layout_.ranges_in(table, bounds)) {
-        if (ask.lost.contains(range->id)) staged.touched = range->id;
+        if (touched.insert(range->id).second) keys.push_back(range->keys);
       }
     }
   }
+  staged.keys = KeySet(std::move(keys));
   return staged;
 }
 

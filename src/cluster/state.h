@@ -43,12 +43,12 @@ struct AskLoadParts {
   struct Answer {
     uint64_t described_bytes = 0;  // What they would add to the feed.
     PartsByHolders parts;
-    RangeId touched;  // One of `lost` that has keys of a part, if any.
-    CW_FIELDS(described_bytes, parts, touched)
+    TableId table;
+    KeySet keys;  // Of the ranges that they are for.
+    CW_FIELDS(described_bytes, parts, table, keys)
   };
   LoadId load;
-  std::set<RangeId> lost;
-  CW_FIELDS(load, lost)
+  CW_FIELDS(load)
 };
 
 struct AskIfAbandoned {

@@ -13,6 +13,7 @@ namespace chunkwise {
 namespace {
 
 constexpr size_t kPartsInFlight = 8;
+constexpr Duration kLeastTimeToAsk = 500ms;
 // A load is one epoch, and an epoch travels in one message.
 constexpr uint64_t kMaxDescribedBytes = kMaxMessageBytes / 2;
 
@@ -158,15 +159,34 @@ Task<Epoch> BulkLoader::commit(LoadId load, uint64_t pages, Time deadline, Clien
   }
 }
 
+Task<> BulkLoader::require_replicas(TableId table, KeySet keys, Time deadline) {
+  const auto next_key = [&](const Key& from) -> std::optional<Key> {
+    const auto next = std::ranges::partition_point(
+        keys.intervals(), [&](const KeyInterval& each) { return each.end && *each.end <= from; });
+    if (next == keys.intervals().end()) return std::nullopt;
+    return std::max(from, next->begin);
+  };
+  const auto is_loaded = [&](const KeyInterval& other) { return keys.overlaps(other); };
+  const auto is_touched = [&](const Range* range) {
+    return range->table == table && is_loaded(range->keys);
+  };
+  while (std::ranges::any_of(view_.lost_ranges(), is_touched)) {
+    const Range* lost = *std::ranges::find_if(view_.lost_ranges(), is_touched);
+    co_await view_.require_available(table, lost->keys, deadline);
+  }
+  const Time end = std::max(deadline, env_.now() + kLeastTimeToAsk);
+  while (const std::optional<Error> error = co_await replicas_.objection(table, next_key, end)) {
+    if (env_.now() >= deadline) throw view_.obstacle(table, is_loaded).value_or(*error);
+    co_await env_.sleep_until(std::min(deadline, env_.now() + 50ms));
+  }
+}
+
 // The leader's ChunkKeeper makes the copies that this waits for.
 Task<Witnesses> BulkLoader::secure(LoadId load, Time deadline) {
   for (Backoff backoff(50ms, 1s); true;) {
-    AskLoadParts ask{load};
-    std::ranges::transform(view_.lost_ranges(), std::inserter(ask.lost, ask.lost.end()),
-                           &Range::id);
-    const Bytes question = encode(Question(std::move(ask)));
+    const Bytes question = encode(Question(AskLoadParts{load}));
     const LogReply reply = co_await log_.query(question, deadline);
-    auto [described_bytes, parts, lost] = decode<AskLoadParts::Answer>(reply.bytes);
+    auto [described_bytes, parts, table, keys] = decode<AskLoadParts::Answer>(reply.bytes);
     if (parts.empty()) co_return Witnesses{};
     if (described_bytes > kMaxDescribedBytes) {
       throw Error(ErrorCode::kLimitExceeded,
@@ -174,10 +194,7 @@ Task<Witnesses> BulkLoader::secure(LoadId load, Time deadline) {
                   "nothing; sort its records by key, or split it into several loads");
     }
     co_await client_.reach(reply.stamp.epoch, deadline);
-    if (const Range* range = view_.layout().range(lost)) {
-      co_await view_.require_available(range->table, range->keys, deadline);
-      continue;
-    }
+    co_await require_replicas(table, std::move(keys), deadline);
     PartCheck check = co_await check_parts(env_, view_, parts, deadline);
     if (check.verdict == PartCheck::Verdict::kSafe) co_return std::move(check.witnesses);
     // Holders also drop parts that have committed, or may have passed them on.

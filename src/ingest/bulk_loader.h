@@ -12,13 +12,14 @@ namespace chunkwise {
 class BulkLoader {
  public:
   BulkLoader(Env& env, ClusterView& view, LogClient& log, ClusterClient& client, Intake& intake,
-             PeerHealth& health, const StorageSettings& settings)
+             PeerHealth& health, ReplicaCheck& replicas, const StorageSettings& settings)
       : env_(env),
         view_(view),
         log_(log),
         client_(client),
         intake_(intake),
         health_(health),
+        replicas_(replicas),
         settings_(settings) {}
 
   Task<> stage(LoadId load, TableId table, uint64_t page, RecordBatch records, Time deadline,
@@ -33,6 +34,8 @@ class BulkLoader {
   // Waits until every staged part is as safe as a plain write, and gives the holders that say so.
   // Throws kUnavailable.
   Task<Witnesses> secure(LoadId load, Time deadline);
+  // Waits until the keys have a replica. Throws kUnavailable.
+  Task<> require_replicas(TableId table, KeySet keys, Time deadline);
   // A page is one batch, or those of a large record. Its parts are in their order.
   Task<std::vector<StoredChunk>> store_page(TableInfo table, std::vector<Page> batches,
                                             Time deadline);
@@ -45,6 +48,7 @@ class BulkLoader {
   ClusterClient& client_;
   Intake& intake_;
   PeerHealth& health_;
+  ReplicaCheck& replicas_;
   const StorageSettings& settings_;
 };
 

@@ -268,10 +268,12 @@ Task<> ChunkHolder::obtain(CommittedChunk chunk) {
       co_await store(info, co_await copy_from(view_.address_of(sources.back()), info));
       CW_PROBE("ingest.chunk_copied");
     });
+    const bool is_down =
+        view_.is_suspect(sources.back()) || view_.layout().node(sources.back()) == nullptr;
     sources.pop_back();
-    if (copied || copied.error().code() != ErrorCode::kStale) continue;
+    if (copied || (copied.error().code() != ErrorCode::kStale && !is_down)) continue;
     if (++lacking != info.holders.size() || !info.held_by(view_.self())) continue;
-    // No holder has it, but their folders may have been started at other addresses.
+    // No holder that is up has it, but their folders may have been started at other addresses.
     for (const NodeId node : view_.layout().nodes() | std::views::keys) {
       if (!info.held_by(node) && !view_.is_suspect(node)) sources.push_back(node);
     }

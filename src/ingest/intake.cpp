@@ -58,6 +58,7 @@ Intake::Intake(Env& env, Neighbours node, const ClusterSettings& cluster_setting
       log_(node.log),
       health_(node.health),
       client_(node.client),
+      replicas_(node.replicas),
       cluster_settings_(cluster_settings),
       settings_(settings),
       memory_(settings.intake_bytes),
@@ -147,9 +148,18 @@ Task<> Intake::wait_until_writable(const TableBatch& batch, Time deadline) {
     note_epoch((co_await log_.read_index(deadline)).epoch);
     log_in_doubt_ = false;
   }
-  while (std::optional<Error> error = obstacle(batch)) {
-    if (env_.now() >= deadline) throw Error(*error);
-    co_await env_.sleep_until(std::min(deadline, env_.now() + 50ms));
+  const auto next_key = [&](const Key& from) -> std::optional<Key> {
+    const size_t row = batch.batch->lower_bound(from);
+    if (row == batch.batch->size()) return std::nullopt;
+    return Key{Bytes(batch.batch->key(row))};
+  };
+  const Time end = std::max(deadline, env_.now() + kLeastTimeForChunk);
+  for (Backoff backoff(5ms, 100ms); true;) {
+    std::optional<Error> error = obstacle(batch);
+    if (!error) error = co_await replicas_.objection(batch.table, next_key, end);
+    if (!error) co_return;
+    if (env_.now() >= deadline) throw obstacle(batch).value_or(*error);
+    co_await env_.sleep_until(std::min(deadline, env_.now() + backoff.next(env_.random())));
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/settings.h"
 #include "ingest/chunk_spreader.h"
 #include "ingest/credits.h"
+#include "ingest/replica_check.h"
 #include "ingest/settings.h"
 
 namespace chunkwise {
@@ -21,6 +22,7 @@ class Intake {
     ClusterClient& client;
     MemberLink& members;
     PeerHealth& health;
+    ReplicaCheck& replicas;
   };
 
   Intake(Env& env, Neighbours node, const ClusterSettings& cluster_settings,
@@ -60,6 +62,7 @@ class Intake {
   LogClient& log_;
   PeerHealth& health_;
   ClusterClient& client_;
+  ReplicaCheck& replicas_;
   const ClusterSettings& cluster_settings_;
   const IngestSettings& settings_;
 

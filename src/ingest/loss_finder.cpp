@@ -61,6 +61,38 @@ class Search {
     }
   }
 
+  // Likewise a part of a load, or a chunk that replicas wait for.
+  Task<> seek_parts(std::vector<RangeLoss>& losses) {
+    std::map<RangeId, RangeLoss*> by_range;
+    for (RangeLoss& loss : losses) {
+      by_range[loss.range] = &loss;
+    }
+    std::vector<std::tuple<ChunkId, std::vector<NodeId>, RangeLoss*>> sought;
+    FindParts question;
+    for (const ChunkInfo& chunk : state_.chunks() | std::views::transform(&CommittedChunk::info)) {
+      if (chunk.kind != ChunkKind::kLoadPart && !awaited_.contains(chunk.id)) continue;
+      for (const auto& [table, bounds] : chunk.bounds) {
+        for (const Range* range : state_.layout().ranges_in(table, bounds)) {
+          if (!by_range.contains(range->id) || !touches(chunk, *range)) continue;
+          sought.emplace_back(chunk.id, chunk.holders, by_range.at(range->id));
+          question.parts.push_back(chunk.id);
+        }
+      }
+    }
+    if (sought.empty()) co_return;
+    std::map<NodeId, FindParts> questions;
+    for (const NodeId id : state_.layout().nodes() | std::views::keys) {
+      if (!silent_.contains(id)) questions[id] = question;
+    }
+    held_ = co_await ask(std::move(questions));
+    for (const auto& [id, holders, loss] : sought) {
+      if (std::ranges::any_of(holders, std::bind_front(&Search::is_on, this, id))) continue;
+      for (const NodeId node : held_ | std::views::keys) {
+        if (is_on(id, node)) loss->parts_on.insert(node);
+      }
+    }
+  }
+
   // Those that had a question, and gave no answer.
   const std::set<NodeId>& silent() const { return silent_; }
 
@@ -71,6 +103,10 @@ class Search {
       loss.older = std::max(loss.older, epoch);
       loss.remains_on.insert(node);
     }
+  }
+
+  bool is_on(ChunkId chunk, NodeId node) const {
+    return held_.contains(node) && !held_.at(node).missing.contains(chunk);
   }
 
   // An answer counts only from the incarnation that was meant.
@@ -156,10 +192,7 @@ class Search {
     bool in_vain = false;
     for (const ChunkId id : awaited->second) {
       const std::vector<NodeId>& holders = awaited_.at(id).info.holders;
-      const auto has_it = [&](NodeId node) {
-        return held_.contains(node) && !held_.at(node).missing.contains(id);
-      };
-      if (std::ranges::any_of(holders, has_it)) continue;
+      if (std::ranges::any_of(holders, std::bind_front(&Search::is_on, this, id))) continue;
       in_vain = true;
       for (const NodeId holder : holders) {
         note_witness(holder, held_.contains(holder), loss);
@@ -227,6 +260,7 @@ Task<std::vector<RangeLoss>> LossFinder::on_find(TableId table) {
   Search search(env_, state_, {});
   std::vector<RangeLoss> losses = co_await search.run(std::move(ranges));
   co_await search.ask_other_nodes(losses);
+  co_await search.seek_parts(losses);
   co_return losses;
 }
 

@@ -17,8 +17,9 @@ struct RangeLoss {
   std::set<NodeId> remains_on;  // See Shortfall.
   Epoch older;  // If any, a node has their records as of this epoch, and lacks only later writes.
   bool is_confirmed = false;  // Some node has said that its copy is gone.
+  std::set<NodeId> parts_on;  // They have chunks for it which none of those chunks' holders has.
 
-  CW_FIELDS(range, version, keys, witnesses, silent, remains_on, older, is_confirmed)
+  CW_FIELDS(range, version, keys, witnesses, silent, remains_on, older, is_confirmed, parts_on)
 };
 
 // To the leader, which asks all the table's holders. Anyone else throws kUnreachable.

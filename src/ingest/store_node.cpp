@@ -115,8 +115,10 @@ struct StoreNode::Parts {
   LossFinder losses{env, member, state, view, overseer, settings.cluster};
   Fetcher fetcher{env, view, log, members, route, health, settings.ingest};
   Offers offers{env, view, settings.ingest};
-  Intake intake{env, {view, log, client, members, health}, settings.cluster, settings.ingest};
-  BulkLoader loader{env, view, log, client, intake, health, settings.storage};
+  ReplicaCheck replicas{env, view, health, settings.cluster};
+  Intake intake{
+      env, {view, log, client, members, health, replicas}, settings.cluster, settings.ingest};
+  BulkLoader loader{env, view, log, client, intake, health, replicas, settings.storage};
   std::optional<ReplicaStore> store{std::in_place, env, settings.storage};
   std::optional<ChunkFiles> files;
   std::function<bool()> has_jobs = [] { return false; };
@@ -159,6 +161,7 @@ Task<> StoreNode::Parts::start(bool found) {
   store->check_history_with([this](Stamp history) { return log.follow(history); });
   joined.emplace(*this);
   fetcher.use_own_holder(joined->holder);
+  replicas.use_own_host(joined->host);
   ready.set();
   co_await membership.stay_joined();
 }

@@ -92,6 +92,16 @@ class LostRange : public TestCluster, public testing::WithParamInterface<uint64_
     return on(7, [&](StoreNode& store, Time end) { return store.commit_load(load, 1, end); });
   }
 
+  // Nodes 1 to 3 stop, and node 7 starts on the disk of the last.
+  Epoch move_disk_after_commit(LoadId load) {
+    const Epoch epoch = commit(load);
+    for (const size_t index : {1, 2, 3}) {
+      machine(index).crash();
+    }
+    restart_on(7, machine(3).copy_disk());
+    return epoch;
+  }
+
   void expect_soon(Epoch snapshot, const Pairs& expected) {
     simulator.run_for(5s);
     expect_everywhere(snapshot, expected);
@@ -140,6 +150,59 @@ TEST_P(LostRange, RefusesToCommitALoadThatWasStagedBeforeTheLossWasKnown) {
   EXPECT_THAT(error_of([&] { commit(LoadId{1}); }).what(), HasSubstr("is lost"));
   submit(plan());
   expect_soon(commit(LoadId{1}), {{1, 1}, {102, 2}, {201, 1}});
+}
+
+TEST_P(LostRange, TakesNoWriteFromTheMomentThatItsDisksAreLost) {
+  fill();
+  for (const size_t index : {1, 2, 3}) {
+    machine(index).crash();
+  }
+  EXPECT_EQ(error_of([&] { write(7, {{2, 2}, {102, 2}}); }).code(), ErrorCode::kUnavailable);
+  write(7, {{3, 3}, {203, 3}});
+}
+
+// Its holders then have empty replicas, and do not yet know that those can never catch up.
+TEST_P(LostRange, TakesNoLoadFromTheMomentThatItsOnlyLoadIsLost) {
+  stage(LoadId{1}, {{101, 1}});
+  commit(LoadId{1});
+  wipe({1, 2, 3});
+  for (const size_t index : {1, 2, 3}) {
+    simulator.run_on(machine(index), node(index).ready());
+  }
+  const auto load = [&] {
+    stage(LoadId{2}, {{102, 2}});
+    commit(LoadId{2});
+  };
+  EXPECT_EQ(error_of(load).code(), ErrorCode::kUnavailable);
+}
+
+TEST_P(LostRange, IsNoticedAtOnceWhenQuestionsArePassedOn) {
+  settings.cluster.direct_nodes = 1;
+  for (size_t index = 0; index < kNodes; ++index) {
+    restart_on(index, machine(index).copy_disk());
+  }
+  simulator.run_for(5s);
+  fill();
+  machine(1).pause();
+  write(7, {{2, 2}, {102, 2}});
+  wipe({1, 2, 3});
+  EXPECT_EQ(error_of([&] { write(7, {{3, 3}, {103, 3}}); }).code(), ErrorCode::kUnavailable);
+}
+
+TEST_P(LostRange, FindsItsLoadOnAnotherNodeWhileAHolderIsDown) {
+  stage(LoadId{1}, {{101, 1}});
+  const Epoch loaded = move_disk_after_commit(LoadId{1});
+  wipe({1, 2});
+  simulator.run_for(20s);
+  EXPECT_TRUE(find().empty());
+  EXPECT_EQ(read(1, loaded, range_at(100).keys), (Pairs{{101, 1}}));
+}
+
+TEST_P(LostRange, NamesTheNodeThatHasItsLoadWhileAllHoldersAreDown) {
+  stage(LoadId{1}, {{101, 1}});
+  move_disk_after_commit(LoadId{1});
+  simulator.run_for(10s);
+  EXPECT_EQ(find().at(0).parts_on, std::set{id_of(7)});
 }
 
 TEST_P(LostRange, IsNotLostWhileOneHolderHasIt) {

@@ -1,6 +1,7 @@
 // Rounds while nodes fail and the layout changes. Times are simulated, so they can be asserted.
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "cluster/replica_calls.h"
 #include "jobs/job_cluster.h"
 
@@ -124,10 +125,17 @@ TEST(Retries, IntakeChunksCompleteReplicasWhoseRelaysHaveStopped) {
     });
     cluster.machine(10).kill();
     cluster.machine(11).kill();
-    // They sleep through the write, so that the read finds each of them behind.
-    for (const NodeId holder : range.nodes()) {
-      cluster.machine(cluster.index_of(holder)).pause();
-    }
+    // Once the write is let in they sleep through it, so that the read finds each of them behind.
+    const uint64_t let_in = probe_counter("ingest.ranges_vouched_for");
+    TaskGroup pauser;
+    pauser.spawn([&]() -> Task<> {
+      while (probe_counter("ingest.ranges_vouched_for") == let_in) {
+        co_await cluster.simulator.env().sleep(10us);
+      }
+      for (const NodeId holder : range.nodes()) {
+        cluster.machine(cluster.index_of(holder)).pause();
+      }
+    });
     int64_t account = 0;
     while (!range.keys.contains(cluster.key(account, 0)))
       ++account;

@@ -144,7 +144,6 @@ def test_a_range_stays_closed_when_its_holders_return_empty(holders):
         starting.result()
 
 
-@pytest.mark.known_issue("loss-307", race=True)
 def test_a_range_takes_no_write_before_its_loss_is_noticed(holders):
     cluster, table, nodes = holders
     with connect_through(cluster, min(set(range(cluster.size)) - set(nodes))) as db:

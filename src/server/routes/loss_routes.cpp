@@ -53,6 +53,13 @@ Json describe_losses(const Layout& layout, TableId table, std::span<const RangeL
                       "empty it all the same, add --discard-older",
                       loss.older));
     }
+    if (!loss.parts_on.empty()) {
+      notes.push_back(
+          fmt::format("Writes to it that its own nodes lack are on {}. If a folder was moved "
+                      "there, start it at "
+                      "its old address. To empty it all the same, add --discard-older",
+                      fmt::join(addresses_of(layout, loss.parts_on), " and ")));
+    }
     if (!loss.remains_on.empty()) {
       notes.push_back(fmt::format(
           "Damaged, unreadable or outdated files of it may be on {}. Giving it up deletes them",
@@ -106,8 +113,8 @@ Task<HttpResponse> give_up_ranges(ApiCall& call) {
         std::vector<RangeLoss> losses;
         left.clear();
         for (RangeLoss& loss : co_await find_losses(call, table)) {
-          const bool is_accepted =
-              std::ranges::includes(gone, loss.silent) && (discard_older || !loss.older);
+          const bool is_accepted = std::ranges::includes(gone, loss.silent) &&
+                                   (discard_older || (!loss.older && loss.parts_on.empty()));
           (is_accepted ? losses : left).push_back(std::move(loss));
         }
         std::optional<Command> command;
