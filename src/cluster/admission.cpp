@@ -16,7 +16,7 @@ Admission::Admission(Env& env, LogMember& member, const Layout& layout, const Ce
       settings_(settings),
       seeds_(std::move(seeds)) {
   member.screen_questions([this](std::string_view bytes) {
-    if (!raft::Tally(member_.voters()).needs_witnesses()) return;
+    if (!raft::Tally(member_.voters(), member_.hosts()).needs_witnesses()) return;
     const auto question = decode<Question>(bytes);
     if (const auto* join = std::get_if<AskIncarnation>(&question)) check(join->address);
   });
@@ -52,7 +52,8 @@ std::optional<std::string> Admission::awaited_seeds(const Layout& layout) const 
 void Admission::check(const Address& joiner) const {
   if (joiner == env_.address() || layout_.node_at(joiner) != nullptr) return;
   const std::vector<Address> voters = member_.voters();
-  if (!raft::can_bear_witness(voters, joiner)) return;
+  const raft::Hosts hosts = member_.hosts();
+  if (!raft::can_bear_witness(voters, joiner, hosts)) return;
   std::vector<Address> witnesses = seeds_();
   if (witnesses.empty()) {
     throw Error(ErrorCode::kInvalidInput,
@@ -65,7 +66,7 @@ void Admission::check(const Address& joiner) const {
   std::set<Address> asleep;
   for (const Address& seed : witnesses) {
     if (seed == joiner) return;
-    if (!raft::can_bear_witness(voters, seed)) continue;
+    if (!raft::can_bear_witness(voters, seed, hosts)) continue;
     if (seed == env_.address() && voters.size() > 2) return;
     const NodeInfo* node = layout_.node_at(seed);
     if (node == nullptr || seed == env_.address()) continue;

@@ -9,20 +9,24 @@
 
 namespace chunkwise::raft {
 
-Ballot::Ballot(bool trial, std::vector<Address> voters, const std::vector<Address>& asked,
-               Duration now)
-    : trial_(trial), opened_(now), voters_(std::move(voters)) {
+Ballot::Ballot(bool trial, const Membership& membership, const Hosts& hosts,
+               const std::vector<Address>& asked, Duration now)
+    : trial_(trial),
+      opened_(now),
+      hosts_(hosts),
+      voters_(membership.voters()),
+      electorates_(membership.electorates()) {
   for (const Address& address : asked) {
     answers_[address];
   }
 }
 
-void Ballot::record(const Address& from, Verdict verdict, Standing standing) {
+void Ballot::record(const Address& from, const VoteReply& reply) {
   auto answer = answers_.find(from);
   if (answer == answers_.end()) return;
   // A voter that has restarted refuses a repeated request, which must not take back its vote.
   if (answer->second && answer->second->verdict == Verdict::kGranted) return;
-  answer->second = {verdict, standing};
+  answer->second = reply;
 }
 
 std::vector<Address> Ballot::silent() const {
@@ -33,13 +37,33 @@ std::vector<Address> Ballot::silent() const {
   return addresses;
 }
 
-Tally Ballot::tally() const {
-  Tally tally(voters_);
-  for (const Address& voter : voters_) {
-    const std::optional<Answer>& answer = answers_.at(voter);
-    if (answer && answer->verdict == Verdict::kGranted) tally.add(answer->standing, voter);
+bool Ballot::each_tally(bool (Tally::*test)() const) const {
+  return std::ranges::all_of(electorates_, [&](const std::vector<Address>& voters) {
+    Tally tally(voters, hosts_);
+    for (const Address& voter : voters) {
+      const std::optional<Answer>& answer = answers_.at(voter);
+      if (answer && answer->verdict == Verdict::kGranted)
+        tally.add(answer->standing, hosts_(voter));
+    }
+    return (tally.*test)();
+  });
+}
+
+// Its host lacks an entry that had long been committed when some node stopped. So it was down or
+// has an old disk, and beside an emptied host it may have been the only one with later entries.
+bool Ballot::may_have_gone_back(const Address& voter) const {
+  const std::optional<Answer>& own = answers_.at(voter);
+  if (!own || own->standing == Standing::kBlank) return false;
+  Epoch aged;
+  Epoch last;
+  for (const auto& [address, answer] : answers_) {
+    if (!answer) continue;
+    aged = std::max(aged, answer->aged);
+    if (hosts_(address) != hosts_(voter) || std::ranges::count(voters_, address) == 0) continue;
+    if (answer->standing == Standing::kSound) return false;
+    last = std::max(last, answer->last);
   }
-  return tally;
+  return last < aged;
 }
 
 bool Ballot::heard(Verdict verdict) const {
@@ -48,14 +72,17 @@ bool Ballot::heard(Verdict verdict) const {
 }
 
 bool Ballot::won(bool overdue) const {
-  const Tally votes = tally();
-  if (votes.has_sound_majority()) return true;
-  if (!votes.has_quorum()) return false;
+  if (each_tally(&Tally::has_sound_majority)) return true;
+  if (!each_tally(&Tally::has_quorum)) return false;
+  if (!is_ample() &&
+      std::ranges::any_of(voters_, std::bind_front(&Ballot::may_have_gone_back, this)))
+    return false;
   if (!trial_) return true;
   // A seed outside the log may have seen what an operator has given up.
   const bool lacks_entries = std::ranges::any_of(answers_, [&](const auto& each) {
     return each.second && each.second->verdict == Verdict::kMarkIsAhead &&
-           (!votes.has_trusted_majority() || std::ranges::count(voters_, each.first) > 0);
+           (!each_tally(&Tally::has_trusted_majority) ||
+            std::ranges::count(voters_, each.first) > 0);
   });
   return (silent().empty() || overdue) && !heard(Verdict::kLogIsAhead) && !lacks_entries;
 }
@@ -71,7 +98,8 @@ std::string Ballot::describe(const Address& address) const {
       return address + " came back with an empty or damaged disk";
     case Standing::kDoubtful:
     case Standing::kWitnessed:
-      return address + " was rebooted and cannot vouch for its disk";
+      return address + " was rebooted and cannot vouch for its disk" +
+             (may_have_gone_back(address) ? ", which is behind the others" : "");
     default:
       return address + " is sound";
   }
@@ -111,9 +139,9 @@ bool could_elect(std::span<const LogStatus> members) {
     with_logs.insert(member.address);
     if (known.size() > voters.size()) voters = std::move(known);
   }
-  Tally tally(voters);
+  Tally tally(voters, Hosts());
   for (const Address& voter : voters) {
-    tally.add(with_logs.contains(voter) ? Standing::kWitnessed : Standing::kBlank, voter);
+    tally.add(with_logs.contains(voter) ? Standing::kWitnessed : Standing::kBlank, host_of(voter));
   }
   return !voters.empty() && tally.has_quorum();
 }

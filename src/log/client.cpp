@@ -267,7 +267,7 @@ class LogClient::Impl {
       const Stamp landmark = landmark_->stamp();
       const Answer answer = co_await ask_by_any_route(raft::Read{landmark}, nullptr);
       if (!answer.missing || answer.members == landmark_->voters() ||
-          !raft::can_bear_witness(answer.members, env_.address())) {
+          !raft::can_bear_witness(answer.members, env_.address(), answer.hosts)) {
         co_return met;
       }
       CW_PROBE("log.stray_leader_met");

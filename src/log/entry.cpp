@@ -14,15 +14,31 @@ const Seat* Membership::find(const Address& address) const {
 
 bool Membership::is_voter(const Address& address) const {
   const Seat* seat = find(address);
-  return seat != nullptr && seat->voter;
+  return seat != nullptr && seat->votes();
 }
 
 std::vector<Address> Membership::voters() const {
   std::vector<Address> addresses;
   for (const Seat& seat : seats) {
-    if (seat.voter) addresses.push_back(seat.address);
+    if (seat.votes()) addresses.push_back(seat.address);
   }
   return addresses;
+}
+
+bool Membership::is_joint() const {
+  return std::ranges::any_of(seats, [](const Seat& seat) { return seat.role > Role::kVoter; });
+}
+
+std::vector<std::vector<Address>> Membership::electorates() const {
+  if (!is_joint()) return {voters()};
+  std::vector<std::vector<Address>> both;
+  for (const Role own : {Role::kOldVoter, Role::kNewVoter}) {
+    std::vector<Address>& addresses = both.emplace_back();
+    for (const Seat& seat : seats) {
+      if (seat.role == Role::kVoter || seat.role == own) addresses.push_back(seat.address);
+    }
+  }
+  return both;
 }
 
 size_t Entry::bytes() const {

@@ -20,13 +20,18 @@ struct Position {
   CW_FIELDS(term, epoch)
 };
 
+// While several voters change in one step, a quorum of the old ones is needed, and one of the new.
+enum class Role : uint8_t { kLearner, kVoter, kNewVoter, kOldVoter };
+
 struct Seat {
   Address address;
   // The last one that a leader has seen. Finding its own here proves to a recovering member that
   // the entry was made after its restart.
   Incarnation incarnation;
-  bool voter = false;
-  CW_FIELDS(address, incarnation, voter)
+  Role role = Role::kLearner;
+
+  bool votes() const { return role != Role::kLearner; }
+  CW_FIELDS(address, incarnation, role)
 };
 
 // In force on a member from when it appends the entry, committed or not.
@@ -37,6 +42,9 @@ struct Membership {
   const Seat* find(const Address& address) const;
   bool is_voter(const Address& address) const;
   std::vector<Address> voters() const;
+  bool is_joint() const;
+  // The sets of voters that must each give a quorum. The last is the newest.
+  std::vector<std::vector<Address>> electorates() const;
   CW_FIELDS(epoch, seats)
 };
 

@@ -12,21 +12,8 @@
 namespace chunkwise {
 
 using raft::Answer;
+using raft::FetchSnapshot;
 using raft::Term;
-
-namespace {
-
-// To the leader, from a node whose log no leader keeps up.
-struct FetchSnapshot {
-  static constexpr std::string_view kMethod = "log.fetch_snapshot";
-  static constexpr bool kCarriesData = true;
-  using Reply = std::optional<raft::Message>;  // None for a member.
-
-  Epoch at_least;  // If the log is that long.
-  CW_FIELDS(at_least)
-};
-
-}  // namespace
 
 class LogMember::Impl {
  public:
@@ -56,6 +43,8 @@ class LogMember::Impl {
   std::vector<Address> voters() const {
     return raft_ ? raft_->log().membership().voters() : std::vector<Address>();
   }
+
+  raft::Hosts hosts() const { return raft_ ? raft_->hosts() : raft::Hosts(); }
 
   LogStatus status() const {
     if (!raft_) return {.address = env_.address(), .waiting = disk_trouble_};
@@ -196,7 +185,7 @@ class LogMember::Impl {
     }
     co_await landmark_.loaded();
     raft_.emplace(start.take(), seeds_, settings_, env_.random().next());
-    raft_->set_landmark(landmark_.stamp());
+    raft_->set_landmark(landmark_.stamp(), landmark_.aged());
     if (!seeds_.empty()) landmark_.set_seeded(true);
     if (landmark_.seeded() || had_seeds_) raft_->require_informed_witness();
     if (trusted_unread_ && raft_->trust_disk()) landmark_.forget();
@@ -280,7 +269,7 @@ class LogMember::Impl {
   // Only a member with no seed that knew better can get this far.
   void stop_if_astray(Stamp landmark, const Address& witness) {
     if (!is_leader() || landmark_.trusted() || has_applied(landmark) ||
-        !raft::can_bear_witness(voters(), witness)) {
+        !raft::can_bear_witness(voters(), witness, hosts())) {
       return;
     }
     env_.halt(fmt::format(
@@ -401,7 +390,7 @@ class LogMember::Impl {
     if (applied_.epoch > applied_epoch_.get() && has_applied(landmark_.stamp())) {
       landmark_.note(applied_, applied_voters());
     }
-    raft_->set_landmark(landmark_.stamp());
+    raft_->set_landmark(landmark_.stamp(), landmark_.aged());
     applied_epoch_.advance(applied_.epoch);
     if (is_snapshot_due()) raft_->compact(applied_.epoch, machine_.save());
   }
@@ -524,6 +513,7 @@ class LogMember::Impl {
     Answer answer{{applied_}, applied_voters()};
     if (!has_applied(call.seen)) {
       answer.missing = call.seen;
+      answer.hosts = hosts();
     } else if (call.copied) {
       co_await wait_for_copy(call.copied);
     } else if (call.question) {
@@ -618,6 +608,9 @@ Task<> LogMember::wait_for_copy(Epoch epoch) {
 }
 std::vector<Address> LogMember::voters() const {
   return impl_->voters();
+}
+raft::Hosts LogMember::hosts() const {
+  return impl_->hosts();
 }
 LogStatus LogMember::status() const {
   return impl_->status();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/env.h"
+#include "log/hosts.h"
 #include "log/settings.h"
 #include "log/state_machine.h"
 #include "log/status.h"
@@ -59,6 +60,7 @@ class LogMember {
   Task<> wait_for_copy(Epoch epoch);
   // The voters of the newest membership that it has; none on a node outside the log.
   std::vector<Address> voters() const;
+  raft::Hosts hosts() const;
   LogStatus status() const;
   // Writes its files again from memory, which mends any damage that a restart would meet.
   void rewrite_files();
@@ -68,7 +70,7 @@ class LogMember {
   // then, which shows that the log has done without. Throws kDiskFailure.
   Task<> remove_unused_files();
 
-  // On the leader: adds, promotes and removes members one at a time until `voters` are the only
+  // On the leader: adds, promotes and removes members until `voters` are the only
   // ones. If it is not among them itself, it hands over to one that is and throws kStale, as it
   // does whenever it is not the leader. Throws kTimeout at the deadline. Calling again is safe.
   // `learners` keep a copy of the log, and get no vote.

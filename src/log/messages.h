@@ -1,4 +1,4 @@
-// What members send each other. All of it is one-way, and may be lost, late or repeated.
+// What members send each other. A Message is one-way, and may be lost, late or repeated.
 #pragma once
 
 #include <string_view>
@@ -36,7 +36,9 @@ struct VoteReply {
   Verdict verdict = Verdict::kRefused;
   Standing standing = Standing::kBlank;
   Epoch removed_at;  // A committed membership, newer than the candidate's, that leaves it out.
-  CW_FIELDS(trial, candidacy, verdict, standing, removed_at)
+  Epoch last;        // Of its log, or its mark.
+  Epoch aged;        // See StoredLandmark.
+  CW_FIELDS(trial, candidacy, verdict, standing, removed_at, last, aged)
 };
 
 struct Append {
@@ -88,7 +90,18 @@ struct Message {
 
   Term term;
   Body body;
-  CW_FIELDS(term, body)
+  std::string machine;  // The sender's.
+  CW_FIELDS(term, body, machine)
+};
+
+// To the leader, from a node whose log no leader keeps up.
+struct FetchSnapshot {
+  static constexpr std::string_view kMethod = "log.fetch_snapshot";
+  static constexpr bool kCarriesData = true;
+  using Reply = std::optional<Message>;  // None for a member.
+
+  Epoch at_least;  // If the log is that long.
+  CW_FIELDS(at_least)
 };
 
 struct Envelope {

@@ -4,27 +4,29 @@
 // may have lost writes without knowing. One or two voters have no such larger set, so there a
 // doubtful one counts only once other nodes have borne witness to it. tests/model checks this rule.
 // The voters of a host share its disk. So one or two hosts need witnesses too, as does one with a
-// majority, and elsewhere a host's empty disk counts as one loss. Plain values.
+// majority, and elsewhere a host's empty disk counts as one loss, unless another host
+// is seen to be behind (see Ballot). Plain values.
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "io/host.h"
 #include "log/entry.h"
+#include "log/hosts.h"
 #include "log/status.h"
 
 namespace chunkwise::raft {
 
 // The host with the most voters, if it has a majority or there is at most one other.
 template <class Addresses>
-std::optional<std::string_view> crowded_host(const Addresses& voters) {
+std::optional<std::string_view> crowded_host(const Addresses& voters, const Hosts& host_at) {
   if (std::ranges::empty(voters)) return std::nullopt;
-  const auto hosts = voters | std::views::transform(host_of);
+  const auto hosts = voters | std::views::transform(std::cref(host_at));
   const auto seats = [&](std::string_view host) { return std::ranges::count(hosts, host); };
   const auto [least, most] = std::ranges::minmax(hosts, {}, seats);
   const bool is_crowded =
@@ -33,8 +35,10 @@ std::optional<std::string_view> crowded_host(const Addresses& voters) {
 }
 
 // Whether one old disk could restart a log of these voters, and `node` could then tell.
-inline bool can_bear_witness(std::span<const Address> voters, const Address& node) {
-  return voters.size() <= 2 || crowded_host(voters).value_or(host_of(node)) != host_of(node);
+inline bool can_bear_witness(std::span<const Address> voters, const Address& node,
+                             const Hosts& host_at) {
+  return voters.size() <= 2 ||
+         crowded_host(voters, host_at).value_or(host_at(node)) != host_at(node);
 }
 
 class Tally {
@@ -42,17 +46,17 @@ class Tally {
   // As if each had a host of its own.
   explicit Tally(size_t voters) : voters_(voters) {}
   template <std::ranges::sized_range Addresses>
-  explicit Tally(const Addresses& voters)
-      : voters_(voters.size()), is_crowded_(crowded_host(voters).has_value()) {}
+  Tally(const Addresses& voters, const Hosts& hosts)
+      : voters_(voters.size()), is_crowded_(crowded_host(voters, hosts).has_value()) {}
 
   size_t majority() const { return voters_ / 2 + 1; }
   size_t wide_quorum() const { return std::min(voters_, majority() + 1); }
   bool needs_witnesses() const { return is_crowded_ || wide_quorum() == majority(); }
 
-  // `voter` must outlive the tally.
-  void add(Standing standing, std::string_view voter = {}) {
-    if (standing == Standing::kBlank && !is_crowded_ && !voter.empty()) {
-      lost_together_ += std::exchange(emptied_host_, host_of(voter)) == host_of(voter) ? 1 : 0;
+  // `host` must outlive the tally. Without it, an empty disk is a loss of its own.
+  void add(Standing standing, std::string_view host = {}) {
+    if (standing == Standing::kBlank && !is_crowded_ && !host.empty()) {
+      lost_together_ += std::exchange(emptied_host_, host) == host ? 1 : 0;
     }
     ++heard_;
     sound_ += standing == Standing::kSound ? 1 : 0;
@@ -63,13 +67,17 @@ class Tally {
 
   bool has_sound_majority() const { return sound_ >= majority(); }
   bool has_trusted_majority() const { return sound_ + trusted_ >= majority(); }
-  bool has_quorum() const {
-    const size_t with_disks = sound_ + trusted_ + doubtful_;
-    return has_trusted_majority() || (heard_ == voters_ && with_disks >= majority() &&
-                                      with_disks + lost_together_ >= wide_quorum());
-  }
+  bool has_quorum() const { return has_quorum_without(lost_together_); }
+  // Only then is there room for a rollback besides.
+  bool has_ample_quorum() const { return has_quorum_without(0); }
 
  private:
+  bool has_quorum_without(size_t disks) const {
+    const size_t with_disks = sound_ + trusted_ + doubtful_;
+    return has_trusted_majority() ||
+           (heard_ == voters_ && with_disks >= majority() && with_disks + disks >= wide_quorum());
+  }
+
   size_t voters_;
   bool is_crowded_ = false;
   std::string_view emptied_host_;
@@ -89,12 +97,13 @@ struct Reached {
 
 // Given one value for each voter, the greatest that a quorum has reached.
 template <class T>
-std::optional<T> quorum_value(std::vector<Reached<T>> voters) {
+std::optional<T> quorum_value(std::vector<Reached<T>> voters, const Hosts& host_at = {},
+                              bool must_be_ample = true) {
   std::ranges::sort(voters, std::greater(), &Reached<T>::value);
-  Tally tally(voters | std::views::transform(&Reached<T>::voter));
+  Tally tally(voters | std::views::transform(&Reached<T>::voter), host_at);
   for (const auto& [value, standing, voter] : voters) {
-    tally.add(standing, voter);
-    if (tally.has_quorum()) return value;
+    tally.add(standing, host_at(voter));
+    if (must_be_ample ? tally.has_ample_quorum() : tally.has_quorum()) return value;
   }
   return std::nullopt;
 }

@@ -20,7 +20,7 @@ bool spreads_term(const Body& body) {
 }  // namespace
 
 Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64_t random_seed)
-    : settings_(settings),
+    : settings_(std::move(settings)),
       seeds_(std::move(seeds)),
       random_(random_seed),
       state_(std::move(start.state)),
@@ -34,6 +34,7 @@ Raft::Raft(Start start, std::vector<Address> seeds, LogSettings settings, uint64
       state_changed_(has_history_),
       promise_made_(has_history_),
       candidacy_{random_.nonzero()} {
+  hosts_.learn(self(), settings_.machine);
   if (log_.membership().voters().size() != 1) {
     reset_election_timer(settings_.election_timeout);
   } else if (standing_ != Standing::kSound) {
@@ -47,13 +48,13 @@ void Raft::found(std::vector<Bytes> commands) {
   enter_term({1});
   state_.standing = Standing::kSound;
   state_.vote = self();
-  become_leader({.membership = Membership{.seats = {{self(), state_.incarnation, true}}},
+  become_leader({.membership = Membership{.seats = {{self(), state_.incarnation, Role::kVoter}}},
                  .commands = std::move(commands)});
 }
 
 bool Raft::trust_disk() {
   if (has_live_leader()) return false;
-  landmark_ = {};
+  set_landmark({}, {});
   testimony_ = {};
   if (state_.standing == Standing::kSound) return true;
   CW_PROBE("log.disk_trusted");
@@ -70,7 +71,7 @@ void Raft::take_over(Term term) {
   state_.vote = self();
   std::vector<Seat> seats = log_.membership().seats;
   for (Seat& seat : seats) {
-    seat.voter = seat.address == self();
+    seat.role = seat.address == self() ? Role::kVoter : Role::kLearner;
   }
   become_leader({.membership = Membership{.seats = std::move(seats)}});
 }
@@ -92,6 +93,7 @@ void Raft::tick(Duration elapsed) {
 }
 
 void Raft::receive(const Address& from, Message message) {
+  hosts_.learn(from, message.machine);
   if (message.term > state_.term && spreads_term(message.body)) enter_term(message.term);
   std::visit([&](auto& body) { on(from, message.term, std::move(body)); }, message.body);
 }
@@ -161,7 +163,7 @@ void Raft::rewrite() {
 
 void Raft::send(const Address& to, Body body) {
   if (holds_messages() && outbox_.size() >= kMaxHeldMessages) outbox_.erase(outbox_.begin());
-  outbox_.push_back({to, {state_.term, std::move(body)}});
+  outbox_.push_back({to, {state_.term, std::move(body), settings_.machine}});
 }
 
 std::vector<Envelope> Raft::take_messages() {
@@ -221,12 +223,12 @@ LogStatus Raft::status() const {
   LogStatus status{self(), leader_, state_.term.value, standing_, {}, {}, waiting()};
   if (removed_at_ > log_.membership().epoch) return status;
   for (const Seat& seat : log_.membership().seats) {
-    LogSeatStatus& shown = status.seats.emplace_back(seat.address, seat.voter);
+    LogSeatStatus& shown = status.seats.emplace_back(seat.address, seat.votes());
     if (seat.address == self()) {
-      shown = {self(), seat.voter, true, standing_, synced_};
+      shown = {self(), seat.votes(), true, standing_, synced_};
     } else if (leads()) {
       const Progress& progress = leadership_->followers.at(seat.address);
-      shown = {seat.address, seat.voter, in_touch(seat.address), progress.standing(),
+      shown = {seat.address, seat.votes(), in_touch(seat.address), progress.standing(),
                progress.synced()};
     }
   }

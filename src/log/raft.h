@@ -1,7 +1,7 @@
-// The commit log's protocol: Raft with pre-vote, check-quorum, learners and leadership transfer,
-// and with the quorum rule of quorum.h for disks that go back. It does no I/O and has no clock: its
-// owner feeds it messages and ticks, and carries out the writes and sends that it asks for. Not
-// thread-safe.
+// The commit log's protocol: Raft with pre-vote, check-quorum, learners, joint changes and
+// leadership transfer, and with the quorum rule of quorum.h for disks that go back. It does no I/O
+// and has no clock: its owner feeds it messages and ticks, and carries out the writes and sends
+// that it asks for. Not thread-safe.
 //
 // Invariants:
 // - Only a request for votes leaves before the term and vote are synced and marked.
@@ -30,6 +30,7 @@ class Raft {
   Epoch committed() const { return committed_; }
   Epoch synced() const { return synced_; }
   const Address& leader() const { return leader_; }
+  const Hosts& hosts() const { return hosts_; }
   bool has_history() const { return has_history_; }
   // All but `applied`.
   LogStatus status() const;
@@ -40,7 +41,10 @@ class Raft {
   bool trust_disk();
   // For the learner of a lone voter that has lost its log: it leads this term, as the only voter.
   void take_over(Term term);
-  void set_landmark(Stamp landmark) { landmark_ = landmark; }
+  void set_landmark(Stamp landmark, Epoch aged) {
+    landmark_ = landmark;
+    aged_ = aged;
+  }
   // Others may have joined since its disk was written. So, with one or two voters, it leads after a
   // reboot only on the word of another node that knows the log.
   void require_informed_witness() { needs_informed_witness_ = true; }
@@ -89,6 +93,7 @@ class Raft {
   struct Leadership {
     Epoch first;
     uint32_t tag = 0;
+    bool needs_ample_quorum = true;  // Unless it was elected without one, and most still recover.
     Duration grace_until{};
     std::map<Address, Progress> followers;
     uint64_t round = 1;
@@ -181,10 +186,14 @@ class Raft {
   // raft_membership.cpp
   bool in_touch(const Address& address) const;
   bool is_fit(const Address& address) const;
+  bool most_are_fit(const Membership& membership) const;
   void hand_over_if_slow();
   bool set_learners(const std::vector<Address>& seated);
   bool remove_voter(const std::vector<Address>& voters, const std::vector<Address>& learners);
   bool promote_learner(const std::vector<Address>& voters);
+  bool needs_one_step(const std::vector<Address>& voters) const;
+  void begin_joint_change(const std::vector<Address>& voters);
+  void end_joint_change();
   bool change_voters(std::vector<Seat> seats);
 
   LogSettings settings_;
@@ -201,7 +210,9 @@ class Raft {
   Epoch committed_;
   bool has_history_;
 
+  Hosts hosts_;
   Stamp landmark_;
+  Epoch aged_;
   bool needs_informed_witness_ = false;
   bool second_round_ = false;
   std::map<Address, Testimony> witnesses_;  // Those heard in this round.

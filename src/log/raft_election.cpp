@@ -25,8 +25,7 @@ void Raft::open_ballot(bool trial) {
     last_ballot_ = ballot_->explain();
     if (!ballot_->trial()) lost_elections_ = std::min(lost_elections_ + 1, 3);
   }
-  const std::vector<Address> voters = log_.membership().voters();
-  std::vector<Address> asked = voters;
+  std::vector<Address> asked = log_.membership().voters();
   if (trial) {
     for (const Address& seed : seeds_) {
       if (std::ranges::count(asked, seed) == 0) asked.push_back(seed);
@@ -38,9 +37,12 @@ void Raft::open_ballot(bool trial) {
     // Votes wait for disks. If those are slow, each attempt must allow more time.
     reset_election_timer(settings_.election_timeout * (1 << lost_elections_));
   }
-  ballot_.emplace(trial, voters, asked, now_);
+  ballot_.emplace(trial, log_.membership(), hosts_, asked, now_);
   const Term term = trial ? state_.term.next() : state_.term;
-  ballot_->record(self(), Verdict::kGranted, standing_as_voter(term, log_.position()));
+  ballot_->record(self(), {.verdict = Verdict::kGranted,
+                           .standing = standing_as_voter(term, log_.position()),
+                           .last = log_.last(),
+                           .aged = aged_});
   canvass();
   count_ballot();
 }
@@ -83,6 +85,8 @@ void Raft::on(const Address& from, Term term, const VoteRequest& request) {
     seeds_.push_back(from);
   VoteReply reply{request.trial, request.candidacy, judge(request, term),
                   standing_as_voter(request.trial ? term.next() : term, request.last)};
+  reply.last = std::max(log_.last(), state_.floor.epoch);
+  reply.aged = aged_;
   const Membership& settled = log_.membership_at(committed_);
   if (settled.epoch > request.membership && !settled.is_voter(from)) {
     reply.removed_at = settled.epoch;
@@ -109,7 +113,7 @@ void Raft::on(const Address& from, Term /*term*/, const VoteReply& reply) {
   if (!ballot_ || reply.trial != ballot_->trial() || reply.candidacy != candidacy_) {
     return;
   }
-  ballot_->record(from, reply.verdict, reply.standing);
+  ballot_->record(from, reply);
   if (!reply.trial && reply.verdict != Verdict::kGranted) {
     // The vote may be split. If a rival has won after all, it will be heard from before this.
     const Duration pause = settings_.heartbeat() * (1 << lost_elections_);

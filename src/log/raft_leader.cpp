@@ -9,6 +9,7 @@ namespace chunkwise::raft {
 void Raft::become_leader(Entry first) {
   leadership_ = {.first = log_.last().next(),
                  .tag = static_cast<uint32_t>(random_.next()),
+                 .needs_ample_quorum = !ballot_ || ballot_->is_ample(),
                  .grace_until = now_ + settings_.election_timeout * (2 << lost_elections_),
                  .prompt_at = now_};
   leader_ = self();
@@ -66,15 +67,22 @@ uint64_t Raft::newest_fence() const {
 // has reached nothing unless it has answered `since_round`.
 template <class T, class Read>
 std::optional<T> Raft::agreed(T own, Read read, uint64_t since_round) const {
-  std::vector<Reached<T>> voters{{own, standing_in_term(), self()}};
-  for (const auto& [address, progress] : leadership_->followers) {
-    if (log_.membership().is_voter(address)) {
+  const auto value_in = [&](const std::vector<Address>& electorate) {
+    std::vector<Reached<T>> voters;
+    for (const Address& address : electorate) {
+      if (address == self()) {
+        voters.emplace_back(own, standing_in_term(), address);
+        continue;
+      }
+      const Progress& progress = leadership_->followers.at(address);
       const bool counts =
           progress.standing() == Standing::kSound || progress.round() >= since_round;
       voters.emplace_back(counts ? std::invoke(read, progress) : T{}, progress.standing(), address);
     }
-  }
-  return quorum_value(std::move(voters));
+    return quorum_value(std::move(voters), hosts_, leadership_->needs_ample_quorum);
+  };
+  const std::vector<std::vector<Address>> electorates = log_.membership().electorates();
+  return std::ranges::min(electorates | std::views::transform(value_in));
 }
 
 void Raft::on(const Address& from, Term term, const Report& report) {
@@ -119,6 +127,10 @@ void Raft::tick_leader() {
     return;
   }
   name_incarnations();
+  end_joint_change();
+  // Only an election compares the disks, so a later loss of a host must go through one.
+  if (!leadership_->needs_ample_quorum)
+    leadership_->needs_ample_quorum = most_are_fit(log_.membership());
   if (now_ >= leadership_->next_heartbeat) start_round();
   if (handing_over() && now_ >= leadership_->heir_deadline) leadership_->heir.clear();
   hand_over_if_slow();

@@ -27,7 +27,8 @@ Testimony Raft::testify() const {
           std::max(committed_, landmark_.epoch),
           log_.position() < state_.floor,
           seats_of(log_.membership()),
-          self()};
+          self(),
+          settings_.machine};
 }
 
 std::vector<Address> Raft::silent_witnesses() const {
@@ -46,7 +47,7 @@ std::vector<Address> Raft::silent_witnesses() const {
 // A machine that knows of no other has nobody to ask.
 bool Raft::needs_witnesses() const {
   const std::vector<Address> voters = log_.membership().voters();
-  const auto can_tell = [&](const Address& node) { return can_bear_witness(voters, node); };
+  const auto can_tell = [&](const Address& node) { return can_bear_witness(voters, node, hosts_); };
   return can_tell(self()) || std::ranges::any_of(seeds_, can_tell) ||
          std::ranges::any_of(log_.membership().seats, can_tell, &Seat::address);
 }
@@ -55,7 +56,8 @@ std::vector<Address> Raft::awaited_witnesses() const {
   std::vector<Address> silent = silent_witnesses();
   if (!needs_witnesses()) return silent;
   const std::vector<Address> voters = log_.membership().voters();
-  std::erase_if(silent, [&](const Address& node) { return !can_bear_witness(voters, node); });
+  std::erase_if(silent,
+                [&](const Address& node) { return !can_bear_witness(voters, node, hosts_); });
   return silent;
 }
 
@@ -64,9 +66,9 @@ bool Raft::lacks_informed_witness() const {
   // Those on its own disk have gone back with it.
   const std::vector<Address> voters = log_.membership().voters();
   auto apart = witnesses_ | std::views::values | std::views::filter([&](const Testimony& each) {
-                 return voters.size() > 2 && can_bear_witness(voters, each.witness);
+                 return voters.size() > 2 && can_bear_witness(voters, each.witness, hosts_);
                });
-  return !can_bear_witness(voters, self()) && !apart.empty() &&
+  return !can_bear_witness(voters, self(), hosts_) && !apart.empty() &&
          std::ranges::all_of(apart, &Testimony::is_blank);
 }
 
@@ -83,6 +85,8 @@ std::vector<Address> Raft::next_witnesses() {
 
 void Raft::hear(const Address& witness, const Testimony& testimony) {
   if (state_.standing != Standing::kDoubtful) return;
+  hosts_.learn(witness, testimony.machine);
+  hosts_.learn(testimony.witness, testimony.machine);
   witnesses_[witness] = testimony;
   testimony_.add(testimony);
   // Only there does it need to be witnessed, and elsewhere a new term could unseat a leader.
@@ -100,7 +104,7 @@ bool Raft::is_witnessed() const {
 
 Standing Raft::unwitnessed_standing() const {
   const bool has_nobody_to_ask = standing_ == Standing::kDoubtful && !needs_witnesses() &&
-                                 Tally(log_.membership().voters()).needs_witnesses();
+                                 Tally(log_.membership().voters(), hosts_).needs_witnesses();
   return has_nobody_to_ask ? Standing::kWitnessed : standing_;
 }
 
@@ -162,6 +166,14 @@ std::string Raft::doubts() const {
     }
   }
   if (log_.last() >= known_committed()) return "";
+  const auto is_emptied = [&](const auto& witness) {
+    return log_.membership().is_voter(witness.first) && witness.second.is_blank();
+  };
+  if (std::ranges::count_if(witnesses_, is_emptied) > 1 && silent_witnesses().empty()) {
+    return fmt::format(
+        "{} has a disk which is behind the others, and several members have empty ones. {}", self(),
+        last_resort({}));
+  }
   std::string losers;
   for (const auto& [witness, testimony] : witnesses_) {
     if (testimony.behind_mark) losers += witness + " has lost entries that it once held. ";

@@ -4,6 +4,7 @@
 
 #include "io/rpc.h"
 #include "log/client.h"
+#include "log/hosts.h"
 #include "log/testimony.h"
 
 namespace chunkwise::raft {
@@ -14,7 +15,8 @@ struct Answer {
   std::optional<Stamp> missing;      // A stamp of the request that the log lacks.
   std::optional<ErrorCode> refusal;  // The state machine's; the reply holds its message.
   std::vector<LogReply> earlier;     // To all but the last command of a proposal.
-  CW_FIELDS(reply, members, missing, refusal, earlier)
+  Hosts hosts;                       // As the leader knows them, if a read finds a stamp missing.
+  CW_FIELDS(reply, members, missing, refusal, earlier, hosts)
 };
 
 struct Propose {

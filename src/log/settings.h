@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "io/clock.h"
 
@@ -17,6 +18,7 @@ struct LogSettings {
   uint64_t snapshot_epochs = 16384;
   uint64_t snapshot_bytes = uint64_t{16} << 20;
   uint64_t message_bytes = uint64_t{1} << 20;
+  std::string machine;  // The same for all its nodes, whatever their addresses. Empty if unknown.
 
   Duration heartbeat() const { return election_timeout / 10; }
   void declare(Settings& settings);

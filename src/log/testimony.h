@@ -15,6 +15,7 @@ struct Testimony {
   bool behind_mark = false;
   std::vector<Address> seats;  // The voters and learners where its log ends.
   Address witness;             // By its own name for itself.
+  std::string machine;
 
   // As from an empty folder, which may have held anything.
   bool is_blank() const { return !last.epoch && !committed; }
@@ -24,7 +25,7 @@ struct Testimony {
     last = std::max(last, other.last);
     committed = std::max(committed, other.committed);
   }
-  CW_FIELDS(term, last, committed, behind_mark, seats, witness)
+  CW_FIELDS(term, last, committed, behind_mark, seats, witness, machine)
 };
 
 }  // namespace chunkwise::raft

@@ -136,7 +136,7 @@ class Node {
 // Nothing is torn down: a node must survive a crash anyway, so every stop takes that one path.
 void run_node(const NodeOptions& options) {
   ServerSettings settings = ServerSettings::from(options.settings);
-  settings.store.cluster.machine = machine_id(options.address);
+  settings.store.log.machine = settings.store.cluster.machine = machine_id(options.address);
   set_up_logging(settings.log_format, settings.log_level, options.address);
   const Credentials credentials(options.credentials);
   RealEnv env(options.address, open_socket(options, credentials), options.folder, credentials,

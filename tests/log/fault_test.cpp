@@ -224,13 +224,14 @@ void check_contents(const std::set<Bytes>& contents, const Promises& promises) {
   }
 }
 
-uint64_t run_seed(uint64_t seed) {
+uint64_t run_seed(uint64_t seed, std::string_view hosts = {}) {
   Random random(~seed);
   const size_t voters = random.chance(0.5) ? 3 : 5;
   const bool reckless = random.chance(0.3);
   const LogSettings settings{.snapshot_epochs = 1 + random.below(200),
                              .message_bytes = 256 + random.below(4096)};
-  LogCluster log(seed, voters, random.below(3), settings);
+  LogCluster log(seed, voters, hosts.empty() ? random.below(3) : hosts.size() - voters, settings,
+                 hosts);
   make_everything_flaky(log, random);
 
   Promises promises;
@@ -280,6 +281,14 @@ TEST(Faults, NothingAcknowledgedIsLostAndNoReadIsStale) {
     EXPECT_GT(probe_counter(probe), 0U) << probe;
     RecordProperty(probe, std::to_string(probe_counter(probe)));
   }
+}
+
+TEST(Faults, NorWhereVotersShareHostsAndChangeJointly) {
+  for (uint64_t seed = 0; seed < from_environment("CHUNKWISE_SEEDS", 60); ++seed) {
+    SCOPED_TRACE(seed);
+    run_seed(seed, "abcdeab");
+  }
+  EXPECT_GT(probe_counter("log.joint_change_ended"), 0U);
 }
 
 TEST(Faults, ASeedReplays) {

@@ -64,17 +64,27 @@ TEST(Format, AMissingFrameOrAnEmptyFileIsDamage) {
   EXPECT_TRUE(read_file("").damaged);
 }
 
+Bytes with_version(Bytes frame, char version) {
+  frame[4] = version;
+  return frame.replace(24, 8, encode(checksum(frame.substr(0, 24))));
+}
+
 TEST(Format, ALaterVersionIsRefusedByName) {
-  Bytes bytes = file_of(1);
-  bytes[4] = 2;
-  bytes.replace(24, 8, encode(checksum(bytes.substr(0, 24))));
+  const Bytes bytes = with_version(file_of(1), 3);
   EXPECT_THAT([&] { read_file(bytes); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 2")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("format version 3")));
 }
 
 // If this changes, kFormatVersion must.
 TEST(Format, IsStable) {
-  EXPECT_EQ(checksum(file_of(5)), 10730069237819883259U);
+  Bytes of_version_1;
+  for (const Bytes& frame : frames()) {
+    EXPECT_EQ(frame, with_version(frame, 2));
+    of_version_1 += with_version(frame, 1);
+  }
+  EXPECT_EQ(checksum(of_version_1), 10730069237819883259U);
+  EXPECT_EQ(read_file(of_version_1).log.last(), Epoch{4});
+  EXPECT_EQ(encode(Role::kLearner) + encode(Role::kVoter), encode(false) + encode(true));
 }
 
 TEST(Start, IsOrdinaryOnlyIfTheDiskIsAtLeastAsNewAsTheMark) {
@@ -119,9 +129,9 @@ TEST(Quorum, IsASoundMajorityOrAllWithOneMoreDisk) {
 TEST(Quorum, CountsTheVotersOfAHostAsOneDisk) {
   using enum Standing;
   const auto elects = [](const std::vector<Address>& voters, std::vector<Standing> standings) {
-    Tally tally(voters);
+    Tally tally(voters, Hosts());
     for (size_t i = 0; i < voters.size(); ++i) {
-      tally.add(standings[i], voters[i]);
+      tally.add(standings[i], host_of(voters[i]));
     }
     return tally.has_quorum();
   };

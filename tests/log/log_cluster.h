@@ -78,16 +78,20 @@ struct LogNode {
 
 class LogCluster {
  public:
-  // The first `voters` of the nodes form the log.
-  LogCluster(uint64_t seed, size_t voters, size_t spares = 0, LogSettings settings = {})
+  // The first `voters` of the nodes form the log. `hosts` has a letter for each, if they share any.
+  // Hosts in capitals are names of one machine.
+  LogCluster(uint64_t seed, size_t voters, size_t spares = 0, LogSettings settings = {},
+             std::string_view hosts = {})
       : simulator(seed) {
     spdlog::set_level(std::getenv("CHUNKWISE_VERBOSE") ? spdlog::level::info : spdlog::level::off);
     for (size_t i = 0; i < voters + spares; ++i) {
-      addresses.push_back(fmt::format("n{}", i));
+      addresses.push_back(hosts.empty() ? fmt::format("n{}", i)
+                                        : fmt::format("{}:{}", hosts[i], i));
     }
     seeds.assign(addresses.size(), addresses.size() > 1 ? addresses : std::vector<Address>());
     past.resize(addresses.size());
     for (size_t i = 0; i < addresses.size(); ++i) {
+      settings.machine = std::isupper(addresses[i].front()) != 0 ? "one" : "";
       simulator.add_node(addresses[i], [this, i, settings](Env& env) {
         return std::make_shared<LogNode>(env, history, seeds[i], settings);
       });

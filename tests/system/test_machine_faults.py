@@ -125,6 +125,35 @@ def test_empty_nodes_stand_in_for_a_machine_that_died_in_a_power_cut(fleet, tmp_
     assert fleet.ids(dead) == [1]
 
 
+def test_the_log_waits_if_one_machine_is_empty_and_another_was_put_back(fleet, tmp_path):
+    fleet.start(*HOSTS, found=True)
+    emptied, old, third = dict(seats(fleet.await_seats([1, 2, 2], 6)).most_common())
+    fleet.write(1)
+    fleet.cut_power(*HOSTS)
+    shutil.copytree(tmp_path / old, tmp_path / "image")
+    fleet.start(*HOSTS)
+    epoch = fleet.await_seats([1, 2, 2], 6)["epoch"]
+    for landmark in (tmp_path / third).rglob("commit-log-voters"):
+        wait_until(lambda: int.from_bytes(landmark.read_bytes()[-8:], "little") >= epoch)
+    fleet.cut_power(third)
+    with fleet.machines.connect(old) as db:
+        db.table("t").write([{"id": 2}])
+    fleet.cut_power(emptied, old)
+    shutil.rmtree(tmp_path / emptied)
+    (tmp_path / old).rename(tmp_path / "newer")
+    (tmp_path / "image").rename(tmp_path / old)
+    fleet.start(*HOSTS)
+    status = fleet.await_status(
+        third, lambda status: status["serving"] or "behind the others" in status["log"]["waiting"]
+    )
+    assert not status["serving"]
+    fleet.cut_power(old)
+    shutil.rmtree(tmp_path / old)
+    (tmp_path / "newer").rename(tmp_path / old)
+    fleet.start(old)
+    assert fleet.ids(third) == [1, 2]
+
+
 def test_copies_on_two_machines_do_not_make_up_for_a_dead_third(fleet):
     fleet.options = ["--nodes=3", "--set=replace_after=3s"]
     fleet.start(*HOSTS, found=True)

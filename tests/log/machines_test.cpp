@@ -1,0 +1,151 @@
+// Members that share a machine fail, and go back, together.
+#include <gmock/gmock.h>
+
+#include "log/log_cluster.h"
+
+namespace chunkwise {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+// The parameter is the seed.
+class SharedMachines : public testing::TestWithParam<uint64_t> {
+ protected:
+  // See LogCluster.
+  void start(size_t voters, std::string_view hosts) {
+    log = std::make_unique<LogCluster>(GetParam(), voters, hosts.size() - voters, LogSettings{},
+                                       hosts);
+    log->simulator.run_for(3s);
+  }
+
+  void each_on(std::string_view hosts, const std::function<void(SimNode&)>& action) {
+    for (const Address& address : log->addresses) {
+      if (hosts.find(address.front()) != hosts.npos) action(log->simulator.node(address));
+    }
+  }
+
+  void take_images(std::string_view hosts) {
+    each_on(hosts, [&](SimNode& node) { images[&node] = node.copy_disk(); });
+  }
+
+  void cut_power(std::string_view hosts) {
+    each_on(hosts, [](SimNode& node) { node.reboot(); });
+  }
+
+  // Without an image, the disk is empty.
+  void put_back(std::string_view hosts) {
+    each_on(hosts, [&](SimNode& node) { node.restore_disk(images[&node]); });
+  }
+
+  void power_on(std::string_view hosts) {
+    each_on(hosts, [](SimNode& node) { node.start(); });
+  }
+
+  // Every leader works towards these voters, for as long as `goes_on` holds.
+  void steer(const std::vector<size_t>& voters, const std::function<bool()>& goes_on) {
+    std::vector<Address> wanted;
+    for (const size_t index : voters) {
+      wanted.push_back(log->addresses[index]);
+    }
+    while (goes_on()) {
+      const size_t leader = log->wait_for_leader();
+      SimNode& node = log->node(leader);
+      auto step = attempt(log->member(leader).set_voters(wanted, node.env().now() + 1ms));
+      if (log->simulator.run_on(node, std::move(step))) return;
+    }
+  }
+
+  void expect_to_wait(const char* reason) {
+    EXPECT_THAT(failure_of([&] { log->write("astray", 20s); }).what(), HasSubstr(reason));
+    EXPECT_FALSE(log->history.forked());
+  }
+
+  std::unique_ptr<LogCluster> log;
+  std::map<SimNode*, DiskCopy> images;
+};
+
+TEST_P(SharedMachines, WaitIfOneIsEmptyAndAnotherHasGoneBack) {
+  start(5, "abcab");
+  take_images("b");
+  log->write("on all");
+  log->simulator.run_for(3s);
+  cut_power("c");
+  log->write("on two");
+  cut_power("ab");
+  log->client = std::make_unique<LogClient>(log->simulator.env(), log->addresses, LogSettings{});
+  const auto older = images;
+  take_images("b");
+  const auto newer = std::exchange(images, older);
+  put_back("ab");
+  power_on("abc");
+  expect_to_wait("which is behind the others");
+
+  cut_power("b");
+  images = newer;
+  put_back("b");
+  power_on("b");
+  EXPECT_THAT(log->contents(30s), Contains("on two"));
+}
+
+TEST_P(SharedMachines, GoOnIfOneIsEmptyAfterAPowerCutUnderLoad) {
+  start(5, "abcab");
+  for (const char* host : {"b", "ac"}) {
+    for (const Time end = log->after(700ms); log->simulator.env().now() < end;) {
+      log->write(host);
+    }
+    cut_power(host);
+  }
+  put_back("a");
+  power_on("bc");
+  log->simulator.run_for(5s);
+  power_on("a");
+  EXPECT_THAT(log->contents(30s), Contains("ac"));
+}
+
+TEST_P(SharedMachines, OneWithThreeNamesStartsNoSecondHistory) {
+  start(3, "ABCddee");
+  take_images("ABC");
+  steer({0, 3, 4, 5, 6}, [] { return true; });
+  log->write("later");
+  cut_power("ABCde");
+  log->client = std::make_unique<LogClient>(log->simulator.env(), log->addresses, LogSettings{});
+  put_back("ABC");
+  power_on("ABC");
+  expect_to_wait("until it hears from d:3");
+  power_on("de");
+  EXPECT_THAT(log->contents(30s), Contains("later"));
+}
+
+TEST_P(SharedMachines, OneWithThreeNamesAndNoOtherSurvivesAPowerCut) {
+  start(3, "ABC");
+  log->write("before");
+  cut_power("ABC");
+  power_on("ABC");
+  EXPECT_THAT(log->contents(30s), Contains("before"));
+}
+
+TEST_P(SharedMachines, AnyOneMayFailAtAnyMomentOfAChange) {
+  start(3, "abcabc");
+  const std::vector<std::vector<size_t>> choices{
+      {0, 1, 2}, {0, 1, 2, 3, 4}, {3, 4, 5}, {1, 2, 3}, {1, 2, 3, 4, 5}};
+  Random random(GetParam());
+  std::set<Bytes> written{"genesis"};
+  for (int round = 0; round < 40; ++round) {
+    const Time end = log->after(random.between(0ms, 120ms));
+    steer(random.pick(choices), [&] { return log->simulator.env().now() < end; });
+    const std::string host(1, "abc"[random.next() % 3]);
+    const bool pauses = random.next() % 2 == 0;
+    each_on(host, [&](SimNode& node) { pauses ? node.pause() : node.reboot(); });
+    ASSERT_NO_THROW(log->write(*written.insert(fmt::to_string(round)).first, 30s));
+    each_on(host, [&](SimNode& node) { pauses ? node.resume() : node.start(); });
+    log->simulator.run_for(3s);
+  }
+  EXPECT_EQ(log->contents(), written);
+  EXPECT_FALSE(log->history.forked());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SharedMachines, testing::Range<uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace chunkwise
