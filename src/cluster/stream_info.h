@@ -33,13 +33,12 @@ struct RecordFingerprint {
 
 // When a partition last had nothing more to read.
 struct CatchUp {
-  // What it has ended with at such times. One with transactions ends with a marker, which is a gap.
-  enum class Ending : uint8_t { kUnknown, kAlwaysRecord, kGapAtTimes };
-
   int64_t time = 0;  // Milliseconds since 1970.
-  Ending ending = Ending::kUnknown;
+  // Its end when the stream began. Any later gap has arisen behind the stream's back.
+  std::optional<int64_t> first_end;
+  int64_t accepted_end = 0;  // An operator has accepted the gaps before it.
 
-  CW_FIELDS(time, ending)
+  CW_FIELDS(time, first_end, accepted_end)
 };
 
 struct StreamInfo {

@@ -129,12 +129,14 @@ def test_gaps_are_harmless_unless_tombstones_can_have_gone(
     catch_up(stream, broker)
     with nodes_down(stream):
         log.append(*([] if has_transactions else [...]), {"n": 1}, ..., {"n": 2})
-    assert stream.stop_before(5) is None
+    stop = stream.stop_before(5)
+    assert stop is None if settings else "tombstones at the offsets 3 to 3" in stop
     stream.command("remove")
     stream.add(broker, "--from=0:1")
     assert ("tombstones" in str(stream.stop_before(5))) == stops
     if stops:
-        stream.command("skip", "--partition=0", "--offset=1")
+        stream.reach(3 if has_transactions else 1)
+        stream.command("skip", "--partition=0", "--offset=3" if has_transactions else "--offset=1")
     stream.reach(5)
 
 
@@ -163,12 +165,11 @@ def test_a_gap_is_judged_without_kafkas_controller(stream, broker):
     assert stream.stop_before(4) is None
 
 
-@pytest.mark.known_issue("hang-463")
 def test_one_skip_accepts_all_the_gaps_so_far(stream, broker):
     broker.settings, broker.partitions = compacted(1), [log := log_of({"n": 0})]
     catch_up(stream, broker)
     with nodes_down(stream):
-        commit(log, 1, 2, 3)
+        log.append({"n": 1}, ..., {"n": 2}, ..., {"n": 3}, ...)
     stream.stop_of(0)
     stream.reach(2)
     stream.command("skip", "--partition=0", "--offset=2")
@@ -176,7 +177,46 @@ def test_one_skip_accepts_all_the_gaps_so_far(stream, broker):
     assert stream.stop_before(log.end) is None
 
 
+@pytest.mark.parametrize("settings", [compacted(1), None], ids=["told", "untold"])
+def test_the_gaps_of_transactions_stop_no_partition(stream, broker, settings):
+    broker.settings, (log,) = settings, broker.partitions
+    log.append({"n": 0})
+    catch_up(stream, broker)
+    with nodes_down(stream):
+        for n in range(1, 300):
+            log.append({"n": -1}, {"n": -2}, producer=2)
+            commit(log, n)
+            log.end_transaction(2, commits=False)
+    assert stream.stop_before(log.end) is None and stream.numbers() == list(range(300))
+
+
+@pytest.mark.parametrize("is_gained", [False, True], ids=["unread", "gained"])
+@pytest.mark.parametrize("settings", [compacted(1), None], ids=["told", "untold"])
+def test_a_gap_stops_a_partition_that_no_reader_has_seen(stream, broker, settings, is_gained):
+    def refuse_fetches(request):
+        if request == "fetch":
+            raise OSError
+
+    broker.settings, broker.before = settings, refuse_fetches
+    stream.add(broker)
+    with nodes_down(stream):
+        broker.before = lambda request: None
+        broker.partitions += [Partition()] * is_gained
+        broker.partitions[-1].append(..., {"n": 1})
+    wait_until(lambda: "tombstones" in str(stream.listed("stopped")) or stream.numbers())
+    assert stream.numbers() == []
+
+
 @pytest.mark.known_issue("loss-361")
+def test_a_gap_that_arises_in_a_first_reading_stops_an_untold_topic(stream, broker):
+    broker.settings, broker.partitions = None, [log_of({"n": 0}, b"bad", {"n": 1})]
+    stream.add(broker)
+    stream.reach(1)
+    with nodes_down(stream):
+        broker.partitions = [log_of({"n": 0}, ..., {"n": 1})]
+    assert stream.stop_before(3)
+
+
 def test_a_gap_among_transactions_stops_a_topic_whose_settings_are_untold(stream, broker):
     broker.settings, (log,) = None, broker.partitions
     log.append({"n": 0}, producer=1)

@@ -263,10 +263,9 @@ Task<HttpResponse> add_stream(ApiCall& call) {
     stream.offsets = std::move(survey.offsets);
     stream.last_records = std::move(survey.last_records);
     // With offsets of its own, as after a restore, it may have been behind for any time.
-    if (from == "earliest" || from == "latest") {
-      for (const auto& [partition, offset] : stream.offsets) {
-        stream.caught_up[partition].time = calendar_now();
-      }
+    const int64_t time = from == "earliest" || from == "latest" ? calendar_now() : 0;
+    for (const auto& [partition, span] : survey.bounds) {
+      stream.caught_up[partition] = {time, span.end};
     }
     co_await require_place(call, stream, survey.shape);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));
@@ -310,7 +309,10 @@ Task<HttpResponse> skip_in_stream(ApiCall& call) {
       if (std::cmp_equal(number, partition) && std::cmp_equal(stop.offset, offset) &&
           stream.offset_of(number) == stop.offset && stop.skipped) {
         OffsetStep step{number, stop.offset, stop.skip_to, stop.skipped};
-        if (stop.may_lack_deletes) step.caught_up = {calendar_now(), CatchUp::Ending::kGapAtTimes};
+        if (stop.may_lack_deletes) {
+          const int64_t end = report.end.value_or(stop.skip_to);
+          step.caught_up = {calendar_now(), end, end};
+        }
         co_return AdvanceStream{stream.id, {step}, stream.version};
       }
     }

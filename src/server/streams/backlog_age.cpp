@@ -9,8 +9,6 @@
 namespace chunkwise {
 namespace {
 
-using enum CatchUp::Ending;
-
 constexpr int64_t kNewAge = 5s / 1ms;
 constexpr int64_t kIdleNewsInterval = 1min / 1ms;
 // Kafka's default is a day.
@@ -20,6 +18,12 @@ constexpr int64_t kAssumedRetention = 1h / 1ms;
 
 int64_t calendar_now() {
   return absl::ToUnixMillis(absl::Now());
+}
+
+BacklogAge BacklogAge::of_new_partition() {
+  BacklogAge age;
+  age.caught_up_ = {.time = 1, .first_end = 0};
+  return age;
 }
 
 void BacklogAge::assume(int64_t timestamp) {
@@ -35,14 +39,10 @@ void BacklogAge::note(int64_t position, int64_t end, Duration ago) {
   goal_ = latest;
 }
 
-void BacklogAge::note_ending(bool is_record) {
-  caught_up_.ending = is_record && caught_up_.ending != kGapAtTimes ? kAlwaysRecord : kGapAtTimes;
-}
-
 std::optional<CatchUp> BacklogAge::news(bool has_moved) {
   // By the calendar's minutes, so that idle partitions share their entries of the log.
   const int64_t unit = has_moved ? 1 : kIdleNewsInterval;
-  if (caught_up_.time / unit == told_.time / unit && caught_up_.ending == told_.ending)
+  if (caught_up_.time / unit == told_.time / unit && caught_up_.first_end == told_.first_end)
     return std::nullopt;
   return told_ = caught_up_;
 }
@@ -51,19 +51,26 @@ bool BacklogAge::is_new() const {
   return has_caught_up_ && caught_up_.time > calendar_now() - kNewAge;
 }
 
-std::optional<std::string> BacklogAge::doubt_about_gaps(
+std::optional<BacklogAge::Doubt> BacklogAge::doubt_about_gaps(
     std::map<std::string, std::string> settings) const {
   const std::string& policy = settings["cleanup.policy"];
   if (!policy.empty() && !absl::StrContains(policy, "compact")) return std::nullopt;
   const int64_t age = calendar_now() - caught_up_.time;
-  if (int64_t retention = 0; absl::SimpleAtoi(settings["delete.retention.ms"], &retention)) {
-    if (age < retention) return std::nullopt;
-    return "the stream has been behind for longer than the topic's delete.retention.ms";
+  int64_t retention = 0;
+  const bool is_told = absl::SimpleAtoi(settings["delete.retention.ms"], &retention);
+  if (is_told && age < retention) return std::nullopt;
+  Doubt doubt{
+      caught_up_.accepted_end,
+      is_told
+          ? "the stream has been behind for longer than the topic's delete.retention.ms"
+          : "the stream has been behind, and the brokers do not tell how long the topic keeps them "
+            "(with the right DescribeConfigs, it goes on by itself if none can have gone)"};
+  const int64_t time_in_backlog = std::min(age, calendar_now() - first_reading_);
+  if (is_told ? first_reading_ > calendar_now() - std::max(retention, kNewAge)
+              : time_in_backlog < kAssumedRetention) {
+    doubt.from = std::max(doubt.from, caught_up_.first_end.value_or(0));
   }
-  // Without transactions, a gap shows that compaction has overtaken the stream.
-  if (age < kAssumedRetention && caught_up_.ending != kAlwaysRecord) return std::nullopt;
-  return "the stream has been behind, and the brokers do not tell how long the topic keeps them "
-         "(with the right DescribeConfigs, it goes on by itself if none can have gone)";
+  return doubt;
 }
 
 }  // namespace chunkwise

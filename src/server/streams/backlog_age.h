@@ -19,21 +19,29 @@ class BacklogAge {
   BacklogAge() = default;
   // As the log has it.
   explicit BacklogAge(CatchUp caught_up) : caught_up_(caught_up), told_(caught_up) {}
+  // Of a partition that the topic has gained, at a time that nothing tells.
+  static BacklogAge of_new_partition();
 
   // The timestamp of the last record that was read stands in for a time that is not known.
   void assume(int64_t timestamp);
   // The reader is at `position`, and the partition ended at `end` so long ago.
   void note(int64_t position, int64_t end, Duration ago);
-  void note_ending(bool is_record);
-  void forget_ending() { caught_up_.ending = CatchUp::Ending::kUnknown; }
-  bool knows_ending() const { return caught_up_.ending != CatchUp::Ending::kUnknown; }
+  // It counts only if the stream's beginning has left none.
+  void assume_first_end(int64_t end) { caught_up_.first_end = caught_up_.first_end.value_or(end); }
+  // Nothing has been taken yet, so the deletes from before the stream began cannot have been
+  // missed.
+  void begin_first_reading() { first_reading_ = calendar_now(); }
   // What to tell the log. While the reader is idle, there is news once a minute.
   std::optional<CatchUp> news(bool has_moved);
 
   // This very reader has just been at the end, where Kafka compacts nothing.
   bool is_new() const;
-  // Why a gap may have held tombstones, if it may.
-  std::optional<std::string> doubt_about_gaps(std::map<std::string, std::string> settings) const;
+  struct Doubt {
+    int64_t from = 0;
+    std::string reason;
+  };
+  // From which offset on a missing record may have been a tombstone that the table needs, if any.
+  std::optional<Doubt> doubt_about_gaps(std::map<std::string, std::string> settings) const;
 
  private:
   struct Goal {
@@ -43,6 +51,7 @@ class BacklogAge {
 
   CatchUp caught_up_;  // Its time is 0 if none is known.
   CatchUp told_;
+  int64_t first_reading_ = 0;
   bool has_caught_up_ = false;
   std::optional<Goal> goal_;  // The oldest end that the reader has yet to reach.
 };

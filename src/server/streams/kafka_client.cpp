@@ -12,6 +12,8 @@ using enum KafkaEvent::Kind;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kFetchWait = 100ms;
+constexpr Duration kHoleFetchWait = 5ms;
+constexpr Duration kHoleFinderLife = 5s;
 constexpr Duration kIdleWait = 200ms;
 // From a batch's first record on.
 constexpr Duration kLinger = 20ms;
@@ -46,20 +48,23 @@ KafkaEvent out_of_range(int32_t partition, int64_t position, OffsetSpan log) {
   return {kExpired, partition, log.begin, {}, {}, nothing_before(log.begin)};
 }
 
-// Transactions leave gaps too, and librdkafka does not tell them from those of compaction.
-std::optional<KafkaEvent> first_gap(int32_t partition, const KafkaVerifier::Claim& claim) {
-  int64_t begin = claim.offsets.begin;
-  KafkaEvent gap{kOldGap, partition, claim.offsets.end,
-                 {},      {},        claim.anchor.value_or(nothing_before(begin))};
+struct Gap {
+  OffsetSpan offsets;
+  RecordFingerprint anchor;  // The last record before it.
+};
+
+// The first that ends after `from`. Transactions leave gaps, as compaction does.
+std::optional<Gap> first_gap(const KafkaVerifier::Claim& claim, int64_t from) {
+  Gap gap{claim.offsets, claim.anchor.value_or(nothing_before(claim.offsets.begin))};
   for (const RecordFingerprint& record : claim.records) {
-    if (record.offset > begin) {
-      gap.next = record.offset;
+    if (record.offset > std::max(gap.offsets.begin, from)) {
+      gap.offsets.end = record.offset;
       break;
     }
-    gap.fingerprint = record;
-    ++begin;
+    gap.anchor = record;
+    gap.offsets.begin = record.offset + 1;
   }
-  return begin < gap.next ? std::optional(gap) : std::nullopt;
+  return std::max(gap.offsets.begin, from) < gap.offsets.end ? std::optional(gap) : std::nullopt;
 }
 
 }  // namespace
@@ -79,12 +84,10 @@ struct KafkaClient::Impl {
   };
 
   Impl(const KafkaSource& source, FetchRoom room)
-      : own_cluster(source.cluster_id),
-        consumer(source, room, kFetchWait),
-        verifier(source, room) {}
+      : source(source), room(room), consumer(source, room, kFetchWait), verifier(source, room) {}
 
   bool is_other_cluster(const KafkaConsumer& client) const {
-    return !own_cluster.empty() && client.cluster_id() != own_cluster;
+    return !source.cluster_id.empty() && client.cluster_id() != source.cluster_id;
   }
 
   KafkaEvent event_of(const rd_kafka_message_t& message, int64_t position) {
@@ -155,16 +158,22 @@ struct KafkaClient::Impl {
   std::optional<KafkaEvent> objection_to_gaps(int32_t partition,
                                               const KafkaVerifier::Claim& claim) {
     const BacklogAge& backlog = cursors.at(partition).backlog;
-    std::optional<KafkaEvent> gap = first_gap(partition, claim);
-    if (!gap || backlog.is_new()) return std::nullopt;
+    if (!first_gap(claim, 0) || backlog.is_new()) return std::nullopt;
     if (settings_asked < Clock::now() - kSettingsLife) {
-      auto answer = capture([&] { return consumer.topic_settings(partition); });
-      if (!answer) return failure(partition, answer.error().what());
-      topic_settings = answer.take();
+      topic_settings = consumer.topic_settings(partition);
       settings_asked = Clock::now();
     }
-    gap->value = backlog.doubt_about_gaps(topic_settings);
-    return gap->value ? gap : std::nullopt;
+    const auto doubt = backlog.doubt_about_gaps(topic_settings);
+    std::optional<Gap> gap = doubt ? first_gap(claim, doubt->from) : std::nullopt;
+    if (!gap) return std::nullopt;
+    if (!hole_finder)
+      hole_finder.emplace(source, room, kHoleFetchWait, KafkaConsumer::Sees::kAborted);
+    const std::optional<int64_t> hole = hole_finder->first_hole(
+        partition, {std::max(gap->offsets.begin, doubt->from), claim.offsets.end});
+    holes_sought = Clock::now();
+    gap = hole ? first_gap(claim, *hole) : std::nullopt;
+    if (!gap) return std::nullopt;
+    return KafkaEvent{kOldGap, partition, gap->offsets.end, {}, doubt->reason, gap->anchor};
   }
 
   void accept(int32_t partition, const KafkaVerifier::Claim& claim, Time began,
@@ -177,12 +186,6 @@ struct KafkaClient::Impl {
     if (!end) return;
     reading.sightings[partition] = {began, *end};
     cursor.backlog.note(cursor.position, *end, Clock::now() - began);
-    // An empty partition ends with no record, which says nothing of its later transactions.
-    if (*end == 0) cursor.backlog.note_ending(false);
-    if (claim.offsets.begin == 0 && cursor.position > 0) cursor.backlog.forget_ending();
-    if (cursor.position == *end && cursor.last && cursor.last->offset < *end) {
-      cursor.backlog.note_ending(cursor.last->offset + 1 == *end);
-    }
     if (const auto news = cursor.backlog.news(claim.offsets.begin < claim.offsets.end)) {
       reading.events.push_back({.kind = kCaughtUp, .partition = partition, .caught_up = *news});
     }
@@ -215,18 +218,29 @@ struct KafkaClient::Impl {
                       {.kind = kEmptied, .partition = partition, .fingerprint = anchor});
         if (claim.records.empty()) cursor.last = anchor;
       }
-      // A first reading begins now, unless a reader has seen the partition empty.
-      if (claim.offsets.begin == 0 && !cursor.backlog.knows_ending())
-        cursor.backlog.note(0, 0, Clock::now() - began);
-      cursor.backlog.assume(verdict->anchor_time);
-      if (const auto objection = objection_to_gaps(partition, claim)) object(*objection);
+      if (const auto end = verifier.consumer().end_of(partition))
+        cursor.backlog.assume_first_end(*end);
+      if (claim.offsets.begin == 0) cursor.backlog.begin_first_reading();
+      cursor.backlog.assume(claim.offsets.begin == 0 ? calendar_now() : verdict->anchor_time);
+      // Ahead of the records, which may commit though the partition then stops.
+      if (const auto news = cursor.backlog.news(/*has_moved=*/false))
+        events.insert(events.begin(),
+                      {.kind = kCaughtUp, .partition = partition, .caught_up = *news});
+      auto objection =
+          capture(std::bind_front(&Impl::objection_to_gaps, this, partition, std::cref(claim)));
+      if (!objection) object(failure(partition, objection.error().what()));
+      if (objection && *objection) object(**objection);
       accept(partition, claim, began, reading);
     }
+    if (holes_sought < began - kHoleFinderLife) hole_finder.reset();
   }
 
-  std::string own_cluster;
+  KafkaSource source;
+  FetchRoom room;
   KafkaConsumer consumer;
   KafkaVerifier verifier;
+  std::optional<KafkaConsumer> hole_finder;  // Only while there are gaps in doubt.
+  Time holes_sought;
   std::map<int32_t, Cursor> cursors;
   std::map<std::string, std::string> topic_settings;
   Time settings_asked = Time::min();
@@ -248,7 +262,7 @@ TopicSurvey KafkaClient::survey(const ChooseOffsets& choose) {
   if (impl_->is_other_cluster(impl_->consumer))
     throw Error(ErrorCode::kUnavailable, "{}", kOtherCluster);
   OffsetSpans spans = impl_->consumer.bounds(partitions);
-  TopicSurvey survey{impl_->consumer.cluster_id(), topic};
+  TopicSurvey survey{impl_->consumer.cluster_id(), topic, spans};
   if (!choose) return survey;
   survey.offsets = choose(spans);
   for (auto& [partition, span] : spans) {
@@ -263,6 +277,7 @@ void KafkaClient::start(const StreamInfo& stream, int32_t partition, Time seen) 
   if (stream.last_records.contains(partition)) cursor.last = stream.last_records.at(partition);
   if (stream.caught_up.contains(partition))
     cursor.backlog = BacklogAge(stream.caught_up.at(partition));
+  if (!stream.offsets.contains(partition)) cursor.backlog = BacklogAge::of_new_partition();
   impl_->consumer.start(partition, cursor.position);
   impl_->cursors[partition] = cursor;
 }

@@ -47,7 +47,7 @@ constexpr std::string_view kAllowedProperties[] = {"client.id",
                                                    "ssl.keystore.password"};
 
 std::map<std::string, std::string> properties_for(const KafkaSource& source, FetchRoom room,
-                                                  Duration fetch_wait) {
+                                                  Duration fetch_wait, KafkaConsumer::Sees sees) {
   for (const auto& [name, value] : source.properties) {
     if (std::ranges::count(kAllowedProperties, name) > 0) continue;
     throw Error(ErrorCode::kInvalidInput, "a stream cannot set '{}'; it takes: {}", name,
@@ -61,7 +61,9 @@ std::map<std::string, std::string> properties_for(const KafkaSource& source, Fet
   std::map<std::string, std::string> all = source.properties;
   all.insert({{"bootstrap.servers", source.brokers},
               {"client.id", "chunkwise"},
-              {"isolation.level", "read_committed"},
+              {"isolation.level",
+               sees == KafkaConsumer::Sees::kCommitted ? "read_committed" : "read_uncommitted"},
+              {"consume.callback.max.messages", "1"},
               {"auto.offset.reset", "error"},
               {"enable.partition.eof", "true"},
               {"auto.commit.enable", "false"},
@@ -107,11 +109,12 @@ RecordFingerprint fingerprint_of(const rd_kafka_message_t& record) {
   return {record.offset, sum};
 }
 
-KafkaConsumer::KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration fetch_wait)
+KafkaConsumer::KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration fetch_wait,
+                             Sees sees)
     : name_(source.topic), login_advice_(login_advice_for(source)), traffic_(room.partitions) {
   std::array<char, 512> error{};
   Owned<rd_kafka_conf_t> settings(rd_kafka_conf_new(), rd_kafka_conf_destroy);
-  for (const auto& [name, value] : properties_for(source, room, fetch_wait)) {
+  for (const auto& [name, value] : properties_for(source, room, fetch_wait, sees)) {
     if (rd_kafka_conf_set(settings.get(), name.c_str(), value.c_str(), error.data(),
                           error.size()) != RD_KAFKA_CONF_OK) {
       throw Error(ErrorCode::kInvalidInput, "{}", error.data());
@@ -238,6 +241,44 @@ KafkaConsumer::Message KafkaConsumer::next(Duration wait) {
     if (!message) rd_kafka_poll(client_.get(), 0);  // Or the client's errors would pile up.
     if (!message || started_.contains(message->partition)) return message;
   }
+}
+
+// librdkafka hands out no marker. But a call with a callback serves one at a time, and a marker
+// then moves the position.
+std::optional<int64_t> KafkaConsumer::first_hole(int32_t partition, OffsetSpan offsets) {
+  using Served = std::optional<std::pair<rd_kafka_resp_err_t, int64_t>>;
+  Served served;
+  const auto serve = [&](int wait) {
+    served.reset();
+    const auto note = [](rd_kafka_message_t* message, void* place) {
+      static_cast<Served*>(place)->emplace(message->err, message->offset);
+    };
+    return rd_kafka_consume_callback(topic_.get(), partition, wait, note, &served) > 0;
+  };
+  const Owned<rd_kafka_topic_partition_list_t> list(rd_kafka_topic_partition_list_new(1),
+                                                    rd_kafka_topic_partition_list_destroy);
+  const auto* position = rd_kafka_topic_partition_list_add(list.get(), name_.c_str(), partition);
+  if (rd_kafka_consume_start(topic_.get(), partition, offsets.begin) != 0)
+    require(rd_kafka_last_error());
+  const absl::Cleanup stop = [&] {
+    rd_kafka_consume_stop(topic_.get(), partition);
+    while (serve(0)) {
+    }
+  };
+  while (offsets.begin < offsets.end) {
+    if (!serve(kAnswerMilliseconds)) {
+      if (!is_busy()) require(RD_KAFKA_RESP_ERR__TIMED_OUT);
+    } else if (!served) {
+      rd_kafka_position(client_.get(), list.get());
+      if (position->offset == offsets.begin + 1) ++offsets.begin;
+    } else {
+      const auto [code, offset] = *served;
+      if (code != RD_KAFKA_RESP_ERR__PARTITION_EOF || offset < offsets.end) require(code);
+      if (offset > offsets.begin) return offsets.begin;
+      offsets.begin = std::max(offsets.begin, offset + 1);
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<int64_t> KafkaConsumer::end_of(int32_t partition) const {

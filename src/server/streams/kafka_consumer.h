@@ -21,11 +21,14 @@ class KafkaConsumer {
   using Owned = std::unique_ptr<T, void (*)(T*)>;
   using Message = Owned<rd_kafka_message_t>;
 
+  enum class Sees : uint8_t { kCommitted, kAborted };
+
   static constexpr Duration kAnswerTime = 5s;
 
   // A broker that has nothing holds a fetch for `fetch_wait`. Throws kInvalidInput for a bad
   // property.
-  KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration fetch_wait);
+  KafkaConsumer(const KafkaSource& source, FetchRoom room, Duration fetch_wait,
+                Sees sees = Sees::kCommitted);
   ~KafkaConsumer();
 
   // These three throw kUnavailable after seconds of silence.
@@ -43,6 +46,10 @@ class KafkaConsumer {
   const std::set<int32_t>& started() const { return started_; }
   // A committed record, an end or an error of a started partition. Null if none comes in time.
   Message next(Duration wait);
+
+  // The first of these offsets that has neither a record nor a transaction's marker. It must see
+  // aborted records too, and must not have started the partition. Throws kUnavailable.
+  std::optional<int64_t> first_hole(int32_t partition, OffsetSpan offsets);
 
   // As of the last fetch, if there has been one.
   std::optional<int64_t> end_of(int32_t partition) const;

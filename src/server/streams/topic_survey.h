@@ -30,6 +30,7 @@ struct TopicShape {
 struct TopicSurvey {
   std::string cluster_id;
   TopicShape shape;
+  OffsetSpans bounds;
   // As in StreamInfo, if offsets were chosen.
   std::map<int32_t, int64_t> offsets;
   std::map<int32_t, RecordFingerprint> last_records;
