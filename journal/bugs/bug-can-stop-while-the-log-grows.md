@@ -6,4 +6,4 @@ The log had four members, two of them on that machine. It grows from three to fi
 Now, while the log has fewer members than it wants, a machine of several nodes may stop only if the others would be a majority of one member more. The test is unchanged.
 Refusing every stop during growth was rejected: a single node cannot take two seats.
 
-**Not done.** No test forces this moment; the cause is from the members on disk and the code. A machine that fails unasked in that moment still stops the log until it is back. Seating two members at once, by joint consensus, would close that.
+**Not done.** No test forces this moment; the cause is from the members on disk and the code. A machine that fails unasked in that moment still stops the log until it is back. Seating two members at once, by joint consensus, would close that, and promise-473's fix has since done so.

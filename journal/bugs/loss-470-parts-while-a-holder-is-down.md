@@ -1,6 +1,6 @@
 # loss-470: A load's parts were not sought while a holder was down
 
-**Found by** an independent tester (a model), by reading.
+**Found by** a model, by reading the code.
 
 **How it showed.** In the simulator, a holder's disk was started at another address soon after a load, and the other two came back empty. The range stayed lost, and `give-up-ranges --gone` would have emptied it unwarned.
 

@@ -1,6 +1,6 @@
 # loss-474: A partition that no reader had seen could miss deletes
 
-**Found by** an independent tester (a model), by reading.
+**Found by** a model, by reading the code.
 
 **How it showed.** The nodes went down before they first read an empty partition, or before the topic gained it. Its first record was compacted away meanwhile, and the stream passed the gap.
 
