@@ -568,3 +568,13 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hole-486: Presplits, pages and abandons outlived their user's right](hole-486-steps-of-a-load-without-the-right.md)
 - [hole-487: A late write left its keys in the log after a purge](hole-487-late-keys-in-the-log.md)
 - [wrong-499: A slice that a loop keeps has no base](wrong-499-the-base-of-a-kept-array.md)
+- [hang-463: A skip accepted gaps only for a while](hang-463-a-skip-ran-out.md)
+- [hang-475: A restart in a shuffle ended a job with "two rows have the same key"](hang-475-rows-that-were-forwarded-twice.md)
+- [hang-476: A loss just after a long round cost that whole round](hang-476-a-loss-just-after-a-long-round.md)
+- [loss-361: Compaction's gaps passed for those of transactions](loss-361-gaps-among-transactions.md)
+- [loss-362: A new topic that has expired as far as the old one](loss-362-a-new-topic-that-has-expired-as-far.md)
+- [loss-470: A load's parts were not sought while a holder was down](loss-470-parts-while-a-holder-is-down.md)
+- [loss-471: The log went on with one machine empty and another put back](loss-471-an-empty-machine-and-an-old-one.md)
+- [loss-472: One machine under three names started a second history](loss-472-one-machine-under-three-names.md)
+- [loss-474: A partition that no reader had seen could miss deletes](loss-474-a-partition-that-no-reader-had-seen.md)
+- [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)

@@ -15,4 +15,5 @@ Keeping such writes when the range is given up was not built: an update needs th
 **Tests.** `test_a_range_takes_no_write_before_its_loss_is_noticed`, and in `lost_range_test.cpp` the two `TakesNo...FromTheMoment...` and `IsNoticedAtOnceWhenQuestionsArePassedOn`.
 `Retries.IntakeChunksCompleteReplicasWhoseRelaysHaveStopped` had a write acknowledged while all three holders were paused, which nothing tells from this bug. It now pauses them once the write is let in.
 
-**Cost.** None up to three nodes. Beyond, a round trip before each write, or two if it needs over nine holders. A node that reaches none of a range's holders refuses its writes.
+**Cost.** None up to three nodes. Beyond, a round trip before each write, or two if it needs over nine holders.
+Among seven nodes on a busy machine, the median write to 28 ranges took 6.7, 7.9 and 7.9 ms, in turn with 5.9, 6.2 and 7.3 ms on 0.4. A node that reaches none of a range's holders refuses its writes.

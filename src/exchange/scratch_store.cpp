@@ -350,16 +350,17 @@ Task<RowCounts> ScratchStore::sort(Sort call) {
     Batches batches = std::exchange(inbox.stored, {});
     std::ranges::move(job.take(call.step, {call.unsorted.runs, call.position}),
                       std::back_inserter(batches));
-    const std::vector<SegmentPtr> parts = co_await shuffler_.make_parts(
-        job.account(), call.step.schema, std::move(batches), call.unsorted.keys, call.blocking);
+    // Before they are sorted, since a forwarder that has restarted may have sent some twice.
     uint64_t rows = 0;
-    for (const SegmentPtr& part : parts) {
-      rows += part->records();
+    for (const StoredRows& batch : batches) {
+      rows += batch.rows().size;
     }
     if (rows != call.unsorted.rows) {
       CW_PROBE("exchange.rows_missing");
       throw lost_on(view_.self(), "it does not have the rows that it was sent");
     }
+    const std::vector<SegmentPtr> parts = co_await shuffler_.make_parts(
+        job.account(), call.step.schema, std::move(batches), call.unsorted.keys, call.blocking);
     for (const SegmentPtr& part : parts) {
       table.parts.add(part);
     }

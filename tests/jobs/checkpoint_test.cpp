@@ -162,6 +162,20 @@ TEST_P(EachFault, DoesNotRestartARoundThatIsLongerThanTheTimeBetweenTwo) {
   EXPECT_LT(to_seconds(job.took), 2 * to_seconds(usual));
 }
 
+TEST(Checkpoints, ALossAtAnyMomentSoonAfterALongRoundDoesNotCostThatRound) {
+  for (Duration delay = 10ms; delay < 100ms; delay += 20ms) {
+    Iteration job({.nodes = 8});
+    job.turns = 2;
+    job.time_per_row = 12ms;
+    job.start(0);
+    ASSERT_TRUE(job.cluster.simulator.run_until([&] { return job.gathers == 1; }, 10min));
+    job.cluster.simulator.run_for(delay);
+    job.restart(3);
+    job.finish();
+    EXPECT_LT(job.extra_passes(), 0.5) << delay / 1ms;
+  }
+}
+
 TEST(Checkpoints, ALossInTheShuffleAfterALongRoundDoesNotCostThatRound) {
   Iteration job({.nodes = 8});
   const ProbeCount again("jobs.gathered_again");

@@ -150,12 +150,27 @@ Task<ScratchTable> Recovery::gather(GatherRequest request) {
 Task<ScratchTable> Recovery::gather_despite_losses(GatherRequest request) {
   while (reader_.replace_lost_runs(request.runs)) {
     Result<ScratchTable> table = co_await attempt(space().gather(request));
+    if (table.ok() && is_long()) {
+      if (const auto loss = co_await copy_before_runs_go(table->id))
+        table = Result<ScratchTable>(std::make_exception_ptr(*loss));
+    }
     if (table.ok() || table.error().code() != ErrorCode::kScratchLost) co_return table.take();
     space().drop(space().last_table());
     if (!co_await outlive(table.error())) co_return table.take();
     CW_PROBE("jobs.gathered_again");
   }
   co_return co_await space().gather(std::move(request));
+}
+
+// Until the table has a copy, only its runs can make it again. This is no checkpoint yet, and must
+// not put off the next.
+Task<std::optional<Error>> Recovery::copy_before_runs_go(ScratchId table) {
+  const std::pair before(saved_at_, saved_work_);
+  const Result<> saved = co_await attempt(save());
+  std::tie(saved_at_, saved_work_) = before;
+  const std::vector<NodeId>& owners = space().tables().at(table).placement.nodes;
+  if (saved || std::ranges::count(owners, saved.error().culprit()) == 0) co_return std::nullopt;
+  co_return saved.error();
 }
 
 void Recovery::drop(ScratchId table) {

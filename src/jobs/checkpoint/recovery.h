@@ -58,6 +58,8 @@ class Recovery final : public Reader::Guardian {
   Task<> publish();
   Task<> evacuate();
   Task<ScratchTable> gather_despite_losses(GatherRequest request);
+  // Gives the loss of one of its owners, if it meets one.
+  Task<std::optional<Error>> copy_before_runs_go(ScratchId table);
 
   bool is_long() const;
   bool is_complete() const { return is_recording_ && loose_runs_ == 0 && !is_gathering_; }
