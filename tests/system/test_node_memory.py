@@ -19,9 +19,6 @@ import chunkwise
 from chunkwise.transport import Request
 
 BUDGET_MIB = 512
-NO_PAGE_FILES_AT_TIMES = pytest.mark.known_issue(
-    "hang-14", race=True, raises=chunkwise.LimitExceeded
-)
 
 
 def family(pid):
@@ -140,7 +137,7 @@ def test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged(start_
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize("limit", ["48M", pytest.param("16M", marks=NO_PAGE_FILES_AT_TIMES)])
+@pytest.mark.parametrize("limit", ["48M", "16M"])
 def test_a_job_that_page_files_can_hold_always_gets_them(start_cluster, limit):
     table = numbers_in(start_cluster(3, workers=1, job_memory_bytes=limit), 100_000)
     assert [table.run(middle_of_the_hot_list, width=1000) for _ in range(3)] == [1000] * 3

@@ -1,6 +1,7 @@
 #include "driver/pass/pass.h"
 
 #include "base/probe.h"
+#include "driver/pass/consumer.h"
 #include "driver/pass/fewer_rows.h"
 #include "driver/pass/heavy_hitters.h"
 #include "driver/pass/key_check.h"
@@ -178,7 +179,7 @@ class Pass {
 };
 
 // Call it while an exception from a pass is being handled. It passes on those that end the job.
-PassFailed current_failure() {
+PassFailed current_failure(bool may_regroup) {
   using enum PassFailed::Remedy;
   try {
     throw;
@@ -198,6 +199,8 @@ PassFailed current_failure() {
   } catch (const Error& error) {
     // Pieces may run records that CPython never would, so their failure proves nothing.
     if (!is_over_a_limit(error.code())) throw;
+    // Which round of a regrouping runs out first is a matter of chance, so any of them earns these.
+    if (error.code() == ErrorCode::kOutOfMemory && may_regroup && wish_for_pages) wish_for_pages();
     return {.reason = error.what()};
   } catch (const StopRequested&) {
     return {.reason = "whether it leaves the loop depends on merged state"};
@@ -237,7 +240,7 @@ PassOutcome run_pass(const Plan& plan, const Strategy& strategy, const KeySet& k
   try {
     outcome = pass.run(strategy, keys);
   } catch (...) {
-    failure = current_failure();
+    failure = current_failure(context.has_regrouped || (context.may_regroup && !best.logs.empty()));
     failure->spoiled = pass.spoiled();
   }
   if (context.has_regrouped) scratch->drop_runs();
