@@ -31,10 +31,12 @@ struct Inventory {
   int64_t age_nanoseconds = 0;  // What starting the job again would cost.
   // Nodes that earlier attempts lost state on. One may answer the driver's node and not its peers.
   std::set<NodeId> avoided;
+  uint32_t losses = 0;  // That have made the job start again, since its last checkpoint.
 
   bool keeps_runs_of(uint64_t generation) const;
 
-  CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds, avoided)
+  CW_FIELDS(space, version, tables, run_generation, waiting_generations, age_nanoseconds, avoided,
+            losses)
 };
 
 // Names a round's large arguments (broadcast.h).

@@ -98,7 +98,8 @@ const Address& Router::address_of(NodeId node) const {
 
 bool Router::is_lost(Watch& watch) const {
   const NodeInfo* info = view_.layout().node(watch.node);
-  if (view_.is_suspect(watch.node)) return true;  // It has been silent for seconds already.
+  // It has been silent for seconds already.
+  if (view_.is_suspect(watch.node) && watch.patience <= patience_) return true;
   if (info != nullptr && !is_down_(watch.node, watch.since)) {
     watch.down_since.reset();
     return false;

@@ -130,6 +130,10 @@ class Router {
   bool may_keep_rows(NodeId node, const Inventory& job) const;
 
  private:
+  // A job that keeps losing nodes may itself be what keeps them too busy to answer. It then waits
+  // longer with each loss, even for a suspect.
+  static constexpr uint32_t kLossesToDoubt = 2;
+
   struct Watch {
     NodeId node;
     Time since;
@@ -153,6 +157,7 @@ class Router {
   }
 
   Duration patience_for(const Inventory& job) const {
+    if (job.losses >= kLossesToDoubt) return patience_ * job.losses;
     return std::clamp(Duration(job.age_nanoseconds), 2 * check_interval(), patience_);
   }
   template <class Body>

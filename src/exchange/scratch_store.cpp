@@ -48,23 +48,25 @@ ScratchStore::ScratchStore(Env& env, const ClusterView& view, Liveness peers,
     : env_(env),
       view_(view),
       options_(options),
+      router_(env, view, std::move(peers), options.patience),
       spill_store_(env, options.job_memory_bytes / kResidentDivisor,
-                   env.memory().limit() / kResidentDivisor),
+                   env.memory().limit() / kResidentDivisor, &disk_),
       shuffler_(env, spill_store_, options.threads, options.job_memory_bytes / kWorkingDivisor),
       // So that a run from before a restart is never taken for a new one.
-      last_piece_(env.random().next() >> 1),
-      router_(env, view, std::move(peers), options.patience) {
+      last_piece_(env.random().next() >> 1) {
   router_.serve<SampleRuns>([this](SampleRuns call) {
-    return shuffler_.sample(
-        call.step.schema, scratch_of(call.step.inventory)->look(call.step, call.input), call.keys);
+    return disk_.unless_hung(shuffler_.sample(
+        call.step.schema, scratch_of(call.step.inventory)->look(call.step, call.input), call.keys));
   });
-  router_.serve<Shuffle>([this](Shuffle call) { return shuffle(std::move(call)); });
+  router_.serve<Shuffle>(
+      [this](Shuffle call) { return disk_.unless_hung(shuffle(std::move(call))); });
   router_.serve<Deliver>([this](Deliver call) { return deliver(std::move(call)); });
   router_.serve<HasSent>([this](HasSent call) -> Task<bool> {
     co_return scratch_of(call.inventory)->table(call.table)->has_sent;
   });
   router_.serve<Sort>([this](Sort call) { return sort(std::move(call)); });
-  router_.serve<FetchPart>([this](FetchPart call) { return serve_part(std::move(call)); });
+  router_.serve<FetchPart>(
+      [this](FetchPart call) { return disk_.unless_hung(serve_part(std::move(call))); });
   router_.serve<FetchSlice>([this](FetchSlice call) -> Task<Bytes> {
     const std::shared_ptr<JobScratch> job = scratch_of(call.inventory);
     co_return co_await job->broadcasts().serve(std::move(call));
@@ -366,7 +368,7 @@ Task<RowCounts> ScratchStore::sort(Sort call) {
     }
     co_return RowCounts{{view_.self(), rows}};
   };
-  return once(step, std::move(make_parts));
+  return disk_.unless_hung(once(step, std::move(make_parts)));
 }
 
 }  // namespace chunkwise::exchange

@@ -3,6 +3,7 @@
 // outlives a job that ended, was cancelled or lost its driver. For the node's thread only.
 #pragma once
 
+#include "exchange/disk_fitness.h"
 #include "exchange/ended_jobs.h"
 #include "exchange/job_scratch.h"
 #include "exchange/outbox.h"
@@ -58,6 +59,7 @@ class ScratchStore {
   // Whether it has files of a job that its driver does not confirm to be running.
   Task<bool> has_abandoned_files();
   const SpillStore& spill_store() const { return spill_store_; }
+  DiskFitness& disk() { return disk_; }
 
   // For checkpoints (jobs/checkpoint).
   SpillStore& spill_store() { return spill_store_; }
@@ -97,12 +99,13 @@ class ScratchStore {
   Env& env_;
   const ClusterView& view_;
   const ScratchOptions options_;
+  Router router_;
+  DiskFitness disk_{env_, router_, [this] { return spill_store_.spilled_bytes(); }};
   SpillStore spill_store_;
   Shuffler shuffler_;
   uint64_t last_piece_;
   std::map<SpaceId, const Inventory*> driven_;  // The jobs that this node drives.
   EndedJobs ended_;
-  Router router_;
   std::map<SpaceId, std::shared_ptr<JobScratch>> jobs_;
   TaskGroup tasks_;
 };

@@ -61,6 +61,7 @@ class Space {
   void number_tables_after(ScratchId table) { last_table_ = table; }
   const std::set<NodeId>& avoided() const { return inventory_.avoided; }
   void avoid(const std::set<NodeId>& nodes);
+  void note_losses(uint32_t losses) { inventory_.losses = losses; }
   // A loss would cost only what has been done since.
   void date_from(Time time) { started_ = time; }
 

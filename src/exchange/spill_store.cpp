@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/probe.h"
+#include "exchange/disk_fitness.h"
 #include "io/scratch_folder.h"
 
 namespace chunkwise::exchange {
@@ -14,8 +15,6 @@ constexpr uint64_t kMostSharedImages = 2048;
 constexpr size_t kMostFiles = 24'000;
 // A job with less does not spill just because the node is short of memory.
 constexpr uint64_t kAlwaysKeptBytes = 1 << 20;
-// Spilling leaves this much of the disk, or a twentieth of a small one, to writes.
-constexpr uint64_t kReservedBytes = uint64_t{2} << 30;
 
 // Counts in an account for as long as it lives.
 class Charge {
@@ -57,10 +56,12 @@ PackedView StoredRows::view() const {
   return {rows_, *packed};
 }
 
-SpillStore::SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance)
+SpillStore::SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance,
+                       DiskFitness* fitness)
     : env_(env),
       job_allowance_(job_allowance),
       node_allowance_(node_allowance),
+      fitness_(fitness),
       prefix_(fmt::format("{}/{:016x}-", kScratchFolder, env.random().next())) {
   tasks_.spawn(remove_leftovers());
 }
@@ -133,6 +134,17 @@ Task<ImagePtr> SpillStore::keep(Account job, Bytes bytes) {
 
 Task<ImagePtr> SpillStore::spill(Account job, Bytes bytes) {
   CW_PROBE("exchange.spilled");
+  const uint64_t size = bytes.size();
+  Task<ImagePtr> writing = write_file(std::move(job), std::move(bytes));
+  if (fitness_ == nullptr) co_return co_await writing;
+  Result<ImagePtr> image = co_await attempt(fitness_->unless_hung(std::move(writing)));
+  if (image.ok() || image.error().culprit()) co_return image.take();
+  if (image.error().code() == ErrorCode::kScratchLost) throw fitness_->loss(image.error().what());
+  co_await fitness_->require_no_better_disk(size);
+  co_return image.take();
+}
+
+Task<ImagePtr> SpillStore::write_file(Account job, Bytes bytes) {
   Disk& disk = env_.disk();
   const uint64_t size = bytes.size();
   const std::string name = fmt::format("{}{}", prefix_, ++last_file_);
@@ -140,8 +152,7 @@ Task<ImagePtr> SpillStore::spill(Account job, Bytes bytes) {
   const auto use = std::make_shared<int>();
   try {
     const DiskSpace space = co_await disk.space();
-    if (files_.size() >= kMostFiles ||
-        space.free_bytes < size + std::min(kReservedBytes, space.total_bytes / 20)) {
+    if (files_.size() >= kMostFiles || spare_bytes(space) < size) {
       throw no_room(job, space.free_bytes);
     }
     files_.push_back({name, size, use, job});

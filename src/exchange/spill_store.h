@@ -12,6 +12,8 @@
 
 namespace chunkwise::exchange {
 
+class DiskFitness;
+
 // Bytes in memory.
 using Account = std::shared_ptr<std::atomic<uint64_t>>;
 
@@ -44,12 +46,15 @@ class StoredRows {
 
 class SpillStore {
  public:
-  SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance);
+  // `fitness` is null outside a cluster.
+  SpillStore(Env& env, uint64_t job_allowance, uint64_t node_allowance,
+             DiskFitness* fitness = nullptr);
 
   // In memory.
   bool has_room(const Account& job, uint64_t bytes) const;
 
-  // These throw kLimitExceeded if the disk has no room, or kCrowdedOut if other jobs have it.
+  // These throw kScratchLost if the job should leave this disk. Otherwise they throw kLimitExceeded
+  // if it has no room, or kCrowdedOut if other jobs have that.
   Task<std::vector<StoredRows>> keep(Account job, std::vector<PackedRows> batches);
   // The image can be handed to a worker.
   Task<ImagePtr> keep(Account job, Bytes bytes);
@@ -60,6 +65,7 @@ class SpillStore {
   std::set<Account> owners() const;
 
   uint64_t resident_bytes() const { return *resident_; }
+  uint64_t spilled_bytes() const { return spilled_; }
 
  private:
   struct File {
@@ -72,12 +78,14 @@ class SpillStore {
   // Null if there is no room in memory.
   std::shared_ptr<void> charge(const Account& job, uint64_t bytes);
   Task<ImagePtr> spill(Account job, Bytes bytes);
+  Task<ImagePtr> write_file(Account job, Bytes bytes);
   Error no_room(const Account& job, uint64_t free_bytes) const;
   Task<> remove_leftovers();
 
   Env& env_;
   uint64_t job_allowance_;
   uint64_t node_allowance_;
+  DiskFitness* fitness_;
   Account resident_ = std::make_shared<std::atomic<uint64_t>>();
   Account shared_images_ = std::make_shared<std::atomic<uint64_t>>();
   std::string prefix_;

@@ -56,6 +56,12 @@ struct Context {
     return results.bytes_of(job) + scratch.resident_bytes(job);
   }
 
+  // With less room on its disk, a node makes no page files (worker/page_file.h).
+  uint64_t room_for_page_files() const {
+    constexpr uint64_t kLeastFileBytes = 128 << 20;
+    return 2 * (executor.slots() + 1) * std::max(settings.job_memory_bytes, kLeastFileBytes);
+  }
+
   // Whether the keys after `result` may be left unread. A repair's seeds may be wrong.
   bool ends_round(const Round& round, const PartialResult& result) const {
     return !round.keep_cuts && executor.ends_round(result.body);

@@ -91,6 +91,15 @@ bool starts_in_small_blocks(const PagePart& part, uint64_t records) {
   return true;
 }
 
+// No other holder can stand in for one whose disk has the job's own state.
+Task<> minding_the_disk(Context& context, const Round& round, Task<> work) {
+  exchange::DiskFitness& disk = context.scratch.disk();
+  if (round.is_paged && round.page_records == 0)
+    return disk.with_page_files(context.room_for_page_files(), std::move(work));
+  const bool reads_scratch = round.source.table || !round.source.sides.empty();
+  return reads_scratch ? disk.unless_hung(std::move(work)) : std::move(work);
+}
+
 }  // namespace
 
 // One share's pieces. A few lanes take them in turn, so a round never has more of them running or
@@ -185,9 +194,11 @@ Task<Answer> HolderRole::run(Order order) {
     }
   }
   if (order.round->page_records > 0) {
-    co_await read_pages(order, std::move(parts), answer);
+    co_await minding_the_disk(context_, *order.round, read_pages(order, std::move(parts), answer));
   } else if (!parts.empty()) {
-    co_await run_pieces(order, std::move(parts), recalled->second, booking, answer);
+    co_await minding_the_disk(
+        context_, *order.round,
+        run_pieces(order, std::move(parts), recalled->second, booking, answer));
   }
   co_return answer;
 }

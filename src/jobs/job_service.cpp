@@ -207,11 +207,20 @@ struct JobService::Parts {
     TaskGroup warming;
     warming.spawn(head.prepare(point.table.id, point.snapshot.epoch));
     for (int kills = 0, crowdings = 0; true;) {
+      const bool avoids_own_node = reader.space().avoided().contains(context.view.self());
       Result<JobOutcome> outcome =
           co_await attempt(drive_once(point, request, reader, drivers, entry));
       const std::optional<JobFailure> failure =
           outcome.ok() ? outcome->failure
                        : JobFailure{outcome.error().code(), outcome.error().what()};
+      const bool is_paged = reader.memory().thrift == Thrift::kPages;
+      const bool is_loss = !outcome.ok() && (failure->code == ErrorCode::kScratchLost ||
+                                             (is_paged && failure->code == ErrorCode::kCorrupt));
+      if (is_paged && failure && (is_loss || failure->code == ErrorCode::kOutOfMemory)) {
+        co_await move_if_unfit(disk.require_room(context.room_for_page_files()), point);
+      } else if (is_loss && avoids_own_node && outcome.error().culprit() == context.view.self()) {
+        co_await move_if_unfit(disk.require_no_better_disk(1), point);
+      }
       if (failure && failure->code == ErrorCode::kOutOfMemory && point.progress->rounds > 0 &&
           reader.be_thriftier(failure->message)) {
         // Collections are held by their number of entries, and these may be large.
@@ -222,7 +231,7 @@ struct JobService::Parts {
       } else if (drivers.has_diverged()) {
         spdlog::info("job {} does not repeat its checkpoint's calls", point.progress->job);
         recovery.start_afresh();
-      } else if (!outcome.ok() && failure->code == ErrorCode::kScratchLost) {
+      } else if (is_loss) {
         co_await outlive_loss(point, recovery, outcome.error());
       } else if (!outcome.ok() && failure->code == ErrorCode::kCrowdedOut) {
         spdlog::info("putting job {} off: {}", point.progress->job, failure->message);
@@ -290,6 +299,14 @@ struct JobService::Parts {
         from_seconds(to_seconds(kFirstPause * factor) * context.env.random().fraction()));
   }
 
+  // A driver's page file, the runs that it writes and its broadcasts can be on no other node.
+  Task<> move_if_unfit(Task<> check, const ReadPoint& point) {
+    if (!point.give_up || co_await attempt(std::move(check))) co_return;
+    CW_PROBE("jobs.driver_left_its_disk");
+    point.give_up("cannot keep the job's state, as its disk is full, hung or broken");
+    co_await context.env.sleep_until(point.deadline);
+  }
+
   // The job is the lineage of its scratch tables: at one snapshot it makes the same ones again.
   Task<> outlive_loss(const ReadPoint& point, jobs::Recovery& recovery, Error loss) {
     const int earlier_losses = recovery.count_loss() - 1;
@@ -315,7 +332,9 @@ struct JobService::Parts {
                               jobs::Admission::Entry& entry) {
     reader.claim_cores();
     Completions<JobOutcome> first;
-    first.add(drivers.drive());
+    first.add(reader.memory().thrift == Thrift::kPages
+                  ? disk.with_page_files(context.room_for_page_files(), drivers.drive())
+                  : drivers.drive());
     first.add([&]() -> Task<JobOutcome> {
       co_await entry.displaced();
       throw Error(ErrorCode::kCrowdedOut, "it is heavy, and new jobs wait for its place");
@@ -326,6 +345,7 @@ struct JobService::Parts {
   }
 
   jobs::Context context;
+  exchange::DiskFitness& disk = context.scratch.disk();
   jobs::Admission admission;
   jobs::LoadShedder shedder{context.env};
   jobs::Spans spans;

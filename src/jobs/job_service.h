@@ -47,6 +47,9 @@ struct ReadPoint {
   std::string token;  // As in ClientChange.
   // Ends such a job with this message, unless some attempt turns out to have saved its result.
   std::optional<Future<std::string>> cancelled;
+  // Has another node drive the job, and soon drops its task here. The text goes on from this node's
+  // name.
+  std::function<void(std::string why)> give_up;
   JobNeeds needs;
   JobId resumes;  // The same job, as another node drove it. It goes on from that one's checkpoint.
   bool was_accepted = false;  // By that node, so no queue is too long for it.

@@ -219,6 +219,12 @@ Task<> JobBook::drive(JobEntry& job, ReadPoint point) {
   JobReport report;
   ValueParts parts;
   if (job.request->save_as) point.cancelled = job.cancelled.future();
+  point.give_up = [this, id = job.summary.id](std::string why) {
+    tasks_.spawn([this, job = running_.at(id), why = std::move(why)]() -> Task<> {
+      co_await env_.sleep(1ms);  // A task cannot drop itself.
+      give_up(*job, why);
+    });
+  };
   const auto send = point.take_part;
   std::optional<ResultPart> last_sent;
   ResultDigest digest(env_);

@@ -27,8 +27,9 @@ constexpr int kMostCrowdings = 6;
 
 // A worker may fail a piece only in ways that a piece can fail.
 Error believable(const JobFailure& failure) {
-  const bool known = failure.code == ErrorCode::kCorrupt || failure.code == ErrorCode::kRefused ||
-                     is_over_a_limit(failure.code);
+  const bool known = failure.code == ErrorCode::kCorrupt ||
+                     failure.code == ErrorCode::kDiskFailure ||
+                     failure.code == ErrorCode::kRefused || is_over_a_limit(failure.code);
   return {known ? failure.code : ErrorCode::kInternal, "{:.2000}", failure.message};
 }
 

@@ -106,17 +106,18 @@ class WorkerProcess {
       mapped_.erase(id);
     }
     for (const uint64_t id : change.added) {
-      mapped_[id] = {map_image(node_.take_descriptor())};
+      Descriptor file = node_.take_descriptor();
+      mapped_.insert_or_assign(id, Mapped{capture([&] { return map_image(std::move(file)); })});
     }
     for (const auto& [id, bytes] : change.copied) {
-      mapped_[id] = {make_image(bytes)};
+      mapped_.insert_or_assign(id, Mapped{Result<ImagePtr>(make_image(bytes))});
     }
   }
 
   void operator()(const TakeCheckpoint& /*order*/) {
     make_read_only([&] {
       for (auto& [id, mapped] : mapped_) {
-        std::ignore = capture([&] { mapped.segment = open_segment(mapped.image); });
+        std::ignore = capture([&] { mapped.segment = open_segment(*mapped.image); });
       }
     });
     confine_();
@@ -145,7 +146,7 @@ class WorkerProcess {
 
  private:
   struct Mapped {
-    ImagePtr image;
+    Result<ImagePtr> image;  // A file that cannot be mapped fails only the pieces that need it.
     SegmentPtr segment;  // Opened by the first piece that needs it, which hears if it is damaged.
   };
 
@@ -168,7 +169,7 @@ class WorkerProcess {
     auto id = request.images.begin();
     request.for_each_layer([&](const View& /*view*/, Layer& layer) {
       Mapped& mapped = mapped_.at(*id++);
-      if (!mapped.segment) mapped.segment = open_segment(mapped.image);
+      if (!mapped.segment) mapped.segment = open_segment(*mapped.image);
       layer.segment = mapped.segment;
     });
     trial_.reset();
@@ -176,7 +177,7 @@ class WorkerProcess {
     const auto source = jobs::open_views(std::move(request.views), round_.bounds,
                                          std::move(request.sides), round_.places);
     const auto broadcast =
-        round_.broadcast_id != 0 ? mapped_.at(round_.broadcast_id).image->bytes() : "";
+        round_.broadcast_id != 0 ? (*mapped_.at(round_.broadcast_id).image)->bytes() : "";
     PieceRuns writer(request.first_run);
     const uint64_t began = processor_nanoseconds();
     uint64_t loading = 0;

@@ -1,4 +1,5 @@
-"""Jobs get their answers when one node's file system shuts down, as after a device error.
+"""Jobs get their answers when one node's file system shuts down as after a device error, fills
+or hangs.
 
 Each scenario runs as a program, in a mount namespace of its own, so that no mount outlives it."""
 
@@ -6,13 +7,14 @@ import contextlib
 import fcntl
 import os
 import random
+import shutil
 import struct
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through, submit_stalled
+from ledgers import FIXED_RANGES, SHARED_ROUNDS, connect_through, probe, submit_stalled
 from local_cluster import LocalCluster, wait_until
 
 import chunkwise
@@ -24,9 +26,9 @@ RECORDS = 100_000
 
 @pytest.fixture
 def outcome_of(tmp_path):
-    def run(scenario):
+    def run(scenario, *arguments):
         line = ["unshare", "-m", sys.executable, __file__, scenario.__name__, tmp_path]
-        subprocess.run(line, check=True)
+        subprocess.run([*line, *map(str, arguments)], check=True)
         return (tmp_path / "outcome").read_text()
 
     image = tmp_path / "disk.img"
@@ -50,13 +52,30 @@ def with_own_disk(folder, nodes, **settings):
             cluster.up()
             yield cluster
         finally:
+            subprocess.run(["fsfreeze", "--unfreeze", point], capture_output=True)
             cluster.kill_all()
             subprocess.run(["umount", "--lazy", point], check=True)
 
 
+def mount_point(cluster):
+    point = Path(cluster.nodes[BAD]["dir"])
+    assert point.stat().st_dev != cluster.folder.stat().st_dev, "the image is not mounted"
+    return point
+
+
+def fill_disk(cluster):
+    point = mount_point(cluster)
+    left = 8 << 20  # So that the store notices nothing.
+    with open(point / "filler", "wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(point).free - left)
+
+
+def hang_disk(cluster):
+    subprocess.run(["fsfreeze", "--freeze", mount_point(cluster)], check=True)
+
+
 def fail_disk(cluster):
-    descriptor = os.open(cluster.nodes[BAD]["dir"], os.O_RDONLY)
-    assert os.fstat(descriptor).st_dev != cluster.folder.stat().st_dev, "the image is not mounted"
+    descriptor = os.open(mount_point(cluster), os.O_RDONLY)
     fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSH))
     os.close(descriptor)
 
@@ -108,16 +127,45 @@ def fail_before_a_worker_maps_a_segment(folder):
         return answer_or_error(job)
 
 
-@pytest.mark.known_issue("hang-204", race=True)
+DISTINCT = "def f(rows): return len({r.text for r in rows})"
+HOT_LIST = """
+def f(rows):
+    notes = {}
+    for r in rows:
+        notes.setdefault(max(r.id, 60_000), []).append(r.text)
+    return max(len(sorted(each)[len(each) // 2]) for each in notes.values())
+"""
+
+
+def meet_a_bad_disk(folder, fault, driver, moment):
+    """The disk goes bad as soon as the probe `moment` has fired."""
+    settings = dict(node_memory_bytes="900M", job_memory_bytes="32M", disk_timeout="3s")
+    with with_own_disk(folder, 3, workers=1, **settings) as cluster:
+        db, draw = connect_through(cluster, int(driver)), random.Random(1)
+        table = db.create_table("texts", {"id": "int", "text": "str"}, "id")
+        table.load([{"id": i, "text": draw.randbytes(400).hex()} for i in range(RECORDS)])
+        source = HOT_LIST if moment == "worker.paged" else DISTINCT
+        job = table.submit(chunkwise.Source(source, "f"), timeout=100)
+        wait_until(lambda: probe(cluster, moment), 100, moment)
+        globals()[fault](cluster)
+        return answer_or_error(job)
+
+
+@pytest.mark.parametrize("fault", ["fail_disk", "fill_disk", "hang_disk"])
+@pytest.mark.parametrize("driver", [0, BAD])
+@pytest.mark.parametrize("moment, answer", [("exchange.spilled", RECORDS), ("worker.paged", 800)])
+def test_a_disk_that_goes_bad_under_a_job_costs_time(outcome_of, fault, driver, moment, answer):
+    assert outcome_of(meet_a_bad_disk, fault, driver, moment) == repr(answer)
+
+
 def test_a_job_spills_to_the_sound_disks(outcome_of):
     assert outcome_of(spill_after_the_failure) == repr(RECORDS)
 
 
-@pytest.mark.known_issue("hang-204", race=True)
 def test_a_piece_that_cannot_be_mapped_goes_to_another_holder(outcome_of, stalled_shares_stay):
     assert outcome_of(fail_before_a_worker_maps_a_segment) == repr(RECORDS)
 
 
 if __name__ == "__main__":
     scenario, folder = globals()[sys.argv[1]], Path(sys.argv[2])
-    (folder / "outcome").write_text(repr(scenario(folder)))
+    (folder / "outcome").write_text(repr(scenario(folder, *sys.argv[3:])))

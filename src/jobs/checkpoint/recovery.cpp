@@ -41,15 +41,26 @@ void Recovery::begin_attempt() {
   upkeep_.cancel();
   context_.checkpoints.needs_node.erase(space().id());
   reader_.begin_attempt(exclusions_.nodes());
+  space().note_losses(losses_);
   is_recording_ = true;
   loose_runs_ = 0;
   repairs_ = 0;
 }
 
-void Recovery::start_upkeep() {
+void Recovery::exclude_unfit_nodes() {
   for (const NodeId node : context_.checkpoints.leaving_nodes()) {
     exclude(node);
   }
+  // Where most disks are bad, the job is better off with all the nodes' memory.
+  const std::set<NodeId>& failing = context_.view.failing_disks();
+  if (2 * failing.size() > context_.view.layout().nodes().size()) return;
+  for (const NodeId node : failing) {
+    exclude(node);
+  }
+}
+
+void Recovery::start_upkeep() {
+  exclude_unfit_nodes();
   context_.checkpoints.needs_node[space().id()] = std::bind_front(&Recovery::needs_node, this);
   upkeep_.spawn(keep_up());
 }
@@ -304,7 +315,7 @@ Task<> Recovery::save() {
   saved_work_ = work();
   co_await checkpoints_->save(space(), completes);
   if (!completes) co_return;
-  losses_ = 0;
+  space().note_losses(losses_ = 0);
   space().date_from(saved_at_);
 }
 
@@ -322,9 +333,7 @@ Task<> Recovery::publish() {
 Task<> Recovery::keep_up() {
   if (saved_calls() == 0) co_await env_.sleep_until(began_ + interval_);
   const auto step = [this]() -> Task<> {
-    for (const NodeId node : context_.checkpoints.leaving_nodes()) {
-      exclude(node);
-    }
+    exclude_unfit_nodes();
     for (const NodeId node : checkpoints_->nodes()) {
       if (context_.peers.is_down(node) && node != context_.view.self()) exclude(node);
     }
@@ -337,7 +346,11 @@ Task<> Recovery::keep_up() {
   for (Duration pause = kTick; true; co_await env_.sleep(pause)) {
     const Result<> done = co_await attempt(step);
     pause = done ? kTick : std::min(2 * pause, kLongestBackoff);
-    if (!done) spdlog::debug("job {} has no new checkpoint: {}", job_, done.error().what());
+    if (done) continue;
+    spdlog::debug("job {} has no new checkpoint: {}", job_, done.error().what());
+    // Its disk may take no copies, though nothing else has found it bad.
+    if (pause == kLongestBackoff && done.error().culprit())
+      exclude(done.error().culprit(), Exclusions::kForSlowness);
   }
 }
 

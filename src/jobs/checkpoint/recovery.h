@@ -51,6 +51,7 @@ class Recovery final : public Reader::Guardian {
  private:
   exchange::Space& space() const { return reader_.space(); }
   void begin_attempt();
+  void exclude_unfit_nodes();
   void start_upkeep();
   Task<> keep_up();
   Task<> save();
