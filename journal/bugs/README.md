@@ -578,3 +578,5 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [loss-472: One machine under three names started a second history](loss-472-one-machine-under-three-names.md)
 - [loss-474: A partition that no reader had seen could miss deletes](loss-474-a-partition-that-no-reader-had-seen.md)
 - [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)
+- [hang-14: A job got page files by chance, and can pass its limit for a moment (partly open)](hang-14-page-files-by-chance.md)
+- [hang-510: Owners that were busy for a second ended a job](hang-510-busy-owners-end-a-job.md)

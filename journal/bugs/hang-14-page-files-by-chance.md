@@ -5,9 +5,9 @@
 **Cause.** Only a piece of a scratch table earned page files. If one block barely fitted, chance decided whether the job got that far or ran out while it wrote its rows.
 
 **Fix.** Any round of a loop whose state can be regrouped earns them. A loop that merely hoards still gets none. It was not enough to ask whether the pass had regrouped, as its first round
-can run out before that is decided: 1 of 15 runs still failed. Test: `test_a_job_that_page_files_can_hold_always_gets_them`.
+can run out before that is decided: 1 of 15 runs still failed, where now none of 40 did. Test: `test_a_job_that_page_files_can_hold_always_gets_them`.
 
-**Cost.** Such a job that cannot fit at all starts a third time before it is told.
+**Cost.** Such a job that cannot fit at all starts a third time before it is told. A test demanded the error for a list of 450 MB, which now gets its answer, so it has one of 1.2 GB.
 
 **Still open.** Memory is sampled every 10 ms, so a process can pass the limit meanwhile (`test_a_job_never_has_more_than_its_limit`). No fix was built. The kernel's `RLIMIT_DATA` counts reserved addresses,
 so a tight one would refuse jobs that fit. A count in CPython's allocator would miss packages' own allocations, and the sum over processes. A cgroup for each job would be exact, but needs rights that a node may lack.

@@ -123,7 +123,7 @@ def middle_of_the_hot_list(rows, width):
 
 
 @pytest.mark.bursts
-@pytest.mark.parametrize("width", [1000, 5000])
+@pytest.mark.parametrize("width", [1000, 13_000])
 def test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged(start_cluster, width):
     cluster = start_cluster(3, workers=1, job_memory_bytes="16M")
     table = numbers_in(cluster, 100_000)
@@ -132,7 +132,7 @@ def test_a_hot_key_s_list_that_fits_no_worker_is_named_unless_it_is_paged(start_
     except chunkwise.LimitExceeded as error:
         assert re.search(r"job_memory_bytes.*line \d+.*notes", str(error))
     else:
-        # A block of the wider notes is over the limit, so their job never gets to the hot key.
+        # The list of the wider notes is too large even for a page file.
         assert answer == width == 1000 and probe(cluster, "worker.paged") > 0
 
 
