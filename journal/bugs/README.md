@@ -580,3 +580,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [promise-473: One machine could stop the log while its members changed](promise-473-a-machine-with-two-of-four-seats.md)
 - [hang-14: A job got page files by chance, and can pass its limit for a moment (partly open)](hang-14-page-files-by-chance.md)
 - [hang-510: Owners that were busy for a second ended a job](hang-510-busy-owners-end-a-job.md)
+- [hang-478: Beside a stopped partition, another never passed a long aborted transaction](hang-478-a-stop-beside-an-aborted-transaction.md)
+- [hang-479: The upgrade stopped streams that had run](hang-479-the-upgrade-stopped-streams.md)
+- [loss-477: A restored stream missed deletes in a partition that had been empty](loss-477-a-restored-stream-at-offset-zero.md)

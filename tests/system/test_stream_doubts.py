@@ -207,6 +207,36 @@ def test_a_gap_stops_a_partition_that_no_reader_has_seen(stream, broker, setting
     assert stream.numbers() == []
 
 
+@pytest.mark.parametrize("is_restored", [True, False], ids=["restored", "new"])
+def test_a_given_offset_of_zero_is_a_first_reading_only_into_a_new_table(
+    stream, broker, is_restored
+):
+    broker.settings, broker.partitions = compacted(10**8), [log_of(..., {"n": 1})]
+    if is_restored:
+        stream.table.write([{"n": 7}])
+    stream.add(broker, "--from=0:0")
+    assert ("tombstones" in str(stream.stop_before(2))) == is_restored
+
+
+def test_a_stopped_partition_lets_another_pass_a_long_aborted_transaction(stream, broker):
+    broker.partitions = [log := Partition(), log_of(b"bad")]
+    stream.add(broker)
+    stream.stop_of(1)
+    with nodes_down(stream):
+        log.append({"n": 9, "note": "x" * 2000}, producer=1)
+        log.repeat_last(650)  # At 20 ms each, they outlast the wait before a stop is tried again.
+        log.end_transaction(1, commits=False)
+        log.append({"n": 1})
+        log.fetch = lambda offset, room: Partition.fetch(log, offset, room if passed(offset) else 1)
+        offsets = set()
+
+        def passed(offset):
+            offsets.add(offset)
+            return log.end - 1 in offsets
+
+    wait_until(lambda: stream.numbers() == [1])
+
+
 @pytest.mark.known_issue("loss-361")
 def test_a_gap_that_arises_in_a_first_reading_stops_an_untold_topic(stream, broker):
     broker.settings, broker.partitions = None, [log_of({"n": 0}, b"bad", {"n": 1})]
@@ -411,3 +441,20 @@ def test_every_stream_that_was_accepted_reads(broker, start_cluster):
         broker.partitions[0].append(*records(0))
     for n in range(26):
         Stream(cluster, cluster.connect().table(f"t{n}")).reach(1)
+
+
+def test_streams_go_on_though_no_more_would_be_accepted(broker, start_cluster):
+    """As after an upgrade from a release that accepted any number."""
+    cluster = start_cluster(1, workers=1, node_memory_bytes="512M")
+    for _ in range(29):
+        broker.add_broker()
+    for n in range(8):
+        new_stream(cluster, f"t{n}").add(broker)
+    cluster.kill_all()
+    cluster.settings["node_memory_bytes"] = "256M"
+    cluster.up()
+    assert "node_memory_bytes" in new_stream(cluster, "more").add(broker, check=False)
+    for number in range(3):
+        broker.partitions[0].append(*records(number))
+        for n in range(8):
+            Stream(cluster, cluster.connect().table(f"t{n}")).reach(number + 1)

@@ -255,17 +255,23 @@ Task<HttpResponse> add_stream(ApiCall& call) {
                 "a topic's name has up to {} letters, digits, '.', '_' and '-'", kMostTopicBytes);
   }
   co_return co_await change_streams(call, [&]() -> Task<Command> {
-    StreamInfo stream{{call.context.env.random().nonzero()}, (co_await call.find_table()).id};
+    co_await call.context.store.client().refresh(call.deadline());
+    const TableInfo table = co_await call.find_table();
+    StreamInfo stream{{call.context.env.random().nonzero()}, table.id};
     stream.source.topic = topic;
     const std::string from = body.text("from", "earliest");
     const ChooseOffsets choose = std::bind_front(first_offsets, from);
     TopicSurvey survey = co_await apply_settings(call, body, stream, choose);
     stream.offsets = std::move(survey.offsets);
     stream.last_records = std::move(survey.last_records);
-    // With offsets of its own, as after a restore, it may have been behind for any time.
-    const int64_t time = from == "earliest" || from == "latest" ? calendar_now() : 0;
-    for (const auto& [partition, span] : survey.bounds) {
-      stream.caught_up[partition] = {time, span.end};
+    // With offsets of its own, as after a restore, it may have been behind for any time. The anchor
+    // tells, if there is one. Only a table that has had no write can need no earlier delete.
+    const bool has_own_offsets = from != "earliest" && from != "latest";
+    for (const auto& [partition, offset] : stream.offsets) {
+      CatchUp& start = stream.caught_up[partition];
+      start = {calendar_now(), survey.bounds.at(partition).end};
+      if (has_own_offsets && table.first_write) start = long_ago_at(offset);
+      if (has_own_offsets && offset > 0) start.time = 0;
     }
     co_await require_place(call, stream, survey.shape);
     stream.rejects = co_await find_rejects(call, stream, body.text("rejects", ""));

@@ -20,9 +20,9 @@ int64_t calendar_now() {
   return absl::ToUnixMillis(absl::Now());
 }
 
-BacklogAge BacklogAge::of_new_partition() {
+BacklogAge BacklogAge::undated() {
   BacklogAge age;
-  age.caught_up_ = {.time = 1, .first_end = 0};
+  age.caught_up_ = long_ago_at(0);
   return age;
 }
 

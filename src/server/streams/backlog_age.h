@@ -14,13 +14,18 @@ namespace chunkwise {
 // Milliseconds since 1970, as are all times here.
 int64_t calendar_now();
 
+// The records from `offset` on have come since a time that nothing tells.
+inline CatchUp long_ago_at(int64_t offset) {
+  return {.time = 1, .first_end = offset};
+}
+
 class BacklogAge {
  public:
   BacklogAge() = default;
   // As the log has it.
   explicit BacklogAge(CatchUp caught_up) : caught_up_(caught_up), told_(caught_up) {}
-  // Of a partition that the topic has gained, at a time that nothing tells.
-  static BacklogAge of_new_partition();
+  // Of a partition whose whole backlog may be of any age, which the log does not yet say.
+  static BacklogAge undated();
 
   // The timestamp of the last record that was read stands in for a time that is not known.
   void assume(int64_t timestamp);

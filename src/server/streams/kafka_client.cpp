@@ -1,5 +1,6 @@
 #include "server/streams/kafka_client.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "server/streams/backlog_age.h"
@@ -81,6 +82,7 @@ struct KafkaClient::Impl {
     Time checked = Clock::now();
     std::optional<Time> anchor_checked;
     bool is_at_end = false;
+    bool has_events = false;
   };
 
   Impl(const KafkaSource& source, FetchRoom room)
@@ -112,6 +114,7 @@ struct KafkaClient::Impl {
 
   void advance(const KafkaEvent& event, Claims& claims) {
     Cursor& cursor = cursors.at(event.partition);
+    cursor.has_events = true;
     cursor.is_at_end = event.kind == kEnd;
     if (event.next <= cursor.position) return;
     KafkaVerifier::Claim& claim =
@@ -221,7 +224,7 @@ struct KafkaClient::Impl {
       if (const auto end = verifier.consumer().end_of(partition))
         cursor.backlog.assume_first_end(*end);
       if (claim.offsets.begin == 0) cursor.backlog.begin_first_reading();
-      cursor.backlog.assume(claim.offsets.begin == 0 ? calendar_now() : verdict->anchor_time);
+      cursor.backlog.assume(verdict->anchor_time);
       // Ahead of the records, which may commit though the partition then stops.
       if (const auto news = cursor.backlog.news(/*has_moved=*/false))
         events.insert(events.begin(),
@@ -275,9 +278,11 @@ TopicSurvey KafkaClient::survey(const ChooseOffsets& choose) {
 void KafkaClient::start(const StreamInfo& stream, int32_t partition, Time seen) {
   Impl::Cursor cursor{.position = stream.offset_of(partition), .seen = seen};
   if (stream.last_records.contains(partition)) cursor.last = stream.last_records.at(partition);
-  if (stream.caught_up.contains(partition))
+  if (stream.caught_up.contains(partition)) {
     cursor.backlog = BacklogAge(stream.caught_up.at(partition));
-  if (!stream.offsets.contains(partition)) cursor.backlog = BacklogAge::of_new_partition();
+  } else if (cursor.position == 0) {  // The topic has gained it, or the stream is of 0.4.
+    cursor.backlog = BacklogAge::undated();
+  }
   impl_->consumer.start(partition, cursor.position);
   impl_->cursors[partition] = cursor;
 }
@@ -312,6 +317,11 @@ KafkaReading KafkaClient::read(size_t most_records, size_t most_bytes) {
   }
   impl_->claim_quiet_partitions(claims);
   impl_->verify(claims, reading);
+  const auto has_events = [&](int32_t partition) {
+    return impl_->cursors.at(partition).has_events;
+  };
+  reading.may_be_passing_over =
+      !std::ranges::all_of(impl_->consumer.started(), has_events) && impl_->consumer.is_busy();
   return reading;
 }
 

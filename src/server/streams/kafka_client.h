@@ -44,6 +44,9 @@ struct KafkaReading {
   std::vector<KafkaEvent> events;  // Of committed records, in each partition's order.
   std::map<int32_t, PartitionSighting> sightings;
   bool lacks_broker = false;
+  // A partition has given nothing yet, though records arrive. They may be aborted ones, which a new
+  // client would have to fetch again.
+  bool may_be_passing_over = false;
 };
 
 class KafkaClient {

@@ -242,6 +242,7 @@ StreamBatch make_stream_batch(const StreamRules& rules, const KafkaReading& read
   StreamBatch batch = quick ? quick.take() : BatchMaker(rules, positions, true).make(events);
   batch.sightings = reading.sightings;
   batch.lacks_broker = reading.lacks_broker;
+  batch.may_be_passing_over = reading.may_be_passing_over;
   for (const OffsetStep& step : batch.steps) {
     positions[step.partition] = step.to;
   }

@@ -27,6 +27,7 @@ struct StreamBatch {
   std::set<int32_t> sound;  // The partitions that have moved on, or are at their end.
   std::map<int32_t, PartitionSighting> sightings;
   bool lacks_broker = false;
+  bool may_be_passing_over = false;
   bool has_jumped = false;  // A partition must be asked for anew, at its step's end.
 };
 

@@ -144,7 +144,8 @@ Task<> StreamReader::read_until_outdated() {
     }
   }
   const uint64_t memory = env.memory().limit();
-  host_.memory.set_limit(memory);
+  // Twice the room that `stream add` allows, for the streams of a lost node or of an older release.
+  host_.memory.set_limit(2 * std::min(memory, UINT64_MAX / 2));
   // Only a connection tells the number of brokers. If they then do not fit, it asks again.
   const int32_t brokers = shape_ ? shape_->brokers : 1;
   std::optional<MemoryBudget::Reservation> room = host_.memory.try_reserve(memory_for(brokers));
@@ -176,6 +177,7 @@ Task<> StreamReader::read_until_outdated() {
 
   // The next batch is read while the last one commits.
   Completions<> committing;
+  Time retry_stops = Time::max();
   for (Time end = Time::max(); env.now() < end;) {
     StreamBatch batch = co_await host_.threads.run([=] { return connection->read(batch_bytes); });
     // A record is bad only if it has no place in the newest columns.
@@ -183,7 +185,8 @@ Task<> StreamReader::read_until_outdated() {
       co_await store.client().refresh_schemas(env.now() + kTimeout);
     }
     if (!has_same_columns()) break;
-    if (!batch.stops.empty()) end = std::min(end, env.now() + kRetryStopsAfter);
+    if (!batch.stops.empty()) retry_stops = std::min(retry_stops, env.now() + kRetryStopsAfter);
+    if (env.now() >= retry_stops && !batch.may_be_passing_over) end = env.now();
     note_news(batch, stream.source.topic);
     if (batch.has_jumped || queue_share() < queue_bytes / 2) end = env.now();
     if (shape_ && shape_->brokers > brokers && host_.memory.reserved() > host_.memory.reservable())
