@@ -14,6 +14,7 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | the client's tests without an environment | on the defaults, 45 failed on Python 3.11 and 127 on 3.13. Nearly all expect a stand-in or a refusal. Three were bugs: [wrong-521](bugs/wrong-521-asdict-keeps-a-record-on-python-3-13.md), [promise-522](bugs/promise-522-a-weekday-could-not-be-returned.md) and [promise-523](bugs/promise-523-an-environments-zone-was-taken-for-the-machines.md) | they run on both clusters. What a bare one must refuse, the default one must refuse alike or answer rightly. Eleven tests are marked `bare` |
 | `state.txt`: a comprehension with `eval` | it is right on 3.11, and in an environment. From a newer Python on a cluster without it, it is refused by name, as 3.12 changed what `eval` sees there | both forms are there |
 | the simulator: any hiding of segments excused a lost load | | the hiding must begin after a page was sent, and last into the very call that is refused. It hides every copy of such a page. 2,000 seeds pass, with one lost load among them |
+| the stall clock excused 200 ms of soft interrupts | [earlier traces](bugs/test-7-a-stall-that-was-the-kernel-s.md#the-same-work-in-a-soft-interrupt) show it charging a node 44 ms of others' work. A loop beside processes that free 600 MiB did not repeat that. The test that led to the excuse also had a real stall, [hang-526](bugs/hang-526-thousands-of-files-unmapped-in-one-turn.md) | **only partly back:** it excuses 50 ms. Of 59 turns of over 20 ms under load, it shortened one, by 9 ms. The older excuse for calls on sockets is unchanged |
 | `test_deleted_files_are_let_go` had gone | it passes, in 40 s | it is back unchanged |
 | `sharing_test`: floods may delay 3.5 times, not 3 | it passes | 3 is back |
 | `sharing_test`: overload on 6 nodes with 15 s, not 9 with 10 s, and for less time | the longer time passes. On 9 nodes, four seeds give 0.79, 0.74, 0.85 and 0.85 of useful work, against 0.8 | the time is back. The 9 nodes are the expected failure hang-525. Moving an unrelated timer made all four pass, so it is marked as a race |
@@ -34,3 +35,12 @@ An audit of release 0.4 listed tests that were changed until they passed, and mo
 | a commit through another table gets another message | stricter: both tables are checked |
 
 No other line that was removed from a test since 0.4 made it less strict.
+
+## Left open
+
+- **A late split.** With three of them and 50 busy processes on four cores, `test_ten_thousand_chunks…` missed its 120 s in two runs of three. Merges and moves went on, at three moves a second, and only the split was missing.
+  Either the starved writer had not filled the range, or the range waited behind the drain, during which it may not split. That was not told apart, and the test is unchanged.
+- **`test_union_find_of_five_times_the_limit_gets_a_page_file`** failed once on a very busy machine, and passed three runs beside 40 busy processes. Its page file lasts under 6 s, and it looks for it among the mappings of every process on the machine.
+  That a slow look missed it is a guess.
+- **Rounds of 33 s under cuts** pass their bound of 2 on the test's seed. Two of 16 runs over eight seeds took 2.9 and 3.9 times their usual time, and three were over the bound before hang-520 was fixed.
+  Moving an unrelated timer gave 3.5 on the test's own seed, with restarts: that job lost its state before its first checkpoint.

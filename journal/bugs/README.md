@@ -583,3 +583,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-478: Beside a stopped partition, another never passed a long aborted transaction](hang-478-a-stop-beside-an-aborted-transaction.md)
 - [hang-479: The upgrade stopped streams that had run](hang-479-the-upgrade-stopped-streams.md)
 - [loss-477: A restored stream missed deletes in a partition that had been empty](loss-477-a-restored-stream-at-offset-zero.md)
+- [hang-526: A node unmapped thousands of files in one turn](hang-526-thousands-of-files-unmapped-in-one-turn.md)

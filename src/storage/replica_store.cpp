@@ -347,7 +347,7 @@ Task<> ReplicaStore::save() {
   }
   saves_done_ = covered;
   keep_unplaced(files);  // Some may be new.
-  files_.keep_only(std::move(files));
+  co_await files_.keep_only(std::move(files));
 }
 
 Task<> ReplicaStore::sync() {

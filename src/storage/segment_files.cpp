@@ -13,6 +13,7 @@ namespace {
 constexpr std::string_view kFolder = "segments";
 constexpr uint64_t kCopyPieceBytes = 256 << 10;
 constexpr uint64_t kScrubPieceBytes = 1 << 20;
+constexpr size_t kUnmappingsInOneTurn = 512;
 
 std::string file_name(FileId id) {
   return fmt::format("{}/{:016x}", kFolder, id);
@@ -94,7 +95,8 @@ bool SegmentFiles::has_many_mapped() const {
 }
 
 // Whoever reads a segment holds a pointer of their own, and gets it on this thread.
-void SegmentFiles::unmap_idle(const absl::flat_hash_map<FileId, int>& resting) {
+bool SegmentFiles::unmap_idle(const absl::flat_hash_map<FileId, int>& resting) {
+  size_t unmapped = 0;
   for (const auto& [id, file] : files_) {
     if (!file.segment || !file.segment->image()->is_mapped()) continue;
     const auto known = resting.find(id);
@@ -103,8 +105,10 @@ void SegmentFiles::unmap_idle(const absl::flat_hash_map<FileId, int>& resting) {
       std::atomic_thread_fence(std::memory_order_acquire);
       CW_PROBE("storage.segment_unmapped");
       file.segment->image()->unmap();
+      if (++unmapped == kUnmappingsInOneTurn) return true;
     }
   }
+  return false;
 }
 
 SegmentPtr SegmentFiles::find(FileId id) const {
@@ -211,16 +215,22 @@ void SegmentFiles::keep(const std::set<FileId>& ids) {
   saved_.insert(ids.begin(), ids.end());
 }
 
-void SegmentFiles::keep_only(std::set<FileId> ids) {
+Task<> SegmentFiles::keep_only(std::set<FileId> ids) {
   saved_ = std::move(ids);
+  std::vector<SegmentPtr> to_unmap;
+  size_t removed = 0;
   std::erase_if(files_, [&](const auto& entry) {
     const auto& [id, file] = entry;
     if (saved_.contains(id) || file.in_use()) return false;
     ids_.erase(file.segment.get());
     removed_.insert(id);  // If that fails, the file is found again.
     std::ignore = env_.disk().remove(file_name(id));
+    if (++removed > kUnmappingsInOneTurn) to_unmap.push_back(file.segment);
     return true;
   });
+  if (to_unmap.empty()) co_return;
+  co_await env_.offload([to_unmap = std::move(to_unmap)]() mutable { to_unmap.clear(); },
+                        Haste::kWrite);
 }
 
 }  // namespace chunkwise

@@ -56,8 +56,9 @@ class SegmentFiles {
   static constexpr size_t kManyFiles = 8192;
   bool has_many() const { return files_.size() > kManyFiles; }
   bool has_many_mapped() const;
-  // `resting` counts each file's SegmentPtrs that nobody is reading through.
-  void unmap_idle(const absl::flat_hash_map<FileId, int>& resting);
+  // `resting` counts each file's SegmentPtrs that nobody is reading through. It does a turn's
+  // worth, and returns whether there may be more.
+  bool unmap_idle(const absl::flat_hash_map<FileId, int>& resting);
 
   // 0 if the segment is not in one of these files.
   FileId id_of(const SegmentPtr& segment) const;
@@ -65,7 +66,7 @@ class SegmentFiles {
   // Call before writing a manifest that names `ids`, and again once it is durable. Only the second
   // call removes files.
   void keep(const std::set<FileId>& ids);
-  void keep_only(std::set<FileId> ids);
+  Task<> keep_only(std::set<FileId> ids);
   bool any_unused() const;
 
  private:

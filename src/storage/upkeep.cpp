@@ -169,7 +169,8 @@ Task<> Upkeep::tend_files() {
 }
 
 Task<> Upkeep::tend_mappings() {
-  for (; store_.files_.has_many(); co_await store_.env_.sleep(100ms)) {
+  for (Duration pause{}; store_.files_.has_many(); co_await store_.env_.sleep(pause)) {
+    pause = 100ms;
     if (!store_.files_.has_many_mapped()) continue;
     absl::flat_hash_map<FileId, int> resting;
     for (const auto& [id, segment] : store_.staged_) {
@@ -180,7 +181,7 @@ Task<> Upkeep::tend_mappings() {
         ++resting[held.file];
       }
     }
-    store_.files_.unmap_idle(resting);
+    if (store_.files_.unmap_idle(resting)) pause = 1ms;
   }
 }
 

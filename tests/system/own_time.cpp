@@ -27,6 +27,7 @@ constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr int64_t kMostPerCall = 1'000'000;
 constexpr int64_t kMostPerByte = 4;            // Fresh memory costs up to 3 in a virtual machine.
 constexpr int64_t kMostLeftOut = 200'000'000;  // Twice the longest that was seen.
+constexpr int64_t kMostInSoftInterrupts = 50'000'000;  // The most that was traced is 44 ms.
 constexpr int64_t kLongTurn = 25'000'000;
 constexpr int64_t kBetweenCounts = 50'000'000;
 
@@ -86,7 +87,7 @@ void excuse_soft_interrupts() {
     if (const int core = sched_getcpu();
         turn > kLongTurn && counted.contains(core) && now.contains(core)) {
       const int64_t most =
-          std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostLeftOut});
+          std::min({turn - kLongTurn, time_in_kernel() - counted_in_kernel, kMostInSoftInterrupts});
       not_its_own += std::clamp<int64_t>(now[core] - counted[core], 0, most);
     }
     counted = std::move(now);

@@ -3,6 +3,7 @@
 import http.client
 import json
 import shutil
+import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -87,3 +88,38 @@ def test_the_largest_presplit_fails_no_other_tables_calls(cluster):
     table.write([{"id": 1}], timeout=20)
     assert table.submit(total, timeout=20).result() == 1
     assert cluster.status()["nodes"][0]["ranges"] == 200_001
+
+
+# Makes MARK if a node's main thread unmaps thousands of times without a look at its sockets.
+COUNTS_UNMAPPINGS = """
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int in_this_turn;
+int munmap(void* start, size_t size) {
+  if (gettid() == getpid() && ++in_this_turn == 3000) mkdir(MARK, 0700);
+  return syscall(SYS_munmap, start, size);
+}
+int epoll_wait(int set, void* events, int most, int timeout) {
+  if (gettid() == getpid()) in_this_turn = 0;
+  return syscall(SYS_epoll_wait, set, events, most, timeout);
+}
+"""
+
+
+@pytest.fixture
+def long_turn(tmp_path, monkeypatch):
+    library, mark = tmp_path / "counts.so", tmp_path / "mark"
+    build = ["clang-19", "-shared", "-fPIC", "-D_GNU_SOURCE", f'-DMARK="{mark}"', "-xc", "-"]
+    subprocess.run([*build, "-o", library], input=COUNTS_UNMAPPINGS, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    return mark
+
+
+def test_no_turn_unmaps_thousands_of_parts(long_turn, cluster):
+    pages = 40
+    table = stage_parts(cluster, pages)
+    post(cluster, f"commit?load=7&pages={pages}")
+    assert len(list(table.scan())) == RANGES * pages
+    wait_until(lambda: mapped_segments(cluster) < 3_000, what="the parts' unmapping")
+    assert not long_turn.exists()
