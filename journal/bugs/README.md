@@ -534,7 +534,7 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-211: Saving a longdouble crashed the driver](hang-211-saving-a-longdouble.md)
 - [hang-211: `status` aborted on a node of 0.3](hang-211-status-aborts-on-an-older-node.md)
 - [hang-341: A copy whose save failed corrupted the node's heap](hang-341-copy-dropped-under-its-user.md)
-- [promise-209: The operators' page says what is false (open)](promise-209-false-figures-on-the-page.md)
+- [promise-209: The operators' page says what is false](promise-209-false-figures-on-the-page.md)
 - [promise-333: A save's audit event had no digest](promise-333-a-save-had-no-digest.md)
 - [file-455: Floats in folders' names became text](file-455-partition-floats.md)
 - [promise-536: Load balancers kept sending clients to a node in maintenance](promise-536-ready-in-maintenance.md)

@@ -29,6 +29,7 @@ class TableStream : public KeyedStream {
     reached_.note(false);
     py::object record = advance(asker);
     reached_.note(static_cast<bool>(record));
+    if (++given_ < kBetweenTimings || given_ % kBetweenTimings == 0) read_until_ = Clock::now();
     return record;
   }
 
@@ -52,6 +53,8 @@ class TableStream : public KeyedStream {
   }
 
  private:
+  static constexpr uint64_t kBetweenTimings = 64;
+
   enum class State : uint8_t {
     kUndecided,  // `keys_` remain.
     kPassed,     // A pass has left `keys_`, the first of which stopped it.
@@ -130,6 +133,7 @@ class TableStream : public KeyedStream {
   void end_picks(const Asker& asker) {
     const std::optional<Key> end = picker_.picks().end();
     const bool reads_rest = picker_.picks().was_given_up();
+    read_until_ = Clock::now();
     leave_picks();
     keys_ = end ? keys_.intersect(KeyInterval{*end}) : KeySet();
     state_ = State::kPassed;
@@ -147,6 +151,7 @@ class TableStream : public KeyedStream {
     if (record) {
       runner_.count_read_in_order();
     } else {
+      read_until_ = Clock::now();
       drop_reader();
       keys_ = {};
       state_ = State::kPassed;
@@ -169,10 +174,11 @@ class TableStream : public KeyedStream {
     return {&context_.table, [key = stop_key_] { return key; }};
   }
 
+  // The job may keep an iterator long after its last use.
   void count_reading_time() {
-    if (!reader_) return;
+    if (!reader_ || read_until_ < reading_since_) return;
     runner_.receipt().seconds +=
-        std::chrono::duration<double>(Clock::now() - reading_since_).count();
+        std::chrono::duration<double>(read_until_ - reading_since_).count();
   }
 
   const StreamContext& context_;
@@ -186,6 +192,8 @@ class TableStream : public KeyedStream {
   KeySet keys_ = KeySet::all();
   std::unique_ptr<TableReader> reader_;
   Clock::time_point reading_since_;
+  Clock::time_point read_until_;
+  uint64_t given_ = 0;
   Key stop_key_;
   ReachedRecord reached_{[this] { return place(); }};
 };

@@ -13,6 +13,7 @@
 #include "jobs/result_memory.h"
 #include "jobs/settings.h"
 #include "jobs/traces.h"
+#include "jobs/usage.h"
 
 namespace chunkwise::jobs {
 
@@ -27,6 +28,7 @@ struct Context {
   Programs programs{env, executor};
   Deliveries deliveries{env};
   Traces traces;
+  Usage usage;
   Crowding crowding{env, executor};
   // Giving up on a node's scratch tables costs a whole job, so it gets longer than a piece does.
   exchange::ScratchStore scratch{

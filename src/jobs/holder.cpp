@@ -542,6 +542,11 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
     return context_.scratch.keep_rows(work.round.source.inventory, id, std::move(part.rows),
                                       part.is_first);
   };
+  std::optional<Duration> used;
+  context_.usage.begin_piece(began, work.round.user);
+  absl::Cleanup count_use = [&, user = work.round.user] {
+    context_.usage.end_piece(context_.env.now(), user, began, used);
+  };
   std::optional<CellLoad::Running> running(std::in_place, context_.load);
   PieceResult result = co_await context_.executor.run_piece(
       {work.code, std::move(planned.piece), std::move(planned.views), std::move(sides), first_run,
@@ -551,6 +556,8 @@ Task<PartialResult> HolderRole::run_piece(Work& work, PlannedPiece& planned) {
   const Duration took(std::min(result.nanoseconds, most));
   running->note_done(took);
   running.reset();
+  used = took;
+  std::move(count_use).Invoke();
   if (!work.round.source.table) context_.store.note_read(work.round.table, keys, took);
   // A repair stops as soon as it can, which says nothing of the program's pace.
   if (!work.round.keep_cuts) {

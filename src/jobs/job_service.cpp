@@ -54,8 +54,8 @@ std::string describe_last_round(const JobProgress& progress, const jobs::Traces&
   for (const jobs::ShareTrace* share : traces.of(progress.job)) {
     if (share->round == progress.rounds) costs.add(share->costs);
   }
-  return fmt::format(". That is over {} rounds; in the last, {}", progress.rounds,
-                     costs.records > 0 ? "they took " + costs.describe()
+  return fmt::format(". The job ran over {} rounds; in the last, {}", progress.rounds,
+                     costs.records > 0 ? "pieces took " + costs.describe()
                                        : "the job's node had no finished piece to measure");
 }
 
@@ -76,9 +76,8 @@ std::string describe(const LastLoop& loop) {
 
 std::string describe_pace(const JobProgress& progress, const Costs& costs,
                           const jobs::Traces& traces) {
-  std::string text = costs.records > 0 ? ". Its pieces took " + costs.describe() +
-                                             describe_last_round(progress, traces)
-                                       : "";
+  std::string text = costs.records > 0 ? ". That loop's pieces took " + costs.describe() : "";
+  text += describe_last_round(progress, traces);
   if (progress.paged_records > 0)
     text +=
         fmt::format(". It had read {} records in order, in one process", progress.paged_records);
@@ -375,6 +374,10 @@ const Executor& JobService::executor() const {
   return parts_->context.executor;
 }
 
+Usage& JobService::usage() {
+  return parts_->context.usage;
+}
+
 const jobs::Traces& JobService::traces() const {
   return parts_->context.traces;
 }
@@ -429,6 +432,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
   auto outcome = co_await attempt(until(point.deadline, std::move(work)));
   if (outcome.ok() && *outcome) {
     report.outcome = std::move(**outcome);
+    reader.note_driver_time(report.outcome.driver_nanoseconds);
   } else {
     report.sampled_costs = reader.costs_so_far();
     report.last_loop = reader.last_loop();
@@ -436,7 +440,7 @@ Task<JobReport> JobService::run(ReadPoint point, std::string user, JobRequest re
         outcome.ok()
             ? timeout_error(parts_->context.view, point, reader, result,
                             describe(report.last_loop) +
-                                describe_pace(*point.progress, report.sampled_costs, traces()))
+                                describe_pace(*point.progress, report.last_loop.costs, traces()))
             : outcome.error());
   }
   co_await result.settle(report.outcome);

@@ -11,6 +11,7 @@
 #include "jobs/executor.h"
 #include "jobs/settings.h"
 #include "jobs/traces.h"
+#include "jobs/usage.h"
 
 namespace chunkwise {
 
@@ -112,6 +113,7 @@ class JobService {
 
   const Executor& executor() const;
   const jobs::Traces& traces() const;
+  Usage& usage();
   const exchange::SpillStore& spill_store() const;
   Task<bool> has_abandoned_files();  // As in ScratchStore.
 

@@ -115,8 +115,20 @@ bool Reader::should_pause(Duration computed) {
   constexpr Duration kBusyTime = 2ms;
   const bool is_busy = is_paused_ || computed > kBusyTime;
   claim_->add_work(computed);
+  count_driver_time(computed);
   claim_->want(is_busy ? 1 : 0);
   return is_paused_ = is_busy && claim_->is_held();
+}
+
+void Reader::note_driver_time(uint64_t nanoseconds) {
+  // It is the word of a sandboxed process.
+  const auto most = static_cast<uint64_t>((context_.env.now() - point_.started).count());
+  count_driver_time(std::max(Duration(std::min(nanoseconds, most)) - driver_time_, Duration()));
+}
+
+void Reader::count_driver_time(Duration more) {
+  driver_time_ += more;
+  context_.usage.add(context_.env.now(), user_, {.cpu_seconds = to_seconds(more)});
 }
 
 std::optional<KeySample> Reader::sample_of(TableId id) const {

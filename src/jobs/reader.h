@@ -65,6 +65,8 @@ class Reader final : public JobLink {
   void note_uncut_state() override { has_uncut_state_ = true; }
   void note_loop(const LoopPlace& loop) override;
   bool should_pause(Duration computed) override;
+  // At its end, with what should_pause was not told of.
+  void note_driver_time(uint64_t nanoseconds);
 
   uint64_t rough_size() override { return head_.estimate_records(point_.table.id); }
   Task<> take_result(ResultPart part) override { return point_.take_part(std::move(part)); }
@@ -113,6 +115,7 @@ class Reader final : public JobLink {
   double compile_seconds() const { return compile_seconds_; }
 
  private:
+  void count_driver_time(Duration more);
   Costs with_open_round(Costs costs) const;
   void check_columns(const Schema& schema, std::span<const ColumnIndex> columns) const;
   KeyInterval first_holding(TableId table, const exchange::PlacedSource& source,
@@ -138,6 +141,7 @@ class Reader final : public JobLink {
   Spans& spans_;
   ReadPoint point_;
   std::string user_;
+  Duration driver_time_{};
   std::string libraries_;
   uint64_t lot_;  // Picks this job's heads, which then know what its earlier rounds found.
   uint64_t rounds_ = 0;

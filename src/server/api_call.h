@@ -21,7 +21,7 @@ struct ApiContext {
   std::filesystem::path folder;
   Access access{env, store, settings.user_requests_per_second};
   ClientPool clients{env, settings.io.max_client_connections, settings.request_memory_bytes};
-  Metrics metrics{env};
+  Metrics metrics{env, jobs.usage()};
   AuditLog audit{env, store.view(), folder, settings.audit_bytes};
   MissedPurges missed_purges{env, store, settings.store.cluster, [this](Inquiry inquiry) {
                                return inquirer.ask_all(std::move(inquiry));

@@ -93,7 +93,7 @@ std::vector<Finding> find_shares(ApiContext& context, const Inquiry& inquiry) {
   for (const jobs::ShareTrace* share : shares) {
     Json json = describe_share(view, *share, most);
     if (share->round == shares.back()->round) json["lines"] = describe_costly_lines(share->costs);
-    found.push_back({-static_cast<int64_t>(share->round), to_text(json)});
+    found.push_back({static_cast<int64_t>(share->round), to_text(json)});
   }
   return found;
 }
@@ -103,6 +103,24 @@ std::vector<Finding> find_progress(ApiContext& context, const Inquiry& inquiry) 
   for (const jobs::ShareTrace* share : context.jobs.traces().of(inquiry.job)) {
     if (share->round != inquiry.round) continue;
     found.push_back({0, to_text(Json::array({share->cost, share->cost_done, share->records}))});
+  }
+  return found;
+}
+
+std::vector<Finding> find_usage(ApiContext& context, const Inquiry& inquiry) {
+  auto users = context.jobs.usage().by_user(context.env.now());
+  context.book.add_running(users);
+  std::vector<Finding> found;
+  for (const auto& [name, totals] : users) {
+    if (!inquiry.user.empty() && name != inquiry.user) continue;
+    const Json json = {{"user", name},
+                       {"jobs", totals.jobs},
+                       {"running", totals.running},
+                       {"job_seconds", totals.job_seconds},
+                       {"cpu_seconds", totals.cpu_seconds},
+                       {"records_read", totals.records_read},
+                       {"records_written", totals.records_written}};
+    found.push_back({0, to_text(json)});
   }
   return found;
 }
@@ -154,7 +172,7 @@ Task<std::vector<Finding>> find_locally(ApiContext& context, Inquiry inquiry) {
       context.book.note(inquiry.succession);
       co_return std::vector<Finding>{};
     case Topic::kUsage:
-      co_return context.metrics.usage().find(context.env.now(), inquiry.user);
+      co_return find_usage(context, inquiry);
     case Topic::kShares:
       co_return find_shares(context, inquiry);
   }

@@ -553,6 +553,13 @@ size_t JobBook::count(JobState state) const {
   });
 }
 
+void JobBook::add_running(std::map<std::string, Usage::Totals>& users) const {
+  for (const auto& [id, job] : running_) {
+    users[job->summary.user].add(
+        {.running = 1, .job_seconds = job->progress->started ? summarize(*job).seconds : 0});
+  }
+}
+
 JobSummary JobBook::summarize(const JobEntry& job) const {
   JobSummary summary = job.summary;
   if (summary.ended()) return summary;

@@ -55,6 +55,7 @@ class JobBook {
   std::function<void(const JobPtr&)> on_end;
 
   size_t count(JobState state) const;
+  void add_running(std::map<std::string, Usage::Totals>& users) const;
   // Whether one is reading the table at an earlier snapshot, which no tag keeps.
   bool has_job_before(const std::string& table, Epoch snapshot) const;
   // Whether a job is under way, or a result waits to be picked up.

@@ -61,7 +61,8 @@ struct Metrics::Families {
       counters("records_read_total", "Records that this node's jobs read.").Add({});
 };
 
-Metrics::Metrics(Env& env) : env_(env), families_(std::make_unique<Families>()) {}
+Metrics::Metrics(Env& env, Usage& usage)
+    : env_(env), families_(std::make_unique<Families>()), usage_(usage) {}
 
 Metrics::~Metrics() = default;
 
@@ -74,7 +75,6 @@ void Metrics::count_request(std::string_view route, unsigned status, Duration ta
 void Metrics::count_job(const JobSummary& job, const JobReport& report) {
   families_->jobs.Add({{"state", std::string(name_of(job.state))}}).Increment();
   families_->job_seconds.Observe(job.seconds);
-  uint64_t nanoseconds = report.outcome.driver_nanoseconds + report.sampled_costs.nanoseconds;
   uint64_t records = report.sampled_costs.records;
   // The receipt is the word of a sandboxed process, which must not choose labels.
   for (const PassReceipt& pass : report.outcome.passes) {
@@ -84,14 +84,11 @@ void Metrics::count_job(const JobSummary& job, const JobReport& report) {
               {"engine", pass.engine == "native" ? "native" : "python"}})
         .Increment();
     families_->records_read.Increment(static_cast<double>(pass.records));
-    nanoseconds += pass.statistics.costs.nanoseconds;
     records += pass.records;
   }
-  usage_.add(env_.now(), job.user,
-             {.jobs = 1,
-              .job_seconds = job.seconds - report.queue_seconds,
-              .cpu_seconds = static_cast<double>(nanoseconds) / 1e9,
-              .records_read = records});
+  usage_.add(
+      env_.now(), job.user,
+      {.jobs = 1, .job_seconds = job.seconds - report.queue_seconds, .records_read = records});
 }
 
 void Metrics::count_written(const std::string& user, uint64_t records) {

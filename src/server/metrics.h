@@ -2,8 +2,8 @@
 // kept apart. For the node's thread only.
 #pragma once
 
+#include "jobs/usage.h"
 #include "server/job_report.h"
-#include "server/usage.h"
 
 namespace chunkwise {
 
@@ -20,7 +20,7 @@ struct Vital {
 
 class Metrics {
  public:
-  explicit Metrics(Env& env);
+  Metrics(Env& env, Usage& usage);
   ~Metrics();
 
   void count_request(std::string_view route, unsigned status, Duration taken);
@@ -28,7 +28,6 @@ class Metrics {
   void count_written(const std::string& user, uint64_t records);
 
   uint64_t records_written() const { return records_written_; }
-  const Usage& usage() const { return usage_; }
 
   std::string render(const std::vector<Vital>& vitals) const;
   // Only the few vitals that say whether the cluster serves.
@@ -39,7 +38,7 @@ class Metrics {
   Env& env_;
   std::unique_ptr<Families> families_;
   uint64_t records_written_ = 0;
-  Usage usage_;
+  Usage& usage_;
 };
 
 }  // namespace chunkwise

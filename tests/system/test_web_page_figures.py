@@ -64,7 +64,6 @@ def time_out(job):
     return job
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_a_job_that_timed_out_counts_for_its_user(cluster, payments, page):
     with payments_of("heavy", cluster) as heavy, payments_of("light", cluster) as light:
         time_out(submit(heavy, "cheap_then_costly", timeout=3))
@@ -74,19 +73,17 @@ def test_a_job_that_timed_out_counts_for_its_user(cluster, payments, page):
     assert next(iter(shares)) == "heavy" and shares["heavy"] > 90, shares
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_every_users_running_jobs_are_counted(cluster, payments, page):
     with payments_of("one", cluster) as one, payments_of("many", cluster) as many:
-        jobs = [submit(table, "cheap_then_costly", timeout=20) for table in [one] + 70 * [many]]
+        jobs = [submit(table, "cheap_then_costly", timeout=120) for table in [one] + 70 * [many]]
         sign_in(page, cluster)
         shown = {row["user"]: row["running"] for row in page.rows("Users")}
         [first] = cluster.connect().jobs(user="one")
         for job in reversed(jobs):
             job.cancel()
-    assert (first["state"], shown.get("one")) == ("running", "1"), shown
+    assert (first["state"], shown["one"], shown["many"]) == ("running", "1", "70"), shown
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_an_administrator_is_told_that_the_log_has_no_majority(start_cluster, page):
     cluster = start_cluster(3, replace_after="5min", node_memory_bytes="1G")
     page.open(cluster.nodes[0]["address"], cluster.connect().users.add("ann", admin=True))
@@ -99,7 +96,6 @@ def test_an_administrator_is_told_that_the_log_has_no_majority(start_cluster, pa
     assert state == ["not serving"], trouble
 
 
-@pytest.mark.known_issue("promise-209")
 def test_a_dead_nodes_figures_are_said_to_be_missing(start_cluster, page):
     cluster = start_cluster(3, replace_after="5min", node_memory_bytes="1G")
     make_payments(cluster.connect())
@@ -113,7 +109,6 @@ def test_a_dead_nodes_figures_are_said_to_be_missing(start_cluster, page):
     assert re.search("missing|incomplete|not answer", said), page.rows("Users")
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_work_after_a_look_at_one_record_is_the_drivers(cluster, payments, page):
     job = payments.submit(chunkwise.Source(JOBS, "peeks"))
     job.result()
@@ -123,19 +118,19 @@ def test_work_after_a_look_at_one_record_is_the_drivers(cluster, payments, page)
     assert int(shares["the driver, outside these loops"].rstrip("%")) > 80, shares
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_the_latest_of_many_rounds_comes_first(start_cluster, stalled_shares_stay, page):
     cluster = start_cluster(4, workers=1, node_memory_bytes="1G", **FIXED_RANGES, **SHARED_ROUNDS)
     payments = cluster.connect().create_table("payments", {"id": "int", "usd": "int"}, "id")
     payments.presplit([{"id": i} for i in range(0, 100_000, 12_500)], 1 << 60)
     payments.load([{"id": i, "usd": i % 977} for i in range(100_000)])
-    job = time_out(payments.submit(chunkwise.Source(JOBS, "many_rounds"), timeout=8))
+    job = payments.submit(chunkwise.Source(JOBS, "many_rounds"))
     sign_in(page, cluster)
     page.show(job.id)
-    assert wait_until(lambda: page.rows("Rounds"), 10)[0]["round"] == "1201"
+    wait_until(lambda: "round 1201:" in job.progress["text"], 120)
+    wait_until(lambda: page.rows("Rounds")[0]["round"] == "1201", what="the latest round")
+    job.cancel()
 
 
-@pytest.mark.known_issue("promise-209", race=True)
 def test_a_costly_last_loop_is_not_given_a_cheap_ones_cost(cluster, payments, page):
     job = time_out(submit(payments, "cheap_then_costly", timeout=3))
     sign_in(page, cluster)

@@ -17,10 +17,15 @@ function writeRate(nodes) {
   return rate;
 }
 
-export function writes(nodes) {
+export const missing = (silent) =>
+  silent.length > 0 &&
+  html("p", { class: "bad" }, `Incomplete: the figures of nodes that do not answer (${count(silent.length)}) are missing.`);
+
+export function writes({ nodes, silent }) {
   const rate = writeRate(nodes);
   return section(
     "Writes",
+    missing(silent),
     tiles([
       ["records a second", rate === null ? "measuring" : count(Math.ceil(rate))],
       ["in the log, for replicas to sync", bytes(Math.max(0, ...nodes.map((node) => node.untrimmed_bytes)))],
@@ -30,11 +35,7 @@ export function writes(nodes) {
 }
 
 // `usage` has an entry for each node and user.
-export function users(usage, jobs) {
-  const running = jobs
-    .filter((job) => job.state === "running")
-    .map((job) => ({ user: job.user, running: 1, job_seconds: job.seconds }));
-  const all = [...usage, ...running];
+export function users({ usage: all, silent }) {
   const total = (entries, name) => sum(entries, (entry) => entry[name] ?? 0);
   const part = (own, name) => total(own, name) / total(all, name) || 0;
   const weight = (own) => part(own, "cpu_seconds") + part(own, "job_seconds") + part(own, "records_written");
@@ -52,7 +53,8 @@ export function users(usage, jobs) {
   const busiest = rows.toSorted((a, b) => b.weight - a.weight).slice(0, USERS_SHOWN);
   return section(
     "Users",
-    hint("The busiest of the last five minutes. A job's processor time and records count when it ends, unless it is cancelled."),
+    hint("The busiest of the last five minutes. Running jobs include queued ones. A job's records count when it ends."),
+    missing(silent),
     rows.length > 0 && table(busiest, columns, (row) => row.user),
   );
 }

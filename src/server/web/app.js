@@ -7,6 +7,7 @@ import { overview } from "./overview.js";
 import { patch } from "./patch.js";
 
 const REFRESH_MS = 3000;
+const TIMEOUT_SECONDS = 3; // For the node's own waits, as for the log to confirm a token.
 const LATE_MS = 6000;
 const GIVE_UP_MS = 30000;
 const NODES_OFFERED = 8;
@@ -25,7 +26,8 @@ async function api(path, method = "GET") {
   const silence = () => {
     throw new Error(`${location.host} does not answer`);
   };
-  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(GIVE_UP_MS) }).catch(silence);
+  const target = method === "GET" ? `${path}${path.includes("?") ? "&" : "?"}timeout=${TIMEOUT_SECONDS}` : path;
+  const response = await fetch(target, { method, headers, signal: AbortSignal.timeout(GIVE_UP_MS) }).catch(silence);
   const body = await response.json().catch(silence);
   if (response.ok) return body;
   throw new (response.status === 401 ? SignedOut : Error)(body.error.message, { cause: response.status });
@@ -54,7 +56,7 @@ function noteStatus({ user, nodes }) {
   otherNodes = others.filter((_, index) => index % step === 0).map((node) => node.address);
 }
 
-function showTrouble(message, offersNodes) {
+function showTrouble(message, offersNodes, state = "unknown") {
   const old = Boolean(message && shownAt);
   const link = (address) => html("a", { href: `${location.protocol}//${address}/${location.hash}` }, address);
   const parts = [
@@ -64,7 +66,7 @@ function showTrouble(message, offersNodes) {
   patch(byId("trouble"), [new Text(message)]);
   patch(byId("notice"), parts.filter(Boolean));
   main.classList.toggle("old", old);
-  if (old) main.querySelector(".serving")?.replaceChildren("unknown");
+  if (old) main.querySelector(".serving")?.replaceChildren(state);
 }
 
 // A view resolves to its elements, to whether it can still change, and perhaps to the cluster's status.
@@ -100,7 +102,9 @@ async function render() {
     showSignIn(!live);
     const refused = error.cause < 500;
     if (!shownAt) main.replaceChildren();
-    showTrouble(error.message, !refused);
+    // It cannot say which of the others are still up.
+    if (error.cause === 503) showTrouble(`${location.host} is not serving: ${error.message}`, false, "not serving");
+    else showTrouble(error.message, !refused);
   }
   clearTimeout(timer);
   if (live && !document.hidden) timer = setTimeout(render, REFRESH_MS);

@@ -88,6 +88,7 @@ function pictures(job, shares, chosenRound) {
 export async function jobView(api, id, chosenRound) {
   const path = `/v1/jobs/${encodeURIComponent(id)}`;
   const [job, { shares }] = await Promise.all([api(path), api(`${path}/shares`)]);
+  shares.sort((a, b) => a.round - b.round);
   const passes = job.receipt?.passes ?? [];
   const running = !job.receipt;
   const ranToItsEnd = job.state === "done" || job.state === "raised";

@@ -1,6 +1,6 @@
 // The cluster at a glance: a square for each node, one cell's nodes in full, writes, users, jobs and tables.
 
-import { users, writes } from "./activity.js";
+import { missing, users, writes } from "./activity.js";
 import { badge, bytes, count, duration, groupBy, hint, html, section, table, tiles } from "./dom.js";
 
 const JOBS_SHOWN = 50;
@@ -83,7 +83,7 @@ function health(status, nodes, chosenCell) {
   );
 }
 
-function jobList(jobs, user) {
+function jobList({ jobs, silent }, user) {
   const columns = {
     job: (job) => html("a", { href: `#/job/${job.id}` }, job.id),
     submitted: (job) => new Date(job.time).toLocaleString("sv"),
@@ -96,7 +96,9 @@ function jobList(jobs, user) {
   return section(
     "Running and recent jobs",
     user !== "" && hint([`Only those of ${user}. `, html("a", { href: "#/" }, "Show all")]),
-    jobs.length ? table(jobs, columns, (job) => job.id) : hint("None."),
+    jobs.length > JOBS_SHOWN && hint(`Only the first ${JOBS_SHOWN} are shown.`),
+    missing(silent),
+    jobs.length ? table(jobs.slice(0, JOBS_SHOWN), columns, (job) => job.id) : hint("None."),
   );
 }
 
@@ -112,8 +114,8 @@ function tableList(tables) {
 
 export async function overview(api, { cell, user = "" }) {
   const chosenUser = decodeURIComponent(user);
-  const listing = `/v1/jobs?limit=${JOBS_SHOWN}`;
-  const [status, vitals, { usage }, { jobs }, chosen] = await Promise.all([
+  const listing = `/v1/jobs?limit=${JOBS_SHOWN + 1}`;
+  const [status, vitals, usage, jobs, chosen] = await Promise.all([
     ...["/v1/status", "/v1/vitals", "/v1/usage", listing].map((path) => api(path)),
     user ? api(`${listing}&user=${encodeURIComponent(chosenUser)}`) : null,
   ]);
@@ -125,9 +127,9 @@ export async function overview(api, { cell, user = "" }) {
     elements: [
       summary(status, nodes),
       health(status, nodes, cell),
-      writes(vitals.nodes),
-      users(usage, jobs),
-      jobList(chosen?.jobs ?? jobs, chosenUser),
+      writes(vitals),
+      users(usage),
+      jobList(chosen ?? jobs, chosenUser),
       tableList(status.tables),
     ],
   };

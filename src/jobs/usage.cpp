@@ -1,4 +1,4 @@
-#include "server/usage.h"
+#include "jobs/usage.h"
 
 namespace chunkwise {
 namespace {
@@ -9,6 +9,7 @@ constexpr Duration kBucketTime = 10s;
 
 void Usage::Totals::add(const Totals& other) {
   jobs += other.jobs;
+  running += other.running;
   job_seconds += other.job_seconds;
   cpu_seconds += other.cpu_seconds;
   records_read += other.records_read;
@@ -23,26 +24,23 @@ void Usage::add(Time now, const std::string& user, const Totals& more) {
   buckets_.back().users[user].add(more);
 }
 
-std::vector<Finding> Usage::find(Time now, const std::string& user) const {
+void Usage::end_piece(Time now, const std::string& user, Time began, std::optional<Duration> took) {
+  pieces_.extract({began, user});
+  add(now, user, {.cpu_seconds = to_seconds(took.value_or(now - began))});
+}
+
+std::map<std::string, Usage::Totals> Usage::by_user(Time now) const {
   std::map<std::string, Totals> users;
   for (const Bucket& bucket : buckets_) {
     if (now - bucket.began > kWindow) continue;
     for (const auto& [name, totals] : bucket.users) {
-      if (user.empty() || name == user) users[name].add(totals);
+      users[name].add(totals);
     }
   }
-  std::vector<Finding> found;
-  found.reserve(users.size());
-  for (const auto& [name, totals] : users) {
-    const Json json = {{"user", name},
-                       {"jobs", totals.jobs},
-                       {"job_seconds", totals.job_seconds},
-                       {"cpu_seconds", totals.cpu_seconds},
-                       {"records_read", totals.records_read},
-                       {"records_written", totals.records_written}};
-    found.push_back({0, to_text(json)});
+  for (const auto& [began, user] : pieces_) {
+    users[user].cpu_seconds += to_seconds(std::min(now - began, kWindow));
   }
-  return found;
+  return users;
 }
 
 }  // namespace chunkwise

@@ -3,8 +3,11 @@
 
 #include <deque>
 #include <map>
+#include <optional>
+#include <set>
+#include <string>
 
-#include "server/inquiry.h"
+#include "io/clock.h"
 
 namespace chunkwise {
 
@@ -13,9 +16,10 @@ class Usage {
   static constexpr Duration kWindow = 5min;
 
   struct Totals {
-    uint64_t jobs = 0;
+    uint64_t jobs = 0;       // That have ended.
+    uint64_t running = 0;    // Or queued.
     double job_seconds = 0;  // Without their time in the queue.
-    double cpu_seconds = 0;  // Of their drivers and pieces.
+    double cpu_seconds = 0;  // Of drivers and pieces on this node.
     uint64_t records_read = 0;
     uint64_t records_written = 0;
 
@@ -23,8 +27,10 @@ class Usage {
   };
 
   void add(Time now, const std::string& user, const Totals& more);
-  // One for each user, or only for `user` unless that is empty.
-  std::vector<Finding> find(Time now, const std::string& user) const;
+  // A piece counts by the time that has passed, unless it ends with its processor time.
+  void begin_piece(Time now, const std::string& user) { pieces_.emplace(now, user); }
+  void end_piece(Time now, const std::string& user, Time began, std::optional<Duration> took);
+  std::map<std::string, Totals> by_user(Time now) const;
 
  private:
   struct Bucket {
@@ -33,6 +39,7 @@ class Usage {
   };
 
   std::deque<Bucket> buckets_;  // Oldest first.
+  std::multiset<std::pair<Time, std::string>> pieces_;
 };
 
 }  // namespace chunkwise
