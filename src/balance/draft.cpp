@@ -252,9 +252,13 @@ bool Draft::is_full() const {
 
 bool Draft::add(DraftTable& table, DraftRange& range, Action action) {
   const auto is_out = [&](NodeId node) { return layout_.in_maintenance().contains(node); };
-  // Nodes in maintenance may all stop at any moment.
+  const auto drops_a_sound_copy = [&](const Swap& swap) {
+    return has(range.condition->whole, swap.removed) && !condition(swap.removed).disk_failing;
+  };
+  // Nodes in maintenance may all stop at any moment, so only a repair may count on a second.
   const bool risks_majority =
-      range.condition->whole.size() == range.holders.size() &&
+      (range.condition->whole.size() == range.holders.size() ||
+       std::ranges::any_of(action.swaps, drops_a_sound_copy)) &&
       std::ranges::count_if(holders_after(range.holders, {.swaps = action.swaps}), is_out) > 1;
   auto is_blocked = [&](const Swap& swap) {
     return swap.added && (condition(swap.added).shunned || (risks_majority && is_out(swap.added)) ||

@@ -14,6 +14,7 @@ class Electorate {
       : layout_(layout), survey_(survey), voters_(std::move(voters)) {}
 
   std::vector<Address> choose(const std::set<Address>& out_of_touch) {
+    const std::vector<Address> before = voters_;
     const size_t wanted = wanted_size();
     while (voters_.size() > wanted) {
       voters_.erase(worst_voter(out_of_touch));
@@ -24,17 +25,37 @@ class Electorate {
         continue;
       }
       const auto worst = worst_voter();
-      if (unfitness(*worst) == 0) break;
+      if (unfitness(*worst) == 0 && !rests_on_maintenance({})) break;
       *worst = spare->address;
     }
     while (spread_a_seat()) {
     }
-    return std::move(voters_);
+    // A drain waits rather than leave the majority to nodes that may stop at any moment.
+    const bool must_wait = rests_on_maintenance(out_of_touch) &&
+                           count_steady(voters_, out_of_touch) < count_steady(before, out_of_touch);
+    return must_wait ? before : voters_;
   }
 
  private:
   // How many voters a node's machine and its domain have, the greater first.
   using Crowd = std::pair<int, int>;
+
+  bool is_in_maintenance(const Address& address) const {
+    const NodeInfo* node = layout_.node_at(address);
+    return node != nullptr && node->maintenance;
+  }
+
+  size_t count_steady(std::span<const Address> voters,
+                      const std::set<Address>& out_of_touch) const {
+    return std::ranges::count_if(voters, [&](const Address& voter) {
+      return !is_in_maintenance(voter) && !out_of_touch.contains(voter);
+    });
+  }
+
+  bool rests_on_maintenance(const std::set<Address>& out_of_touch) const {
+    return count_steady(voters_, {}) < voters_.size() &&
+           count_steady(voters_, out_of_touch) < majority_of(voters_.size());
+  }
 
   // Moves a seat to where it has fewer others around it, if there is such a place.
   bool spread_a_seat() {
@@ -102,7 +123,8 @@ class Electorate {
     // Of equals the newest, which is the least likely to be the leader.
     auto worst =
         std::ranges::max_element(voters_.rbegin(), voters_.rend(), {}, [&](const Address& voter) {
-          return std::tuple(unfitness(voter), out_of_touch.contains(voter), crowd_at(voter));
+          return std::tuple(unfitness(voter), out_of_touch.contains(voter),
+                            is_in_maintenance(voter), crowd_at(voter));
         });
     return std::prev(worst.base());
   }

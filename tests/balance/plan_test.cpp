@@ -225,6 +225,42 @@ TEST(Plan, DrainingWaitsForRoomAndThenTheNodeLeaves) {
   EXPECT_THAT(nodes_to_remove(world.layout, world.survey(), voters), ElementsAre(NodeId{1}));
 }
 
+TEST(Plan, ADrainLeavesTheLogAMajorityWithoutTheNodesInMaintenance) {
+  World world(5);
+  const std::vector<Address> all{"n1", "n2", "n3", "n4", "n5"};
+  const auto choose = [&](const std::set<Address>& out_of_touch = {}) {
+    return choose_voters(world.layout, world.survey(), all, out_of_touch);
+  };
+  world.commit(SetMaintenance{{{1}, {2}}, Maintenance{1, 1}});
+  world.commit(DrainNode{{5}});
+  EXPECT_THAT(choose(), ElementsAre("n1", "n3", "n4"));
+  world.commit(DrainNode{{4}});
+  EXPECT_EQ(choose(), all);
+  world.commit(SetMaintenance{{NodeId{2}}});
+  EXPECT_EQ(choose({"n2"}), all);
+  EXPECT_THAT(choose(), ElementsAre("n1", "n2", "n3"));
+}
+
+TEST(Plan, ANodeThatWasSeatedAsItWentIntoMaintenanceMakesWay) {
+  World world(4);
+  world.commit(SetMaintenance{{{1}, {2}}, Maintenance{1, 1}});
+  EXPECT_THAT(choose_voters(world.layout, world.survey(), {"n1", "n2", "n3"}),
+              UnorderedElementsAre("n1", "n3", "n4"));
+}
+
+TEST(Plan, ADrainGivesNoRangeASecondHolderInMaintenance) {
+  World world(3);
+  world.create(kGiB, 30);
+  world.commit(SetMaintenance{{{1}, world.join()}, Maintenance{1, 1}});
+  world.commit(DrainNode{{2}});
+  for (const Health health : {Health::kUp, Health::kSilent}) {
+    world.conditions[{1}].health = health;
+    EXPECT_THAT(world.plan(), IsEmpty());
+  }
+  world.commit(SetMaintenance{{NodeId{4}}});
+  EXPECT_FALSE(world.plan().empty());
+}
+
 TEST(Plan, RunningActionsAreCountedAndNotRepeated) {
   World world(3);
   world.create(2 * kGiB, 50);
