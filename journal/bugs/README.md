@@ -584,3 +584,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-479: The upgrade stopped streams that had run](hang-479-the-upgrade-stopped-streams.md)
 - [loss-477: A restored stream missed deletes in a partition that had been empty](loss-477-a-restored-stream-at-offset-zero.md)
 - [hang-526: A node unmapped thousands of files in one turn](hang-526-thousands-of-files-unmapped-in-one-turn.md)
+- [hang-565: A drain left the log's majority to nodes in maintenance](hang-565-a-drain-left-the-log-to-nodes-in-maintenance.md)
+- [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
+- [promise-566: An empty result's table took no result after a backup of 0.4 was restored](promise-566-an-old-backups-placeholder.md)

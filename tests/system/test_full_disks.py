@@ -11,8 +11,19 @@ from pathlib import Path
 
 import chunkwise
 import pytest
+from chunkwise.command import find_program
 from ledgers import connect_through
 from local_cluster import wait_until
+
+
+@contextlib.contextmanager
+def small_disk(folder, size):
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", folder]).returncode:
+        pytest.skip("this user cannot mount a small file system")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 @contextlib.contextmanager
@@ -21,11 +32,7 @@ def on_small_disks(cluster, tmp_path, size):
     with contextlib.ExitStack() as mounts:
         for number, node in enumerate(cluster.nodes):
             copy = shutil.copytree(node["dir"], tmp_path / str(number))
-            if subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", node["dir"]]
-            ).returncode:
-                pytest.skip("this user cannot mount a small file system")
-            mounts.callback(subprocess.run, ["umount", "--lazy", node["dir"]], check=True)
+            mounts.enter_context(small_disk(node["dir"], size))
             shutil.copytree(copy, node["dir"], dirs_exist_ok=True)
         cluster.up()
         yield cluster
@@ -201,3 +208,27 @@ def test_the_audit_record_leaves_the_commit_log_its_room(cluster):
     time.sleep(1)  # For the copies.
     assert min(shutil.disk_usage(folder).free for folder in folders) > 1 << 20
     db.drop_table("t")
+
+
+@pytest.mark.parametrize("which", ["1", "--keep=1", "leftovers", "--keep=1 with no backup.json"])
+def test_backups_can_be_removed_from_a_full_volume(start_cluster, tmp_path, which):
+    cluster, place = start_cluster(1), tmp_path / "backups"
+    db = cluster.connect()
+    table = db.create_table("t", {"id": "int", "s": "bytes"}, "id")
+    place.mkdir()
+    with small_disk(place, "3m"):
+        for _ in range(2):
+            write_megabytes(table, 1, timeout=60)
+            cluster.command("backup", place)
+        if "backup.json" in which:
+            (place / "backup.json").unlink()
+        filler = f"3-{'0' * 24}.zst" if which == "leftovers" else "another program's"
+        with pytest.raises(OSError, match="No space"):
+            (place / filler).write_bytes(bytes(3 << 20))
+        words = [] if which == "leftovers" else which.split()[:1]
+        subprocess.run([find_program(), "backups", "remove", place, *words], check=True)
+        assert shutil.disk_usage(place).free > 900_000 and (place / "backup.json").exists()
+        records = list(table.scan())
+        db.drop_table("t")
+        cluster.command("restore", place)
+    assert list(db.table("t").scan()) == records

@@ -6,6 +6,7 @@ import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
 from faulty_link import FaultyLink
@@ -175,6 +176,14 @@ def test_only_an_empty_result_s_table_takes_other_columns(start_cluster, tmp_pat
         for name in "flags", "alerts":
             db.drop_table(name)
         cluster.command("restore", tmp_path)
+
+
+def test_an_empty_result_s_table_takes_other_columns_from_a_backup_of_0_4(start_cluster):
+    cluster = start_cluster(1)
+    cluster.command("restore", Path(__file__).parent / "stored_backups" / "0.4-empty-result")
+    db = cluster.connect()
+    assert db.table("t").save(returned, {"value": {1: 2}}, to="alerts", mode="append") == 1
+    assert list(db.table("alerts").scan()) == [{"key": 1, "value": 2}]
 
 
 def test_a_save_after_an_empty_result_keeps_the_rights(db, shared_cluster, numbers):

@@ -19,6 +19,7 @@ constexpr Duration kHeartbeat = 2s;
 constexpr int kSilentHeartbeats = 4;
 constexpr int kMostSwaps = 20;
 constexpr size_t kRemovers = 16;
+constexpr size_t kMostWriterBytes = 128;  // What naming a writer adds to the catalog.
 
 std::string first_variable(std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -179,21 +180,55 @@ void Repository::require_empty() const {
   }
 }
 
+Descriptor Repository::lock_folder() const {
+  Descriptor lock = posix::open(place_.url, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) throw busy_error();
+  return lock;
+}
+
 // One on this machine would have the folder's lock.
+bool Repository::may_be_at_work(const std::string& writer) const {
+  return !writer.empty() && !(place_.is_folder() && writer.starts_with(this_host()));
+}
+
 void Repository::wait_out_writer(const BackupCatalog& seen) const {
-  if (seen.writer.empty() || (place_.is_folder() && seen.writer.starts_with(this_host()))) return;
+  if (!may_be_at_work(seen.writer)) return;
   for (int beat = 0; beat < kSilentHeartbeats; ++beat) {
     std::this_thread::sleep_for(kHeartbeat);
     if (read_catalog().value_or(seen).revision != seen.revision) return;
   }
 }
 
+uint64_t Repository::make_room(
+    const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) const {
+  const auto is_full = [&] {
+    return std::filesystem::space(place_.url).available <
+           std::filesystem::file_size(place_.path_of(kCatalogFile)) + kMostWriterBytes;
+  };
+  if (!place_.is_folder() || !is_full()) return 0;
+  const Descriptor lock = lock_folder();
+  ObjectStore::Entries leftovers = store_->list("");
+  const BackupCatalog catalog = read_catalog().value();
+  const Result<> all_read = capture([&] {
+    for (const CatalogEntry& entry : catalog.entries()) {
+      keep_files_of(entry, read(entry), leftovers);
+    }
+  });
+  uint64_t bytes = all_read && !may_be_at_work(catalog.writer) ? remove_files(leftovers) : 0;
+  if (!is_full()) return bytes;
+  const std::set<uint64_t> numbers = going(catalog);
+  if (!numbers.empty()) store_->remove(kMarkFile);
+  for (const CatalogEntry& entry : catalog.entries()) {
+    if (!numbers.contains(entry.number) || !is_full()) continue;
+    bytes += remove_files(store_->list(entry.listing.name));
+  }
+  return bytes;
+}
+
 BackupCatalog Repository::begin_writing() {
   if (place_.is_folder()) {
     posix::make_folder(place_.url);
-    folder_lock_ = posix::open(place_.url, O_RDONLY | O_DIRECTORY);
-    if (flock(folder_lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
-      throw busy_error();
+    folder_lock_ = lock_folder();
   }
   const BackupCatalog seen = read_catalog().value_or(BackupCatalog{});
   if (seen.revision == 0) require_empty();
@@ -273,12 +308,13 @@ uint64_t Repository::remove(const std::set<uint64_t>& numbers) {
     std::erase_if(catalog.backups, goes);
     if (catalog.unfinished && goes(*catalog.unfinished)) catalog.unfinished.reset();
   });
-  if (after.backups.empty()) {
-    store_->remove(kMarkFile);
-  } else {
-    store_->put(kMarkFile, encode_catalog(after));
-  }
-  return remove_files(unused);
+  // The copy must not lead to files that are gone, but there may be no room for it until they are.
+  const auto put_copy = [&] { store_->put(kMarkFile, encode_catalog(after)); };
+  if (!after.backups.empty() && capture(put_copy)) return remove_files(unused);
+  store_->remove(kMarkFile);
+  const uint64_t bytes = remove_files(unused);
+  if (!after.backups.empty()) put_copy();
+  return bytes;
 }
 
 uint64_t Repository::remove_files(const ObjectStore::Entries& files) const {

@@ -4,7 +4,8 @@
 // names itself there as the writer, and each later change of its is refused if another has done so
 // since. A writer uses only files that the catalog led to, or that are new. It removes only files
 // that it had listed before a change of its own, and that the catalog did not lead to after it. So
-// a command that wakes from a pause can do no harm, and the clock decides only who waits.
+// a command that wakes from a pause can do no harm, and the clock decides only who waits. The one
+// exception is `make_room`.
 #pragma once
 
 #include <condition_variable>
@@ -64,6 +65,10 @@ class Repository {
   // Becomes the writer, and returns the catalog. Throws kInvalidInput if another is at work, or the
   // place holds something else.
   BackupCatalog begin_writing();
+  // On a full volume not even the catalog can be changed. This then removes files that no other
+  // backup can ever need: leftovers, the catalog's copy, and the listings of those that are going.
+  // It returns the leftovers' and listings' bytes.
+  uint64_t make_room(const std::function<std::set<uint64_t>(const BackupCatalog&)>& going) const;
   const std::string& writer() const { return writer_; }
 
   // These are for the writer, and throw kInvalidInput if another has taken over.
@@ -76,6 +81,8 @@ class Repository {
   using Change = std::function<void(BackupCatalog&)>;
 
   void require_empty() const;
+  Descriptor lock_folder() const;
+  bool may_be_at_work(const std::string& writer) const;
   void wait_out_writer(const BackupCatalog& seen) const;
   // `change` may be applied again to its own result.
   BackupCatalog swap_catalog(const Change& change);

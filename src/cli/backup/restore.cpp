@@ -39,6 +39,13 @@ void choose_tables(BackupListing& backup, const std::vector<std::string>& names)
   });
 }
 
+// Releases up to 0.4 took any empty table of a placeholder's shape for one, and did not say so.
+Json describe_to_make(const SavedTable& table) {
+  Json description = table.description;
+  description.emplace("placeholder", table.records == 0);
+  return description;
+}
+
 void report_stream(const std::string& topic, const std::map<int32_t, int64_t>& offsets) {
   std::map<int32_t, int64_t> valid;
   for (const auto& [partition, offset] : offsets) {
@@ -97,7 +104,7 @@ class Restore {
     if (!made.empty()) fmt::print("going on where an earlier run stopped\n");
     Result<uint64_t> users = capture([&] {
       for (const auto& [name, table] : backup_.tables) {
-        if (!made.contains(name)) made[name] = draft.add(table.description);
+        if (!made.contains(name)) made[name] = draft.add(describe_to_make(table));
       }
       for (const auto& [name, table] : backup_.tables) {
         load_table(table, made.at(name));

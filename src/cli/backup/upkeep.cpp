@@ -55,6 +55,16 @@ std::set<uint64_t> find_surplus(const Repository& repository, const BackupCatalo
   return surplus;
 }
 
+std::set<uint64_t> choose_to_remove(const Repository& repository, const BackupCatalog& catalog,
+                                    const BackupOptions& options) {
+  for (const uint64_t number : options.numbers) {
+    if (std::ranges::count(catalog.entries(), number, &CatalogEntry::number) > 0) continue;
+    throw no_such_backup_error(options.place, number);
+  }
+  if (options.keep) return find_surplus(repository, catalog, *options.keep);
+  return {options.numbers.begin(), options.numbers.end()};
+}
+
 }  // namespace
 
 void list_backups(const BackupOptions& options, bool as_json) {
@@ -76,14 +86,15 @@ void list_backups(const BackupOptions& options, bool as_json) {
 void remove_backups(const BackupOptions& options) {
   Repository repository(find_place(options.place));
   require_catalog(repository);
-  BackupCatalog catalog = repository.begin_writing();
-  std::set<uint64_t> numbers(options.numbers.begin(), options.numbers.end());
-  for (const uint64_t number : numbers) {
-    if (std::ranges::count(catalog.entries(), number, &CatalogEntry::number) > 0) continue;
-    throw no_such_backup_error(options.place, number);
-  }
-  if (options.keep) numbers = find_surplus(repository, catalog, *options.keep);
-  const uint64_t bytes = repository.remove(numbers);
+  std::set<uint64_t> numbers;
+  std::optional<uint64_t> chosen_at;  // A revision of the catalog.
+  uint64_t bytes = repository.make_room([&](const BackupCatalog& catalog) {
+    chosen_at = catalog.revision;
+    return numbers = choose_to_remove(repository, catalog, options);
+  });
+  const BackupCatalog catalog = repository.begin_writing();
+  if (chosen_at != catalog.revision - 1) numbers = choose_to_remove(repository, catalog, options);
+  bytes += repository.remove(numbers);
   for (const uint64_t number : numbers) {
     fmt::print("removed backup {}\n", number);
   }

@@ -31,7 +31,7 @@ auto read_order(ApiCall& call, Read read) {
 
 Json describe_for_backup(const Layout& layout, const TableInfo& table) {
   Json json = describe_table(layout, table);
-  if (is_placeholder(table)) json["placeholder"] = true;
+  json["placeholder"] = is_placeholder(table);
   json["cuts"] = Json::array();
   for (const Range* range : layout.ranges_in(table.id)) {
     if (range->keys.end) json["cuts"].push_back(key_token(*range->keys.end));
