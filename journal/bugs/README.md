@@ -587,3 +587,4 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-565: A drain left the log's majority to nodes in maintenance](hang-565-a-drain-left-the-log-to-nodes-in-maintenance.md)
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
 - [promise-566: An empty result's table took no result after a backup of 0.4 was restored](promise-566-an-old-backups-placeholder.md)
+- [promise-568: A restored stream was refused its own table of rejects](promise-568-a-restored-stream-was-refused-its-rejects.md)

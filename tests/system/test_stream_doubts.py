@@ -368,6 +368,23 @@ def test_rejects_of_a_new_topic_replace_none_of_the_old(stream, broker, action):
     assert [r["value"] for r in stream.cluster.connect().table("bad").scan()] == [b"old", b"newer"]
 
 
+@pytest.mark.parametrize("last", [b"worse", b"other"])
+def test_a_stream_takes_a_table_with_its_own_rejects_past_its_offsets(stream, broker, last):
+    """As after a restore, if the snapshot came between a batch's rejects and its offsets."""
+    long = b"x" * (3 << 19)
+    broker.partitions = [log_of({"n": 0}, b"bad", {"n": 1}, long, b"worse")]
+    catch_up(stream, broker, "--rejects=bad")
+    stream.command("remove")
+    broker.partitions = [log_of({"n": 0}, b"bad", {"n": 1}, long, last, {"n": 2})]
+    if last == b"other":
+        assert "would replace" in stream.add(broker, "--rejects=bad", "--from=0:1", check=False)
+    else:
+        catch_up(stream, broker, "--rejects=bad", "--from=0:1")
+        assert stream.numbers() == [0, 1, 2]
+    rejects = stream.cluster.connect().table("bad").scan()
+    assert [reject["value"] for reject in rejects] == [b"bad", long[: 1 << 20], b"worse"]
+
+
 def test_a_backup_has_the_offsets_of_its_very_snapshot(broker, start_cluster):
     cluster, (log,) = start_cluster(3), broker.partitions
     streams = [new_stream(cluster, name) for name in "abcdef"]

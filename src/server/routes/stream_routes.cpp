@@ -10,6 +10,7 @@ namespace chunkwise::routes {
 namespace {
 
 constexpr Duration kReportTimeout = 1s;
+constexpr uint64_t kRejectsAtOnce = 10'000;
 constexpr size_t kMostTopicBytes = 249;
 constexpr size_t kMostSettingBytes = 512 << 10;
 
@@ -99,10 +100,11 @@ KeySet future_rejects(std::string_view table, const StreamInfo& stream) {
 Task<> refuse_to_replace_rejects(const ApiCall& call, const StreamInfo& stream, std::string name) {
   const ReadOptions options{.timeout = call.deadline() - call.context.env.now()};
   const ReadPoint point = co_await call.context.jobs.open(name, options);
-  for (PageRequest request{future_rejects(call.subject, stream), point.table.schema.key, 1};
+  for (PageRequest request{future_rejects(call.subject, stream), point.table.schema.all_columns(),
+                           kRejectsAtOnce};
        true;) {
-    const Page page = co_await call.context.jobs.read_page(point, request);
-    if (page.records.size > 0) break;
+    Page page = co_await call.context.jobs.read_page(point, request);
+    if (!co_await call.context.streams.would_keep(stream, std::move(page.records))) break;
     if (!page.resume) co_return;
     request.keys = request.keys.intersect(KeyInterval{*page.resume});
   }

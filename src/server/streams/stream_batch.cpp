@@ -11,7 +11,6 @@ namespace {
 
 using enum KafkaEvent::Kind;
 
-constexpr size_t kMostRejectedBytes = 1 << 20;
 constexpr size_t kMostReasonBytes = 500;
 
 char first_of(std::string_view json) {

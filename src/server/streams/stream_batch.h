@@ -9,6 +9,9 @@
 
 namespace chunkwise {
 
+// A reject has this much of a message's key, and of its value.
+inline constexpr size_t kMostRejectedBytes = 1 << 20;
+
 struct StreamRules {
   std::string table;
   Schema schema;

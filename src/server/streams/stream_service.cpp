@@ -1,5 +1,6 @@
 #include "server/streams/stream_service.h"
 
+#include "server/streams/old_rejects.h"
 #include "server/streams/stream_assigner.h"
 #include "server/streams/stream_reader.h"
 
@@ -68,6 +69,14 @@ Task<TopicSurvey> StreamService::survey(KafkaSource source, ChooseOffsets choose
       }));
   if (!found) throw Error(ErrorCode::kInvalidInput, "{}", found.error().what());
   co_return found.take();
+}
+
+Task<bool> StreamService::would_keep(StreamInfo stream, RecordBatch rejects) {
+  if (rejects.size == 0) co_return true;
+  co_return co_await parts_->threads.run(
+      [stream = std::move(stream), rejects = std::move(rejects)] {
+        return would_keep_rejects(stream, rejects, kSurveyRoom);
+      });
 }
 
 uint64_t StreamService::most_readers(int32_t brokers) const {

@@ -22,6 +22,8 @@ class StreamService {
 
   // Throws kInvalidInput if the brokers do not say, or are not of the source's cluster.
   Task<TopicSurvey> survey(KafkaSource source, ChooseOffsets choose);
+  // See old_rejects.h.
+  Task<bool> would_keep(StreamInfo stream, RecordBatch rejects);
   // How many streams this node could read at once from a Kafka cluster of that size.
   uint64_t most_readers(int32_t brokers) const;
   Totals totals() const;
