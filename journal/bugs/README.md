@@ -588,3 +588,6 @@ They are listed by cause, so that a fix leads to its siblings. The causes are mo
 - [hang-567: Backups could not be removed from a full volume](hang-567-backups-could-not-be-removed-from-a-full-volume.md)
 - [promise-566: An empty result's table took no result after a backup of 0.4 was restored](promise-566-an-old-backups-placeholder.md)
 - [promise-568: A restored stream was refused its own table of rejects](promise-568-a-restored-stream-was-refused-its-rejects.md)
+- [hang-544: A loop over the records of two tables did not end](hang-544-records-lost-their-columns.md)
+- [hang-545: A job at its memory limit crashed](hang-545-crash-at-the-memory-limit.md)
+- [hang-546: A slice of a hot group ended the job](hang-546-slice-of-a-hot-group.md)

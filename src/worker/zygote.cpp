@@ -1,5 +1,6 @@
 #include "worker/zygote.h"
 
+#include <Python.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
@@ -220,3 +221,14 @@ void run_zygote_if_asked(int argc, char** argv) {
 }
 
 }  // namespace chunkwise
+
+// Where pybind11 cannot allocate an object, it asserts that no MemoryError has been set.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-inconsistent-declaration-parameter-name)
+extern "C" void __assert_fail(const char* condition, const char* file, unsigned line,
+                              const char* function) noexcept {
+  if (std::strstr(function, "pybind11_fail") != nullptr &&
+      PyErr_ExceptionMatches(PyExc_MemoryError) != 0)
+    _exit(chunkwise::worker::kExitNoMemory);
+  dprintf(STDERR_FILENO, "%s:%u: %s: assertion `%s' failed\n", file, line, function, condition);
+  std::abort();
+}

@@ -160,3 +160,11 @@ def test_a_heap_keeps_its_layout(loop, turnover):
 
 def test_random_hot_keys_give_cpythons_answer():
     assert outcomes_of(random_hot_keys, 80).count("a hot key was split") >= 15
+
+
+def test_a_long_slice_of_a_hot_group_stays_out_of_the_driver():
+    run, _ = run_body(
+        GROUPS
+        + "seen = set()\n    for t in rows[10:]:\n        seen.add(t.shop)\n    n += len(seen)"
+    )
+    assert "a slice object" not in str(run.collections) and run.modes == {"parallel"}

@@ -1,6 +1,6 @@
 """A Table as a parameter is a second table in the job."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from types import SimpleNamespace
@@ -94,6 +94,21 @@ def test_jobs_get_cpythons_answers_on_lists(tables):
             ways = {(each["mode"], each["engine"]) for each in job.receipt["passes"]}
             assert ways == {("parallel", "native")}, (function, job.receipt)
             assert min(each["line"] for each in job.receipt["passes"]) > 15, job.receipt
+
+
+Fee = namedtuple("Fee", "usd")
+
+
+def over_both(txns, accounts, labels):
+    both = list(txns) + [Fee(float(a.account)) for a in accounts]
+    return sum(r.usd for r in both)
+
+
+def test_records_keep_their_columns_in_a_list_that_grows(tables):
+    txns, others = tables
+    job = txns.submit(over_both, others)
+    assert job.result() == over_both(list(txns.scan()), list(others["accounts"].scan()), [])
+    assert "sequential" not in {each["mode"] for each in job.receipt["passes"]}, job.receipt
 
 
 def charged_back(txns, accounts, labels):

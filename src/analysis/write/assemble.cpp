@@ -47,6 +47,12 @@ void narrow_records(Loop& loop, const Inference& inference) {
   for (const VariableIndex variable : inference.written) {
     leave |= loop.facts[variable].used_after && holds_records(inference.variables[variable]);
   }
+  // The rows that a held collection had are written again with those that the loop adds.
+  for (const VariableFacts& facts : loop.facts) {
+    const auto is_record = [](const Shape& shape) { return shape.kind == Kind::kRecord; };
+    leave |= facts.held && facts.may_hold &&
+             (has_shape(facts.held->key, is_record) || has_shape(facts.held->value, is_record));
+  }
   IndexSet needed;
   for (const auto& [instruction, behaviour] : inference.behaviours) {
     const auto column = instruction->op == Op::kGetAttribute

@@ -216,6 +216,11 @@ class Ending {
       const auto position = static_cast<size_t>(held - arguments.begin());
       if (is_only_gone_through(step) && is_held_list(*held)) return *held;
       if (py::object result = sort_by_key(step, arguments, position)) return result;
+      // The stand-in itself would bring a slice to the driver, where it may not fit.
+      if (step.op == Op::kGetItem && PySlice_Check(arguments[1].ptr()) &&
+          is_served(step, position, *held)) {
+        if (py::object part = item_in_cluster(*held, arguments[1])) return part;
+      }
       if (is_served(step, position, *held)) return interpreter_.call(functions_[&step], arguments);
       if (step.op == Op::kCallLibrary && position == 0 && !has_mutable_values(*held)) {
         if (py::object result = call_on_held(step, arguments)) return result;

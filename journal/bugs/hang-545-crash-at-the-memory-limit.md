@@ -1,0 +1,13 @@
+# hang-545: A job at its memory limit crashed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Now and then, `Internal` with `pybind11_fail: Assertion !PyErr_Occurred()`, in place of `LimitExceeded` or a thriftier run.
+
+**Cause.** Each of pybind11's constructors ends in that assertion when CPython cannot allocate.
+
+**Fix.** The job's processes have their own `__assert_fail`, which ends them for lack of memory in that case. To check each constructor's caller would leave a remainder.
+
+**Test.** `tests/worker/allocation_test.cpp`. It was not run without the fix, where the assertion aborts.
+
+**Cost.** None.
